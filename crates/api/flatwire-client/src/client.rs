@@ -183,6 +183,12 @@ impl Client {
         self.get_shared().lock_state().core.has_receiver()
     }
 
+    /// Returns the secret that each attached home last gave to the endpoint's clients, and asks
+    /// again at most four times a second. The homes differ only while their keys change.
+    pub fn poll_endpoint_keys(&self) -> Vec<[u8; 32]> {
+        self.get_shared().update_state(|state, now_ns| state.core.poll_endpoint_keys(now_ns))
+    }
+
     /// Returns the endpoint's name.
     pub fn get_endpoint(&self) -> &str {
         &self.0.endpoint

@@ -11,6 +11,7 @@ use flatwire_model::{
 use rustc_hash::FxHashSet;
 
 use crate::advertised_receivers::AdvertisedReceivers;
+use crate::endpoint_keys::EndpointKeys;
 use crate::keys::MessageKeys;
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub reachable_relays: Option<FxHashSet<RelayId>>,
     pub advertised_receivers: AdvertisedReceivers,
     pub keys: MessageKeys,
+    pub endpoint_keys: EndpointKeys,
     pub counters: EdgeCounters,
     pub outputs: VecDeque<EdgeOutput>,
     /// Booked records, by the time at which they may leave.
@@ -72,6 +74,15 @@ impl Context {
             _ => Priority::Normal,
         };
         self.outputs.push_back(EdgeOutput::Event { connection, event, priority });
+    }
+
+    pub(crate) fn send_endpoint_key(&mut self, client: Client) {
+        let other_home = self.find_other_home(client.endpoint).unwrap_or(self.relay);
+        let public_key = self.network.get_relay(other_home).public_key;
+        let name = &self.network.get_endpoint(client.endpoint).name;
+        if let Some(key) = self.endpoint_keys.derive_key(public_key, name) {
+            self.send_event(client.connection, RelayEvent::EndpointKey(key));
+        }
     }
 
     /// Sends an event about an incoming flow of `class`.

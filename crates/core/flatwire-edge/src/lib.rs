@@ -6,6 +6,7 @@ mod context;
 mod describe;
 mod edge;
 mod egress;
+mod endpoint_keys;
 mod envelope;
 #[doc(hidden)]
 pub mod fuzz;

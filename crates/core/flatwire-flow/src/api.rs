@@ -77,6 +77,8 @@ pub enum ClientRequest {
     ConfirmPause { length_ns: u64 },
     /// Answered with [`RelayEvent::Pong`].
     Ping { client_ns: u64 },
+    /// Answered with [`RelayEvent::EndpointKey`].
+    GetEndpointKey,
     /// Answered with one [`RelayEvent::Reply`].
     Operation { request: RequestId, operation: FlowOperation },
     /// Starts or resumes a sender session. Of two sessions, the higher `rank` fences the other.
@@ -125,6 +127,8 @@ pub enum RelayEvent {
     Pong { client_ns: u64, relay_ns: u64, has_receiver: Option<bool> },
     /// The relay's clock was stopped for `length_ns`. No earlier `Deliver` allows for that.
     ClockPaused { length_ns: u64 },
+    /// Answers `GetEndpointKey` with a secret that every home gives to every client of the endpoint.
+    EndpointKey([u8; 32]),
     /// Answers `Operation`.
     Reply { request: RequestId, reply: OperationReply },
     /// Answers `Claim`. A message from `drained_ns` on is ordered after earlier sessions', and the

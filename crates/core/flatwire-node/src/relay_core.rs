@@ -43,10 +43,12 @@ impl RelayCore {
         private_key: PrivateKey,
         seed: [u8; 32],
     ) -> Self {
+        let mut edge = Edge::new(now_ns, relay, network.clone());
+        edge.set_private_key(private_key.clone());
         Self {
             relay,
             start_ns: now_ns,
-            edge: Edge::new(now_ns, relay, network.clone()),
+            edge,
             control: RelayControl::new(now_ns, relay, network.clone(), private_key.clone(), seed),
             key_exchange: LinkKeyExchange::new(network.clone(), relay, private_key),
             network,
@@ -119,6 +121,7 @@ impl RelayCore {
     /// Supplies the static key that the next [`Self::handle_network`] lists for this relay.
     pub fn set_private_key(&mut self, private_key: PrivateKey) {
         self.key_exchange.add_private_key(private_key.clone());
+        self.edge.set_private_key(private_key.clone());
         self.control.set_private_key(private_key);
     }
 

@@ -1,38 +1,42 @@
-//! Authenticates heartbeats with the pair's key, and rejects replayed ones.
+//! Authenticates heartbeats with the endpoint's key, which the relays provide, and rejects replays.
 //!
-//! Each datagram has its sender's nonce, and echoes the latest nonce of the receiver. That shows
-//! its freshness without a common clock.
+//! Each datagram has its sender's nonce, and echoes the latest nonce of the receiver. A recent echo
+//! shows without a common clock that the sender's session is current. Its later nonces then need no
+//! echo, so heartbeats still count while the reverse direction has failed.
 
-use std::path::Path;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::hmac;
-use flatwire_config::FileError;
 
-const MIN_KEY_BYTES: usize = 32;
 const TAG_BYTES: usize = 32;
 const NONCE_BYTES: usize = 16;
+/// A datagram has one tag for each: the keys of two homes, and the one before a change.
+const MAX_KEY_COUNT: usize = 3;
+/// How long a key stays valid after the relays have replaced it.
+const KEY_OVERLAP: Duration = Duration::from_secs(60);
 /// How many of the latest nonces an echo may have.
 const MAX_ECHO_AGE: u64 = 25;
 
+pub(crate) type Key = [u8; 32];
 /// A random session in the upper half, and a count of its datagrams in the lower one.
 type Nonce = u128;
 
-pub(crate) fn read_key(path: &Path) -> Result<hmac::Key, FileError> {
-    flatwire_text::check_secret_permissions(path)?;
-    let secret = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
-    match secret.trim_ascii() {
-        secret if secret.len() >= MIN_KEY_BYTES => Ok(hmac::Key::new(hmac::HMAC_SHA256, secret)),
-        _ => {
-            Err(FileError::new(path, format!("key_file must have at least {MIN_KEY_BYTES} bytes")))
-        }
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OpenError {
+    /// No relay has provided a key yet.
+    NoKey,
+    /// The datagram is forged or replayed.
+    Invalid,
+    /// It is authentic, but no session is known to be current. The partner may receive nothing.
+    UnknownAge,
 }
 
 pub(crate) struct Authenticator {
-    key: hmac::Key,
+    /// Each with the last time at which a relay provided it, the latest first.
+    keys: Vec<(Key, Instant)>,
     nonce: Nonce,
     echo: Nonce,
-    accepted_nonce: Nonce,
+    accepted_nonce: Option<Nonce>,
     /// Whether a datagram was accepted since the last one was sealed.
     has_accepted: bool,
 }
@@ -43,74 +47,127 @@ fn get_session(nonce: Nonce) -> u64 {
 
 impl Authenticator {
     /// `session` must differ on each start.
-    pub(crate) fn new(key: hmac::Key, session: u64) -> Self {
+    pub(crate) fn new(session: u64) -> Self {
         let nonce = Nonce::from(session) << u64::BITS;
-        Self { key, nonce, echo: 0, accepted_nonce: 0, has_accepted: false }
+        Self { keys: Vec::new(), nonce, echo: 0, accepted_nonce: None, has_accepted: false }
+    }
+
+    /// Records that a relay provides `key`. No key expires while none does.
+    pub(crate) fn add_key(&mut self, now: Instant, key: Key) {
+        self.keys.retain(|(other, time)| *other != key && now - *time < KEY_OVERLAP);
+        self.keys.insert(0, (key, now));
+        self.keys.truncate(MAX_KEY_COUNT);
+    }
+
+    fn iter_keys(&self) -> impl Iterator<Item = hmac::Key> {
+        self.keys.iter().map(|(key, _)| hmac::Key::new(hmac::HMAC_SHA256, key))
     }
 
     pub(crate) fn seal_datagram(&mut self, payload: &[u8]) -> Vec<u8> {
         (self.nonce, self.has_accepted) = (self.nonce + 1, false);
         let content = [payload, &self.nonce.to_be_bytes(), &self.echo.to_be_bytes()].concat();
-        [&content, hmac::sign(&self.key, &content).as_ref()].concat()
+        let mut tags = [[0; TAG_BYTES]; MAX_KEY_COUNT];
+        for (tag, key) in tags.iter_mut().zip(self.iter_keys()) {
+            tag.copy_from_slice(hmac::sign(&key, &content).as_ref());
+        }
+        [&content, tags.as_flattened()].concat()
     }
 
-    /// Returns the payload of a datagram that is authentic, recent and new.
-    pub(crate) fn open_datagram<'a>(&mut self, datagram: &'a [u8]) -> Option<&'a [u8]> {
-        let (content, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        hmac::verify(&self.key, content, tag).ok()?;
-        let (rest, &echo) = content.split_last_chunk::<NONCE_BYTES>()?;
-        let (payload, &nonce) = rest.split_last_chunk::<NONCE_BYTES>()?;
-        let (nonce, echo) = (Nonce::from_be_bytes(nonce), Nonce::from_be_bytes(echo));
-        let is_repeated =
-            get_session(nonce) == get_session(self.accepted_nonce) && nonce <= self.accepted_nonce;
-        if is_repeated || get_session(nonce) == get_session(self.nonce) {
-            return None;
+    /// Returns the payload of a datagram that is authentic, new, and of the partner's current session.
+    pub(crate) fn open_datagram<'a>(&mut self, datagram: &'a [u8]) -> Result<&'a [u8], OpenError> {
+        if self.keys.is_empty() {
+            return Err(OpenError::NoKey);
         }
-        let is_recent = self.nonce.wrapping_sub(echo) < MAX_ECHO_AGE.into();
-        if is_recent || !self.has_accepted {
+        let (payload, nonce, echo) = self.verify_datagram(datagram).ok_or(OpenError::Invalid)?;
+        let previous =
+            self.accepted_nonce.filter(|&other| get_session(other) == get_session(nonce));
+        if previous >= Some(nonce) || get_session(nonce) == get_session(self.nonce) {
+            return Err(OpenError::Invalid);
+        }
+        let is_current = previous.is_some() || self.nonce.wrapping_sub(echo) < MAX_ECHO_AGE.into();
+        if is_current || !self.has_accepted {
             self.echo = nonce;
         }
-        if is_recent {
-            (self.accepted_nonce, self.has_accepted) = (nonce, true);
+        if !is_current {
+            return Err(self.accepted_nonce.map_or(OpenError::UnknownAge, |_| OpenError::Invalid));
         }
-        is_recent.then_some(payload)
+        (self.accepted_nonce, self.has_accepted) = (Some(nonce), true);
+        Ok(payload)
+    }
+
+    /// Returns the payload, the nonce and the echo if any tag is valid.
+    fn verify_datagram<'a>(&self, datagram: &'a [u8]) -> Option<(&'a [u8], Nonce, Nonce)> {
+        let (content, tags) = datagram.split_last_chunk::<{ MAX_KEY_COUNT * TAG_BYTES }>()?;
+        self.iter_keys().find(|key| {
+            tags.chunks(TAG_BYTES).any(|tag| hmac::verify(key, content, tag).is_ok())
+        })?;
+        let (rest, &echo) = content.split_last_chunk::<NONCE_BYTES>()?;
+        let (payload, &nonce) = rest.split_last_chunk::<NONCE_BYTES>()?;
+        Some((payload, Nonce::from_be_bytes(nonce), Nonce::from_be_bytes(echo)))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::OpenError::*;
     use super::*;
 
-    fn create_authenticator(secret: &[u8], session: u64) -> Authenticator {
-        Authenticator::new(hmac::Key::new(hmac::HMAC_SHA256, secret), session)
+    const ACTIVE: &[u8] = b"active";
+
+    fn create_authenticator(key_byte: u8, session: u64) -> Authenticator {
+        let mut authenticator = Authenticator::new(session);
+        authenticator.add_key(Instant::now(), [key_byte; 32]);
+        authenticator
     }
 
     /// Returns two authenticators, of which the second echoes the first.
-    fn create_pair(second_secret: &[u8]) -> (Authenticator, Authenticator) {
-        let mut first = create_authenticator(b"secret", 1);
-        let mut second = create_authenticator(second_secret, 2);
-        assert_eq!(second.open_datagram(&first.seal_datagram(b"standby")), None);
+    fn create_pair() -> (Authenticator, Authenticator) {
+        let [mut first, mut second] = [1, 2].map(|session| create_authenticator(1, session));
+        assert_eq!(second.open_datagram(&first.seal_datagram(b"standby")), Err(UnknownAge));
         (first, second)
     }
 
     #[test]
     fn datagram_is_accepted_once_and_only_by_the_partner() {
-        let (mut first, mut second) = create_pair(b"secret");
-        let datagram = second.seal_datagram(b"active");
-        assert_eq!(second.open_datagram(&datagram), None);
-        assert_eq!(create_authenticator(b"secret", 3).open_datagram(&datagram), None);
-        assert_eq!(first.open_datagram(&datagram), Some(&b"active"[..]));
-        assert_eq!(first.open_datagram(&datagram), None);
+        let (mut first, mut second) = create_pair();
+        let datagram = second.seal_datagram(ACTIVE);
+        assert_eq!(second.open_datagram(&datagram), Err(Invalid));
+        assert_eq!(create_authenticator(1, 3).open_datagram(&datagram), Err(UnknownAge));
+        assert_eq!(first.open_datagram(&datagram), Ok(ACTIVE));
+        assert_eq!(first.open_datagram(&datagram), Err(Invalid));
+        let old_datagram = create_authenticator(1, 4).seal_datagram(ACTIVE);
+        assert_eq!(first.open_datagram(&old_datagram), Err(Invalid));
     }
 
     #[test]
     fn delayed_changed_and_foreign_datagrams_are_rejected() {
-        let (mut first, mut second) = create_pair(b"secret");
-        let datagram = second.seal_datagram(b"active");
-        assert_eq!(first.open_datagram(&[b"A", &datagram[1..]].concat()), None);
+        let (mut first, mut second) = create_pair();
+        let datagram = second.seal_datagram(ACTIVE);
+        assert_eq!(first.open_datagram(&[b"A", &datagram[1..]].concat()), Err(Invalid));
         (0..MAX_ECHO_AGE).for_each(|_| drop(first.seal_datagram(b"standby")));
-        assert_eq!(first.open_datagram(&datagram), None);
-        let (mut first, mut second) = create_pair(b"other");
-        assert_eq!(first.open_datagram(&second.seal_datagram(b"active")), None);
+        assert_eq!(first.open_datagram(&datagram), Err(UnknownAge));
+        assert_eq!(create_authenticator(2, 1).open_datagram(&datagram), Err(Invalid));
+        assert_eq!(Authenticator::new(1).open_datagram(&datagram), Err(NoKey));
+        assert_eq!(first.open_datagram(&Authenticator::new(2).seal_datagram(ACTIVE)), Err(Invalid));
+    }
+
+    #[test]
+    fn current_session_needs_no_reverse_direction() {
+        let (mut first, mut second) = create_pair();
+        for _ in 0..4 * MAX_ECHO_AGE {
+            assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Ok(ACTIVE));
+            first.seal_datagram(b"standby");
+        }
+    }
+
+    #[test]
+    fn replaced_key_is_valid_only_during_the_overlap() {
+        let (mut first, mut second) = create_pair();
+        let start = first.keys[0].1;
+        first.add_key(start, [2; 32]);
+        assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Ok(ACTIVE));
+        assert_eq!(second.open_datagram(&first.seal_datagram(ACTIVE)), Ok(ACTIVE));
+        first.add_key(start + KEY_OVERLAP, [2; 32]);
+        assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Err(Invalid));
     }
 }

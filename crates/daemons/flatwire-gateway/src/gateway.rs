@@ -22,11 +22,6 @@ use crate::redundancy::{Partner, StandbyCause};
 use crate::service::RunningService;
 use crate::uplink::Uplink;
 
-/// How long a gateway that has just taken over counts as active without an attached relay.
-const ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a standby waits before it asks the relays for a receiver, so that its own has ended.
-const OBSERVER_DELAY: Duration = Duration::from_millis(500);
-
 /// Runs the gateway until an error. It is meant for a single-threaded runtime, on which a message
 /// passes from a device to the relay without waking another thread.
 pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
@@ -51,31 +46,19 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
             config.endpoint
         );
     };
-    let mut partner = Partner::open(redundancy, lan.clone(), alarms.clone())?;
+    let mut partner = Partner::open(redundancy, lan.clone(), alarms.clone());
     let mut cause = StandbyCause::Started;
     loop {
         alarms.raise(AlarmKind::Standby, cause);
         let mut services = Services::start(&config, &lan, &alarms);
-        let gap_duration = partner.wait_for_takeover(cause, create_observer(&config)).await;
+        let observer_options = ConnectOptions::new(&config.endpoint, config.relays.clone())?;
+        let gap_duration = partner.wait_for_takeover(cause, observer_options).await?;
         services.activate_services(&config, gap_duration);
-        let (client, start) = (Client::start(build_connect_options(&config)?)?, Instant::now());
-        let has_relay = || client.is_responsive() || start.elapsed() < ATTACH_TIMEOUT;
+        let client = Client::start(build_connect_options(&config)?)?;
         cause = tokio::select! {
             () = services.serve(&client) => StandbyCause::Replaced,
-            cause = partner.send_active_heartbeats(has_relay) => cause,
+            cause = partner.send_active_heartbeats(&client) => cause,
         };
-    }
-}
-
-/// Returns a function for [`Client::has_receiver`], whose client neither receives nor sends.
-fn create_observer(config: &GatewayConfig) -> impl FnMut() -> Option<bool> {
-    let options = ConnectOptions::new(&config.endpoint, config.relays.clone());
-    let (mut options, mut client, start) = (options.ok(), None, Instant::now());
-    move || {
-        if let Some(options) = options.take_if(|_| start.elapsed() >= OBSERVER_DELAY) {
-            client = Client::start(options).ok();
-        }
-        client.as_ref()?.has_receiver()
     }
 }
 

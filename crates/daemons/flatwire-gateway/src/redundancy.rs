@@ -7,12 +7,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use flatwire_client::{Client, ConnectError, ConnectOptions};
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::alarm::{AlarmKind, Alarms};
-use crate::authentication::{Authenticator, read_key};
+use crate::authentication::{Authenticator, OpenError};
 use crate::config::RedundancyConfig;
 use crate::lan::{LanMonitor, find_source_address};
 use crate::recent::HISTORY_DURATION;
@@ -30,6 +31,10 @@ const RESIGNED_INTERVAL_COUNT: u32 = 100;
 /// Intervals for which a partner claims to be active before a gateway without relays yields. That
 /// is longer than a partner claims it without having attached.
 const REPLACED_INTERVAL_COUNT: u32 = 75;
+/// How long a gateway that has just taken over counts as active without an attached relay.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a standby waits before it asks the relays for a receiver, so that its own has ended.
+const OBSERVER_DELAY: Duration = Duration::from_millis(500);
 const HEARTBEAT_PREFIX: &str = "flatwire-gateway 1 ";
 
 /// After the prefix come `active` or `standby` and, unless it is zero, the fault weight.
@@ -77,6 +82,12 @@ struct Observation {
     is_isolated: bool,
     /// Whether the heartbeats' port is in use.
     is_unbound: bool,
+    /// See [`Partner::needs_key`].
+    needs_key: bool,
+    /// Whether a heartbeat of unknown age has arrived.
+    is_one_way: bool,
+    /// Whether the services with a fault outweigh the others.
+    has_lost_majority: bool,
     /// Whether the partner goes first.
     defers: bool,
     /// Whether the relays serve a receiver of the endpoint, if they can tell.
@@ -86,7 +97,7 @@ struct Observation {
 /// Why the absence of heartbeats does not show that the partner has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Silence {
-    /// The partner took over without a heartbeat arriving, so it receives none either.
+    /// The partner receives no heartbeats either: it took over without one arriving, or echoes none.
     PathFailure,
     /// This gateway's LAN was down, and its switch port may not forward yet.
     LanRecovery,
@@ -109,6 +120,7 @@ impl TakeoverTimer {
             Some(Silence::Resignation) if has_receiver != Some(true) => self.silence,
             _ if is_isolated => Some(Silence::LanRecovery),
             Some(Silence::Resignation) => Some(Silence::PathFailure),
+            None if observation.is_one_way => Some(Silence::PathFailure),
             silence => silence,
         };
         let silence = self.silence.or(observation.is_unbound.then_some(Silence::PathFailure));
@@ -118,6 +130,7 @@ impl TakeoverTimer {
             self.inactive_count = 0;
         }
         let is_waiting = match silence {
+            _ if observation.needs_key => true,
             Some(Silence::PathFailure) => has_receiver == Some(true),
             // A gateway that has lost its own LAN cannot replace a partner.
             Some(Silence::LanRecovery) => is_isolated,
@@ -126,7 +139,8 @@ impl TakeoverTimer {
         };
         self.inactive_count = if is_waiting { 0 } else { self.inactive_count + 1 };
         let limit = match silence {
-            Some(Silence::Resignation) => RESIGNED_INTERVAL_COUNT,
+            Some(Silence::Resignation) if observation.has_lost_majority => RESIGNED_INTERVAL_COUNT,
+            Some(Silence::Resignation) => 1,
             Some(_) if has_receiver != Some(false) => FENCED_INTERVAL_COUNT,
             _ if observation.defers => 3 * TAKEOVER_INTERVAL_COUNT,
             _ => TAKEOVER_INTERVAL_COUNT,
@@ -139,7 +153,10 @@ pub(crate) struct Partner {
     /// `None` while `listen` cannot be bound.
     socket: Option<UdpSocket>,
     listen: SocketAddr,
-    authenticator: Option<Authenticator>,
+    authenticator: Authenticator,
+    /// Whether a datagram has arrived before any relay has provided a key. Without a relay, a
+    /// takeover would serve nothing.
+    needs_key: bool,
     address: SocketAddr,
     interval: Interval,
     /// Whether this gateway goes first when both are on standby with equal faults.
@@ -158,21 +175,18 @@ impl Partner {
         config: RedundancyConfig,
         lan: Arc<LanMonitor>,
         alarms: Arc<Alarms>,
-    ) -> anyhow::Result<Self> {
-        let RedundancyConfig { listen, partner, key_file } = config;
-        let key = key_file.as_deref().map(read_key).transpose()?;
-        if key.is_none() {
-            eprintln!("[redundancy] has no key_file, so any host on its LAN can forge heartbeats");
-        }
+    ) -> Self {
+        let RedundancyConfig { listen, partner } = config;
         let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // The source address of the heartbeats replaces an unspecified one, if there is a route.
         let source = find_source_address(partner).ok().filter(|_| listen.ip().is_unspecified());
         let own_address = source.map_or(listen, |source| SocketAddr::new(source, listen.port()));
-        Ok(Self {
+        Self {
             socket: None,
             listen,
-            authenticator: key.map(|key| Authenticator::new(key, rand::random())),
+            authenticator: Authenticator::new(rand::random()),
+            needs_key: false,
             address: partner,
             interval,
             is_preferred: own_address < partner,
@@ -181,16 +195,17 @@ impl Partner {
             has_resigned: false,
             lan,
             alarms,
-        })
+        }
     }
 
     /// Stays on standby until the partner is no longer active, or has lost more of its LAN.
-    /// Returns the time for which the partner may have lost frames.
+    /// Returns the time for which the partner may have lost frames. The client of `observer_options`
+    /// must not receive.
     pub(crate) async fn wait_for_takeover(
         &mut self,
         cause: StandbyCause,
-        mut has_receiver: impl FnMut() -> Option<bool>,
-    ) -> Duration {
+        observer_options: ConnectOptions,
+    ) -> Result<Duration, ConnectError> {
         let silence = match cause {
             StandbyCause::Replaced if self.is_partner_lost() => Some(Silence::PathFailure),
             StandbyCause::Resigned => Some(Silence::Resignation),
@@ -198,9 +213,18 @@ impl Partner {
         };
         let (mut timer, mut serving_time) =
             (TakeoverTimer { silence, ..TakeoverTimer::default() }, Instant::now());
+        let (mut options, mut observer, start) = (Some(observer_options), None, Instant::now());
         loop {
-            self.exchange_heartbeats(false).await;
-            self.lan.forget_devices();
+            if let Some(options) =
+                options.take_if(|_| self.needs_key || start.elapsed() >= OBSERVER_DELAY)
+            {
+                observer = Some(Client::start(options)?);
+            }
+            let is_one_way = self.exchange_heartbeats(false, observer.as_ref()).await;
+            // The fault that caused a resignation must stay visible until the partner can have reacted.
+            if timer.silence != Some(Silence::Resignation) {
+                self.lan.forget_devices();
+            }
             let fault_weight = self.lan.get_fault_weight();
             let heartbeat = self.get_recent_heartbeat();
             let is_partner_serving = heartbeat.is_some_and(|heartbeat| {
@@ -219,30 +243,30 @@ impl Partner {
                 defers: heartbeat.is_some_and(|heartbeat| {
                     (heartbeat.fault_weight, self.is_preferred) < (fault_weight, true)
                 }),
-                has_receiver: has_receiver(),
+                needs_key: self.needs_key,
+                is_one_way,
+                has_lost_majority: self.lan.has_lost_majority(),
+                has_receiver: observer.as_ref().and_then(Client::has_receiver),
             };
             if timer.advance_interval(observation) {
                 // A partner that still sends heartbeats may have detected its fault late.
-                return match heartbeat {
+                return Ok(match heartbeat {
                     Some(_) => HISTORY_DURATION,
                     None => serving_time.elapsed() + 2 * HEARTBEAT_INTERVAL,
-                };
+                });
             }
         }
     }
 
-    /// Claims the active role while `has_relay` holds, and otherwise lets the partner try. Returns
+    /// Claims the active role while `client` has a relay, and otherwise lets the partner try. Returns
     /// when this gateway must leave the role although no relay has fenced it.
-    pub(crate) async fn send_active_heartbeats(
-        &mut self,
-        has_relay: impl Fn() -> bool,
-    ) -> StandbyCause {
-        let mut replaced_count = 0;
+    pub(crate) async fn send_active_heartbeats(&mut self, client: &Client) -> StandbyCause {
+        let (mut replaced_count, start) = (0, Instant::now());
         loop {
-            let is_active = has_relay();
-            self.exchange_heartbeats(is_active).await;
-            let is_partner_active =
-                self.get_recent_heartbeat().is_some_and(|heartbeat| heartbeat.is_active);
+            let is_active = client.is_responsive() || start.elapsed() < ATTACH_TIMEOUT;
+            self.exchange_heartbeats(is_active, Some(client)).await;
+            let is_partner_active = self.needs_key
+                || self.get_recent_heartbeat().is_some_and(|heartbeat| heartbeat.is_active);
             replaced_count = if is_partner_active && !is_active { replaced_count + 1 } else { 0 };
             if replaced_count >= REPLACED_INTERVAL_COUNT {
                 return StandbyCause::Replaced;
@@ -263,8 +287,8 @@ impl Partner {
         self.silent_count >= PARTNER_LOST_INTERVAL_COUNT
     }
 
-    /// Sends a heartbeat, waits one interval and reads the partner's.
-    async fn exchange_heartbeats(&mut self, is_active: bool) {
+    /// Sends a heartbeat, waits one interval and reads the partner's. Returns whether one was of unknown age.
+    async fn exchange_heartbeats(&mut self, is_active: bool, client: Option<&Client>) -> bool {
         if self.socket.is_none() {
             let raise_alarm = |error| {
                 let detail =
@@ -274,38 +298,46 @@ impl Partner {
             self.socket = bind_socket(self.listen).map_err(raise_alarm).ok();
         }
         let heartbeat = Heartbeat { is_active, fault_weight: self.lan.get_fault_weight() };
-        let mut datagram = heartbeat.encode().into_bytes();
-        if let Some(authenticator) = &mut self.authenticator {
-            datagram = authenticator.seal_datagram(&datagram);
-        }
+        let datagram = self.authenticator.seal_datagram(heartbeat.encode().as_bytes());
         if let Some(socket) = &self.socket {
             let _ = socket.try_send_to(&datagram, self.address);
         }
         self.interval.tick().await;
-        let mut buffer = [0; 128];
+        for key in client.into_iter().flat_map(Client::poll_endpoint_keys) {
+            self.authenticator.add_key(Instant::now(), key);
+            self.needs_key = false;
+        }
+        let (mut buffer, mut is_one_way) = ([0; 256], false);
         let was_lost = self.is_partner_lost();
         self.silent_count = self.silent_count.saturating_add(1);
         while let Some(socket) = &self.socket
             && let Ok((length, source)) = socket.try_recv_from(&mut buffer)
         {
             if (source.ip().to_canonical(), source.port())
-                == (self.address.ip(), self.address.port())
-                && let Some(payload) = match &mut self.authenticator {
-                    Some(authenticator) => authenticator.open_datagram(&buffer[..length]),
-                    None => Some(&buffer[..length]),
-                }
-                && let Some(heartbeat) = Heartbeat::decode(payload)
+                != (self.address.ip(), self.address.port())
             {
-                (self.silent_count, self.last_heartbeat) = (0, Some(heartbeat));
+                continue;
+            }
+            match self.authenticator.open_datagram(&buffer[..length]).map(Heartbeat::decode) {
+                Ok(heartbeat @ Some(_)) => {
+                    (self.silent_count, self.last_heartbeat) = (0, heartbeat)
+                }
+                Err(OpenError::NoKey) => self.needs_key = true,
+                Err(OpenError::UnknownAge) => is_one_way = true,
+                Ok(None) | Err(OpenError::Invalid) => {}
             }
         }
         match (was_lost, self.is_partner_lost()) {
+            (false, true) if self.needs_key => self
+                .alarms
+                .raise(AlarmKind::PartnerLost, "no relay has provided the heartbeats' key"),
             (false, true) => {
                 self.alarms.raise(AlarmKind::PartnerLost, "no heartbeat arrived for 1 s")
             }
             (true, false) => self.alarms.raise(AlarmKind::PartnerFound, "heartbeats arrive again"),
             _ => {}
         }
+        is_one_way
     }
 }
 
@@ -339,15 +371,45 @@ mod tests {
             (Some(Silence::Resignation), Some(false), Some(RESIGNED_INTERVAL_COUNT)),
         ] {
             let mut timer = TakeoverTimer { silence, ..TakeoverTimer::default() };
-            let observation = Observation { has_receiver, ..Observation::default() };
+            let observation =
+                Observation { has_receiver, has_lost_majority: true, ..Observation::default() };
             assert_eq!(count_intervals(&mut timer, observation), expected, "{silence:?}");
         }
     }
 
     #[test]
+    fn resignation_ends_when_the_lan_returns() {
+        for (has_receiver, expected) in
+            [(None, Some(1)), (Some(false), Some(1)), (Some(true), None)]
+        {
+            let mut timer =
+                TakeoverTimer { silence: Some(Silence::Resignation), ..TakeoverTimer::default() };
+            let observation = Observation { has_receiver, ..Observation::default() };
+            assert_eq!(count_intervals(&mut timer, observation), expected);
+        }
+    }
+
+    #[test]
+    fn new_standby_waits_for_its_key_and_asks_the_relays_about_a_one_way_partner() {
+        let mut timer = TakeoverTimer::default();
+        let keyless = Observation { needs_key: true, ..Observation::default() };
+        assert_eq!(count_intervals(&mut timer, keyless), None);
+        for (has_receiver, expected) in
+            [(Some(true), None), (Some(false), Some(TAKEOVER_INTERVAL_COUNT))]
+        {
+            let one_way = Observation { is_one_way: true, has_receiver, ..Observation::default() };
+            assert_eq!(count_intervals(&mut timer, one_way), expected);
+        }
+    }
+
+    #[test]
     fn isolated_standby_waits_unless_it_resigned_for_a_dead_partner() {
-        let isolated =
-            Observation { is_isolated: true, has_receiver: Some(false), ..Observation::default() };
+        let isolated = Observation {
+            is_isolated: true,
+            has_lost_majority: true,
+            has_receiver: Some(false),
+            ..Observation::default()
+        };
         let mut timer = TakeoverTimer::default();
         assert_eq!(count_intervals(&mut timer, isolated), None);
         assert_eq!(

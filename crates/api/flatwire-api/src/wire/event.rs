@@ -24,6 +24,7 @@ impl From<RelayEvent> for proto::Event {
                 })
             }
             RelayEvent::Detached { reason } => Kind::Detached(reason),
+            RelayEvent::EndpointKey(key) => Kind::EndpointKey(key.to_vec().into()),
             RelayEvent::ClockPaused { length_ns } => Kind::ClockPaused(length_ns),
             RelayEvent::Pong { client_ns, relay_ns, has_receiver } => {
                 Kind::Pong(Pong { client_ns, relay_ns, has_receiver })
@@ -84,6 +85,7 @@ impl TryFrom<proto::Event> for RelayEvent {
                 relay_ns,
             },
             Kind::Detached(reason) => Self::Detached { reason },
+            Kind::EndpointKey(key) => Self::EndpointKey(convert_field(&key[..], "endpoint_key")?),
             Kind::ClockPaused(length_ns) => Self::ClockPaused { length_ns },
             Kind::Pong(Pong { client_ns, relay_ns, has_receiver }) => {
                 Self::Pong { client_ns, relay_ns, has_receiver }

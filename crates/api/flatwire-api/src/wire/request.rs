@@ -28,6 +28,7 @@ impl From<ClientRequest> for proto::Request {
                 let (session, started_ns, rank) = encode_rank(rank);
                 Kind::Claim(Claim { flow: flow.0, session, started_ns, rank, names })
             }
+            ClientRequest::GetEndpointKey => Kind::GetEndpointKey(proto::Empty {}),
             ClientRequest::ConfirmPause { length_ns } => Kind::ConfirmPause(length_ns),
             ClientRequest::Release { flow } => Kind::Release(flow.0),
             ClientRequest::ReportRejection { flow, origin_ns, payload, rejection } => {
@@ -69,6 +70,7 @@ impl TryFrom<proto::Request> for ClientRequest {
                 let rank = decode_rank(session, started_ns, rank);
                 Self::Claim { flow: FlowId(flow), rank, names }
             }
+            Kind::GetEndpointKey(_) => Self::GetEndpointKey,
             Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },
             Kind::Release(flow) => Self::Release { flow: FlowId(flow) },
             Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection }) => {

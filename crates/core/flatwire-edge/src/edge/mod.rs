@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, decode};
+use flatwire_crypto::PrivateKey;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
 use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress};
+use crate::endpoint_keys::EndpointKeys;
 use crate::ingress::{Ingress, LocalFragment};
 use crate::keys::RecordKind;
 use crate::operations::{Operations, handle_flow_query};
@@ -53,6 +55,7 @@ impl Edge {
             reachable_relays: None,
             advertised_receivers: Default::default(),
             keys: Default::default(),
+            endpoint_keys: EndpointKeys::default(),
             counters: Default::default(),
             outputs: VecDeque::new(),
             held_records: BTreeMap::new(),
@@ -66,6 +69,11 @@ impl Edge {
             egress: Egress::default(),
             next_step_ns: now_ns,
         }
+    }
+
+    /// Sets the relay's static key. Until then, `GetEndpointKey` has no answer.
+    pub fn set_private_key(&mut self, private_key: PrivateKey) {
+        self.context.endpoint_keys = EndpointKeys::new(private_key);
     }
 
     /// Processes a request. A connection starts with `Attach`, which the driver authorizes first.
@@ -313,6 +321,7 @@ impl Edge {
                 let pong = RelayEvent::Pong { client_ns, relay_ns: now_ns, has_receiver };
                 context.send_event(client.connection, pong)
             }
+            ClientRequest::GetEndpointKey => context.send_endpoint_key(client),
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }

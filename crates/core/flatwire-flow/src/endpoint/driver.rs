@@ -185,6 +185,7 @@ impl EndpointCore {
     ) {
         let (context, sender) = (&mut self.context, &mut self.sender);
         match event {
+            RelayEvent::EndpointKey(key) => context.record_endpoint_key(home_index, key),
             RelayEvent::ClockPaused { length_ns } => {
                 context.handle_relay_pause(now_ns, home_index, length_ns);
                 if offset.is_same_clock() {

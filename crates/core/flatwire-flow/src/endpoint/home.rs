@@ -24,6 +24,7 @@ const REPLY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 const UNRESPONSIVE_TIMEOUT_COUNT: u8 = 2;
 /// Consecutive reply timeouts that end a connection. A stall of the client itself counts as one.
 const MAX_TIMEOUT_COUNT: u8 = 20;
+const KEY_REQUEST_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(Debug)]
 pub(super) struct Connection {
@@ -45,6 +46,8 @@ pub(super) struct Connection {
     has_receiver: Option<bool>,
     /// Whether any `Pong` of this connection has reported a receiver.
     had_receiver: bool,
+    endpoint_key: Option<[u8; 32]>,
+    next_key_request_ns: u64,
 }
 
 impl Connection {
@@ -142,6 +145,8 @@ impl Context {
             timeout_count: 0,
             has_receiver: None,
             had_receiver: false,
+            endpoint_key: None,
+            next_key_request_ns: 0,
         });
     }
 
@@ -242,6 +247,25 @@ impl Context {
         others.any(|index| {
             self.is_unreachable(index) || self.is_silent(index) && self.is_responsive(home_index)
         })
+    }
+
+    pub(crate) fn record_endpoint_key(&mut self, home_index: usize, key: [u8; 32]) {
+        if let Home::Connected(connection) = &mut self.homes[home_index] {
+            connection.endpoint_key = Some(key);
+        }
+    }
+
+    pub(crate) fn poll_endpoint_keys(&mut self, now_ns: u64) -> Vec<[u8; 32]> {
+        let mut keys = Vec::new();
+        for (home_index, _) in self.iter_attached() {
+            let Home::Connected(connection) = &mut self.homes[home_index] else { continue };
+            keys.extend(connection.endpoint_key);
+            if now_ns >= connection.next_key_request_ns {
+                connection.next_key_request_ns = now_ns + KEY_REQUEST_INTERVAL_NS;
+                self.send_request(home_index, ClientRequest::GetEndpointKey);
+            }
+        }
+        keys
     }
 
     pub(crate) fn record_receiver(&mut self, home_index: usize, has_receiver: Option<bool>) {

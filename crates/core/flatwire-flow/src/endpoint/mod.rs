@@ -177,6 +177,12 @@ impl EndpointCore {
         self.context.iter_attached().next().is_some()
     }
 
+    /// Returns the secret that each attached home last gave to the endpoint's clients, and asks
+    /// again at most four times a second. The homes differ only while their keys change.
+    pub fn poll_endpoint_keys(&mut self, now_ns: u64) -> Vec<[u8; 32]> {
+        self.context.poll_endpoint_keys(now_ns)
+    }
+
     /// Returns whether the endpoint has a live receiver, or `None` if the home relays cannot tell.
     pub fn has_receiver(&self) -> Option<bool> {
         self.context.has_receiver()

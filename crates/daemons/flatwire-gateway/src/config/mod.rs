@@ -45,8 +45,6 @@ struct ConfigFile {
 pub(crate) struct RedundancyConfig {
     pub listen: SocketAddr,
     pub partner: SocketAddr,
-    /// Holds the secret that authenticates the heartbeats.
-    pub key_file: Option<PathBuf>,
 }
 
 /// A validated configuration. It displays as one line for each service.
@@ -93,8 +91,7 @@ impl GatewayConfig {
                 &mut tls.private_key_file,
             ],
         });
-        let key_file = config.redundancy.as_mut().and_then(|pair| pair.key_file.as_mut());
-        paths.chain(key_file).for_each(|path| *path = directory.join(&path));
+        paths.for_each(|path| *path = directory.join(&path));
         config.add_services(file.goose)?;
         config.add_services(file.udp)?;
         config.add_services(file.tcp)?;

@@ -5,7 +5,6 @@ import copy
 import select
 import socket
 import threading
-import time
 
 import pytest
 from conftest import SERVICE, StartGateway
@@ -13,13 +12,12 @@ from conftest import SERVICE, StartGateway
 from testbed import PORTS, Cluster, Gateway, format_table, wait_until
 
 
-def format_member(listen_port: int, partner_port: int, **values: object) -> str:
+def format_member(listen_port: int, partner_port: int) -> str:
     """Format the tables of a gateway with one TCP service."""
     redundancy = format_table(
         "[redundancy]",
         listen=f"127.0.0.1:{listen_port}",
         partner=f"127.0.0.1:{partner_port}",
-        **values,
     )
     return redundancy + format_table(
         "[[tcp]]",
@@ -103,23 +101,35 @@ def test_used_heartbeat_port_is_retried(start_gateway: StartGateway) -> None:
     assert partner.recv(64).startswith(b"flatwire-gateway")
 
 
-@pytest.mark.parametrize("is_forged", [False, True])
-def test_only_heartbeats_with_the_key_count(
-    cluster: Cluster, start_gateway: StartGateway, is_forged: bool
+@pytest.mark.parametrize("endpoint", [None, "west2"])
+def test_forged_heartbeats_do_not_prevent_a_takeover(
+    start_gateway: StartGateway, endpoint: str | None
 ) -> None:
-    key_file = cluster.directory / "pair.key"
-    key_file.touch(0o600)
-    key_file.write_text("k" * 32)
+    """The heartbeats have no key, or that of another `endpoint` of the same homes."""
     ports = [next(PORTS), next(PORTS)]
-    first = start_gateway("west", format_member(*ports, key_file=key_file.name))
-    first.read_alarm("partner_lost")
-    if not is_forged:
-        start_gateway("west", format_member(*reversed(ports), key_file=key_file.name))
-        first.read_alarm("partner_found")
-        return
     forger = socket.socket(type=socket.SOCK_DGRAM)
-    forger.bind(("127.0.0.1", ports[1]))
-    for _ in range(25):
-        forger.sendto(b"flatwire-gateway 1 active", ("127.0.0.1", ports[0]))
-        time.sleep(0.02)
-    assert first.count_alarms("partner_found") == 0
+    if endpoint:
+        start_gateway(endpoint, format_member(*reversed(ports))).wait_until_protected()
+    else:
+        forger.bind(("127.0.0.1", ports[1]))
+    west = start_gateway("west", format_member(*ports))
+    wait_until(
+        lambda: (
+            forger.sendto(b"flatwire-gateway 1 active", ("127.0.0.1", ports[0]))
+            and west.count_alarms("partner_lost")
+            and west.read_metric("flow_state") == 0
+        )
+    )
+    assert west.count_alarms("partner_found") == 0
+
+
+def test_gateways_at_different_homes_accept_each_other(
+    cluster: Cluster, start_gateway: StartGateway, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ports, homes = [next(PORTS), next(PORTS)], cluster.summary["endpoints"]["west"]
+    monkeypatch.setitem(cluster.summary["endpoints"], "west", homes[:1])
+    first = start_gateway("west", format_member(*ports))
+    first.read_alarm("partner_lost")
+    monkeypatch.setitem(cluster.summary["endpoints"], "west", homes[1:])
+    start_gateway("west", format_member(*reversed(ports)))
+    first.read_alarm("partner_found")
