@@ -5,7 +5,7 @@ use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_flow::Outcome::*;
 use flatwire_flow::api::Rejection;
 use flatwire_flow::{EndpointEvent, OperationError};
-use flatwire_model::{FlowId, NS_PER_MS};
+use flatwire_model::{FlowId, FlowState, NS_PER_MS, Protection};
 
 use crate::harness::*;
 
@@ -230,6 +230,26 @@ fn one_egress_without_a_receiver_does_not_fail_the_message() {
     harness.run_until_outcomes();
     assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
     assert_eq!(harness.get_outcomes(SENDER), [Unconfirmed]);
+}
+
+#[test]
+#[should_panic(expected = "known issue M9")]
+fn unprotected_flow_to_a_receiver_at_the_other_home_delivers_or_is_not_protected() {
+    let mut grant = build_grant("source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);
+    grant.spec.protection = Protection::None;
+    let mut harness = Harness::start(grant);
+    harness.copy_condition = Condition { delay_ms: 3, ..Condition::default() };
+    harness.send(SENDER, "both homes").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+    harness.disconnect(RECEIVER, 0);
+    for _ in 0..3 {
+        harness.send(SENDER, "one home").unwrap();
+        harness.run_until_outcomes();
+    }
+    let is_confirmed = harness.get_outcomes(SENDER)[3] == Confirmed;
+    let state = harness.clients[SENDER].core.get_flow_state(FLOW).unwrap();
+    assert!(is_confirmed || state != FlowState::Protected, "known issue M9");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_edge::describe_grant;
 use flatwire_flow::api::{OperationReply, Rejection, RelayEvent, RequestId};
 use flatwire_flow::{EndpointCore, EndpointEvent, OperationError};
-use flatwire_model::{NS_PER_MS, Refusal};
+use flatwire_model::{FlowId, Grant, NS_PER_MS, Refusal};
 
 use crate::harness::*;
 
@@ -101,6 +101,22 @@ fn sender_learns_of_a_close_that_it_missed_while_one_home_is_down() {
     harness.reconnect(SENDER, 0);
     harness.run_ms(10);
     assert_eq!(harness.send(SENDER, "trip"), Err(Rejection::NotOpen));
+}
+
+#[test]
+fn sender_learns_of_a_deleted_circuit_while_one_home_is_down() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let flow = FlowId(3 << 51);
+    assert!(flow.is_circuit());
+    let grant = Grant { flow, name: "circuit".into(), ..build_dual_homed_grant() };
+    let install = Instruction::Install { grant: Arc::new(grant), is_ingress_enabled: true };
+    harness.broadcast_control(EdgeInput::Instruction(install));
+    harness.clients[SENDER].core.attach_flow(0, "circuit".into());
+    harness.run_ms(100);
+    harness.crash_relay(1);
+    harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(flow)));
+    let expected = EndpointEvent::FlowEnded { flow, reason: Rejection::NotOpen };
+    assert!(harness.iter_events(SENDER).any(|event| *event == expected));
 }
 
 #[test]
