@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::EdgeOutput;
 use crate::receipt::WireReceipt;
 
-/// Most endpoints in one `ReceiverQuery` or `Receivers`.
+/// Most sessions in one `ReceiverQuery`, `Receivers` or `Claims`.
 pub(crate) const MAX_MESSAGE_SESSION_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub(crate) enum PeerMessage {
     /// Tells an ingress the receiver of each endpoint whose other home the sending one cannot reach.
     /// `None` withdraws that statement.
     Receivers(Vec<(EndpointId, Option<AdvertisedSession>)>),
+    /// Tells the sources' other home of sender sessions. Each `started_ns` is relative to this message.
+    Claims(Vec<((FlowId, EndpointId), SessionRank)>),
 }
 
 impl PeerMessage {

@@ -83,8 +83,8 @@ pub enum ClientRequest {
     Operation { request: RequestId, operation: FlowOperation },
     /// Starts or resumes a sender session. Of two sessions, the higher `rank` fences the other.
     /// `names` is empty, or has the flow's name and then its destinations. A flow with other names
-    /// is absent for this session.
-    Claim { flow: FlowId, rank: SessionRank, names: Vec<String> },
+    /// is absent for this session. With `is_sole_home`, the relay passes the claim on to the other home.
+    Claim { flow: FlowId, rank: SessionRank, names: Vec<String>, is_sole_home: bool },
     /// Ends this connection's claim. The flow stays open.
     Release { flow: FlowId },
     /// Answered with [`RelayEvent::Accepted`] or [`RelayEvent::Rejected`]. Idempotent.

@@ -115,7 +115,12 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
     client
         .requests
         .send_item(
-            ClientRequest::Claim { flow, rank: client.create_rank(), names: Vec::new() },
+            ClientRequest::Claim {
+                flow,
+                rank: client.create_rank(),
+                names: Vec::new(),
+                is_sole_home: false,
+            },
             Priority::Normal,
         )
         .unwrap();

@@ -24,9 +24,9 @@ impl From<ClientRequest> for proto::Request {
                 request: request.0,
                 kind: Some(operation.into()),
             }),
-            ClientRequest::Claim { flow, rank, names } => {
+            ClientRequest::Claim { flow, rank, names, is_sole_home } => {
                 let (session, started_ns, rank) = encode_rank(rank);
-                Kind::Claim(Claim { flow: flow.0, session, started_ns, rank, names })
+                Kind::Claim(Claim { flow: flow.0, session, started_ns, rank, names, is_sole_home })
             }
             ClientRequest::GetEndpointKey => Kind::GetEndpointKey(proto::Empty {}),
             ClientRequest::ConfirmPause { length_ns } => Kind::ConfirmPause(length_ns),
@@ -66,9 +66,9 @@ impl TryFrom<proto::Request> for ClientRequest {
                 request: RequestId(operation.request),
                 operation: require_field(operation.kind, "Operation.kind")?.try_into()?,
             },
-            Kind::Claim(Claim { flow, session, started_ns, rank, names }) => {
+            Kind::Claim(Claim { flow, session, started_ns, rank, names, is_sole_home }) => {
                 let rank = decode_rank(session, started_ns, rank);
-                Self::Claim { flow: FlowId(flow), rank, names }
+                Self::Claim { flow: FlowId(flow), rank, names, is_sole_home }
             }
             Kind::GetEndpointKey(_) => Self::GetEndpointKey,
             Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },

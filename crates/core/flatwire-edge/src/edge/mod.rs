@@ -148,6 +148,7 @@ impl Edge {
                 context.reachable_relays = None;
                 self.operations.handle_link_state(context, now_ns);
                 egress.handle_link_state(now_ns);
+                ingress.claim_reports.schedule_reports(now_ns);
                 ingress.report_all_statuses(context, now_ns);
             }
             EdgeInput::PeerMessage { peer, body } => match decode(&body) {
@@ -169,6 +170,9 @@ impl Edge {
                 Some(PeerMessage::FlowReport { token, flow, is_closed }) => {
                     self.operations.handle_flow_report(context, ingress, token, flow, is_closed)
                 }
+                Some(PeerMessage::Claims(claims)) => {
+                    ingress.handle_claim_reports(context, now_ns, peer, claims)
+                }
                 Some(PeerMessage::Receivers(mut sessions)) => {
                     sessions.retain(|&(endpoint, _)| context.is_home(endpoint, peer));
                     if context.advertised_receivers.update_sessions(now_ns, peer, sessions) {
@@ -189,6 +193,7 @@ impl Edge {
     /// Takes the sorted list of the restarted relays that cannot deliver yet. Routes that end at one
     /// are out of service.
     pub fn handle_starting_relays(&mut self, now_ns: u64, relays: Arc<[RelayId]>) {
+        self.egress.handle_starting_relays(&self.context, now_ns, &relays);
         self.context.set_starting_relays(relays);
         self.ingress.schedule_key_retry(now_ns);
         self.ingress.report_all_statuses(&mut self.context, now_ns);
@@ -325,8 +330,11 @@ impl Edge {
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }
-            ClientRequest::Claim { flow, rank, names } => {
-                ingress.handle_claim(context, now_ns, client, flow, rank, &names)?
+            ClientRequest::Claim { flow, rank, names, is_sole_home } => {
+                ingress.handle_claim(context, now_ns, client, flow, rank, &names)?;
+                if is_sole_home {
+                    ingress.claim_reports.add_claim(context, now_ns, (flow, client.endpoint));
+                }
             }
             // Only the relay's event log reads it.
             ClientRequest::ReportRejection { .. } | ClientRequest::ReportOutcome(_) => {}

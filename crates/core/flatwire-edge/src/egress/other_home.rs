@@ -25,6 +25,9 @@ pub(super) struct HomeChecks {
     endpoints: BTreeSet<EndpointId>,
     /// Those whose receiver knows that this relay has no path to the other home.
     notified_endpoints: BTreeSet<EndpointId>,
+    /// The latest session that each endpoint's other home has named, and since when. It is removed
+    /// once that home serves no other session than this relay's.
+    other_sessions: BTreeMap<EndpointId, (u64, u64)>,
     query_ns: Option<u64>,
 }
 
@@ -33,6 +36,14 @@ impl HomeChecks {
         self.endpoints.insert(endpoint);
         self.notified_endpoints.remove(&endpoint);
         self.schedule_queries(now_ns);
+    }
+
+    /// Returns whether the other home has named another session since the start of `rank`, which may
+    /// thus have been replaced without its knowledge.
+    pub(crate) fn has_later_rival(&self, endpoint: EndpointId, rank: SessionRank) -> bool {
+        self.other_sessions.get(&endpoint).is_some_and(|&(session, named_ns)| {
+            session != rank.session && rank.started_ns < named_ns as i64
+        })
     }
 
     /// Repeats the unfinished checks soon.
@@ -48,6 +59,22 @@ impl HomeChecks {
 }
 
 impl Egress {
+    /// Names this relay's receivers again to the other homes among `relays` that have just restarted.
+    pub(crate) fn handle_starting_relays(
+        &mut self,
+        context: &Context,
+        now_ns: u64,
+        relays: &[RelayId],
+    ) {
+        let has_restarted =
+            |peer| relays.contains(&peer) && !context.starting_relays.contains(&peer);
+        for &endpoint in self.subscriptions.keys() {
+            if context.find_other_home(endpoint).is_some_and(has_restarted) {
+                self.home_checks.schedule_check(now_ns, endpoint);
+            }
+        }
+    }
+
     pub(super) fn send_due_queries(&mut self, context: &mut Context, now_ns: u64) {
         if self.home_checks.query_ns.take_if(|query_ns| *query_ns <= now_ns).is_none() {
             return;
@@ -117,6 +144,7 @@ impl Egress {
             OtherReceiver::Absent { .. } if sent_ns < subscription.check_start_ns => {}
             OtherReceiver::Absent { idle_ns } => {
                 self.home_checks.endpoints.remove(&endpoint);
+                self.home_checks.other_sessions.remove(&endpoint);
                 self.finish_check(context, now_ns, endpoint, now_ns.saturating_sub(idle_ns));
             }
             OtherReceiver::Connected(mut rival) => {
@@ -140,6 +168,10 @@ impl Egress {
         endpoint: EndpointId,
         session: u64,
     ) -> OtherReceiver {
+        let named = self.home_checks.other_sessions.entry(endpoint).or_insert((session, now_ns));
+        if named.0 != session {
+            *named = (session, now_ns);
+        }
         let connected_ns = match self.subscriptions.get_mut(&endpoint) {
             None => context.boot_ns,
             Some(own) if own.rank.session == session => own.exclusive_ns,

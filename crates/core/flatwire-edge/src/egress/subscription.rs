@@ -84,7 +84,7 @@ impl Egress {
         mut rank: SessionRank,
     ) {
         rank.started_ns = rank.started_ns.min(now_ns as i64);
-        let mut has_rival = false;
+        let mut has_rival = self.home_checks.has_later_rival(client.endpoint, rank);
         let exclusive_ns = match self.subscriptions.get_mut(&client.endpoint) {
             None => context.boot_ns,
             Some(current) if current.rank.session == rank.session => {
@@ -95,7 +95,7 @@ impl Egress {
                 {
                     return;
                 }
-                (rank, has_rival) = (current.rank, current.has_rival);
+                (rank, has_rival) = (current.rank, has_rival || current.has_rival);
                 current.exclusive_ns
             }
             Some(current) if current.rank.outranks(rank) => {

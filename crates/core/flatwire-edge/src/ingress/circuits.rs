@@ -1,6 +1,6 @@
 //! The methods of [`Ingress`] that attach a client to a circuit without a planner.
 
-use flatwire_flow::api::{RelayEvent, SessionRank};
+use flatwire_flow::api::SessionRank;
 use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant};
 
 use super::Ingress;
@@ -56,16 +56,8 @@ impl Ingress {
         if let Some(&(_, rival)) = rivals.iter().find(|(_, rival)| rival.outranks(rank)) {
             return Some(rival);
         }
-        for (flow, rival) in rivals {
-            let mut claim = self.take_claim((flow, client.endpoint))?;
-            if let Some(previous) = claim.connection {
-                context.send_event(
-                    previous,
-                    RelayEvent::SenderFenced { flow, rival: rank.to_rival(rival) },
-                );
-            }
-            claim.replace_session(rank, client.connection);
-            self.claims.insert((flow, client.endpoint), claim);
+        for (flow, _) in rivals {
+            self.fence_claim(context, (flow, client.endpoint), rank, client.connection);
         }
         None
     }

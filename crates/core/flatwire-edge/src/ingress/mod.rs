@@ -5,6 +5,7 @@ mod claim;
 mod copies;
 mod fallback;
 mod flow;
+mod other_home;
 mod route;
 mod session;
 mod status;
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 
 use self::claim::Claim;
 use self::flow::IngressFlow;
+use self::other_home::ClaimReports;
 pub(crate) use self::route::LocalFragment;
 use self::status::Scan;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
@@ -44,6 +46,7 @@ pub(crate) struct Ingress {
     /// The ends of restart drains and of the retention of removed flows.
     timeouts: BTreeSet<(u64, FlowId)>,
     scan: Scan,
+    pub claim_reports: ClaimReports,
     /// Fragments for this relay's own egress.
     pub local_fragments: Vec<LocalFragment>,
 }
@@ -126,6 +129,7 @@ impl Ingress {
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         context.release_records(now_ns);
         self.advance_scan(context, now_ns);
+        self.send_due_reports(context, now_ns);
         let due = self.timeouts.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true);
         for (_, id) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
             let Some(flow) = self.flows.get(&id) else { continue };
@@ -139,7 +143,11 @@ impl Ingress {
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let timeout_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
-        timeout_ns.into_iter().chain(self.scan.poll_timeout()).min()
+        timeout_ns
+            .into_iter()
+            .chain(self.scan.poll_timeout())
+            .chain(self.claim_reports.poll_timeout())
+            .min()
     }
 
     fn delete_flow(&mut self, grant: &Grant) {
@@ -152,6 +160,7 @@ impl Ingress {
     /// Removes a claim from both indices.
     fn take_claim(&mut self, key: ClaimKey) -> Option<Box<Claim>> {
         let claim = self.claims.remove(&key)?;
+        self.claim_reports.remove_claim(key);
         if let Some(flows) =
             claim.connection.and_then(|connection| self.connection_claims.get_mut(&connection))
         {

@@ -126,6 +126,7 @@ fn third_sender_does_not_overtake_the_first() {
 #[test]
 fn senders_without_a_common_home_cause_no_reordering() {
     let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&PARTITION_LINKS);
     harness.disconnect(SENDER, 1);
     let sender = harness.start_sender();
     harness.disconnect(sender, 0);

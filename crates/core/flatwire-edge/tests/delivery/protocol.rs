@@ -39,8 +39,13 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         payload: "raw".into(),
     });
     let rank = SessionRank { generation: 0, session: 1, started_ns: i64::MAX };
-    std::iter::once(ClientRequest::Claim { flow: FLOW, rank, names: Vec::new() })
-        .chain(messages.map(ClientRequest::Send))
+    std::iter::once(ClientRequest::Claim {
+        flow: FLOW,
+        rank,
+        names: Vec::new(),
+        is_sole_home: false,
+    })
+    .chain(messages.map(ClientRequest::Send))
 }
 
 #[test]

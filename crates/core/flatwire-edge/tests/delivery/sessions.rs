@@ -1,9 +1,10 @@
 //! All homes agree on one order of an endpoint's senders, and of its receivers.
 
+use flatwire_control::EdgeInput;
 use flatwire_edge::ConnectionId;
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::Outcome::Confirmed;
-use flatwire_model::FlowState;
+use flatwire_model::{FlowState, RelayId};
 use rand::RngExt;
 
 use crate::harness::*;
@@ -160,9 +161,6 @@ fn replaced_sender_still_gets_its_receipts() {
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
 }
 
-/// Separates relays 0 and 2 from the others.
-const PARTITION_LINKS: [(u16, u16); 6] = [(0, 1), (0, 3), (0, 4), (1, 2), (2, 3), (2, 4)];
-
 /// Leaves [`RECEIVER`] at relay 2, and returns a new receiver at relay 3.
 fn start_rival_receiver(harness: &mut Harness) -> usize {
     harness.disconnect(RECEIVER, 1);
@@ -282,4 +280,53 @@ fn receiver_at_an_isolated_home_waits_for_the_exchange_with_the_other() {
     send_trips(&mut harness, 150);
     assert!(!is_receiving(&harness, RECEIVER) && !harness.get_payloads(successor).is_empty());
     assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0);
+}
+
+#[test]
+fn receiver_that_returns_to_a_home_without_its_record_takes_nothing_from_its_successor() {
+    for restarts_after_successor in [false, true] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.restart_relay(2);
+        (0..2).for_each(|home_index| harness.disconnect(RECEIVER, home_index));
+        let successor = start_rival_receiver(&mut harness);
+        harness.run_ms(2_000);
+        if restarts_after_successor {
+            harness.restart_relay(2);
+            [RECEIVER, successor].into_iter().for_each(|client| harness.disconnect(client, 0));
+            harness.broadcast_control(EdgeInput::StartingRelays([RelayId(2)].into()));
+            harness.broadcast_control(EdgeInput::StartingRelays([].into()));
+            harness.run_ms(2_000);
+        }
+        harness.reconnect(RECEIVER, 0);
+        harness.run_ms(1);
+        send_trips(&mut harness, 30);
+        assert!(harness.get_payloads(RECEIVER).is_empty(), "{restarts_after_successor}");
+        assert!(!is_receiving(&harness, RECEIVER) && is_receiving(&harness, successor));
+    }
+}
+
+#[test]
+fn sender_is_fenced_by_a_successor_at_its_other_home() {
+    for seed in 0..16 {
+        let mut harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
+        let (is_partitioned, returns_later) = (seed & 1 == 1, seed & 2 == 2);
+        harness.set_down_links(if is_partitioned { &PARTITION_LINKS } else { &[] });
+        harness.disconnect(SENDER, 1);
+        if returns_later {
+            harness.restart_relay(0);
+            harness.disconnect(SENDER, 0);
+        }
+        let successor = harness.start_sender();
+        harness.disconnect(successor, 0);
+        harness.run_ms(200);
+        harness.set_down_links(&[]);
+        if returns_later {
+            harness.reconnect(SENDER, 0);
+        }
+        harness.run_ms(200);
+        assert!(harness.send(SENDER, "old").is_err(), "seed {seed}");
+        harness.send(successor, "new").unwrap();
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(successor), [Confirmed], "seed {seed}");
+    }
 }

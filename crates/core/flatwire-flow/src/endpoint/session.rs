@@ -95,7 +95,12 @@ impl Session {
     pub(crate) fn send_claim(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         let (flow, rank) = (self.info.flow, self.rank.to_relay_rank(offset));
         let names = std::iter::once(&self.info.name).chain(&self.info.spec.destinations);
-        let request = ClientRequest::Claim { flow, rank, names: names.cloned().collect() };
+        let is_sole_home = (0..context.homes.len()).any(|index| {
+            index != home_index
+                && !(context.is_responsive(index) && context.get_offset(index).is_some())
+        });
+        let request =
+            ClientRequest::Claim { flow, rank, names: names.cloned().collect(), is_sole_home };
         context.send_flow_request(home_index, self.info.spec.class, request);
     }
 

@@ -5,6 +5,9 @@ use flatwire_model::*;
 pub(crate) const RELAY_COUNT: usize = 5;
 pub(crate) const FLOW: FlowId = FlowId(7);
 pub(crate) const BOUND_MS: u64 = 40;
+/// Separates relays 0 and 2 from the others.
+pub(crate) const PARTITION_LINKS: [(u16, u16); 6] =
+    [(0, 1), (0, 3), (0, 4), (1, 2), (2, 3), (2, 4)];
 
 pub(crate) fn build_network() -> Network {
     let mut network = Network::default();

@@ -1,0 +1,116 @@
+//! Fences a sender whose rival reaches only the endpoint's other home.
+//!
+//! A home reports each claim that its client could not also make at the other home. That one fences
+//! its own sender if the reported one outranks it, and otherwise reports it in turn.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_flow::api::{RelayEvent, SessionRank};
+use flatwire_model::{NS_PER_MS, RelayId};
+
+use super::{ClaimKey, Ingress};
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::peer::{MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+
+/// How long a report waits for those of other flows.
+const REPORT_DELAY_NS: u64 = 5 * NS_PER_MS;
+/// The interval between the messages of a longer list, which must leave capacity for receipts.
+const REPORT_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+
+/// The claims that each other home has yet to learn of.
+#[derive(Default)]
+pub(crate) struct ClaimReports {
+    keys: BTreeMap<RelayId, BTreeSet<ClaimKey>>,
+    send_ns: Option<u64>,
+}
+
+impl ClaimReports {
+    pub(crate) fn add_claim(&mut self, context: &Context, now_ns: u64, key: ClaimKey) {
+        if let Some(peer) = context.find_other_home(key.1) {
+            self.keys.entry(peer).or_default().insert(key);
+            self.schedule_reports(now_ns);
+        }
+    }
+
+    pub(super) fn remove_claim(&mut self, key: ClaimKey) {
+        self.keys.values_mut().for_each(|keys| _ = keys.remove(&key));
+    }
+
+    /// Sends the waiting reports soon, to the homes that are reachable then.
+    pub(crate) fn schedule_reports(&mut self, now_ns: u64) {
+        if !self.keys.is_empty() {
+            self.send_ns.get_or_insert(now_ns + REPORT_DELAY_NS);
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<u64> {
+        self.send_ns
+    }
+}
+
+impl Ingress {
+    pub(super) fn send_due_reports(&mut self, context: &mut Context, now_ns: u64) {
+        let ClaimReports { keys, send_ns } = &mut self.claim_reports;
+        if send_ns.take_if(|send_ns| *send_ns <= now_ns).is_none() {
+            return;
+        }
+        keys.retain(|_, keys| !keys.is_empty());
+        for (&peer, keys) in keys {
+            if !context.can_reach_relay(peer) {
+                continue;
+            }
+            let batch = std::iter::from_fn(|| keys.pop_first()).take(MAX_MESSAGE_SESSION_COUNT);
+            let claims = Vec::from_iter(batch.filter_map(|key| {
+                let claim =
+                    self.claims.get(&key).filter(|claim| claim.reported_status.is_some())?;
+                let started_ns = claim.rank.started_ns.saturating_sub_unsigned(now_ns);
+                Some((key, SessionRank { started_ns, ..claim.rank }))
+            }));
+            if !claims.is_empty() {
+                context.outputs.push_back(PeerMessage::Claims(claims).to_output(peer));
+            }
+            if !keys.is_empty() {
+                *send_ns = Some(now_ns + REPORT_INTERVAL_NS);
+            }
+        }
+    }
+
+    pub(crate) fn handle_claim_reports(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        peer: RelayId,
+        claims: Vec<(ClaimKey, SessionRank)>,
+    ) {
+        for (key, mut rival) in claims {
+            let Some(own) = self.claims.get(&key) else { continue };
+            if own.rank.session == rival.session || !context.is_home(key.1, peer) {
+                continue;
+            }
+            rival.started_ns = rival.started_ns.min(0).saturating_add_unsigned(now_ns);
+            if rival.outranks(own.rank) {
+                self.fence_claim(context, key, rival, own.latest_connection);
+            } else {
+                self.claim_reports.add_claim(context, now_ns, key);
+            }
+        }
+    }
+
+    /// Passes the claim of `key` to `winner`, which may resume it from `connection` or a later one.
+    pub(super) fn fence_claim(
+        &mut self,
+        context: &mut Context,
+        key: ClaimKey,
+        winner: SessionRank,
+        connection: ConnectionId,
+    ) {
+        let Some(mut claim) = self.take_claim(key) else { return };
+        if let Some(previous) = claim.connection {
+            let rival = winner.to_rival(claim.rank);
+            context.send_event(previous, RelayEvent::SenderFenced { flow: key.0, rival });
+        }
+        claim.replace_session(winner, connection);
+        self.claims.insert(key, claim);
+    }
+}

@@ -1,0 +1,17 @@
+# M8: senders at different homes did not fence each other
+
+**Found by** a model tester.
+
+**How it showed.** The old sender reached only one home, and the new one only the other. Both stayed active, and half of the new one's trips were `not_delivered`.
+
+**Cause.** Claims were compared only within a relay.
+
+**Fix.** A claim states that the client cannot also make it at its other home. The relay then passes it on, when the homes have a path. The other home fences its sender, or answers with that one's claim.
+
+**Test.** `sender_is_fenced_by_a_successor_at_its_other_home`.
+
+**Cost.** An API field, and about 30 bytes of control traffic for each such claim.
+
+**Rejected.** Passing on every claim needs no field and covers clients of 0.5.0, but adds two control messages to each setup of a storm.
+
+**Limit.** A claim is not passed on if the client's other home fell silent less than 400 ms before it. Such a claim fences only once the client reaches that home.
