@@ -12,4 +12,6 @@ A repair of such a flow keeps its ingress if any route from there fits, so the l
 
 **Cost.** The API field `is_sole_home`; clients of 0.5.0 keep the bug. A repair may take a longer route, and searches twice if the ingress has none.
 
-**Limit.** A flow does not follow a sender that loses its ingress later, or return after a repair has had to leave it. It then reports `down`, and a close and an open move it.
+**Still open.** A flow does not follow a sender that loses its ingress later, or return after a repair has had to leave it. It then reports `down`, and a close and an open move it.
+A model tester showed that a stall of 0.5 s is enough (Q4). The ledger, or a report of the ingress to the leader, would have to name the home.
+`unprotected_flow_returns_to_the_sole_home_of_its_sender` is the expected failure.

@@ -58,6 +58,11 @@ impl AdvertisedReceivers {
             && self.get_session(endpoint, egress).is_some_and(|own| own.session != receiver.session)
     }
 
+    /// Removes the advertisements of `egress`, which has restarted and cannot withdraw them.
+    pub(crate) fn remove_egress(&mut self, egress: RelayId) {
+        self.sessions.retain(|&(_, relay), _| relay != egress);
+    }
+
     /// Returns whether an advertisement has expired.
     pub(crate) fn remove_expired(&mut self, now_ns: u64) -> bool {
         if now_ns < self.expiry_check_ns {

@@ -136,11 +136,12 @@ impl Context {
             .map_or(&[], |endpoint| &endpoint.home_relays)
     }
 
-    /// A relay that enters the list has lost its keys.
+    /// A relay that enters the list has lost its keys and receivers.
     pub(crate) fn set_starting_relays(&mut self, relays: Arc<[RelayId]>) {
         for &peer in relays.iter() {
             if !self.is_starting(peer) {
                 self.keys.invalidate_send_key(peer);
+                self.advertised_receivers.remove_egress(peer);
             }
         }
         self.starting_relays = relays;

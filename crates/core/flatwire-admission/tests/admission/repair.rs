@@ -259,3 +259,15 @@ fn unprotected_flow_is_refused_if_its_sender_reaches_only_a_draining_home() {
     let result = find_placement_from(&ledger, &Outages::default(), &spec, Some(RelayId(0)));
     assert!(matches!(result, Err(Refusal::HomeUnavailable { .. })), "{result:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue C9")]
+fn unprotected_flow_returns_to_the_sole_home_of_its_sender() {
+    let (network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
+    let mut ledger = create_ledger(&network);
+    let placement = find_placement_from(&ledger, &Outages::default(), &spec, Some(RelayId(0)));
+    let mut grant = placement.unwrap().into_grant(FlowId(1), "flow".into(), spec);
+    apply_repair(&mut ledger, &[0], &mut grant);
+    apply_repair(&mut ledger, &[], &mut grant);
+    assert_eq!(grant.legs[0].routes[0].ingress, RelayId(0), "known issue C9");
+}

@@ -6,8 +6,8 @@ mod lookahead;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, decode};
+use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_crypto::PrivateKey;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
 use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId};
@@ -183,6 +183,9 @@ impl Edge {
             },
             EdgeInput::PeerBacklog { peer, has_backlog } => egress.set_backlog(peer, has_backlog),
             EdgeInput::Key(event) => {
+                if let KeyEvent::SendKeyInvalidated { peer } = event {
+                    context.advertised_receivers.remove_egress(peer);
+                }
                 if context.keys.handle_event(event) {
                     ingress.report_all_statuses(context, now_ns);
                 }

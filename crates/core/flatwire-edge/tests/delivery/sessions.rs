@@ -1,6 +1,6 @@
 //! All homes agree on one order of an endpoint's senders, and of its receivers.
 
-use flatwire_control::EdgeInput;
+use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::ConnectionId;
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::Outcome::Confirmed;
@@ -328,5 +328,29 @@ fn sender_is_fenced_by_a_successor_at_its_other_home() {
         harness.send(successor, "new").unwrap();
         harness.run_until_outcomes();
         assert_eq!(harness.get_outcomes(successor), [Confirmed], "seed {seed}");
+    }
+}
+
+#[test]
+fn restart_of_a_home_removes_its_advertisements() {
+    let peer = RelayId(3);
+    for notice in [
+        EdgeInput::StartingRelays([peer].into()),
+        EdgeInput::Key(KeyEvent::SendKeyInvalidated { peer }),
+    ] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.has_wall_clock = true;
+        harness.set_down_links(&PARTITION_LINKS);
+        let successor = start_rival_receiver(&mut harness);
+        harness.run_ms(1_000);
+        harness.crash_client(successor);
+        harness.crash_relay(3);
+        harness.broadcast_control(notice);
+        harness.restart_relay(3);
+        harness.disconnect(RECEIVER, 1);
+        harness.broadcast_control(EdgeInput::StartingRelays([].into()));
+        send_trips(&mut harness, 20);
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 20]);
     }
 }
