@@ -15,3 +15,7 @@ holds each burst by deadline and releases it at the link's rate, so no trip wait
 empties the ring; it has no masking then.
 
 **Rejected.** A limit in the pacer alone makes trips wait behind a burst. Holding records until their nominal start paces nothing if the spacing is 0.
+
+**Still open: the leak test's power.** `audit capture` reported this leak in 2 of 5 captures of release 0.5.0, of 60 blocks each. Two added features were tried on the same captures: the largest mean
+delay of 4 to 32 consecutive slots against the window's median, and of 4 to 16 against a running median. Each left the count at 2 of 5, with no report on two controls and two captures of 0.6.0, so neither was kept.
+The tester's single statistic reached p ≤ 0.015 in all five; the correction over hundreds of features probably takes that power.

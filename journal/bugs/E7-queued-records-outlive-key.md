@@ -12,3 +12,5 @@ records could be queued for 4 s.
 **Test.** `repeated_handshakes_remove_no_key_whose_messages_may_be_queued`.
 
 **Cost.** Up to 32 sessions with a peer in place of 3, until the next handshake after that time.
+
+**Rekeys on real processes.** A build whose limits were lowered from 6 hours and 2³⁰ nonces to 2 s and 300 nonces confirmed all 5,443 messages of one unprotected flow in 25 s.
