@@ -41,14 +41,21 @@ async fn run_with_file(ring: &Ring, relay: usize, arguments: &str, file: &Path) 
     run_in_background(command).await
 }
 
-/// Repeats `flatwire publish FILE` at `relay` until it exits 0. During a host stall, links and planners
-/// are out of service, and the version is refused or unanswered.
+/// Returns whether a publication failed for a cause that a host stall gives, since that takes links and
+/// planners out of service.
+fn may_follow_stall(result: &CommandResult) -> bool {
+    let causes = ["no planner leader answered", "lose their majority", "cannot reach relay"];
+    result.exit_code == 2 && causes.iter().any(|cause| result.stderr.contains(cause))
+}
+
+/// Runs `flatwire publish FILE` at `relay`, and expects exit status 0.
 pub(crate) async fn publish_file(ring: &Ring, relay: usize, file: &Path) {
-    retry_until_ok(async || {
+    let result = retry_until_ok(async || {
         let result = run_with_file(ring, relay, "publish", file).await;
-        if result.exit_code == 0 { Ok(()) } else { Err(result) }
+        if may_follow_stall(&result) { Err(result) } else { Ok(result) }
     })
     .await;
+    assert_eq!(result.exit_code, 0, "{result:?}");
 }
 
 pub(crate) async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
@@ -61,11 +68,11 @@ pub(crate) async fn assert_refused(
     apply_change: impl FnOnce(&mut Network),
 ) {
     let file = write_next_version(ring, apply_change).await;
-    // A host stall can add an earlier cause.
     retry_until_ok(async || {
         let result = run_with_file(ring, 2, "publish", &file).await;
-        assert_eq!(result.exit_code, 2, "{result:?}");
-        result.stderr.contains(expected).then_some(()).ok_or(result)
+        let is_expected = result.exit_code == 2 && result.stderr.contains(expected);
+        assert!(is_expected || may_follow_stall(&result), "{result:?}");
+        is_expected.then_some(()).ok_or(result)
     })
     .await;
 }
