@@ -6,4 +6,4 @@
 - **Fix.** The proof keeps the ledger's rank. A later version then wins by its number, and the leader adopts it. Only a version that conflicts
   with the file makes the leader raise the rank.
 - **Test.** `restore_with_an_old_file_that_changes_the_planners_keeps_the_later_versions`.
-- **Cost.** If the relays' rank has grown since the backup, a replacement of planners needs the local relay to run during `restore`.
+- **Cost.** It caused Q5.

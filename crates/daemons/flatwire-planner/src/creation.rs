@@ -8,7 +8,7 @@ use flatwire_model::PublicKey;
 
 use crate::clock::Clock;
 use crate::ledger::network_update::format_flow;
-use crate::network_sync::load_planner_key;
+use crate::network_sync::{is_planner_replacement, load_planner_key};
 use crate::{Backup, LedgerState, PlannerError, Storage, epoch};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,10 +101,7 @@ fn certify_planner_replacement(
 ) -> Result<Option<SignedNetwork>, PlannerError> {
     let installed = config.node.read_installed_network()?;
     let (known, proposed) = (state.get_committed_network(), installed.get_network());
-    if installed.get_commit_proof().is_some()
-        || proposed.version <= known.version
-        || proposed.planners == known.planners
-    {
+    if !is_planner_replacement(&installed, known) {
         return Ok(None);
     }
     installed.check_successor(known)?;

@@ -101,7 +101,10 @@ async fn serve_version(
                 send_backup(&planner, stream);
                 Adoption::Ignore
             }
-            Ok(()) = sync.from_relay.changed() => sync.adopt_relay_version(),
+            Ok(()) = sync.from_relay.changed() => {
+                let adoption = storage.is_newly_restored()?.then(|| sync.raise_replacement_rank(id));
+                adoption.flatten().unwrap_or_else(|| sync.adopt_relay_version())
+            }
             () = tokio::time::sleep(STATUS_INTERVAL) => sync.certify_ledger_version(&planner, id),
         };
         update_status(&planner, status_file, &mut status)?;

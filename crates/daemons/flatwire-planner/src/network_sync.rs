@@ -19,6 +19,14 @@ pub(crate) fn load_planner_key(
     Ok(config.load_key(entry.public_key)?)
 }
 
+/// Returns whether `installed` is an uncommitted version after `known` that changes the planners.
+pub(crate) fn is_planner_replacement(installed: &SignedNetwork, known: &Network) -> bool {
+    let proposed = installed.get_network();
+    installed.get_commit_proof().is_none()
+        && proposed.version > known.version
+        && proposed.planners != known.planners
+}
+
 /// The network version of a planner process.
 pub(crate) struct NetworkSync {
     config: NodeConfig,
@@ -65,6 +73,22 @@ impl NetworkSync {
                 Adoption::Ignore
             }
         }
+    }
+
+    /// Gives a replacement of planners the rank of the relay's version, as `restore` does if the relay runs.
+    pub(crate) fn raise_replacement_rank(&mut self, id: PlannerId) -> Option<Adoption> {
+        let committed = self.from_relay.borrow().clone()?;
+        let rank = committed.get_commit_order()?.rank;
+        let installed = self.config.read_installed_network().ok()?;
+        if rank <= self.current.get_commit_order()?.rank
+            || installed.get_network() != self.current.get_network()
+            || !is_planner_replacement(&installed, committed.get_network())
+        {
+            return None;
+        }
+        installed.check_successor(committed.get_network()).ok()?;
+        let key = load_planner_key(&self.config, installed.get_network(), id).ok()?;
+        Some(self.adopt_version(installed.certify_commit(rank, &key).ok()?, Adoption::Confirm))
     }
 
     /// Signs the commit proof of the ledger's version once, and adopts that version.

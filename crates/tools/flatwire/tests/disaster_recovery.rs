@@ -332,3 +332,35 @@ async fn ledger_without_a_backup_closes_the_flows_and_admits_new_ones() {
         assert_flow_opens(&ring, "new").await;
     }
 }
+
+#[tokio::test]
+async fn second_restore_with_a_stopped_relay_replaces_the_planners() {
+    let mut ring = start_with_planners(3).await;
+    run_planner_command(&ring, "backup backup").await;
+    (0..3).for_each(|index| wipe_planner(&mut ring, index));
+    run_planner_command(&ring, "restore backup").await;
+    (0..3).for_each(|index| ring.restart_planner_at(index, ""));
+    wait_for_voters(&ring, &["planner", "p1", "p2"]).await;
+    // This version has a higher rank than the backup's.
+    publish_change(&ring, add_endpoint("later")).await;
+    wait_for_version(&ring, 0, 2).await;
+
+    (0..3).for_each(|index| wipe_planner(&mut ring, index));
+    let next = write_next_version(&ring, |network| {
+        for (planner, files) in network.planners.iter_mut().zip(&ring.deployment.planners) {
+            fs::remove_file(files.config.node.key_directory.join("node.key")).unwrap();
+            planner.public_key = create_key(&files.config.node);
+        }
+    });
+    fs::copy(next.await, &ring.deployment.network_file).unwrap();
+    ring.relays[0] = None;
+    run_planner_command(&ring, "restore backup").await;
+    ring.restart_relay(0);
+    ring.restart_planner();
+    for index in 1..3 {
+        wait_for_version(&ring, index, 3).await;
+        ring.restart_planner_at(index, "");
+    }
+    wait_for_ledger_version(&ring, 3).await;
+    assert_flow_opens(&ring, "trip").await;
+}
