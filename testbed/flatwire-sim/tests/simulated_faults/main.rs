@@ -6,6 +6,7 @@ mod clients;
 mod copies;
 mod grid;
 mod links;
+mod missed_repairs;
 mod planners;
 mod plans;
 mod planted;

@@ -231,3 +231,21 @@ fn other_classes_have_a_copy_while_their_egress_has_no_receiver() {
     send_series(&mut harness);
     assert!(harness.copies.is_empty());
 }
+
+/// The restarted egress 2 has a grant without the route of ingress 0, and learns that route from its
+/// first booked record. The receiver has acknowledged the spare copy by then.
+#[test]
+fn copy_that_precedes_the_first_record_of_an_unknown_route_is_confirmed() {
+    let build_version =
+        |path| build_grant("dual_source", vec![("dual_sink", vec![build_route(&[path])])]);
+    let mut harness = start_with_copies(build_version(&[0, 2]));
+    harness.grant = Grant { version: 2, ..build_version(&[1, 3]) }.into();
+    harness.restart_relay(2);
+    harness.run_ms(2_000);
+    harness.conditions[0][2].delay_ms = 30;
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(20);
+    assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+}

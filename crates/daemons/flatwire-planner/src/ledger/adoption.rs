@@ -70,6 +70,6 @@ impl LedgerState {
         if grant.legs == legs {
             return Ok(());
         }
-        self.reroute_flow(flow, grant.version, legs, Some(version), released)
+        self.reroute_flow(flow, grant.version, legs, Some(version), false, released)
     }
 }

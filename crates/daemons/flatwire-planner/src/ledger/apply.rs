@@ -97,7 +97,7 @@ impl LedgerState {
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
             Command::Close { flow, close_id } => self.close_flow(*flow, *close_id, &mut released),
             Command::Reroute { flow, version, legs } => {
-                self.reroute_flow(*flow, *version, legs, None, &mut released)
+                self.reroute_flow(*flow, *version, legs, None, batch.is_migrated, &mut released)
             }
             Command::Confirm { flow, revision, relays } => {
                 self.confirm_revision(*flow, *revision, relays, &mut released)
@@ -246,12 +246,16 @@ impl LedgerState {
     }
 
     /// The new grant has `recovered_version`, or else the one after `version`.
+    ///
+    /// A home of a destination keeps the flow until it stops, since an ingress that misses the new
+    /// grant still sends there. With `is_migrated`, it loses the flow with its last route.
     pub(super) fn reroute_flow(
         &mut self,
         flow: FlowId,
         version: u32,
         legs: &[Leg],
         recovered_version: Option<u32>,
+        is_migrated: bool,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let is_current = |record: &&FlowRecord| {
@@ -278,7 +282,14 @@ impl LedgerState {
                 .extend((!routes.is_empty()).then(|| Reservation { grant: grant.clone(), routes }));
         }
 
-        let relays = self.list_holders(&grant);
+        let mut relays = self.list_holders(&grant);
+        if !is_migrated {
+            let get_homes =
+                |leg: &Leg| &self.get_network().get_endpoint(leg.destination).home_relays;
+            let homes = legs.iter().flat_map(get_homes).copied();
+            let holders = homes.filter(|&home| self.relay_flows.contains(&(home, flow)));
+            relays = collect_relays(holders.chain(relays));
+        }
         let record = self.flows.get_mut(flow.0).ok_or(Rejection::Obsolete)?;
         let old_relays = mem::replace(&mut record.relays, relays.clone());
         for &relay in &old_relays {

@@ -125,3 +125,33 @@ fn summary_shows_a_difference_in_routes_alone_and_survives_a_snapshot() {
     });
     assert_ne!(summaries[0], summaries[1]);
 }
+
+#[test]
+fn reroute_keeps_the_old_egress_unless_an_earlier_format_stored_it() {
+    let mut network = Network::clone(&create_network(4, Policy::allow_all()));
+    let (flow, ingress, old_egress) = (FlowId(1), RelayId(0), RelayId(1));
+    let new_egress = network.add_relay("c", network.get_relay(ingress).site).unwrap();
+    network.add_link(Link::new([ingress, new_egress], NS_PER_MS, 1_000_000_000)).unwrap();
+    let destinations = vec![network.add_endpoint("dual", &[old_egress, new_egress]).unwrap()];
+    let (network, spec) = (Arc::new(network), FlowSpec { destinations, ..create_spec() });
+    let [old, new] = [new_egress, old_egress].map(|failed_relay| {
+        let mut outages = Outages::default();
+        outages.relays.insert(failed_relay);
+        find_placement(&Ledger::new(network.clone()), &outages, &spec).unwrap()
+    });
+    let grant = Arc::new(old.into_grant(flow, "flow".into(), spec));
+    for is_migrated in [false, true] {
+        let mut state = LedgerState::new(network.clone());
+        let mut list_holders_after = |commands| {
+            state.apply_batch(Arc::new(Batch { commands, is_migrated, ..Batch::default() }), 0);
+            state.get_flow(flow).unwrap().relays.clone()
+        };
+        let commands = vec![Command::Book(grant.clone()), Command::Activate(flow)];
+        assert_eq!(list_holders_after(commands), [ingress, old_egress]);
+        let holders =
+            list_holders_after(vec![Command::Reroute { flow, version: 1, legs: new.legs.clone() }]);
+        assert!(holders.contains(&new_egress));
+        assert_eq!(holders.contains(&old_egress), !is_migrated);
+        assert_eq!(list_holders_after(vec![Command::Close { flow, close_id: None }]), []);
+    }
+}

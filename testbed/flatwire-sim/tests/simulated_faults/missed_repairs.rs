@@ -1,0 +1,50 @@
+//! An ingress misses the repair of an online flow, and returns while no planner runs.
+
+use flatwire_model::FlowState::Protected;
+use flatwire_model::Protection;
+use flatwire_scenario::FaultAction::*;
+use flatwire_scenario::PlannerTarget;
+
+use crate::circuits::find_grant;
+use crate::grid::{Grid, MEDIUM, MS, finish_checked};
+use crate::results::{get_states, list_unconfirmed_times_ms};
+
+/// While `d0` is cut off, the leader moves an unprotected flow from `d0>f0` to `d1>f1` and crashes.
+/// After the crash of `d1`, only the retired route remains.
+fn assert_delivery_on_retired_route(is_egress_restarted: bool) {
+    let mut grid = Grid::create_ring(MEDIUM, 8.0);
+    grid.add_flow("d", "f", 20).spec.protection = Protection::None;
+    let [d0, f0, d1, f1] = ["d0", "f0", "d1", "f1"].map(|name| grid.get_relay(name));
+    for neighbor in ["c0", "d1", "e0"] {
+        for direction in [grid.get_direction("d0", neighbor), grid.get_direction(neighbor, "d0")] {
+            grid.add_fault(100, SetLossRate(direction, 1.0));
+            grid.add_fault(3_500, SetLossRate(direction, 0.0));
+        }
+    }
+    if is_egress_restarted {
+        grid.add_fault(1_000, CrashRelay(f0));
+        grid.add_fault(1_200, RestartRelay(f0));
+    }
+    grid.add_fault(3_000, CrashPlanner(PlannerTarget::All));
+    grid.add_fault(6_000, CrashRelay(d1));
+    let mut simulation = grid.start_simulation();
+    for (time_ms, expected_relays) in [(50, [d0, f0]), (2_900, [d1, f1])] {
+        simulation.replay_until(time_ms * MS);
+        let grant = find_grant(&simulation, "flow0");
+        let relays = grant.iter_routes().map(|route| [route.ingress, route.egress]);
+        assert_eq!(Vec::from_iter(relays), [expected_relays]);
+    }
+    let result = finish_checked(simulation);
+    assert_eq!(get_states(&result, 0, [6_500]), [Protected]);
+    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&6_500));
+}
+
+#[test]
+fn egress_that_a_repair_left_delivers_for_an_ingress_that_missed_it() {
+    assert_delivery_on_retired_route(false);
+}
+
+#[test]
+fn restarted_egress_delivers_for_an_ingress_that_missed_a_repair() {
+    assert_delivery_on_retired_route(true);
+}
