@@ -17,3 +17,6 @@ attached at a and d, lost 0.5 s of alarms, and then depended on spare copies.
 The leader sees the same state when e returns from a crash, where that repair is owed, and it does not know where clients are attached. A permanent third route
 would serve both cases, but would hold capacity after every such crash, and a circuit's format has two routes. The expected failure is
 `second_homes_on_a_ring_give_protection_and_keep_a_route_between_the_first_homes`.
+
+The sweep's seed 50397 fails its final check with a circuit that stays `degraded` after a new shared-risk group, although a new open would be protected. From its
+topology we infer the same cause, that only a crossed pair exists. The check does not excuse it.

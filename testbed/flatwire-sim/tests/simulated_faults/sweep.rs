@@ -55,3 +55,9 @@ fn fast_clock_costs_no_trip_and_keeps_no_link_out_of_service() {
 fn restore_moves_no_flow_onto_a_removed_link() {
     assert_eq!(simulate_seed(477, None).unwrap().list_failures(), []);
 }
+
+/// In this seed, one end of a link gets the version that removes it before the ingress of `alarm33` does.
+#[test]
+fn removed_link_is_out_of_service_for_a_relay_with_an_earlier_version() {
+    assert_eq!(simulate_seed(50_318, None).unwrap().list_failures(), []);
+}

@@ -192,13 +192,10 @@ impl Flood {
         network: &Network,
         is_match: impl Fn(Option<&Adjacency>) -> bool,
     ) -> u64 {
-        let ports = network.get_relay(self.relay).ports.iter().enumerate();
-        ports
-            .filter(|&(index, &direction)| {
-                network.get_link(direction).state != AdminState::Removed
-                    && is_match(self.adjacencies.get(&PortIndex::from_index(index)))
-            })
-            .fold(0, |mask, (index, _)| mask | 1 << index)
+        // This includes removed links, which a relay with an earlier version would still use.
+        (0..network.get_relay(self.relay).ports.len())
+            .filter(|&index| is_match(self.adjacencies.get(&PortIndex::from_index(index))))
+            .fold(0, |mask, index| mask | 1 << index)
     }
 
     /// Returns the links that either end advertises as down, in increasing order.
@@ -259,7 +256,8 @@ impl Flood {
     }
 }
 
-/// Iterates over the links on those ports of `relay` whose bit is set in `port_mask`.
+/// Iterates over the links on those ports of `relay` whose bit is set in `port_mask`, except
+/// removed ones.
 pub(crate) fn iter_port_links(
     network: &Network,
     relay: RelayId,
@@ -269,5 +267,6 @@ pub(crate) fn iter_port_links(
     let ports = relay.into_iter().flat_map(|relay| relay.ports.iter().enumerate());
     ports
         .filter(move |(index, _)| port_mask >> index & 1 == 1)
+        .filter(|&(_, &direction)| network.get_link(direction).state != AdminState::Removed)
         .map(|(_, direction)| direction.to_link())
 }
