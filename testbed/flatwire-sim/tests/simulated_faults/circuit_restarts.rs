@@ -117,21 +117,41 @@ fn stalls_of_both_homes_in_turn_cost_a_circuit_no_trip() {
     }
 }
 
-#[test]
-fn own_ingress_resumes_when_that_of_the_repair_restarts_without_a_planner() {
+/// The faults of `add_faults` make the leader give a circuit from `d0` a route from `repair_ingress`.
+/// Then the planners crash, and `d1` restarts.
+fn assert_delivery_after_second_home_restart(add_faults: fn(&mut Grid), repair_ingress: &str) {
     let mut grid = Grid::create_ring(MEDIUM, 5.0);
     grid.add_flow("d", "e", 20).spec.protection = Protection::None;
     add_circuits(&mut grid);
     let ingress = grid.get_relay("d1");
-    grid.add_fault(100, PauseRelayMs(grid.get_relay("d0"), 600.0));
+    add_faults(&mut grid);
     grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
     grid.add_fault(3_000, CrashRelay(ingress));
     grid.add_fault(3_200, RestartRelay(ingress));
     let mut simulation = grid.start_simulation();
     assert_ne!(find_grant(&simulation, "flow0").legs[0].routes[0].ingress, ingress);
     simulation.replay_until(1_900 * MS);
-    assert_eq!(find_grant(&simulation, "flow0").legs[0].routes[0].ingress, ingress);
+    assert_eq!(
+        find_grant(&simulation, "flow0").legs[0].routes[0].ingress,
+        grid.get_relay(repair_ingress)
+    );
     let result = finish_checked(simulation);
     assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&4_200));
     assert_eq!(get_states(&result, 0, [4_200]), [Protected]);
+}
+
+#[test]
+fn own_ingress_resumes_when_that_of_the_repair_restarts_without_a_planner() {
+    let add_pause =
+        |grid: &mut Grid| grid.add_fault(100, PauseRelayMs(grid.get_relay("d0"), 600.0));
+    assert_delivery_after_second_home_restart(add_pause, "d1");
+}
+
+#[test]
+fn circuit_that_was_repaired_around_a_cut_outlasts_a_restart_of_the_other_home() {
+    let add_cut = |grid: &mut Grid| {
+        grid.add_fault(100, CutGroup("d0".into()));
+        grid.add_fault(2_100, RestoreGroup("d0".into()));
+    };
+    assert_delivery_after_second_home_restart(add_cut, "d0");
 }
