@@ -23,4 +23,6 @@ to its former ingress, as the second egress of a protected flow does.
 
 **Rejected.** Removing the flow when the retired route is released needs a further revision and commit after each such repair.
 
-**Wrong guess.** A pause does not make an ingress miss a repair: the first form of the test failed with `down`, not with this bug.
+**Wrong guess.** That an ingress cannot get a repair once the planners have stopped. Two earlier forms of the test, one with a paused ingress and one with
+a restarted egress next to it, ended `down`; in the second, a trace showed that the ingress had the new grant. 3 of 7 runs of the tester's dual-homed
+script also ended `down`, and the one event log that was read showed the same. That state is true, since the new grant's ingress has crashed.
