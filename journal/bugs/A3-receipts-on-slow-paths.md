@@ -14,3 +14,4 @@
 
 **Still open.** Receipts have no booking. A reverse path with less than about 20 B/s for each active flow still leaves messages `unconfirmed`; `plan` gives each direction far more.
 A booking would need receipts on fixed routes, and would refuse flows that stored ledgers hold.
+`admitted_flows_get_their_receipts_over_a_slow_reverse_path` is the expected failure: with 600 flows and 7.7 kB/s of cells on each reverse link, 6,411 of 7,200 delivered alarms end `unconfirmed`.

@@ -17,3 +17,7 @@ Beyond those limits, a backlog that starts in a drained socket ends the hold whe
 If one link has an endless backlog and another gets faster, records wait for up to 50 ms, in which the first may show the same fall.
 
 **Rejected.** A limit on the number of held reads is the cause of K1: a backlog that never ends can hide a pause of any length. If every live link has one, the relay still carries no message.
+
+**A test that changed.** The first form of the test of an endless backlog never passed, and its workload and its limit were both changed. It delivered 0 of 200 records, because its budget of one cell
+and its reads at slots gave the second link an endless backlog too, and a relay must then hold everything. With only one such link, the oldest record is 50.2 ms old, so the first limit of 32 ms still fails.
+That wait is `PAUSE_BACKLOG_NS`, in which the other link may show the same fall. A record that left earlier could lack a real pause in its age, so the limit is now that time plus the route's bound.

@@ -143,3 +143,24 @@ fn storm_on_2_mbit_links_delays_no_outcome_and_keeps_the_leader() {
     assert_eq!(result.counters.leader_count, 1);
     assert!(measure_admission_gap_ms(&result, 500) <= 1_000);
 }
+
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn admitted_flows_get_their_receipts_over_a_slow_reverse_path() {
+    let mut grid = Grid::create_line(4, FAST, 3.0);
+    for (sender, receiver) in [("d0", "c0"), ("d1", "c1")] {
+        let link_index = grid.get_direction(sender, receiver).to_link().to_index();
+        grid.scenario.network.links[link_index].schedules[1] =
+            Schedule { cell_bytes: 192, period_us: 25_000, cells_per_slot: 1 };
+    }
+    for _ in 0..600 {
+        let spec = &mut grid.add_flow("c0", "d0", 250).spec;
+        (spec.class, spec.protection) = (FlowClass::Alarm, Protection::None);
+        spec.deadline_ns = 200 * MS;
+    }
+    let result = grid.start_simulation().finish_replay();
+    let alarms = result.history.get_class("alarm");
+    assert!(alarms.conforming_count > 0);
+    assert_eq!(alarms.latency.sample_count, alarms.conforming_count);
+    assert_eq!(alarms.missed_count, 0, "known issue A3");
+}
