@@ -90,7 +90,8 @@ impl Ingress {
             }
             rival.started_ns = rival.started_ns.min(0).saturating_add_unsigned(now_ns);
             if rival.outranks(own.rank) {
-                self.fence_claim(context, key, rival, own.latest_connection);
+                // The rival's connection to this relay is unknown, and may be older than the loser's.
+                self.fence_claim(context, key, rival, ConnectionId(0));
             } else {
                 self.claim_reports.add_claim(context, now_ns, key);
             }

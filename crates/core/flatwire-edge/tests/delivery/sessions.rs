@@ -354,3 +354,43 @@ fn restart_of_a_home_removes_its_advertisements() {
         assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 20]);
     }
 }
+
+#[test]
+fn claim_that_its_report_has_overtaken_takes_effect_on_an_older_connection() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let predecessor = harness.start_sender();
+    harness.run_ms(200);
+    harness.crash_client(predecessor);
+    harness.clients[SENDER].unread_home_index = Some(0);
+    harness.run_ms(1_500);
+    let client = &mut harness.clients[SENDER];
+    client.core.attach_flow(harness.now_ns - client.start_ns, "trip".into());
+    // Each call advances one tick, and the claim follows the reply to the attach.
+    (0..5).for_each(|_| harness.delay_requests(0, 20));
+    harness.run_ms(200);
+    harness.clients[SENDER].unread_home_index = None;
+    harness.run_ms(200);
+    harness.crash_relay(1);
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+}
+
+#[test]
+#[should_panic(expected = "known issue M8")]
+fn sender_whose_home_falls_silent_at_its_claim_fences_the_sender_there() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.has_wall_clock = true;
+    harness.disconnect(SENDER, 1);
+    let successor = harness.start_client(harness.grant.spec.source, false);
+    harness.run_ms(100);
+    let client = &mut harness.clients[successor];
+    client.core.attach_flow(harness.now_ns - client.start_ns, "trip".into());
+    harness.pause_relay(0, 1);
+    harness.run_ms(1);
+    harness.delay_requests(0, 60_000);
+    harness.clients[successor].unread_home_index = Some(0);
+    harness.run_ms(3_000);
+    harness.send(successor, "new").unwrap();
+    assert!(harness.send(SENDER, "old").is_err(), "known issue M8");
+}
