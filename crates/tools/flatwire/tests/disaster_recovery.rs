@@ -222,6 +222,7 @@ async fn planner_on_a_new_host_replaces_a_lost_one_and_votes() {
         if is_another_restarted {
             (0..2).for_each(|index| ring.restart_planner_at(index, "--lost-planner p2"));
         }
+        wait_for_ledger_version(&ring, 1).await;
         let node = &ring.deployment.planners[2].config.node;
         fs::remove_file(node.key_directory.join("node.key")).unwrap();
         publish_change(&ring, |network| {
@@ -341,6 +342,7 @@ async fn second_restore_with_a_stopped_relay_replaces_the_planners() {
     run_planner_command(&ring, "restore backup").await;
     (0..3).for_each(|index| ring.restart_planner_at(index, ""));
     wait_for_voters(&ring, &["planner", "p1", "p2"]).await;
+    wait_for_ledger_version(&ring, 1).await;
     // This version has a higher rank than the backup's.
     publish_change(&ring, add_endpoint("later")).await;
     wait_for_version(&ring, 0, 2).await;

@@ -105,7 +105,7 @@ async fn status_shows_that_the_disks_of_the_followers_stop_admission() {
 
 #[tokio::test(start_paused = true)]
 async fn follower_catches_up_soon_after_its_replies_were_lost() {
-    for outage_s in [15, 35, 50] {
+    for outage_s in [15, 20, 25, 30, 35, 50] {
         let mut cluster = start_cluster(outage_s).await;
         let follower = cluster.list_followers()[0];
         cluster.planner_delays_ms.insert(follower, u64::MAX / 2);

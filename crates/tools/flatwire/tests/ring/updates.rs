@@ -41,21 +41,46 @@ async fn run_with_file(ring: &Ring, relay: usize, arguments: &str, file: &Path) 
     run_in_background(command).await
 }
 
-/// Returns whether a publication failed for a cause that a host stall gives, since that takes links and
-/// planners out of service.
-fn may_follow_stall(result: &CommandResult) -> bool {
-    let causes = ["no planner leader answered", "lose their majority", "cannot reach relay"];
-    result.exit_code == 2 && causes.iter().any(|cause| result.stderr.contains(cause))
+/// Sums the slots that the running relays have skipped, which they do only after a host stall.
+async fn count_skipped_slots(ring: &Ring) -> u64 {
+    let mut slot_count = 0;
+    for index in (0..ring.relays.len()).filter(|&index| ring.relays[index].is_some()) {
+        if let Ok(status) = ring.create_management_client(index).get_status().await {
+            slot_count +=
+                status.links.iter().map(|link| link.statistics.skipped_slots).sum::<u64>();
+        }
+    }
+    slot_count
 }
 
-/// Runs `flatwire publish FILE` at `relay`, and expects exit status 0.
-pub(crate) async fn publish_file(ring: &Ring, relay: usize, file: &Path) {
-    let result = retry_until_ok(async || {
+/// Runs `flatwire publish FILE` at `relay`. It is repeated only after a measured stall, and a refusal
+/// for links or planners that are out of service.
+async fn assert_publication(
+    ring: &Ring,
+    relay: usize,
+    file: &Path,
+    is_expected: impl Fn(&CommandResult) -> bool,
+) {
+    let causes = ["no planner leader answered", "lose their majority", "cannot reach relay"];
+    let mut previous_count = 0;
+    retry_until_ok(async || {
         let result = run_with_file(ring, relay, "publish", file).await;
-        if may_follow_stall(&result) { Err(result) } else { Ok(result) }
+        if is_expected(&result) {
+            return Ok(());
+        }
+        let slot_count = count_skipped_slots(ring).await;
+        let has_stalled = std::mem::replace(&mut previous_count, slot_count) < slot_count;
+        let has_stall_cause = causes.iter().any(|cause| result.stderr.contains(cause));
+        assert!(has_stalled && has_stall_cause && result.exit_code == 2, "{result:?}");
+        // Exceeds the longest hold-down of a link and the election after it.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        Err(result)
     })
     .await;
-    assert_eq!(result.exit_code, 0, "{result:?}");
+}
+
+pub(crate) async fn publish_file(ring: &Ring, relay: usize, file: &Path) {
+    assert_publication(ring, relay, file, |result| result.exit_code == 0).await;
 }
 
 pub(crate) async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
@@ -68,11 +93,8 @@ pub(crate) async fn assert_refused(
     apply_change: impl FnOnce(&mut Network),
 ) {
     let file = write_next_version(ring, apply_change).await;
-    retry_until_ok(async || {
-        let result = run_with_file(ring, 2, "publish", &file).await;
-        let is_expected = result.exit_code == 2 && result.stderr.contains(expected);
-        assert!(is_expected || may_follow_stall(&result), "{result:?}");
-        is_expected.then_some(()).ok_or(result)
+    assert_publication(ring, 2, &file, |result| {
+        result.exit_code == 2 && result.stderr.contains(expected)
     })
     .await;
 }
