@@ -56,8 +56,8 @@ fn application_takes_a_trip_before_the_alarms_that_arrived_earlier() {
     assert_eq!(trips.iter().filter(|record| is_urgent(record)).count(), 2);
 }
 
-#[test]
-fn application_takes_messages_by_expiry_across_flows_and_in_order_within_a_flow() {
+/// Sends "backlog" on a flow with a long bound, to a receiver that takes no messages.
+fn start_with_backlog() -> Harness {
     let mut harness = Harness::start(build_dual_homed_grant());
     let (flow, bound_ns) = (FlowId(100), 50 * harness.grant.bound_ns);
     let grant = Grant { flow, name: "slow".into(), bound_ns, ..(*harness.grant).clone() };
@@ -68,6 +68,27 @@ fn application_takes_messages_by_expiry_across_flows_and_in_order_within_a_flow(
     harness.clients[RECEIVER].is_taking = false;
     let client = &mut harness.clients[SENDER];
     client.core.send(harness.now_ns - client.start_ns, flow, "backlog".into()).unwrap();
+    harness
+}
+
+#[test]
+#[should_panic(expected = "known issue R2")]
+fn overloaded_application_takes_a_message_with_a_long_bound() {
+    let mut harness = start_with_backlog();
+    let mut payloads = Vec::new();
+    for _ in 0..10 {
+        harness.send(SENDER, "storm").unwrap();
+        harness.run_ms(10);
+        let client = &mut harness.clients[RECEIVER];
+        payloads.push(client.core.take_delivery(harness.now_ns - client.start_ns).unwrap().payload);
+        harness.run_ms(290);
+    }
+    assert!(payloads.contains(&"backlog".into()), "known issue R2");
+}
+
+#[test]
+fn application_takes_messages_by_expiry_across_flows_and_in_order_within_a_flow() {
+    let mut harness = start_with_backlog();
     // The second message appears to expire before the first.
     for (payload, age_error_ms) in [("first", 0), ("second", ADMITTED_AGE_ERROR_MS)] {
         harness.run_ms(1);

@@ -69,20 +69,21 @@ impl EndpointCore {
 
     /// Opens a flow, idempotently, and starts a sender session on it.
     pub fn open_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        let open_id = Some(self.rng.next_u64());
-        let open = FlowOperation::Open {
-            name,
-            spec,
-            closed_flow: None,
-            epoch: 0,
-            open_id,
-            is_sole_home: false,
-        };
-        self.submit_operation(now_ns, open, true)
+        self.submit_open(now_ns, name, spec, true)
     }
 
     /// Opens a flow without starting a sender session, so a running sender is not fenced.
     pub fn reserve_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
+        self.submit_open(now_ns, name, spec, false)
+    }
+
+    fn submit_open(
+        &mut self,
+        now_ns: u64,
+        name: String,
+        spec: FlowSpec<String>,
+        starts_session: bool,
+    ) -> RequestId {
         let open_id = Some(self.rng.next_u64());
         let open = FlowOperation::Open {
             name,
@@ -92,7 +93,7 @@ impl EndpointCore {
             open_id,
             is_sole_home: false,
         };
-        self.submit_operation(now_ns, open, false)
+        self.submit_operation(now_ns, open, starts_session)
     }
 
     /// Starts a sender session on a flow that is already open. Needs no planner.

@@ -151,7 +151,8 @@ impl Session {
         let is_absent = |index: usize| self.statuses[index] == Some(IngressStatus::Absent);
         let mut home_indices = 0..context.homes.len();
         home_indices.clone().all(is_absent)
-            || home_indices.any(|index| is_absent(index) && self.was_installed[index])
+            || !self.info.flow.is_circuit()
+                && home_indices.any(|index| is_absent(index) && self.was_installed[index])
                 && self.compute_health(context).state == FlowState::Down
     }
 
