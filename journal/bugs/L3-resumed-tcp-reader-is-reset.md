@@ -7,4 +7,4 @@ Found by a model tester who read the fix of 1.15.
 - **Fix.** After a closed window, only an unanswered transmission starts the timeout, which is then 8 s.
 - **Test.** `wait_after_backpressure_starts_with_the_next_transmission`.
 - **Failed attempt.** With the usual timeout after that transmission, the case still failed in one run of two.
-- **Cost.** A device that fails within 8 s of backpressure is reset only after 8 s.
+- **Cost.** A device that fails before it has acknowledged its backlog is reset only after 8 s.

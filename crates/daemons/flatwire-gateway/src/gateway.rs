@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use flatwire_client::{
@@ -138,16 +138,13 @@ impl Services {
     }
 
     /// Returns whether the message was passed to the LAN.
-    fn dispatch_delivery(&self, Delivery { flow, payload, age_ns, .. }: &Delivery) -> bool {
+    fn dispatch_delivery(&self, delivery @ Delivery { flow, .. }: &Delivery) -> bool {
         match self
             .services
             .get(&flow.name)
             .filter(|service| service.uplink.service.peers.contains(&flow.source))
         {
-            Some(service) => {
-                let lifetime = Duration::from_nanos(flow.bound_ns.saturating_sub(*age_ns));
-                service.inject_message(payload, Instant::now() + lifetime)
-            }
+            Some(service) => service.inject_message(delivery),
             None => {
                 let detail = format_args!("no service {:?} has peer {:?}", flow.name, flow.source);
                 self.alarms.raise(AlarmKind::MessageUnexpected, detail);

@@ -65,6 +65,16 @@ struct Port {
     devices: watch::Sender<KnownDevices>,
 }
 
+impl Port {
+    fn is_wildcard(&self) -> bool {
+        matches!(
+            self.device,
+            Device::Udp { listen: Some(address), connect: None } | Device::TcpListen(address)
+                if address.ip().is_unspecified()
+        )
+    }
+}
+
 /// A service's view of its port.
 #[derive(Clone)]
 pub(crate) struct LanStatus {
@@ -189,22 +199,10 @@ impl LanMonitor {
     pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = LanStatus> {
         self.ports.iter().map(|port| LanStatus {
             state: port.state.subscribe(),
-            is_wildcard: matches!(
-                port.device,
-                Device::Udp { listen: Some(address), connect: None } | Device::TcpListen(address)
-                    if address.ip().is_unspecified()
-            ),
+            is_wildcard: port.is_wildcard(),
             devices: port.devices.clone(),
             socket: self.socket.clone(),
         })
-    }
-
-    /// A standby has no listener, so nothing else would replace the devices that last used one.
-    pub(crate) fn forget_devices(&self) {
-        for status in self.iter_statuses().filter(|status| status.devices.borrow().latest.is_some())
-        {
-            status.update_devices(|devices| devices.latest = None);
-        }
     }
 
     /// Returns the sum of the weights of the services whose port has a fault.
@@ -213,9 +211,11 @@ impl LanMonitor {
     }
 
     /// Returns whether every service has lost its port, or one has and so have the heartbeats.
+    /// The faults of wildcard addresses alone do not show that, since their devices may have left.
     pub(crate) fn is_isolated(&self) -> bool {
         let fault_weight = self.get_fault_weight();
         fault_weight > 0
+            && self.iter_faulty_ports().any(|port| !port.is_wildcard())
             && (fault_weight == self.ports.iter().map(|port| port.fault_weight).sum::<u32>()
                 || self.iter_faulty_ports().any(|port| port.service.is_empty()))
     }

@@ -15,6 +15,7 @@ mod goose;
 mod lan;
 mod monitor;
 mod neighbor;
+mod order;
 mod priority;
 mod recent;
 mod redundancy;

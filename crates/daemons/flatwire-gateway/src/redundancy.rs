@@ -221,10 +221,6 @@ impl Partner {
                 observer = Some(Client::start(options)?);
             }
             let is_one_way = self.exchange_heartbeats(false, observer.as_ref()).await;
-            // The fault that caused a resignation must stay visible until the partner can have reacted.
-            if timer.silence != Some(Silence::Resignation) {
-                self.lan.forget_devices();
-            }
             let fault_weight = self.lan.get_fault_weight();
             let heartbeat = self.get_recent_heartbeat();
             let is_partner_serving = heartbeat.is_some_and(|heartbeat| {

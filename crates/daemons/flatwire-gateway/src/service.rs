@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use flatwire_client::Bytes;
+use flatwire_client::{Bytes, Delivery};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -13,6 +13,7 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig, Service};
 use crate::goose::GooseAdapter;
 use crate::lan::LanStatus;
+use crate::order::OrderFilter;
 use crate::recent::{HISTORY_DURATION, RecentMessages};
 use crate::tcp::{Role, TcpAdapter, TcpInjector, open_listener};
 use crate::udp::UdpAdapter;
@@ -35,6 +36,7 @@ pub(crate) struct RunningService {
     /// `None` while the socket cannot be opened.
     adapter: watch::Sender<Option<Arc<dyn Adapter>>>,
     received_count: Counter,
+    order: Mutex<OrderFilter>,
     /// The frames or datagrams that were confirmed last. A TCP connection detects its own losses.
     injected_messages: Mutex<RecentMessages>,
 }
@@ -48,13 +50,24 @@ impl RunningService {
             lan,
             adapter: watch::Sender::new(None),
             received_count,
+            order: Mutex::default(),
             injected_messages: Mutex::default(),
         })
     }
 
-    /// Returns whether `message` was passed to the LAN.
-    pub(crate) fn inject_message(&self, message: &Bytes, expiry: Instant) -> bool {
+    /// Returns whether the message of `delivery` was passed to the LAN.
+    pub(crate) fn inject_message(&self, delivery: &Delivery) -> bool {
+        let Delivery { flow, payload: message, age_ns, .. } = delivery;
+        let (now, age) = (Instant::now(), Duration::from_nanos(*age_ns));
+        let expiry = now + Duration::from_nanos(flow.bound_ns).saturating_sub(age);
         self.received_count.inc();
+        let mut order = self.order.lock().expect("no holder of the lock panics");
+        if !order.admit_message(now, &flow.source, flow.flow.is_circuit(), age) {
+            let detail =
+                format_args!("a later message of peer {:?} has overtaken this one", flow.source);
+            self.uplink.raise_alarm(AlarmKind::MessageFailed, detail);
+            return false;
+        }
         let Some(adapter) = self.adapter.borrow().clone() else {
             let cause = self.lan.get_fault().unwrap_or("the socket is not open".into());
             let detail = format_args!("cannot send a peer's message: {cause}");

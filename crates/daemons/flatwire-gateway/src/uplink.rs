@@ -24,7 +24,7 @@ pub(crate) struct Uplink {
     outstanding_count: watch::Sender<usize>,
     /// When the bound of the latest message ends.
     latest_expiry: watch::Sender<Option<Instant>>,
-    /// The same for the previous flow, until a message has waited for it.
+    /// Until when messages wait for those of the previous flow. They keep half of their bound.
     drain_deadline: watch::Sender<Option<Instant>>,
     flow_closed: Notify,
     sent_count: Counter,
@@ -142,7 +142,7 @@ impl Uplink {
         self.wait_for_previous_flow().await;
     }
 
-    /// Waits until no message of a replaced flow can arrive any more, because a receiver orders
+    /// Waits for the outcomes of a replaced flow, or its `drain_deadline`, because a receiver orders
     /// only the messages of one flow. Returns the time that this took.
     pub(crate) async fn wait_for_previous_flow(&self) -> Duration {
         let Some(deadline) = *self.drain_deadline.borrow() else { return Duration::ZERO };
@@ -189,8 +189,10 @@ impl Uplink {
         let flow = sender.get_info().flow;
         if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
             let state = sender.get_state().unwrap_or(FlowState::Down);
+            let limit = Instant::now() + Duration::from_nanos(sender.get_info().bound_ns / 2);
             self.sender.send_replace(Some(Arc::new(sender)));
-            self.drain_deadline.send_replace(*self.latest_expiry.borrow());
+            self.drain_deadline
+                .send_replace(self.latest_expiry.borrow().map(|expiry| expiry.min(limit)));
             self.report_state(state);
         }
     }

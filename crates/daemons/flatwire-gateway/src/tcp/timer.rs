@@ -38,7 +38,7 @@ pub(super) struct AcknowledgementTimer {
     /// When the first retransmission since `wait_start` was seen.
     retransmission_time: Option<Instant>,
     has_late_retransmission: bool,
-    /// The latest time at which backpressure held data.
+    /// The latest time at which backpressure held data, unless the device has acknowledged all since.
     backpressure_time: Option<Instant>,
     next_check: Instant,
 }
@@ -61,6 +61,7 @@ impl AcknowledgementTimer {
     pub(crate) fn record_write(&mut self, now: Instant, written_bytes: usize) {
         if self.count_pending_bytes() == 0 {
             (self.wait_start, self.next_check) = (now, now + CHECK_INTERVAL);
+            self.backpressure_time = None;
         }
         self.written_bytes += written_bytes as u64;
     }
@@ -170,6 +171,20 @@ mod tests {
             ..build_open_state(time_ms, 20_000, u64::MAX)
         };
         assert_eq!(find_verdict(100, build_state), Some((27_990, Verdict::Unresponsive)));
+    }
+
+    #[test]
+    fn bound_applies_again_once_the_backlog_is_acknowledged() {
+        let start = Instant::now();
+        let mut timer = AcknowledgementTimer::new(start, 0);
+        let unanswered =
+            TcpState { unacknowledged_bytes: 10, is_answer_due: true, ..TcpState::default() };
+        timer.record_write(start, 10);
+        timer.check_state(start, TcpState { is_window_closed: true, ..unanswered });
+        timer.check_state(start, TcpState::default());
+        timer.record_write(start, 10);
+        let verdict = timer.check_state(start + MAX_ACKNOWLEDGEMENT_DELAY, unanswered);
+        assert_eq!(verdict, Verdict::Unresponsive);
     }
 
     #[test]

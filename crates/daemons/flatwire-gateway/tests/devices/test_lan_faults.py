@@ -352,3 +352,29 @@ def test_service_with_256_groups_opens_and_turns_off_the_vlan_filter(
     )
     command = ["ip", "-details", "link", "show", interface]
     assert "promiscuity 1" in subprocess.check_output(command, text=True)
+
+
+def test_standby_keeps_the_lan_fault_of_its_wildcard_address(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    port, addresses = next(PORTS), [f"127.0.0.1:{next(PORTS)}" for _ in range(2)]
+
+    def start_member(listen: str, partner: str) -> Gateway:
+        table = format_table("[redundancy]", listen=listen, partner=partner)
+        return start_gateway(
+            "west", table + format_udp("east", listen=f"0.0.0.0:{port}")
+        )
+
+    first, device = start_member(*addresses), host.open_socket(socket.SOCK_DGRAM)
+    wait_until(
+        lambda: (
+            device.sendto(b"poll", (host.gateway_ip, port))
+            and first.read_metric('messages_total.*"sent"')
+        )
+    )
+    host.set_gateway_cable(False)
+    first.read_alarm("lan_down")
+    second = start_member(*reversed(addresses))
+    wait_until(lambda: second.read_metric("active") and not first.read_metric("active"))
+    time.sleep(0.5)
+    assert first.count_alarms("lan_up") == 0
