@@ -14,3 +14,6 @@ The first fix repeated planning only for a network without circuits. After 6 of 
 Cost: with a refused standing row, `configure` plans each new version at least twice. Limit: once the old routes of a changed circuit have left the
 network, the next run can find room for a refused row, and then writes a new version. The run before it announces that in a warning. A stored digest of the input would prevent that, but would keep
 the trip refused, and would be lost with `fetch`.
+
+Wrong guess: that added rows vacate no route. The first draft of the test added 25 rows to 23, expected no further version, and failed, because
+that plan moves circuits. Its case without a further version now starts from 3 rows.

@@ -130,24 +130,28 @@ fn unchanged_inventory_keeps_the_version_and_names_every_refusal() {
     assert_eq!(refusals.filter(|line| line.contains("urgent-")).count(), 30, "{output}");
 }
 
-/// Configures `first_count` standing flows, and then all of them twice. Returns those two outputs.
-fn repeat_configure_after_edit(first_count: usize) -> [String; 2] {
+/// Configures `first_count` standing flows, and then twice all but the first `removed_count`.
+/// Returns those two outputs.
+fn repeat_configure_after_edit(first_count: usize, removed_count: usize) -> [String; 2] {
     let workspace = Workspace::create(1);
     let flows = workspace.read_file("flows.csv").replace("False", "True");
     workspace.write_file("flows.csv", &flows);
     workspace.edit_rows("flows.csv", |rows| rows.truncate(1 + first_count));
     workspace.run_flatwire(CONFIGURE, 0);
     workspace.write_file("flows.csv", &flows);
+    workspace.edit_rows("flows.csv", |rows| drop(rows.drain(1..1 + removed_count)));
     [(); 2].map(|()| workspace.run_flatwire(CONFIGURE, 0))
 }
 
 #[test]
 fn repeated_run_changes_a_later_version_only_as_announced() {
-    let [first, second] = repeat_configure_after_edit(3);
+    let [first, second] = repeat_configure_after_edit(3, 0);
     assert!(!first.contains("run configure again"), "{first}");
     assert!(second.contains("version 2 (unchanged)"), "{second}");
-    let [first, second] = repeat_configure_after_edit(8);
-    assert_ne!(first.contains("run configure again"), second.contains("unchanged"), "{first}");
+    for (first_count, removed_count) in [(8, 0), (23, 23)] {
+        let [first, second] = repeat_configure_after_edit(first_count, removed_count);
+        assert_ne!(first.contains("run configure again"), second.contains("unchanged"), "{first}");
+    }
 }
 
 #[test]
