@@ -118,7 +118,8 @@ impl RunningService {
                     tokio::task::spawn_blocking(|| drop(adapter));
                 }
                 Err(error) => {
-                    if lan.get_fault().is_none() {
+                    // The monitor may not have recorded the fault yet.
+                    if lan.get_fault().is_none() && lan.check_carrier().is_ok() {
                         self.uplink.raise_alarm(AlarmKind::DeviceError, error);
                     }
                     lan.wait_for_change(CHECK_INTERVAL).await;
