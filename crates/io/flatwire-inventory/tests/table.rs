@@ -94,3 +94,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue F4")]
+fn line_break_in_a_middle_field_of_a_wide_table_is_read() {
+    let parse_field = |field: &str| {
+        let text = format!("a,b,group,c,d\n1,2,\"{field}\",3,4\n");
+        parse_table("links.csv".as_ref(), &text, &["a", "b"], |_| Ok(()))
+    };
+    parse_field("duct-1;duct-2").unwrap();
+    assert!(parse_field("duct-1\nduct-2").is_ok(), "known issue F4");
+}
