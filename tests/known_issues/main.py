@@ -1,4 +1,4 @@
-"""Runs the cases of cases.toml, each of which must show its bug. Exits 1 if one passes or its set-up fails."""
+"""Runs the cases of cases.toml. Exits 1 unless those of open bugs show them, and those of fixed bugs pass."""
 
 import argparse
 import os
@@ -9,6 +9,7 @@ import sys
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -61,8 +62,17 @@ def evaluate_case(run_once, run_count=RUN_COUNT):
     )
 
 
+def evaluate_regression(run_once):
+    """Runs the case of a fixed bug once. Returns PASS or ERROR, and the relevant output."""
+    exit_code, output = run_once()
+    last_line = output.strip().rpartition("\n")[2]
+    if exit_code == 0 and last_line.startswith("PASS"):
+        return "PASS", last_line[:300]
+    return "ERROR", output[-6000:]
+
+
 def run_case(case, options, core_sets):
-    """Runs `case`, which is AREA/SCRIPT and its arguments. Returns whether it showed its bug."""
+    """Runs `case`, which is AREA/SCRIPT and its arguments. Returns whether its result is the expected one."""
     name, *arguments = case.split()
     script = DIRECTORY / f"{name}.py"
     shared_script = options.repro_directory.resolve() / f"{name}.py"
@@ -80,21 +90,23 @@ def run_case(case, options, core_sets):
         *arguments,
     ]
     start_s = time.monotonic()
-    verdict, output = evaluate_case(
-        lambda: run_script(command, environment),
-        options.run_counts.get(name, RUN_COUNT),
-    )
+    run_once = partial(run_script, command, environment)
+    if case in options.regression_cases:
+        verdict, output = evaluate_regression(run_once)
+    else:
+        run_count = options.run_counts.get(name, RUN_COUNT)
+        verdict, output = evaluate_case(run_once, run_count)
     core_sets.put(cores)
     print(
         f"{verdict} {case} ({time.monotonic() - start_s:.0f} s) {output}\n",
         end="",
         flush=True,
     )
-    return verdict == "XFAIL"
+    return verdict in ["XFAIL", "PASS"]
 
 
 def run_cases(cases, options, cases_per_core_set):
-    """Returns how many of `cases` did not show their bug."""
+    """Returns how many of `cases` had an unexpected result."""
     cores = sorted(os.sched_getaffinity(0))
     core_sets = queue.Queue()
     for index in list(range(max(1, len(cores) // CORES_PER_CASE))) * cases_per_core_set:
@@ -113,9 +125,8 @@ def main():
     parser.add_argument(
         "flatwire", type=Path, help="the executable, with flatwired beside it"
     )
-    parser.add_argument(
-        "--bugs", nargs="+", choices=manifest["bugs"], default=manifest["bugs"]
-    )
+    bugs = list(manifest["bugs"] | manifest["fixed_bugs"])
+    parser.add_argument("--bugs", nargs="+", choices=bugs, default=bugs)
     parser.add_argument(
         "--repro-directory",
         type=Path,
@@ -124,16 +135,20 @@ def main():
     )
     parser.set_defaults(run_counts=manifest["run_counts"])
     options = parser.parse_args()
-    cases = [case for bug in options.bugs for case in manifest["bugs"][bug]]
+    cases, options.regression_cases = (
+        [case for bug in options.bugs for case in manifest[table].get(bug, [])]
+        for table in ["bugs", "fixed_bugs"]
+    )
     exclusive_cases = [case for case in cases if case in manifest["exclusive_cases"]]
     error_count = run_cases(exclusive_cases, options, 1)
+    error_count += run_cases(options.regression_cases, options, 1)
     error_count += run_cases(
         [case for case in cases if case not in exclusive_cases],
         options,
         CASES_PER_CORE_SET,
     )
     print(
-        f"{len(cases) - error_count} expected failures, {error_count} unexpected results"
+        f"{len(cases)} cases of open bugs, {len(options.regression_cases)} of fixed bugs, {error_count} unexpected results"
     )
     return int(error_count > 0)
 

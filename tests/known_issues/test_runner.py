@@ -4,7 +4,7 @@ import re
 import tomllib
 
 import pytest
-from main import DIRECTORY, RUN_COUNT, evaluate_case
+from main import DIRECTORY, RUN_COUNT, evaluate_case, evaluate_regression
 
 PASS, FAIL = (0, "PASS: delivered\n"), (1, "log\nFAIL: lost\n")
 
@@ -22,6 +22,12 @@ PASS, FAIL = (0, "PASS: delivered\n"), (1, "log\nFAIL: lost\n")
 )
 def test_verdict(results, expected):
     assert evaluate_case(iter(results).__next__)[0] == expected
+
+
+@pytest.mark.parametrize("result", [PASS, FAIL, (2, "SET-UP FAILED"), (0, "")])
+def test_fixed_bug_must_pass_its_first_run(result):
+    verdict, _ = evaluate_regression(iter([result, PASS]).__next__)
+    assert verdict == ("PASS" if result == PASS else "ERROR")
 
 
 def test_readme_lists_each_bug():
