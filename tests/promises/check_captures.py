@@ -8,8 +8,11 @@ from pathlib import Path
 from statistics import median_high
 
 from record import Event, get_schedule_factor, is_storm, select_events
+from stalls import Stalls
 
 HEADER_BYTES = 14 + 20 + 8
+# The pacer skips older slots, so a stall moves cells by at most this time.
+MAX_SLOT_AGE_S = 0.05
 
 
 def read_frames(path: Path) -> Iterator[tuple[float, int]]:
@@ -89,3 +92,33 @@ def check_cell_rate(events: list[Event]) -> Iterator[str]:
             rate, expected = median_high(counts or [0]), capture["cells_per_second"]
             if abs(rate - expected) > 0.01 * expected:
                 yield f"{capture['a']}>{capture['b']} has {rate} cells/s with {storm=}, expected {expected:.0f}"
+
+
+def list_running_seconds(events: list[Event], capture: Event) -> Iterator[int]:
+    """Yield the whole seconds from the first cell after each start or resumption of the sender to its next stop."""
+    start: float | None = float("-inf")
+    for action in select_events(events, "action"):
+        if action["node"] != capture["a"]:
+            continue
+        if action["action"] in ["start", "resume"]:
+            start = action["time"]
+        elif action["action"] in ["kill", "terminate", "pause"] and start is not None:
+            end = int(action.get("start", action["time"]))
+            seconds = [second for second in capture["counts"] if second > start]
+            yield from range(min(seconds, default=end) + 1, end)
+            start = None
+
+
+def check_cell_counts(events: list[Event]) -> Iterator[str]:
+    """Each second has the scheduled cell count within 1%, apart from the slots of measured stalls."""
+    stalls, enlargements = Stalls(events), select_events(events, "enlargement")
+    for capture in select_events(events, "capture"):
+        for second in list_running_seconds(events, capture):
+            count, expected = (
+                capture["counts"].get(second, 0),
+                capture["cells_per_second"],
+            )
+            stalled_s = stalls.sum_stalled_time(second - MAX_SLOT_AGE_S, second + 1)
+            factor = get_schedule_factor(enlargements, second, second + 1)
+            if not 0.99 - stalled_s <= count / expected <= factor * (1.01 + stalled_s):
+                yield f"{capture['a']}>{capture['b']} has {count} cells in {second=} with {stalled_s=:.3f}, expected {expected:.0f}"

@@ -288,9 +288,21 @@ def check_reservation_leak(events: list[Event]) -> Iterator[str]:
             yield f"every flow is closed, but these remain: {last['nonzero']}"
 
 
+def pair_capacities(events: list[Event]) -> Iterator[tuple[Event, Event]]:
+    """Yield the probes of a new grid and of the emptied one. Each release has its own admission test."""
+    for before, after in combinations(select_events(events, "capacity"), 2):
+        if before["binary"] == after["binary"]:
+            yield before, after
+
+
 def check_capacity_leak(events: list[Event]) -> Iterator[str]:
-    """Different releases have different admission tests, so their counts do not compare."""
-    for before, after in pairwise(select_events(events, "capacity")):
-        is_comparable = before["binary"] == after["binary"]
-        if is_comparable and after["flow_count"] < before["flow_count"]:
+    for before, after in pair_capacities(events):
+        if after["flow_count"] < before["flow_count"]:
+            yield f"the empty grid admitted {before} before the faults and {after} after them"
+
+
+def check_capacity_excess(events: list[Event]) -> Iterator[str]:
+    """Both probes ran under the same schedules, so a higher count means outdated ones."""
+    for before, after in pair_capacities(events):
+        if after["flow_count"] > before["flow_count"]:
             yield f"the empty grid admitted {before} before the faults and {after} after them"

@@ -5,9 +5,13 @@ from collections.abc import Iterator
 
 from grid import ALARM_FLOWS, CIRCUITS, PERMANENT_FLOWS
 from record import Event, select_events
+from stalls import Stalls
 
 # Allowance of the timing checks for the scheduling delay of the recording process.
 TOLERANCE_S = 0.25
+# The part of a short bound that measured stalls must take to excuse a miss.
+MIN_STALLED_FRACTION = 0.25
+DEFAULT_BURST_MESSAGES = 3
 LONG_LIVED_FLOWS = PERMANENT_FLOWS | ALARM_FLOWS | CIRCUITS
 
 
@@ -134,11 +138,50 @@ def is_owed_flow(name: str) -> bool:
     return protection in ["full", "relay"] or name.startswith("one-shot-")
 
 
+def is_stalled(offer: Event, stalls: Stalls) -> bool:
+    bound_s = offer["bound_s"]
+    stalled_s = stalls.sum_stalled_time(offer["time"], offer["time"] + bound_s)
+    return bound_s <= TOLERANCE_S and stalled_s >= MIN_STALLED_FRACTION * bound_s
+
+
+def check_rate_rejections(events: list[Event]) -> Iterator[str]:
+    """A message is rejected for its rate only if the flow's token bucket can have been empty.
+
+    Each earlier message takes its token at the latest possible instant, the return of its `send`.
+    A sender session starts with an empty bucket, since a restarted sender gets no fresh burst.
+    The bucket does not fill while the sender's clock is paused.
+    """
+    results = index_messages(events, "result")
+    specs: dict[str, Event] = {}
+    full_times: dict[tuple[str, int], float] = {}
+    for event in events:
+        if event["kind"] == "grant":
+            specs[event["flow"]] = event["spec"]
+        if event["kind"] == "clock_pause":
+            for key in full_times:
+                if key[1] == event["session"]:
+                    full_times[key] += event["duration_s"]
+        if event["kind"] != "offer":
+            continue
+        spec = specs.get(event["flow"]) or LONG_LIVED_FLOWS[event["flow"].split("/")[1]]
+        interval_s = 1 / spec["peak_messages_per_second"]
+        refill_s = spec.get("burst_messages", DEFAULT_BURST_MESSAGES) * interval_s
+        key = (event["flow"], event["session"])
+        result = results.get(event["message"], {"sent": float("inf")})
+        full_time = full_times.setdefault(key, result["sent"] + refill_s)
+        if "peak_messages_per_second" not in result.get("rejection", ""):
+            full_times[key] = max(full_time, result["sent"]) + interval_s
+        elif (margin_s := event["time"] - (full_time - refill_s + interval_s)) > 0:
+            yield f"{event['message']} of {event['flow']} at {event['time']:.3f} was rejected {margin_s:.6f} s after a token was due"
+
+
 def check_owed_delivery(events: list[Event]) -> Iterator[str]:
     """From a fault to its recovery, protected flows with a surviving route lose no message.
 
-    Bounds below TOLERANCE_S are left out, because a stall of the recorder alone exceeds them.
+    Measured stalls excuse a miss only if the bound is below TOLERANCE_S.
+    `check_rate_rejections` judges the messages that were rejected for their rate.
     """
+    stalls = Stalls(events)
     delivered, outcomes = count_deliveries(events), list(iterate_outcomes(events))
     recoveries = [event["time"] for event in select_events(events, "recovery")]
     for fault in select_events(events, "fault"):
@@ -153,11 +196,11 @@ def check_owed_delivery(events: list[Event]) -> Iterator[str]:
                 and {source, destination} <= set(fault["unaffected"])
                 and name.startswith(fault["owed_prefix"])
                 and is_owed_flow(name)
-                and offer["bound_s"] > TOLERANCE_S
                 and "peak_messages_per_second" not in outcome
             ):
                 has_traffic |= offer["time"] <= fault["time"]
-                if (offer["message"], destination) not in delivered:
+                is_missed = (offer["message"], destination) not in delivered
+                if is_missed and not is_stalled(offer, stalls):
                     yield f"{fault['name']} +{offer['time'] - fault['start']:.3f} s: {offer['message']} of {offer['flow']} to {destination} is {outcome}"
         if fault["unaffected"] and fault["duration_s"] and not has_traffic:
             yield f"{fault['name']}: no unaffected flow had a sender"

@@ -48,6 +48,10 @@ def pause_host(cluster: Cluster, nodes: list[str], duration_s: float) -> None:
             (total_ns,) = struct.unpack("q", file.read())
             file.seek(0)
             file.write(struct.pack("q", total_ns + int(duration_s * 1e9)))
+        session = cluster.sessions.get(node)
+        cluster.record.append_event(
+            "clock_pause", session=session, duration_s=duration_s
+        )
     resume_nodes()
 
 
@@ -58,6 +62,8 @@ def count_reported_pauses(cluster: Cluster, relay: str) -> int:
 
 def plan_clock_pauses(cluster: Cluster) -> Plan:
     """Pause hosts in a storm. Every second pause is followed by a stall of the same length."""
+    # Four real-time relays would starve the other six on a small host.
+    cluster.allows_realtime = False
     # The sender is first, because it needs its home to close its flows.
     restart_with_pausable_clocks(cluster, ["single-sender", "a1", "a2", "t2", "b1"])
     yield None

@@ -98,6 +98,8 @@ class Cluster:
         self.binaries = dict.fromkeys(self.nodes, initial_binary)
         # Additional environment variables of each node's next start.
         self.environments: dict[str, dict[str, str]] = {}
+        # Whether a node that is started again may take real-time priority, which the lab denies.
+        self.allows_realtime = True
         self.pids = {name: node["pid"] for name, node in self.nodes.items()}
         self.pidfds = {name: os.pidfd_open(pid) for name, pid in self.pids.items()}
         self.namespaces = {
@@ -113,9 +115,13 @@ class Cluster:
             raise RuntimeError(f"node {node} has no network namespace of its own")
         return ["nsenter", f"--net={path}"]
 
-    def record_action(self, action: str, node: str) -> None:
+    def record_action(self, action: str, node: str, **fields: Any) -> None:
         self.record.append_event(
-            "action", action=action, node=node, session=self.sessions.get(node)
+            "action",
+            action=action,
+            node=node,
+            session=self.sessions.get(node),
+            **fields,
         )
 
     def start_node(self, node: str, *standby_sockets: str) -> None:
@@ -142,10 +148,11 @@ class Cluster:
                 str(self.seed),
                 *standby_sockets,
             ]
+        options = [] if self.allows_realtime else ["--bounding-set=-sys_nice"]
         self.record_action("start", node)
         with (self.directory / "logs" / f"started-{node}.log").open("a") as log:
             process = subprocess.Popen(
-                [*SUPERVISOR, *command],
+                [*SUPERVISOR, *options, *command],
                 stdout=log,
                 stderr=log,
                 env=os.environ | self.environments.get(node, {}),
@@ -160,6 +167,7 @@ class Cluster:
             signal.pidfd_send_signal(self.pidfds[node], signal_number)
 
     def kill_node(self, node: str, signal_number: int = signal.SIGKILL) -> None:
+        start = time.monotonic()
         self.signal_node(node, signal_number)
         if not wait_for_exit(self.pidfds[node], EXIT_TIMEOUT_S):
             raise TimeoutError(
@@ -167,7 +175,9 @@ class Cluster:
             )
         os.close(self.pidfds.pop(node))
         self.record_action(
-            "kill" if signal_number == signal.SIGKILL else "terminate", node
+            "kill" if signal_number == signal.SIGKILL else "terminate",
+            node,
+            start=start,
         )
 
     def pause_node(self, node: str) -> None:

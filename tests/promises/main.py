@@ -4,6 +4,7 @@ import argparse
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -15,7 +16,7 @@ import check_states
 from cluster import BINARY
 from plans import PLANS, UPGRADE_PLANS
 from record import Record, select_events
-from recorder import record_run
+from recorder import probe_cores, record_reference_capacity, record_run
 
 # These hold under any host stall.
 SAFETY_CHECKS = [
@@ -42,7 +43,9 @@ SAFETY_CHECKS = [
 ]
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
+    check_captures.check_cell_counts,
     check_ledger.check_admission_delay,
+    check_ledger.check_capacity_excess,
     check_ledger.check_capacity_leak,
     check_ledger.check_failed_homes,
     check_ledger.check_failover_delay,
@@ -50,6 +53,7 @@ TIMING_CHECKS = [
     check_ledger.check_standby_expiry,
     check_messages.check_result_delay,
     check_messages.check_owed_delivery,
+    check_messages.check_rate_rejections,
     check_messages.check_flow_states,
 ]
 
@@ -60,7 +64,10 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     if not options.check_only:
         directory.mkdir(parents=True)
         binary = options.old_binary if plan_name in UPGRADE_PLANS else BINARY
-        record_run(directory, plan_name, options.seed, binary)
+        if plan_name in UPGRADE_PLANS:
+            record_reference_capacity(directory, plan_name, options.seed)
+        with nullcontext() if options.safety_only else probe_cores(directory):
+            record_run(directory, plan_name, options.seed, binary)
     events = Record(directory).read_events()
     events += check_captures.read_link_events(
         directory, select_events(events, "clock")[0]

@@ -1,11 +1,15 @@
 """Runs one fault plan under load, and records the ledger and the recovery from each fault."""
 
 import itertools
+import os
 import re
 import signal
 import subprocess
+import sys
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 from urllib.request import urlopen
@@ -15,7 +19,7 @@ from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_
 from faults import Plan
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
 from plans import PLANS
-from record import get_flow_states, list_confirmed_flows, select_events
+from record import Record, get_flow_states, list_confirmed_flows, select_events
 
 
 def wait_for_recovery(cluster: Cluster) -> None:
@@ -70,6 +74,22 @@ def record_stalls(cluster: Cluster, stop: threading.Event) -> None:
         if (delay_s := time.monotonic() - start - 0.02) > 0.03:
             cluster.record.append_event("stall", delay_s=delay_s)
         start = time.monotonic()
+
+
+@contextmanager
+def probe_cores(directory: Path) -> Iterator[None]:
+    """Run stall_probe.py on each core that the cluster may use."""
+    script = Path(__file__).with_name("stall_probe.py")
+    probes = [
+        subprocess.Popen([*SUPERVISOR, sys.executable, script, directory, str(core)])
+        for core in os.sched_getaffinity(0)
+    ]
+    try:
+        yield
+    finally:
+        for probe in probes:
+            probe.kill()
+            probe.wait()
 
 
 def record_reservations(cluster: Cluster, url: str) -> dict[str, float]:
@@ -157,6 +177,18 @@ def record_capacity(cluster: Cluster) -> None:
         record_ledger(cluster, "a2")
         for index in range(flow_count):
             client.close_flow(f"probe-{index}")
+
+
+def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> None:
+    """Record what a new grid of this release admits, which an upgraded grid must admit too."""
+    (directory / "reference").mkdir()
+    cluster = Cluster(directory / "reference", PLANS[plan_name][1], seed, BINARY)
+    try:
+        record_capacity(cluster)
+    finally:
+        cluster.stop_cluster()
+    [capacity] = select_events(cluster.record.read_events(), "capacity")
+    Record(directory).append_event(**capacity)
 
 
 def run_plan(cluster: Cluster, plan: Plan) -> None:

@@ -11,6 +11,7 @@ CHECKS: dict[str, Callable[[list[Event]], Iterator[str]]] = {
     for check in SAFETY_CHECKS + TIMING_CHECKS
 }
 FLOW, RECEIVER = "dual-sender/control", "dual-receiver"
+CELL_COUNTS = dict.fromkeys(range(3, 8), 1000)
 
 
 def create_listed_flow(other_paths: str = "a2 t3 b2", **fields: object) -> Event:
@@ -63,6 +64,7 @@ def create_record() -> dict[str, Event]:
             "protection": "full",
             "spec": {
                 "deadline_ms": 400,
+                "peak_messages_per_second": 50,
                 "protection": "full",
                 "destinations": [RECEIVER],
             },
@@ -86,11 +88,12 @@ def create_record() -> dict[str, Event]:
         "recovery": {"time": 10},
         "action:kill": {"time": 3, "action": "kill", "node": "b2", "session": None},
         "action:start": {"time": 9, "action": "start", "node": "b2", "session": None},
+        "action:stop": {"time": 8, "action": "pause", "node": "a1", "session": None},
         "circuits": {"start": 0, "time": 1, "flows": [], "revoked": []},
         "request:close": {"time": 11, "flow": FLOW},
         "close": {"time": 30, "flow": FLOW},
         "ledger:empty": {"start": 31, "time": 32, "flows": []},
-        "capture": {**link, "sizes": {512}, "counts": {3: 1000, 4: 1000}},
+        "capture": {**link, "sizes": {512}, "counts": CELL_COUNTS},
     }
     for a, b in [("a1", "t1"), ("t1", "b1"), ("a2", "t3"), ("t3", "b2")]:
         record[f"schedule:{a}"] = link | {"a": a, "b": b}
@@ -139,6 +142,9 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("cell_size", "capture", None),
     ("cell_rate", "capture", {"counts": {3: 1020, 4: 1000}}),
     ("cell_rate", "capture", {"counts": {3: 1000, 4: 980}}),
+    ("cell_counts", "capture", {"counts": CELL_COUNTS | {5: 980}}),
+    ("cell_counts", "capture", {"counts": CELL_COUNTS | {5: 1020}}),
+    ("cell_counts", "action:stop", {"time": 9}),
     ("listed_circuits", "circuits", {"flows": ["dual-sender/circuit-trip"]}),
     ("listed_circuits", "ledger:5", {"flows": [create_listed_flow(name="circuit-a")]}),
     ("revoked_circuits", "circuits", {"revoked": [FLOW]}),
@@ -183,6 +189,8 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("admission_delay", "fault", {"has_quorum": True, "time": 27}),
     ("failover_delay", "fault", {"max_answer_gap_s": 5}),
     ("restored_routes", "restore", {"failed_relay": "t1"}),
+    ("capacity_excess", "capacity:5", {"flow_count": 21}),
+    ("rate_rejections", "result:5", {"rejection": "over peak_messages_per_second"}),
     ("capacity_leak", "capacity:5", {"flow_count": 19}),
     ("reservation_leak", "reservations:5", {"nonzero": {"ratio": 0.01}}),
     ("duplicates", "delivery:5", {"message": "4"}),
@@ -235,3 +243,30 @@ def test_standby_route_expires_except_for_trips(
     ]
     assert not list(CHECKS["disjoint_routes"](events))
     assert (not list(CHECKS["standby_expiry"](events))) == is_valid
+
+
+@pytest.mark.parametrize(
+    ("bound_s", "start", "end", "is_excused"),
+    [
+        (0.04, 4.99, 5.02, True),
+        (0.04, 4.9, 5.002, False),
+        (0.04, 5.04, 6, False),
+        (0.4, 5, 6, False),
+    ],
+)
+def test_only_a_stall_within_a_short_bound_excuses_a_miss(
+    bound_s: float, start: float, end: float, is_excused: bool
+) -> None:
+    record = create_record()
+    del record["delivery:5"]
+    record["offer:5"]["bound_s"] = bound_s
+    for core in range(8):
+        record[f"core_stall:{core}"] = {"start": start, "time": end}
+    assert is_excused != any(CHECKS["owed_delivery"](list_events(record)))
+
+
+@pytest.mark.parametrize(("cell_count", "is_excused"), [(900, True), (880, False)])
+def test_stall_excuses_only_its_own_slots(cell_count: int, is_excused: bool) -> None:
+    record = create_record() | {"core_stall": {"start": 5.2, "time": 5.3}}
+    record["capture"]["counts"] = CELL_COUNTS | {5: cell_count}
+    assert is_excused != any(CHECKS["cell_counts"](list_events(record)))

@@ -123,9 +123,12 @@ def plan_upgrade_after_storm(cluster: Cluster) -> Plan:
     """Upgrade ledgers that have a snapshot and a cut log, and copy one to an empty disk."""
     yield from start_setup_storm(cluster)
     yield from upgrade_grid(cluster, {})
-    cluster.kill_node("setup-sender", signal.SIGTERM)
     # The old client repeats its closes at the other home. That of 0.3.0 identifies a close only
-    # while it holds the `Flow`, which this sender does and setup-sender does not.
+    # while it holds the `Flow`, which one-shot-sender does and setup-sender does not.
+    for relay in ["a1", "a2"] * 2:
+        fault = Fault("home of an old client", DUAL_HOMED, duration_s=0.7)
+        yield from inject_fault(cluster, "pause", [relay], fault)
+    cluster.kill_node("setup-sender", signal.SIGTERM)
     cluster.start_node("one-shot-sender")
     yield from run_without_fault("one-shot flows")
     for relay in ["a1", "a2"] * 4:
