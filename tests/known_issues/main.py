@@ -126,7 +126,7 @@ def main():
         "flatwire", type=Path, help="the executable, with flatwired beside it"
     )
     bugs = list(manifest["bugs"] | manifest["fixed_bugs"])
-    parser.add_argument("--bugs", nargs="+", choices=bugs, default=bugs)
+    parser.add_argument("--bugs", nargs="+", choices=bugs, default=manifest["bugs"])
     parser.add_argument(
         "--repro-directory",
         type=Path,
