@@ -41,3 +41,14 @@ Its length cannot be required: on a line with no idle time a pacer skips a slot 
 The classifier has stall counts among its features, but corrects for hundreds of them. The separate test takes the
 larger of two statistics per link. The sum of late cells alone is dominated by one long stall in a calm block (a test plants
 that), and ranks alone ignore how long stalls are. Without any late cell, one late slot in about 7 storm blocks is detected.
+
+## What CI does not run yet
+
+| Check | Runs |
+|---|---|
+| `tests/promises/run.sh --safety-only --plans late-restore circuits clock-pauses power-loss`, about 2 minutes side by side | One at a time, the safety checks passed twice each, and four times for `clock-pauses` in its present form |
+| The upgrade plans, which need a build of the previous release | `upgrade` and `upgrade-restore` passed once from 0.5.0. `upgrade-storm` has not run with its restored input |
+| `.ci/suites/known-issues.sh --bugs 1.1 1.2 1.3 1.5 1.13 1.16` | Seven of seven rounds passed, but a stall can fail a set-up |
+
+`.ci/check_report.py` and the lab tests still excuse timing-dependent violations without a stall. A rule that required one was withdrawn:
+on shared cores the lab probes only one core, and `report.json` omits the run-queue waits, so it could fail by chance.

@@ -11,6 +11,7 @@ and recorder stalls of up to 1.6 s were the only stalls: none was injected separ
 | `disks` | 7101 | `cell_rate`; `capacity_leak`, whose probe was refused because links were out of service |
 | `clock-pauses` | 1, 7101, 7102 | `recovery` and `cell_rate` with 1 and 7101; `standby_expiry` with 1; `rate_rejections` with 7102 |
 | `clock-pauses`, no real-time relay | 1, 7101, 7103, 7104 | Only `rate_rejections` |
+| `upgrade`, `upgrade-restore`, from 0.5.0 | 7102 | None |
 | Four clusters at once | 7101 | None of eight was ready in 60 s |
 
 **One probable cause.** The lab denies its relays real-time priority, but a relay that a plan restarts takes it, and starves the others on a small host.
