@@ -10,4 +10,4 @@ Two model testers found both forms independently, by reading the fixes.
 Cost: a quoted note of several lines is refused sooner if those lines contain delimiters. Both are cases in `flatwire-inventory/tests/table.rs`.
 
 Open: that fix also refuses a line break in a middle field of a wide table, since each line then has enough fields. The case `shared_risk_list_misread`
-showed it too late for a fix. `line_break_in_a_middle_field_of_a_wide_table_is_read` is the expected failure.
+shows it, and no fix has been tried. `line_break_in_a_middle_field_of_a_wide_table_is_read` is the expected failure.

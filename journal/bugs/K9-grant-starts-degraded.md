@@ -23,3 +23,5 @@ So the home crashes between its answers to the leader and to the client, and the
 close that arrives late would end a running flow.
 An open's identifier could now tell the two apart, but another process may have been granted the same flow meanwhile, and closing it would drop an admitted flow.
 A further round of confirmations only moves the window: some message is the last that the home sends.
+
+The expected failure has up to 60 runs, and stops at the first that shows the race. With 12, it missed the race in 1 of 7 tries.

@@ -18,5 +18,5 @@
 so its own older connection looked abandoned. A reported session may now resume from any connection (`claim_that_its_report_has_overtaken_takes_effect_on_an_older_connection`).
 
 **Still open (R3).** A claim is not passed on if the client's other home fell silent less than 400 ms before it, and a report is sent only once, so an undetected cut of 2 s loses it.
-The client would have to repeat an unanswered claim at its other home, and the home its report until that is acknowledged. There was no time to try that.
+The client would have to repeat an unanswered claim at its other home, and the home its report until that is acknowledged. That has not been tried.
 `sender_whose_home_falls_silent_at_its_claim_fences_the_sender_there` is the expected failure.
