@@ -7,4 +7,4 @@ single-homed sender, within about 1 s of a pause of its home. The sender is told
 
 **Probable cause,** not confirmed: the ingress's token bucket does not fill while its clock stands still. No fix was tried.
 
-**Test.** `tests/promises/run.sh --plans clock-pauses` fails. CI does not run it.
+**Tests.** `clock_pause_of_the_ingress_rejects_no_message_within_the_rate` is the expected failure. The plan `clock-pauses` fails too, and CI does not run it.
