@@ -5,12 +5,13 @@ use csv::StringRecord;
 const LINE_ENDS: [char; 2] = ['\r', '\n'];
 
 /// Checks `record` against `source`, the text that it was parsed from. A line with `min_field_count`
-/// fields could be a row.
+/// fields could be a row of the table, which has `column_count` columns.
 pub(crate) fn validate_quoting(
     record: &StringRecord,
     source: &str,
     delimiter: char,
     min_field_count: usize,
+    column_count: usize,
 ) -> Result<(), String> {
     if !source.contains('"') {
         return Ok(());
@@ -27,7 +28,15 @@ pub(crate) fn validate_quoting(
             format!("field {} opens a quotation mark that is not closed at its end", index + 1)
         })?;
     }
-    let is_complete_row = |line: &&str| line.split(delimiter).count() >= min_field_count.max(2);
+    let is_complete_row = |text: &&str| text.split(delimiter).count() >= min_field_count.max(2);
+    // Stray marks in one column enclose the delimiters of a whole row, and marks at the adjacent
+    // ends of two rows enclose only the line end.
+    let may_join_rows = |field: &str| {
+        field.contains(LINE_ENDS) && (is_complete_row(&field) || field.trim().is_empty())
+    };
+    if record.len() == column_count && !record.iter().any(may_join_rows) {
+        return Ok(());
+    }
     match source.split(LINE_ENDS).filter(is_complete_row).count() {
         0 | 1 => Ok(()),
         row_count => Err(format!(

@@ -263,7 +263,7 @@ fn scan_records(
     while let Some(record) = records.next() {
         let source =
             &table.text[get_offset(&record)..records.peek().map_or(table.text.len(), get_offset)];
-        validate_quoting(&record, source, delimiter.into(), min_field_count)
+        validate_quoting(&record, source, delimiter.into(), min_field_count, table.columns.len())
             .map_err(|cause| Row { table, record: &record }.create_error(cause))?;
         let numbers = record.iter().zip(&is_numeric).filter(|(_, is_numeric)| **is_numeric);
         decimal_marks.extend(numbers.filter_map(|(field, _)| infer_decimal_mark(field.trim())));

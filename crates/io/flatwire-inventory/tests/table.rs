@@ -62,6 +62,8 @@ fn stray_quotation_marks_merge_no_rows_or_fields() {
         ("a,latency_ms,note,state\nx,1,\"bay 1,draining", "line 2: field 3 opens"),
         ("a,latency_ms,note\nx,1,bay\ny,2,\"\nz,3,\"\n", "line 3: quotation marks join 2 lines"),
         ("a,latency_ms,note,owner\ny,2,\"\nz,3,\"\n", "line 2: quotation marks join 2 lines"),
+        ("a,latency_ms,note,owner\ny,2,\"\nz,3,\",me\n", "line 2: quotation marks join 2 lines"),
+        ("a,latency_ms,note,owner\ny,2,\"\n\",3\n", "line 2: quotation marks join 2 lines"),
     ] {
         let error = parse_links(text).unwrap_err();
         assert!(error.starts_with(&format!("links.csv, {expected}")), "{text:?}: {error}");
@@ -96,12 +98,12 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "known issue F4")]
 fn line_break_in_a_middle_field_of_a_wide_table_is_read() {
-    let parse_field = |field: &str| {
-        let text = format!("a,b,group,c,d\n1,2,\"{field}\",3,4\n");
-        parse_table("links.csv".as_ref(), &text, &["a", "b"], |_| Ok(()))
-    };
-    parse_field("duct-1;duct-2").unwrap();
-    assert!(parse_field("duct-1\nduct-2").is_ok(), "known issue F4");
+    for expected in ["duct-1\nduct-2", "duct-1\r\nduct-2\r\nduct-3", "duct-1, north\nduct-2"] {
+        let text = format!("a,b,rate,group,c,d,e\n1,2,3,\"{expected}\",4,,\n");
+        let groups = parse_table("links.csv".as_ref(), &text, &["a", "b", "rate"], |row| {
+            Ok(row.get_text("group")?.to_owned())
+        });
+        assert_eq!(groups.unwrap(), [expected]);
+    }
 }
