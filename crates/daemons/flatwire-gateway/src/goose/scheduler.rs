@@ -18,8 +18,8 @@ const IDLE_TIMEOUT_NS: u64 = 70 * NS_PER_S;
 const PURGE_INTERVAL_NS: u64 = NS_PER_S;
 /// Smallest burst of a share: a state and its first three repeats.
 const MIN_SHARE_BURST: u32 = 4;
-/// The part of the bucket that a control block above its share cannot use.
-const EXCESS_RESERVE_PERCENT: u64 = 75;
+/// Frames above a share use one share of the bucket, which is divided into at least this many.
+const MIN_EXCESS_SHARE_COUNT: u64 = 4;
 /// Keeps the jitter of timestamps from refusing a frame for which a whole token was expected.
 const TOKEN_TOLERANCE_PERCENT: u64 = 1;
 
@@ -109,6 +109,7 @@ impl Scheduler {
         let (time_ns, burst) = (self.time_ns, u64::from(contract.burst_messages));
         self.purge_blocks(time_ns);
         let is_within_share = self.meter_frame(time_ns, contract, frame);
+        let excess_burst = burst.div_ceil(self.count_shares().max(MIN_EXCESS_SHARE_COUNT));
         let block = self.blocks.get_mut(&frame.control_block);
         let sent_state_hash = block.as_ref().and_then(|block| block.sent_state_hash);
         let is_repeat = sent_state_hash == Some(frame.state_hash);
@@ -117,7 +118,7 @@ impl Scheduler {
         let reserve = match (is_within_share, is_repeat) {
             (true, false) => 0,
             (true, true) => repeat_reserve,
-            (false, _) => burst * EXCESS_RESERVE_PERCENT / 100,
+            (false, _) => burst - excess_burst,
         };
         self.flow.set_parameters(time_ns, &contract.create_bucket());
         if reserve > 0 && !self.flow.has_tokens(time_ns, reserve + 1) {
@@ -132,10 +133,13 @@ impl Scheduler {
         Ok(())
     }
 
+    fn count_shares(&self) -> u64 {
+        self.device_count.max(self.established_count).max(1) as u64
+    }
+
     /// Returns whether `frame` is within the share of its control block.
     fn meter_frame(&mut self, time_ns: u64, contract: Contract, frame: FrameSummary) -> bool {
-        let share_count = self.device_count.max(self.established_count).max(1) as u64;
-        let share = contract.create_share(share_count, MIN_SHARE_BURST);
+        let share = contract.create_share(self.count_shares(), MIN_SHARE_BURST);
         let is_known = self.blocks.contains_key(&frame.control_block);
         let is_allowed =
             is_known || meter_token(&mut self.first_frames, time_ns, &contract.create_bucket());

@@ -105,3 +105,32 @@ fn new_state_of_a_storming_control_block_is_sent() {
     let dropped = find_dropped_frames(1, storm.collect());
     assert_eq!(dropped.iter().find(|frame| frame.repeat == 0), None);
 }
+
+/// Returns `state_count` new states of each of publisher 1's control blocks, all at one time.
+fn publish_simultaneous_states(block_count: u8, state_count: u8) -> impl Iterator<Item = Frame> {
+    (0..block_count).flat_map(move |reference| {
+        let frame = Frame { time_us: 1_000_100, publisher: 1, reference, state: 0, repeat: 0 };
+        (0..state_count).map(move |state| Frame { state, ..frame })
+    })
+}
+
+#[test]
+fn storm_leaves_every_other_control_block_its_whole_share() {
+    for device_count in [2, 4, 5, 8, 32] {
+        let frame = Frame { time_us: 0, publisher: 2, reference: 0, state: 0, repeat: 1 };
+        let storm = (0..4_000).map(|index| Frame { time_us: index * 500, ..frame });
+        let frames = storm.chain(publish_simultaneous_states(device_count - 1, 8));
+        let dropped = find_dropped_frames(device_count.into(), frames.collect());
+        assert_eq!(dropped.iter().find(|frame| frame.publisher == 1), None, "{device_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue C10")]
+fn each_control_block_of_one_group_has_a_burst_of_four() {
+    let count_drops = |block_count| {
+        find_dropped_frames(1, publish_simultaneous_states(block_count, 4).collect()).len()
+    };
+    assert_eq!(count_drops(2), 0);
+    assert_eq!(count_drops(3), 0, "known issue C10");
+}

@@ -1,0 +1,16 @@
+# C10: a GOOSE control block does not get its share
+
+A model tester reported that the shares of GW3 do not hold. Its script was lost, so both cases below come from reading the scheduler again, and run in virtual time.
+
+**Fixed: a storm took the others' shares.** A control block above its share could use a quarter of the burst, which exceeds one share if there are over four.
+With five publishers and one storm, another's seventh new state of eight was rejected. Excess frames now use one share, and at most a quarter.
+`storm_leaves_every_other_control_block_its_whole_share` failed before. Cost: with over four control blocks, one of them can borrow less of the burst; its rate is unchanged.
+
+**Open: more control blocks than the configuration shows.** The default burst is 8 for each group or publisher, and each control block is promised 4.
+`each_control_block_of_one_group_has_a_burst_of_four` is the expected failure. No fix was built:
+
+| Option | Why not |
+|---|---|
+| A larger default | Any fixed burst fails at some count, and every existing gateway circuit would become outdated |
+| Enlarge the flow when a control block appears | A standing circuit changes only with a signed version, and the switch of an online flow loses frames |
+| Queue new states until the bucket refills | At 100 a second it carries at most three more within 40 ms, and they would leave with most of their bound used |
