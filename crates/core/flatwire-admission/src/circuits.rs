@@ -5,9 +5,6 @@ use flatwire_model::{AdminState, Circuit, Failure, FlowId, Grant, Leg, Network, 
 use crate::validation::validate_route;
 use crate::{Ledger, Outages, Purpose, Repair, check_bound, needs_repair, validate_spec};
 
-/// A leg of a running flow has up to two routes, and a standby route for each.
-const MAX_LEG_ROUTE_COUNT: usize = 4;
-
 impl Ledger {
     /// Checks the bound of `circuit`, and books `routes`, which are those of its
     /// routes that are not booked yet. A plan leaves its own reserve, so the whole supply of a link
@@ -26,10 +23,8 @@ impl Ledger {
 
     /// Returns whether the routes of `grant`, which a relay has supplied, pass the checks of a circuit's.
     pub fn has_valid_routes(&self, grant: &Grant) -> bool {
-        let Grant { name, spec, bound_ns, legs, .. } = grant.clone();
-        let circuit = Circuit { name, spec, bound_ns, legs, replacements: Vec::new() };
-        circuit.is_well_formed(self.network(), MAX_LEG_ROUTE_COUNT)
-            && self.check_circuit_routes(&circuit).is_ok()
+        grant.is_well_formed(self.network())
+            && self.check_circuit_routes(&grant.to_circuit()).is_ok()
     }
 
     /// Checks the limits of the specification and the routes of `circuit`, and its bound.

@@ -1,6 +1,6 @@
 //! The state that ingress, egress and flow operations share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use flatwire_flow::api::{Priority, RelayEvent};
@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub down_links: Arc<[flatwire_model::LinkId]>,
     /// The relays that have restarted and cannot deliver yet, in increasing order.
     pub starting_relays: Arc<[RelayId]>,
+    /// For each of those, the replaced circuits that it has accepted from this relay.
+    pub accepted_circuits: BTreeMap<RelayId, BTreeSet<FlowId>>,
     /// Cached; `None` after a change of `down_links` or `network`.
     pub reachable_relays: Option<FxHashSet<RelayId>>,
     pub advertised_receivers: AdvertisedReceivers,
@@ -208,11 +210,13 @@ impl Context {
         flow.is_circuit() && self.network.circuits.find_entry(flow).is_some()
     }
 
-    /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A listed
-    /// circuit needs no planner there, so a key from after the restart suffices.
+    /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A listed or
+    /// accepted circuit needs no planner there, so a key from after the restart suffices.
     pub(crate) fn is_egress_starting(&self, flow: FlowId, route: &Route) -> bool {
+        let is_accepted =
+            || self.accepted_circuits.get(&route.egress).is_some_and(|ids| ids.contains(&flow));
         self.is_starting(route.egress)
-            && (!self.is_listed_circuit(flow)
+            && (!(self.is_listed_circuit(flow) || is_accepted())
                 || route.ingress == self.relay && !self.has_key(route.egress))
     }
 

@@ -9,6 +9,9 @@ use crate::grant::{Grant, Leg, Path, Route};
 use crate::ids::{FlowId, LinkId, RelayId};
 use crate::network::{Network, validate_name};
 
+/// A leg of a running flow has up to two routes, and a standby route for each.
+const MAX_LEG_ROUTE_COUNT: usize = 4;
+
 /// A flow that the signed network reserves, and that relays run without a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Circuit {
@@ -65,6 +68,19 @@ impl Circuit {
             && self.iter_routes().chain(replacements).all(|route| {
                 !route.paths.is_empty() && route.paths.iter().all(|path| is_connected(route, path))
             })
+    }
+}
+
+impl Grant {
+    /// Returns the contract and the routes as a circuit without replacements.
+    pub fn to_circuit(&self) -> Circuit {
+        let Self { name, spec, bound_ns, legs, .. } = self.clone();
+        Circuit { name, spec, bound_ns, legs, replacements: Vec::new() }
+    }
+
+    /// Like [`Circuit::is_well_formed`], for the legs of a running flow.
+    pub fn is_well_formed(&self, network: &Network) -> bool {
+        self.to_circuit().is_well_formed(network, MAX_LEG_ROUTE_COUNT)
     }
 }
 

@@ -7,6 +7,7 @@ use flatwire_model::FlowState::{Degraded, Down, Protected};
 use flatwire_model::Protection;
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::PlannerTarget;
+use flatwire_sim::Simulation;
 use flatwire_sim::operator::{NetworkChange, OperatorAction, OperatorPlan};
 use flatwire_sim::random::place_circuit;
 
@@ -82,25 +83,64 @@ fn ingress_that_registered_during_a_repair_returns_to_the_own_routes() {
     assert_eq!(get_states(&finish_checked(simulation), 0, [3_400, 4_500]), [Degraded, Protected]);
 }
 
-#[test]
-fn replaced_circuit_is_down_while_its_restarted_egress_has_no_planner() {
-    let mut grid = Grid::create_ring(MEDIUM, 5.0);
-    grid.add_flow("d0", "e0", 20);
+/// A version changes the burst of a circuit between `endpoints`, whose sender keeps running. Then the
+/// planners crash, and each of `restarts` names a relay and the time of its crash.
+fn start_replaced_circuit(
+    [source, destination]: [&str; 2],
+    restarts: &[(&str, u64)],
+    planner_restart_ms: Option<u64>,
+) -> Simulation {
+    let mut grid = Grid::create_ring(MEDIUM, 8.0);
+    grid.add_flow(source, destination, 20);
     add_circuits(&mut grid);
     let mut larger = grid.scenario.flows[0].clone();
     larger.spec.burst_messages += 1;
     let mut ledger = Ledger::new(Arc::new(grid.scenario.network.clone()));
     let circuits = Vec::from_iter(place_circuit(&mut ledger, &Outages::default(), &larger));
     grid.add_fault(2_500, CrashPlanner(PlannerTarget::All));
-    grid.add_fault(2_600, CrashRelay(grid.get_relay("e0")));
-    grid.add_fault(2_800, RestartRelay(grid.get_relay("e0")));
+    for &(name, time_ms) in restarts {
+        grid.add_fault(time_ms, CrashRelay(grid.get_relay(name)));
+        grid.add_fault(time_ms + 200, RestartRelay(grid.get_relay(name)));
+    }
+    if let Some(time_ms) = planner_restart_ms {
+        grid.add_fault(time_ms, RestartPlanner(PlannerTarget::All));
+    }
     let mut simulation = grid.start_simulation();
     simulation.set_operator_plan(OperatorPlan {
         actions: vec![(100 * MS, OperatorAction::Publish(NetworkChange::SetCircuits(circuits)))],
+        affected_flows: ["flow0".to_owned()].into(),
         ..OperatorPlan::default()
     });
-    // The history's checks take the flow for a circuit throughout, and would owe its messages.
-    assert_eq!(get_states(&simulation.finish_replay(), 0, [2_500, 4_900]), [Protected, Down]);
+    simulation
+}
+
+#[test]
+fn replaced_circuit_delivers_after_each_restart_of_its_egress_without_a_planner() {
+    let restarts = [("e0", 2_600), ("e0", 4_200)];
+    for planner_restart_ms in [None, Some(5_500)] {
+        let simulation = start_replaced_circuit(["d0", "e0"], &restarts, planner_restart_ms);
+        let result = finish_checked(simulation);
+        let mut times_ms = list_unconfirmed_times_ms(&result, 0);
+        times_ms.retain(|time_ms| !matches!(time_ms, 2_500..3_400 | 4_100..4_800));
+        assert_eq!(times_ms, [0u64; 0]);
+        assert_eq!(get_states(&result, 0, [3_800, 4_390, 5_400]), [Protected, Down, Protected]);
+    }
+}
+
+#[test]
+fn replaced_circuit_loses_nothing_while_both_egresses_restart_in_turn_without_a_planner() {
+    let restarts = [("f0", 2_600), ("f1", 4_200)];
+    let result = finish_checked(start_replaced_circuit(["d", "f"], &restarts, None));
+    assert_eq!(result.history.get_class("trip").missed_count, 0);
+    assert_eq!(get_states(&result, 0, [3_800, 5_400]), [Protected; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 1.7")]
+fn replaced_circuit_delivers_after_a_restart_of_its_ingress_without_a_planner() {
+    let result = start_replaced_circuit(["d0", "e0"], &[("d0", 2_600)], None).finish_replay();
+    assert_eq!(get_states(&result, 0, [2_500]), [Protected]);
+    assert_eq!(get_states(&result, 0, [4_900]), [Protected], "known issue 1.7");
 }
 
 #[test]

@@ -52,6 +52,7 @@ impl Edge {
             clock_pauses: Default::default(),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
+            accepted_circuits: BTreeMap::new(),
             reachable_relays: None,
             advertised_receivers: Default::default(),
             keys: Default::default(),
@@ -143,6 +144,10 @@ impl Edge {
                 self.operations.handle_result(context, ingress, now_ns, token, result)
             }
             EdgeInput::StartingRelays(relays) => self.handle_starting_relays(now_ns, relays),
+            EdgeInput::AcceptedCircuits { egress, flows } => {
+                context.accepted_circuits.insert(egress, flows);
+                ingress.report_all_statuses(context, now_ns);
+            }
             EdgeInput::LinkState { down_links } => {
                 context.down_links = down_links;
                 context.reachable_relays = None;
