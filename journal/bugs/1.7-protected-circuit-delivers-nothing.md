@@ -15,8 +15,25 @@ deliverable by a starting egress.
 
 **Tests.** The simulations in `circuit_restarts.rs`. The first fix missed an ingress that registers while the circuit is repaired.
 
-**Cost.** A home at which no route of a circuit ends holds it too, and counts it in `egress_flows`. A replaced circuit is `down` until its
-restarted egress reaches a leader.
+**Cost.** A home at which no route of a circuit ends holds it too, and counts it in `egress_flows`.
 
 **Rejected.** Keeping the version's routes in the grant as standby routes needs the bound to hold for all routes together, which a planned
 replacement does not guarantee.
+
+## A replaced circuit still delivered nothing
+
+The first fix only made its state true: `down`.
+
+**Fix.** Each home of the source sends the grant to a starting egress, and counts the route once that boot has accepted it. The egress
+holds it until it registers, or until a version deletes the row. This needs control protocol 4.
+
+**Tests.** `replaced_circuit_delivers_after_each_restart_of_its_egress_without_a_planner`, which replaces the test that expected `down`, and
+`replaced_circuit_loses_nothing_while_both_egresses_restart_in_turn_without_a_planner`. The first draft learned of a second restart only from
+the link state, and was `protected` without delivering for 345 ms; a session with another boot now withdraws the acceptance too.
+
+**Cost.** An ingress that has missed the close of a replaced circuit keeps delivering it after its egress restarts, until either reaches a
+leader. Its routes are still booked then.
+
+**Still open: the ingress restarts.** It cannot know whether its previous boot confirmed a close, after which the routes were released, and
+the egress may have missed that close. Listing the old circuit in the version would keep its capacity until another version, and no client could close it.
+The expected failure is `replaced_circuit_delivers_after_a_restart_of_its_ingress_without_a_planner`.

@@ -110,7 +110,6 @@ fn start_replaced_circuit(
         actions: vec![(100 * MS, OperatorAction::Publish(NetworkChange::SetCircuits(circuits)))],
         // A leader's ledger is checked, and has both flows of that name.
         affected_flows: planner_restart_ms.map(|_| "flow0".to_owned()).into_iter().collect(),
-        ..OperatorPlan::default()
     });
     simulation
 }
