@@ -14,3 +14,4 @@ mod replacement;
 mod requests;
 mod routes;
 mod sessions;
+mod slow_receiver;

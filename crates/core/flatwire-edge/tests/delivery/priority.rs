@@ -72,7 +72,6 @@ fn start_with_backlog() -> Harness {
 }
 
 #[test]
-#[should_panic(expected = "known issue R2")]
 fn overloaded_application_takes_a_message_with_a_long_bound() {
     let mut harness = start_with_backlog();
     let mut payloads = Vec::new();
@@ -83,7 +82,7 @@ fn overloaded_application_takes_a_message_with_a_long_bound() {
         payloads.push(client.core.take_delivery(harness.now_ns - client.start_ns).unwrap().payload);
         harness.run_ms(290);
     }
-    assert!(payloads.contains(&"backlog".into()), "known issue R2");
+    assert!(payloads.contains(&"backlog".into()));
 }
 
 #[test]

@@ -1,59 +1,96 @@
-//! A queue that is ordered by expiry, except that the items of one stream keep their order.
+//! The order in which the application takes waiting messages. Those of one stream keep their order.
+//!
+//! An item is due when three quarters of the time that it had left at its insertion have passed. The
+//! earliest due time goes first. The last quarter lets a long bound overtake a storm of short ones
+//! well before its expiry. An overdue item shows an overload, and the highest class then goes first.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
+use flatwire_model::FlowClass;
 use rustc_hash::FxHashMap;
 
-/// The latest expiry of an item and its queued predecessors, and the item's insertion index.
-type Key = (u64, u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    /// That of the stream's queued items, if there are any.
+    class: FlowClass,
+    /// No earlier than that of the stream's queued items.
+    due_ns: u64,
+    insertion_index: u64,
+}
 
 #[derive(Debug)]
 pub(super) struct ExpiryQueue<T> {
-    /// Each item with its stream.
-    items: BTreeMap<Key, (u64, T)>,
-    /// The key of the last item of each stream that has one.
-    last_keys: FxHashMap<u64, Key>,
+    /// Each item with its stream and expiry.
+    items: BTreeMap<Key, (u64, u64, T)>,
+    expiries: BTreeSet<(u64, Key)>,
+    /// For each stream that has items, the latest key and their number.
+    streams: FxHashMap<u64, (Key, usize)>,
     insertion_count: u64,
 }
 
 impl<T> Default for ExpiryQueue<T> {
     fn default() -> Self {
-        Self { items: BTreeMap::new(), last_keys: FxHashMap::default(), insertion_count: 0 }
+        let (items, expiries, streams) = Default::default();
+        Self { items, expiries, streams, insertion_count: 0 }
     }
 }
 
 impl<T> ExpiryQueue<T> {
-    pub(crate) fn push(&mut self, stream: u64, expiry_ns: u64, item: T) {
+    pub(crate) fn push(
+        &mut self,
+        now_ns: u64,
+        stream: u64,
+        class: FlowClass,
+        expiry_ns: u64,
+        item: T,
+    ) {
         self.insertion_count += 1;
-        let key = self.last_keys.entry(stream).or_default();
-        *key = (key.0.max(expiry_ns), self.insertion_count);
-        self.items.insert(*key, (stream, item));
+        let due_ns = expiry_ns - expiry_ns.saturating_sub(now_ns) / 4;
+        let key = Key { class, due_ns, insertion_index: self.insertion_count };
+        let (latest, item_count) = self.streams.entry(stream).or_insert((key, 0));
+        *latest = Key { class: latest.class, due_ns: due_ns.max(latest.due_ns), ..key };
+        *item_count += 1;
+        self.items.insert(*latest, (stream, expiry_ns, item));
+        self.expiries.insert((expiry_ns, *latest));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
 
-    pub(crate) fn front(&self) -> Option<&T> {
-        self.items.first_key_value().map(|(_, (_, item))| item)
+    pub(crate) fn get_first_expiry_ns(&self) -> Option<u64> {
+        self.expiries.first().map(|(expiry_ns, _)| *expiry_ns)
     }
 
-    pub(crate) fn pop_front(&mut self) -> Option<T> {
-        let (key, (stream, item)) = self.items.pop_first()?;
-        if let Entry::Occupied(last_key) = self.last_keys.entry(stream)
-            && *last_key.get() == key
-        {
-            last_key.remove();
-        }
-        Some(item)
+    pub(crate) fn pop_front(&mut self, now_ns: u64) -> Option<T> {
+        let highest = *self.items.first_key_value()?.0;
+        let class_fronts = std::iter::successors(Some(highest), |key| {
+            let class_end = Key { due_ns: u64::MAX, insertion_index: u64::MAX, ..*key };
+            self.items.range(class_end..).next().map(|(key, _)| *key)
+        });
+        let earliest = class_fronts.min_by_key(|key| key.due_ns)?;
+        self.remove_item(if earliest.due_ns <= now_ns { highest } else { earliest })
     }
 
-    pub(crate) fn pop_front_if(&mut self, predicate: impl FnOnce(&T) -> bool) -> Option<T> {
-        if predicate(self.front()?) { self.pop_front() } else { None }
+    pub(crate) fn pop_expired(&mut self, now_ns: u64) -> Option<T> {
+        let &(_, key) = self.expiries.first().filter(|(expiry_ns, _)| *expiry_ns <= now_ns)?;
+        self.remove_item(key)
     }
 
     pub(crate) fn into_items(self) -> impl Iterator<Item = T> {
-        self.items.into_values().map(|(_, item)| item)
+        self.items.into_values().map(|(.., item)| item)
+    }
+
+    fn remove_item(&mut self, key: Key) -> Option<T> {
+        let (stream, expiry_ns, item) = self.items.remove(&key)?;
+        self.expiries.remove(&(expiry_ns, key));
+        if let Entry::Occupied(mut entry) = self.streams.entry(stream) {
+            entry.get_mut().1 -= 1;
+            if entry.get().1 == 0 {
+                entry.remove();
+            }
+        }
+        Some(item)
     }
 }

@@ -19,7 +19,13 @@ use crate::resequencer::{Arrival, Gap, Release};
 /// Further failures without a valid lease are never reported, so their outcome is `Unconfirmed`.
 const MAX_WITHHELD_COUNT: usize = 65_536;
 
-type Entry = (Arc<IncomingFlow>, Arrival);
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub flow: Arc<IncomingFlow>,
+    pub arrival: Arrival,
+    /// Set for a provisional copy that the resequencer has not released. Its expiry fails no message.
+    pub listing_index: Option<u64>,
+}
 
 /// Messages leave when they expire, so a stalled application holds at most one bound's duration of
 /// admitted traffic.
@@ -44,7 +50,7 @@ fn compute_expiry_ns(clock_pauses: &ClockPauses, arrival: &Arrival) -> u64 {
 }
 
 /// The application takes the messages of queue 0 before those of queue 1.
-pub(super) fn get_queue_index(flow: &IncomingFlow) -> usize {
+fn get_queue_index(flow: &IncomingFlow) -> usize {
     usize::from(flow.class != FlowClass::Trip)
 }
 
@@ -52,9 +58,15 @@ impl Inbox {
     pub(crate) fn push(&mut self, now_ns: u64, flow: &Arc<IncomingFlow>, release: Release) {
         self.release_held_messages(now_ns);
         match release {
-            Release::Message(arrival) => self.insert_message(now_ns, (flow.clone(), arrival)),
+            Release::Message(arrival) => self
+                .insert_message(now_ns, Entry { flow: flow.clone(), arrival, listing_index: None }),
             Release::Gap(gap) => self.fail_messages(now_ns, flow.flow, gap),
         }
+    }
+
+    pub(crate) fn push_entry(&mut self, now_ns: u64, entry: Entry) {
+        self.release_held_messages(now_ns);
+        self.insert_message(now_ns, entry);
     }
 
     /// Records that a home may have served another session until `fence_ns`.
@@ -73,16 +85,26 @@ impl Inbox {
         self.queues.iter().any(|queue| !queue.is_empty())
     }
 
-    pub(crate) fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
+    /// Removes the next entry that can be delivered, and also returns its `listing_index`.
+    pub(crate) fn take_message(&mut self, now_ns: u64) -> Option<(Delivery, Option<u64>)> {
         if !self.lease.is_valid(now_ns) {
             return None;
         }
         self.release_held_messages(now_ns);
         self.expire_messages(now_ns);
-        let (flow, arrival) = self.queues.iter_mut().find_map(ExpiryQueue::pop_front)?;
-        let age_ns =
-            flow.bound_ns.saturating_sub(compute_expiry_ns(&self.clock_pauses, &arrival) - now_ns);
-        Some(Delivery { flow, sequence: arrival.sequence, age_ns, payload: arrival.payload })
+        loop {
+            let entry = self.queues.iter_mut().find_map(|queue| queue.pop_front(now_ns))?;
+            let remaining_ns =
+                compute_expiry_ns(&self.clock_pauses, &entry.arrival).saturating_sub(now_ns);
+            // The application must be able to pass a provisional copy on before it looks expired.
+            if remaining_ns > entry.listing_index.map_or(0, |_| EGRESS_ALLOWANCE_NS) {
+                let Entry { flow, arrival: Arrival { sequence, payload, .. }, listing_index } =
+                    entry;
+                let age_ns = flow.bound_ns.saturating_sub(remaining_ns);
+                return Some((Delivery { flow, sequence, age_ns, payload }, listing_index));
+            }
+            self.fail_entry(now_ns, entry);
+        }
     }
 
     /// Needs no lease: no other session can take a message that `take_message` has returned.
@@ -118,27 +140,9 @@ impl Inbox {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let expiries = self.queues.iter().filter_map(|queue| Some(queue.front()?.1.expiry_ns));
+        let expiries = self.queues.iter().filter_map(ExpiryQueue::get_first_expiry_ns);
         let release_ns = self.held_messages.keys().next().copied();
         expiries.chain(release_ns).chain(self.acknowledger.poll_timeout()).min()
-    }
-
-    /// Returns whether a message waits whose [`get_queue_index`] is `queue_index`.
-    pub(crate) fn has_message_in(&self, queue_index: usize) -> bool {
-        !self.queues[queue_index].is_empty()
-    }
-
-    /// Returns the first time from `now_ns` on at which the application could take the provisional
-    /// `arrival`, and still pass it on before it looks expired.
-    pub(crate) fn compute_take_ns(
-        &self,
-        now_ns: u64,
-        flow: &IncomingFlow,
-        arrival: &Arrival,
-    ) -> Option<u64> {
-        let take_ns = self.compute_release_ns(flow, arrival)?.max(now_ns);
-        (take_ns + EGRESS_ALLOWANCE_NS < compute_expiry_ns(&self.clock_pauses, arrival))
-            .then_some(take_ns)
     }
 
     /// Returns the time until which `arrival` is held, or `None` if it precedes the fence.
@@ -151,14 +155,21 @@ impl Inbox {
     }
 
     /// Drops a message from before the fence without a statement, and queues or holds any other.
-    fn insert_message(&mut self, now_ns: u64, (flow, arrival): Entry) {
-        let Some(release_ns) = self.compute_release_ns(&flow, &arrival) else { return };
+    fn insert_message(&mut self, now_ns: u64, entry: Entry) {
+        let Entry { flow, arrival, .. } = &entry;
+        let Some(release_ns) = self.compute_release_ns(flow, arrival) else { return };
         if now_ns < release_ns {
-            self.held_messages.entry(release_ns).or_default().push((flow, arrival));
+            self.held_messages.entry(release_ns).or_default().push(entry);
         } else {
             // The generations of one flow name keep their order. A collision only adds a constraint.
             let stream = FxBuildHasher.hash_one((&flow.source, &flow.name));
-            self.queues[get_queue_index(&flow)].push(stream, arrival.expiry_ns, (flow, arrival));
+            self.queues[get_queue_index(flow)].push(
+                now_ns,
+                stream,
+                flow.class,
+                arrival.expiry_ns,
+                entry,
+            );
         }
     }
 
@@ -174,11 +185,14 @@ impl Inbox {
     }
 
     fn expire_messages(&mut self, now_ns: u64) {
-        let clock_pauses = self.clock_pauses;
-        while let Some((flow, arrival)) = self.queues.iter_mut().find_map(|queue| {
-            queue.pop_front_if(|(_, arrival)| compute_expiry_ns(&clock_pauses, arrival) <= now_ns)
-        }) {
-            self.fail_messages(now_ns, flow.flow, arrival.to_gap());
+        while let Some(entry) = self.queues.iter_mut().find_map(|queue| queue.pop_expired(now_ns)) {
+            self.fail_entry(now_ns, entry);
+        }
+    }
+
+    fn fail_entry(&mut self, now_ns: u64, entry: Entry) {
+        if entry.listing_index.is_none() {
+            self.fail_messages(now_ns, entry.flow.flow, entry.arrival.to_gap());
         }
     }
 

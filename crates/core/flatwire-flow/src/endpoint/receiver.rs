@@ -3,7 +3,7 @@
 mod provisional;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
@@ -11,6 +11,7 @@ use flatwire_model::{FlowId, NS_PER_S};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::provisional::Listing;
 use super::home::Context;
 use super::inbox::Inbox;
 use super::lease::LEASE_NS;
@@ -31,8 +32,7 @@ struct Flow {
     /// The homes that have announced the flow on their current connection.
     home_mask: u8,
     retention_ns: u64,
-    /// Whether the flow is in `Receiver::provisional_flows`.
-    is_listed: bool,
+    listing: Listing,
 }
 
 impl Flow {
@@ -68,8 +68,6 @@ pub(super) struct Receiver {
     /// After the reuse of an identifier, the homes can disagree on its flow, or return to an earlier one.
     flows: FxHashMap<FlowId, SmallVec<[Box<Flow>; 1]>>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
-    /// For each queue of the inbox, the flows whose next message may have a provisional copy.
-    provisional_flows: [VecDeque<FlowId>; 2],
     pub inbox: Inbox,
 }
 
@@ -85,7 +83,6 @@ impl Receiver {
             is_fenced: false,
             flows: FxHashMap::default(),
             timers: BinaryHeap::new(),
-            provisional_flows: Default::default(),
             inbox: Inbox::default(),
         }
     }
@@ -190,7 +187,7 @@ impl Receiver {
                 resequencer: Resequencer::default(),
                 home_mask: 0,
                 retention_ns: 0,
-                is_listed: false,
+                listing: Listing::default(),
             }));
             flows.len() - 1
         });
@@ -266,12 +263,15 @@ impl Receiver {
             return;
         }
         flow.retention_ns = now_ns + flow.info.bound_ns + RETENTION_MARGIN_NS;
-        let emit = |release| self.inbox.push(now_ns, &flow.info, release);
+        let emit = |release| {
+            flow.listing.copy = None;
+            self.inbox.push(now_ns, &flow.info, release)
+        };
         if let Some(release_ns) = flow.resequencer.insert(now_ns, flow.retention_ns, arrival, emit)
         {
             self.timers.push(Reverse((release_ns, Timer::Release { flow: id, sequence })));
         }
-        flow.list_provisional(&mut self.provisional_flows);
+        flow.list_provisional(now_ns, &mut self.inbox);
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
@@ -281,9 +281,12 @@ impl Receiver {
             match timer {
                 Timer::Release { flow, sequence } => {
                     for flow in self.flows.get_mut(&flow).into_iter().flatten() {
-                        let emit = |release| self.inbox.push(now_ns, &flow.info, release);
+                        let emit = |release| {
+                            flow.listing.copy = None;
+                            self.inbox.push(now_ns, &flow.info, release)
+                        };
                         flow.resequencer.handle_timeout(now_ns, sequence, emit);
-                        flow.list_provisional(&mut self.provisional_flows);
+                        flow.list_provisional(now_ns, &mut self.inbox);
                     }
                 }
                 Timer::Remove { flow: id } => {

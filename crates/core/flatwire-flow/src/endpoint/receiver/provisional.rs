@@ -1,21 +1,32 @@
 //! Releases a provisional copy only at the moment at which the application takes it.
+//!
+//! Until then it stays in the resequencer, and a listing holds its position in the inbox.
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::sync::Arc;
 
-use flatwire_model::FlowId;
-
-use super::{Flow, Receiver, Timer};
+use super::{Flow, Receiver};
 use crate::Delivery;
-use crate::endpoint::inbox::get_queue_index;
-use crate::resequencer::Arrival;
+use crate::api::IncomingFlow;
+use crate::endpoint::inbox::{Entry, Inbox};
+use crate::resequencer::{Arrival, Release};
+
+/// Identifies the one entry of the inbox that stands for a flow's next provisional copy.
+#[derive(Debug, Default)]
+pub(super) struct Listing {
+    index: u64,
+    /// The sequence number and expiry of that copy. Any release resets it.
+    pub copy: Option<(u64, u64)>,
+}
 
 impl Flow {
-    /// Adds the flow to `provisional_flows` if its next message has a provisional copy.
-    pub(super) fn list_provisional(&mut self, provisional_flows: &mut [VecDeque<FlowId>; 2]) {
-        if !self.is_listed && self.resequencer.get_next_provisional().is_some() {
-            self.is_listed = true;
-            provisional_flows[get_queue_index(&self.info)].push_back(self.info.flow);
+    /// Lists the provisional copy of the flow's next message in `inbox`, unless it is listed.
+    pub(super) fn list_provisional(&mut self, now_ns: u64, inbox: &mut Inbox) {
+        let Some(copy) = self.resequencer.get_next_provisional() else { return };
+        let key = Some((copy.sequence, copy.expiry_ns));
+        if self.listing.copy != key {
+            self.listing = Listing { index: self.listing.index + 1, copy: key };
+            let (flow, listing_index) = (self.info.clone(), Some(self.listing.index));
+            inbox.push_entry(now_ns, Entry { flow, arrival: copy.clone(), listing_index });
         }
     }
 }
@@ -23,42 +34,43 @@ impl Flow {
 impl Receiver {
     /// Returns whether [`Self::take_message`] may return a message.
     pub(crate) fn has_message(&self) -> bool {
-        self.inbox.has_message() || self.has_provisional_flow()
+        self.inbox.has_message()
     }
 
     pub(crate) fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
-        if self.has_provisional_flow() && self.inbox.lease.is_valid(now_ns) {
-            self.inbox.handle_timeout(now_ns);
-            for queue_index in 0..self.provisional_flows.len() {
-                while !(0..=queue_index).any(|index| self.inbox.has_message_in(index))
-                    && let Some(id) = self.provisional_flows[queue_index].pop_front()
-                {
-                    self.release_provisional(now_ns, id);
-                }
+        loop {
+            let (delivery, listing_index) = self.inbox.take_message(now_ns)?;
+            if listing_index
+                .is_none_or(|index| self.release_provisional(now_ns, &delivery.flow, index))
+            {
+                return Some(delivery);
             }
         }
-        self.inbox.take_message(now_ns)
     }
 
-    fn has_provisional_flow(&self) -> bool {
-        self.provisional_flows.iter().any(|flows| !flows.is_empty())
-    }
-
-    /// Moves the provisional copy of the next message of flow `id` to the inbox, if it can be taken now.
-    fn release_provisional(&mut self, now_ns: u64, id: FlowId) -> Option<()> {
-        let flow = self.flows.get_mut(&id)?.iter_mut().find(|flow| flow.is_listed)?;
-        flow.is_listed = false;
-        let copy = flow.resequencer.get_next_provisional()?;
-        let take_ns = self.inbox.compute_take_ns(now_ns, &flow.info, copy)?;
-        if take_ns > now_ns {
-            let timer = Timer::Release { flow: id, sequence: copy.sequence };
-            self.timers.push(Reverse((take_ns, timer)));
-            return None;
+    /// Decides the message that `listing_index` stands for, and returns whether it was still the next one.
+    fn release_provisional(
+        &mut self,
+        now_ns: u64,
+        info: &Arc<IncomingFlow>,
+        listing_index: u64,
+    ) -> bool {
+        let mut flows = self.flows.get_mut(&info.flow).into_iter().flatten();
+        let Some(flow) = flows.find(|flow| Arc::ptr_eq(&flow.info, info)) else { return false };
+        let next =
+            flow.resequencer.get_next_provisional().map(|copy| (copy.sequence, copy.expiry_ns));
+        if (flow.listing.index, flow.listing.copy) != (listing_index, next) {
+            return false;
         }
-        let arrival = Arrival { is_provisional: false, ..flow.resequencer.pop_next_provisional()? };
-        let emit = |release| self.inbox.push(now_ns, &flow.info, release);
+        let Some(copy) = flow.resequencer.pop_next_provisional() else { return false };
+        let (sequence, mut is_released) = (copy.sequence, false);
+        let emit = |release| match release {
+            Release::Message(arrival) if arrival.sequence == sequence => is_released = true,
+            release => self.inbox.push(now_ns, info, release),
+        };
+        let arrival = Arrival { is_provisional: false, ..copy };
         flow.resequencer.insert(now_ns, flow.retention_ns, arrival, emit);
-        flow.list_provisional(&mut self.provisional_flows);
-        Some(())
+        flow.list_provisional(now_ns, &mut self.inbox);
+        is_released
     }
 }

@@ -1,0 +1,79 @@
+//! Which messages an application gets while another flow keeps it busy.
+
+use std::sync::Arc;
+
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::Instruction;
+use flatwire_model::FlowClass::{self, Alarm, Telemetry};
+use flatwire_model::{FlowId, Grant, NS_PER_MS};
+
+use crate::harness::*;
+
+const STORM_FLOW: FlowId = FlowId(100);
+const SPARSE_FLOW: FlowId = FlowId(101);
+
+/// Opens the two flows with these classes and bounds in milliseconds.
+fn start_flows(contracts: [(FlowClass, u64); 2]) -> Harness {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    for (flow, (class, bound_ms)) in [STORM_FLOW, SPARSE_FLOW].into_iter().zip(contracts) {
+        let (name, bound_ns) = (flow.to_string(), bound_ms * NS_PER_MS);
+        let mut grant = Grant { flow, name, bound_ns, ..build_dual_homed_grant() };
+        (grant.spec.class, grant.spec.burst_messages) = (class, 200);
+        let install = Instruction::Install { grant: Arc::new(grant), is_ingress_enabled: true };
+        harness.broadcast_control(EdgeInput::Instruction(install));
+        harness.clients[SENDER].core.attach_flow(0, flow.to_string());
+    }
+    harness.run_ms(2_500);
+    harness.clients[RECEIVER].is_taking = false;
+    harness
+}
+
+fn send_message(harness: &mut Harness, flow: FlowId) {
+    let client = &mut harness.clients[SENDER];
+    client.core.send(harness.now_ns - client.start_ns, flow, "event".into()).unwrap();
+}
+
+/// Takes one message, and returns whether it belongs to [`SPARSE_FLOW`].
+fn take_message(harness: &mut Harness) -> bool {
+    let client = &mut harness.clients[RECEIVER];
+    let delivery = client.core.take_delivery(harness.now_ns - client.start_ns);
+    delivery.is_some_and(|delivery| delivery.flow.flow == SPARSE_FLOW)
+}
+
+#[test]
+fn overload_fails_no_message_of_a_higher_class_or_with_a_much_longer_bound() {
+    for contracts in [
+        [(Telemetry, 100), (Alarm, 2_000)],
+        [(Telemetry, 2_000), (Alarm, 200)],
+        [(Alarm, 100), (Alarm, 2_000)],
+    ] {
+        let (mut harness, mut taken_count) = (start_flows(contracts), 0);
+        for step_index in 0..700 {
+            send_message(&mut harness, STORM_FLOW);
+            if step_index < 500 && step_index % 10 == 0 {
+                send_message(&mut harness, SPARSE_FLOW);
+            }
+            harness.run_ms(10);
+            taken_count += usize::from(step_index % 3 == 0 && take_message(&mut harness));
+        }
+        assert_eq!(taken_count, 50, "{contracts:?}");
+    }
+}
+
+#[test]
+fn backlog_with_a_long_bound_delays_no_provisional_copy_past_its_expiry() {
+    for classes in [[Telemetry, Alarm], [Alarm, Telemetry]] {
+        let mut harness = start_flows([(classes[0], 2_000), (classes[1], BOUND_MS)]);
+        (0..100).for_each(|_| send_message(&mut harness, STORM_FLOW));
+        harness.run_ms(10);
+        harness.conditions[0][2].age_error_ms = ADMITTED_AGE_ERROR_MS + 1;
+        harness.conditions[1][3].loss_percent = 100;
+        send_message(&mut harness, SPARSE_FLOW);
+        let mut taken_count = 0;
+        for _ in 0..200 {
+            harness.run_ms(1);
+            taken_count += usize::from(take_message(&mut harness));
+        }
+        assert_eq!(taken_count, 1, "{classes:?}");
+    }
+}
