@@ -12,4 +12,5 @@
 
 **Cost.** A hash and a tree insertion for each message, not measured. Messages of different flows no longer leave in the order of arrival.
 
-**Not changed.** A provisional copy is still taken only when its queue is empty.
+**Provisional copies** were taken only from an empty queue, so a backlog still expired them. Each now holds a position in the queue, and is released when the application reaches it
+(`backlog_with_a_long_bound_delays_no_provisional_copy_past_its_expiry`). [R2](R2-storm-expires-long-bounds.md) has since changed the order.

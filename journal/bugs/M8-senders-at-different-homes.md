@@ -17,6 +17,6 @@
 **A regression (R1).** A model tester found that a report which overtook its claim locked that sender out of the other home. The winner had inherited the loser's connection identifier,
 so its own older connection looked abandoned. A reported session may now resume from any connection (`claim_that_its_report_has_overtaken_takes_effect_on_an_older_connection`).
 
-**Still open (R3).** A claim is not passed on if the client's other home fell silent less than 400 ms before it, and a report is sent only once, so an undetected cut of 2 s loses it.
-The client would have to repeat an unanswered claim at its other home, and the home its report until that is acknowledged. That has not been tried.
-`sender_whose_home_falls_silent_at_its_claim_fences_the_sender_there` is the expected failure.
+**A lost fence (R3).** A model tester found two more cases. A claim was not passed on if the client's other home fell silent less than 400 ms before it. A report was sent once, so an undetected cut lost it.
+The library now repeats a claim at the remaining home when the other fails without having answered it. A home repeats its report each second until it is acknowledged.
+The tests are `sender_whose_home_falls_silent_at_its_claim_fences_the_sender_there` and `claim_report_is_repeated_until_the_other_home_acknowledges_it`. The cost is one control message for each report.

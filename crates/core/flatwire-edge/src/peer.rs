@@ -38,8 +38,16 @@ pub(crate) enum PeerMessage {
     /// Tells an ingress the receiver of each endpoint whose other home the sending one cannot reach.
     /// `None` withdraws that statement.
     Receivers(Vec<(EndpointId, Option<AdvertisedSession>)>),
-    /// Tells the sources' other home of sender sessions. Each `started_ns` is relative to this message.
-    Claims(Vec<((FlowId, EndpointId), SessionRank)>),
+    /// Passes between the two homes of sources.
+    Claims(ClaimMessage),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ClaimMessage {
+    /// Names sender sessions. Each `started_ns` is relative to this message.
+    Report { sent_ns: u64, claims: Vec<((FlowId, EndpointId), SessionRank)> },
+    /// Answers the report from `sent_ns`.
+    Acknowledgement { sent_ns: u64 },
 }
 
 impl PeerMessage {

@@ -1,7 +1,8 @@
 //! Fences a sender whose rival reaches only the endpoint's other home.
 //!
 //! A home reports each claim that its client could not also make at the other home. That one fences
-//! its own sender if the reported one outranks it, and otherwise reports it in turn.
+//! its own sender if the reported one outranks it, and otherwise reports it in turn. A report is
+//! repeated until it is acknowledged.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,18 +12,29 @@ use flatwire_model::{NS_PER_MS, RelayId};
 use super::{ClaimKey, Ingress};
 use crate::ConnectionId;
 use crate::context::Context;
-use crate::peer::{MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+use crate::peer::{ClaimMessage, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 
 /// How long a report waits for those of other flows.
 const REPORT_DELAY_NS: u64 = 5 * NS_PER_MS;
 /// The interval between the messages of a longer list, which must leave capacity for receipts.
 const REPORT_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+/// The time after which a report without an acknowledgement is repeated.
+const ACKNOWLEDGEMENT_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
 
 /// The claims that each other home has yet to learn of.
 #[derive(Default)]
 pub(crate) struct ClaimReports {
     keys: BTreeMap<RelayId, BTreeSet<ClaimKey>>,
     send_ns: Option<u64>,
+    /// The one report to each home that awaits its acknowledgement.
+    sent_reports: BTreeMap<RelayId, SentReport>,
+}
+
+struct SentReport {
+    keys: Vec<ClaimKey>,
+    /// The acknowledgement of any repetition from this time on suffices.
+    first_sent_ns: u64,
+    repeat_ns: u64,
 }
 
 impl ClaimReports {
@@ -39,8 +51,15 @@ impl ClaimReports {
 
     /// Sends the waiting reports soon, to the homes that are reachable then.
     pub(crate) fn schedule_reports(&mut self, now_ns: u64) {
-        if !self.keys.is_empty() {
+        if !(self.keys.is_empty() && self.sent_reports.is_empty()) {
             self.send_ns.get_or_insert(now_ns + REPORT_DELAY_NS);
+        }
+    }
+
+    fn handle_acknowledgement(&mut self, peer: RelayId, sent_ns: u64) {
+        self.sent_reports.retain(|&relay, report| relay != peer || sent_ns < report.first_sent_ns);
+        if self.sent_reports.is_empty() && self.keys.values().all(BTreeSet::is_empty) {
+            (self.keys, self.send_ns) = Default::default();
         }
     }
 
@@ -51,27 +70,36 @@ impl ClaimReports {
 
 impl Ingress {
     pub(super) fn send_due_reports(&mut self, context: &mut Context, now_ns: u64) {
-        let ClaimReports { keys, send_ns } = &mut self.claim_reports;
+        let ClaimReports { keys, send_ns, sent_reports } = &mut self.claim_reports;
         if send_ns.take_if(|send_ns| *send_ns <= now_ns).is_none() {
             return;
         }
-        keys.retain(|_, keys| !keys.is_empty());
+        keys.retain(|peer, keys| !keys.is_empty() || sent_reports.contains_key(peer));
         for (&peer, keys) in keys {
             if !context.can_reach_relay(peer) {
                 continue;
             }
-            let batch = std::iter::from_fn(|| keys.pop_first()).take(MAX_MESSAGE_SESSION_COUNT);
-            let claims = Vec::from_iter(batch.filter_map(|key| {
+            *send_ns = Some(now_ns + REPORT_INTERVAL_NS);
+            let report = sent_reports.entry(peer).or_insert_with(|| {
+                let batch = std::iter::from_fn(|| keys.pop_first()).take(MAX_MESSAGE_SESSION_COUNT);
+                SentReport { keys: batch.collect(), first_sent_ns: now_ns, repeat_ns: now_ns }
+            });
+            if now_ns < report.repeat_ns {
+                continue;
+            }
+            report.repeat_ns = now_ns + ACKNOWLEDGEMENT_TIMEOUT_NS;
+            let batch = report.keys.iter().filter(|key| context.is_home(key.1, peer));
+            let claims = Vec::from_iter(batch.filter_map(|&key| {
                 let claim =
                     self.claims.get(&key).filter(|claim| claim.reported_status.is_some())?;
                 let started_ns = claim.rank.started_ns.saturating_sub_unsigned(now_ns);
                 Some((key, SessionRank { started_ns, ..claim.rank }))
             }));
-            if !claims.is_empty() {
-                context.outputs.push_back(PeerMessage::Claims(claims).to_output(peer));
-            }
-            if !keys.is_empty() {
-                *send_ns = Some(now_ns + REPORT_INTERVAL_NS);
+            if claims.is_empty() {
+                sent_reports.remove(&peer);
+            } else {
+                let report = ClaimMessage::Report { sent_ns: now_ns, claims };
+                context.outputs.push_back(PeerMessage::Claims(report).to_output(peer));
             }
         }
     }
@@ -81,8 +109,16 @@ impl Ingress {
         context: &mut Context,
         now_ns: u64,
         peer: RelayId,
-        claims: Vec<(ClaimKey, SessionRank)>,
+        message: ClaimMessage,
     ) {
+        let (sent_ns, claims) = match message {
+            ClaimMessage::Report { sent_ns, claims } => (sent_ns, claims),
+            ClaimMessage::Acknowledgement { sent_ns } => {
+                return self.claim_reports.handle_acknowledgement(peer, sent_ns);
+            }
+        };
+        let acknowledgement = PeerMessage::Claims(ClaimMessage::Acknowledgement { sent_ns });
+        context.outputs.push_back(acknowledgement.to_output(peer));
         for (key, mut rival) in claims {
             let Some(own) = self.claims.get(&key) else { continue };
             if own.rank.session == rival.session || !context.is_home(key.1, peer) {

@@ -103,21 +103,37 @@ fn sender_learns_of_a_close_that_it_missed_while_one_home_is_down() {
     assert_eq!(harness.send(SENDER, "trip"), Err(Rejection::NotOpen));
 }
 
-#[test]
-#[should_panic(expected = "known issue M9")]
-fn sender_learns_of_a_deleted_circuit_while_one_home_is_down() {
+/// Removes a circuit at its sender's only reachable home. Returns the sender's state once the
+/// planners have listed it or not.
+fn remove_circuit_at_one_home(is_listed: bool) -> Option<flatwire_model::FlowState> {
     let mut harness = Harness::start(build_dual_homed_grant());
     let flow = FlowId(3 << 51);
     assert!(flow.is_circuit());
-    let grant = Grant { flow, name: "circuit".into(), ..build_dual_homed_grant() };
-    let install = Instruction::Install { grant: Arc::new(grant), is_ingress_enabled: true };
+    let grant = Arc::new(Grant { flow, name: "circuit".into(), ..build_dual_homed_grant() });
+    let install = Instruction::Install { grant: grant.clone(), is_ingress_enabled: true };
     harness.broadcast_control(EdgeInput::Instruction(install));
     harness.clients[SENDER].core.attach_flow(0, "circuit".into());
     harness.run_ms(100);
+    assert!(harness.clients[SENDER].core.get_flow_state(flow).is_some());
     harness.crash_relay(1);
+    let grants = Vec::from_iter(is_listed.then_some(grant));
+    harness.scripted_results = vec![OperationResult::Listed { grants, has_more: false }];
     harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(flow)));
-    let expected = EndpointEvent::FlowEnded { flow, reason: Rejection::NotOpen };
-    assert!(harness.iter_events(SENDER).any(|event| *event == expected), "known issue M9");
+    harness.run_ms(3_000);
+    assert!(
+        !harness.iter_events(SENDER).any(|event| matches!(event, EndpointEvent::Listed { .. }))
+    );
+    harness.clients[SENDER].core.get_flow_state(flow)
+}
+
+#[test]
+fn sender_learns_of_a_deleted_circuit_while_one_home_is_down() {
+    assert_eq!(remove_circuit_at_one_home(false), None);
+}
+
+#[test]
+fn sender_keeps_an_open_circuit_that_its_only_reachable_home_has_removed() {
+    assert_eq!(remove_circuit_at_one_home(true), Some(flatwire_model::FlowState::Down));
 }
 
 #[test]

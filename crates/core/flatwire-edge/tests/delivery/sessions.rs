@@ -377,7 +377,6 @@ fn claim_that_its_report_has_overtaken_takes_effect_on_an_older_connection() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M8")]
 fn sender_whose_home_falls_silent_at_its_claim_fences_the_sender_there() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.has_wall_clock = true;
@@ -392,5 +391,22 @@ fn sender_whose_home_falls_silent_at_its_claim_fences_the_sender_there() {
     harness.clients[successor].unread_home_index = Some(0);
     harness.run_ms(3_000);
     harness.send(successor, "new").unwrap();
-    assert!(harness.send(SENDER, "old").is_err(), "known issue M8");
+    assert!(harness.send(SENDER, "old").is_err());
+}
+
+#[test]
+fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.has_wall_clock = true;
+    harness.disconnect(SENDER, 1);
+    harness.peer_delays_ms[1][0] = None;
+    let successor = harness.start_sender();
+    harness.disconnect(successor, 0);
+    harness.run_ms(2_500);
+    harness.send(SENDER, "old").unwrap();
+    harness.peer_delays_ms[1][0] = Some(5);
+    harness.run_ms(1_500);
+    assert!(harness.send(SENDER, "old").is_err() && harness.send(successor, "new").is_ok());
+    harness.run_ms(3_000);
+    assert_eq!(harness.relays[1].edge.poll_timeout(), None);
 }

@@ -230,6 +230,15 @@ impl EndpointCore {
         for (request, is_closed) in self.operations.finished_closes.drain(..) {
             self.sender.finish_close(&mut self.context, now_ns, request, is_closed);
         }
+        for flow in std::mem::take(&mut self.operations.unlisted_flows) {
+            self.sender.handle_unlisted_circuit(&mut self.context, flow);
+        }
+        let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
+        self.operations.check_flows(
+            &mut self.context,
+            deadline_ns,
+            &mut self.sender.removed_circuits,
+        );
     }
 
     fn submit_operation(

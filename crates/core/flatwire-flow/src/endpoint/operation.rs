@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_model::{FlowState, MAX_DESTINATION_COUNT, MAX_NAME_BYTES, NS_PER_MS, Refusal};
+use flatwire_model::{
+    FlowId, FlowState, MAX_DESTINATION_COUNT, MAX_NAME_BYTES, NS_PER_MS, Refusal,
+};
 
 use super::home::Context;
 use super::{EndpointEvent, OperationError};
@@ -101,6 +103,10 @@ pub(super) struct Operations {
     preferred_home_index: usize,
     /// The closes that have just ended, and whether the planners have confirmed each.
     pub finished_closes: Vec<(RequestId, bool)>,
+    /// The core's own list request, and the flows that it checks.
+    flow_check: Option<(RequestId, BTreeSet<FlowId>)>,
+    /// The checked flows that the planners have not listed.
+    pub unlisted_flows: BTreeSet<FlowId>,
 }
 
 impl Operations {
@@ -134,6 +140,20 @@ impl Operations {
             Err(refusal) => self.fail(context, request, OperationError::Refused(refusal)),
         }
         request
+    }
+
+    /// Takes `flows` and asks the planners which of them are open, unless such a request is outstanding.
+    pub(crate) fn check_flows(
+        &mut self,
+        context: &mut Context,
+        deadline_ns: u64,
+        flows: &mut BTreeSet<FlowId>,
+    ) {
+        if self.flow_check.is_none() && !flows.is_empty() {
+            let request =
+                self.submit(context, deadline_ns, FlowOperation::List { after: None }, false);
+            self.flow_check = Some((request, std::mem::take(flows)));
+        }
     }
 
     pub(crate) fn cancel_operation(&mut self, request: RequestId) {
@@ -263,7 +283,7 @@ impl Operations {
                     self.send_attempt(context, request);
                 } else {
                     let result = Ok(self.remove(request)?.listed_flows);
-                    context.events.push_back(EndpointEvent::Listed { request, result });
+                    self.finish_list(context, request, result);
                 }
             }
             OperationReply::Pending => {
@@ -355,8 +375,24 @@ impl Operations {
                 self.finished_closes.push((request, false));
                 EndpointEvent::Closed { request, result: Err(error) }
             }
-            FlowOperation::List { .. } => EndpointEvent::Listed { request, result: Err(error) },
+            FlowOperation::List { .. } => return self.finish_list(context, request, Err(error)),
         });
+    }
+
+    fn finish_list(
+        &mut self,
+        context: &mut Context,
+        request: RequestId,
+        result: Result<Vec<FlowInfo>, OperationError>,
+    ) {
+        match (self.flow_check.take_if(|(check, _)| *check == request), result) {
+            (None, result) => context.events.push_back(EndpointEvent::Listed { request, result }),
+            (Some((_, mut flows)), Ok(listed)) => {
+                listed.iter().for_each(|info| _ = flows.remove(&info.flow));
+                self.unlisted_flows = flows;
+            }
+            (Some(_), Err(_)) => {}
+        }
     }
 
     fn remove(&mut self, request: RequestId) -> Option<Box<Operation>> {

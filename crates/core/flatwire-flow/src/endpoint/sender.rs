@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flatwire_model::FlowHealth;
-use flatwire_model::{FlowClass, FlowId, NS_PER_US};
+use flatwire_model::{FlowClass, FlowId, NS_PER_S, NS_PER_US};
 
 use super::home::Context;
 use super::outcome::Outcomes;
@@ -20,6 +20,8 @@ use crate::prefetch_value;
 const MAX_STEP_SESSION_COUNT: usize = 128;
 /// The time between two such calls.
 const STEP_INTERVAL_NS: u64 = 200 * NS_PER_US;
+/// The interval of the requests that a lasting fault of a session calls for.
+const RETRY_INTERVAL_NS: u64 = NS_PER_S;
 /// Most bytes of a rejected trip in its report: an Ethernet frame with tags.
 const MAX_REPORTED_PAYLOAD_BYTES: usize = 1_536;
 
@@ -34,6 +36,10 @@ pub(super) struct Sender {
     timeouts: BTreeSet<(u64, FlowId)>,
     /// The sessions that this core's unfinished closes concern.
     closes: BTreeMap<RequestId, FlowId>,
+    /// The `next_retry_ns` of the sessions that have a fault.
+    retries: BTreeSet<(u64, FlowId)>,
+    /// The circuits that one home has removed. Only the planners know whether they are closed.
+    pub removed_circuits: BTreeSet<FlowId>,
     pub outcomes: Outcomes,
 }
 
@@ -56,7 +62,7 @@ impl Sender {
             self.sessions.remove(&flow).filter(|session| !matches!(session.phase, Phase::Fenced));
         let mut session = existing.unwrap_or_else(|| {
             self.names.insert((info.name.clone(), flow));
-            let session = Session::new(now_ns, info.clone(), rank);
+            let mut session = Session::new(now_ns, info.clone(), rank);
             context
                 .iter_attached()
                 .for_each(|(index, offset)| session.send_claim(context, index, offset));
@@ -192,7 +198,7 @@ impl Sender {
         offset: ClockOffset,
     ) {
         for session in
-            self.sessions.values().filter(|session| !matches!(session.phase, Phase::Fenced))
+            self.sessions.values_mut().filter(|session| !matches!(session.phase, Phase::Fenced))
         {
             session.send_claim(context, home_index, offset);
         }
@@ -241,8 +247,19 @@ impl Sender {
     ) {
         let Some(session) = self.sessions.get_mut(&flow) else { return };
         session.was_installed[home_index] |= matches!(status, Some(IngressStatus::Accepting(_)));
-        session.statuses[home_index] = status;
+        (session.statuses[home_index], session.knows_claim[home_index]) = (status, true);
         self.update_session(context, now_ns, flow);
+    }
+
+    /// Ends the session on a circuit that the planners do not list, unless a home has it again.
+    pub(crate) fn handle_unlisted_circuit(&mut self, context: &mut Context, flow: FlowId) {
+        if self
+            .sessions
+            .get(&flow)
+            .is_some_and(|session| session.is_removed(context) && !session.is_closing)
+        {
+            self.end_closed_session(context, flow);
+        }
     }
 
     fn end_closed_session(&mut self, context: &mut Context, flow: FlowId) {
@@ -269,9 +286,12 @@ impl Sender {
         session.statuses[home_index] = None;
         match session.rank.handle_fence(offset, rival, is_starting) {
             FenceResponse::Ignore => {}
-            FenceResponse::Repeat => context
-                .iter_attached()
-                .for_each(|(index, offset)| session.send_claim(context, index, offset)),
+            FenceResponse::Repeat => {
+                session.knows_claim = Default::default();
+                context
+                    .iter_attached()
+                    .for_each(|(index, offset)| session.send_claim(context, index, offset))
+            }
             FenceResponse::Yield => self.fence_session(context, flow),
         }
     }
@@ -289,6 +309,11 @@ impl Sender {
         {
             self.update_session(context, now_ns, flow);
         }
+        for (_, flow) in
+            Vec::from_iter(self.retries.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true))
+        {
+            self.update_session(context, now_ns, flow);
+        }
         if let Some((_, flow)) = self.next_update.filter(|&(time_ns, _)| time_ns <= now_ns) {
             self.update_sessions_from(context, now_ns, flow);
         }
@@ -298,7 +323,8 @@ impl Sender {
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let start_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
         let update_ns = self.next_update.map(|(time_ns, _)| time_ns);
-        [start_ns, update_ns, self.outcomes.poll_timeout()].into_iter().flatten().min()
+        let retry_ns = self.retries.first().map(|(retry_ns, _)| *retry_ns);
+        [start_ns, retry_ns, update_ns, self.outcomes.poll_timeout()].into_iter().flatten().min()
     }
 
     fn update_sessions_from(&mut self, context: &mut Context, now_ns: u64, first_flow: FlowId) {
@@ -317,6 +343,15 @@ impl Sender {
                 self.end_closed_session(context, flow);
             }
             return;
+        }
+        if matches!(session.phase, Phase::Fenced) {
+            return;
+        }
+        session.repeat_unanswered_claim(context);
+        if session.next_retry_ns <= now_ns && session.is_removed(context) {
+            self.removed_circuits.insert(flow);
+            session.next_retry_ns = now_ns + RETRY_INTERVAL_NS;
+            self.retries.insert((session.next_retry_ns, flow));
         }
         let is_starting = matches!(session.phase, Phase::Starting { .. });
         let start_ns = if is_starting { session.compute_start_ns(context, now_ns) } else { 0 };

@@ -54,6 +54,10 @@ pub(super) struct Session {
     pub statuses: [Option<IngressStatus>; MAX_HOME_COUNT],
     /// Whether each home has had the flow, on any connection.
     pub was_installed: [bool; MAX_HOME_COUNT],
+    /// Whether each home has answered the claim with the present rank, or the other one was asked to tell it.
+    pub knows_claim: [bool; MAX_HOME_COUNT],
+    /// The earliest time of the next request that a lasting fault calls for.
+    pub next_retry_ns: u64,
     /// Whether this core's close of the flow awaits its answer.
     pub is_closing: bool,
     /// The time after which no message of an earlier session can be delivered.
@@ -85,6 +89,8 @@ impl Session {
             grant_version: 1,
             statuses: Default::default(),
             was_installed: Default::default(),
+            knows_claim: Default::default(),
+            next_retry_ns: 0,
             is_closing: false,
             drained_ns: now_ns,
             started_ns: now_ns,
@@ -92,13 +98,19 @@ impl Session {
         }
     }
 
-    pub(crate) fn send_claim(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
+    pub(crate) fn send_claim(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        offset: ClockOffset,
+    ) {
         let (flow, rank) = (self.info.flow, self.rank.to_relay_rank(offset));
         let names = std::iter::once(&self.info.name).chain(&self.info.spec.destinations);
         let is_sole_home = (0..context.homes.len()).any(|index| {
             index != home_index
                 && !(context.is_responsive(index) && context.get_offset(index).is_some())
         });
+        self.knows_claim[1 - home_index] |= is_sole_home;
         let request =
             ClientRequest::Claim { flow, rank, names: names.cloned().collect(), is_sole_home };
         context.send_flow_request(home_index, self.info.spec.class, request);
@@ -146,14 +158,30 @@ impl Session {
         self.grant_version > previous_version
     }
 
-    /// Returns whether no home has the flow, or one has removed it and the other has no route for it.
+    /// Repeats the claim at a home that must pass it on, since the other has failed without an answer.
+    pub(crate) fn repeat_unanswered_claim(&mut self, context: &mut Context) {
+        for (home_index, offset) in context.iter_attached() {
+            if !self.knows_claim[1 - home_index] && context.is_sole_home(home_index) {
+                self.send_claim(context, home_index, offset);
+            }
+        }
+    }
+
+    /// Returns whether no home has the flow, or it is no circuit and [`Self::is_removed`].
     pub(crate) fn is_closed(&self, context: &Context) -> bool {
-        let is_absent = |index: usize| self.statuses[index] == Some(IngressStatus::Absent);
-        let mut home_indices = 0..context.homes.len();
-        home_indices.clone().all(is_absent)
-            || !self.info.flow.is_circuit()
-                && home_indices.any(|index| is_absent(index) && self.was_installed[index])
-                && self.compute_health(context).state == FlowState::Down
+        (0..context.homes.len()).all(|index| self.is_absent(index))
+            || !self.info.flow.is_circuit() && self.is_removed(context)
+    }
+
+    /// Returns whether one home has removed the flow, and the other has no route for it. A change of
+    /// homes can do that to a circuit that is still open.
+    pub(crate) fn is_removed(&self, context: &Context) -> bool {
+        (0..MAX_HOME_COUNT).any(|index| self.is_absent(index) && self.was_installed[index])
+            && self.compute_health(context).state == FlowState::Down
+    }
+
+    fn is_absent(&self, home_index: usize) -> bool {
+        self.statuses[home_index] == Some(IngressStatus::Absent)
     }
 
     /// Combines the views of the homes that can carry a message. A paused relay cannot report its

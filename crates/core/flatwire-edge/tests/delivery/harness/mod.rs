@@ -84,6 +84,8 @@ pub(crate) struct Harness {
     /// Indexed by the first hop's sender and receiver.
     pub conditions: [[Condition; RELAY_COUNT]; RELAY_COUNT],
     pub records: Vec<SentRecord>,
+    /// The delay of control messages, by sender and receiver. With `None` they are lost.
+    pub peer_delays_ms: [[Option<u64>; RELAY_COUNT]; RELAY_COUNT],
     /// The behavior of spare copies, which are all lost unless a test changes it.
     pub copy_condition: Condition,
     pub copies: Vec<SentRecord>,
@@ -118,6 +120,7 @@ impl Harness {
             conditions: [[Condition { delay_ms: 3, ..Condition::default() }; RELAY_COUNT];
                 RELAY_COUNT],
             records: Vec::new(),
+            peer_delays_ms: [[Some(5); RELAY_COUNT]; RELAY_COUNT],
             copy_condition: Condition { loss_percent: 100, ..Condition::default() },
             copies: Vec::new(),
             operations: Vec::new(),

@@ -132,7 +132,9 @@ impl Harness {
             }
             EdgeOutput::PeerMessage { peer, body } => {
                 let input = EdgeInput::PeerMessage { peer: RelayId::from_index(index), body };
-                self.queue_input(peer.to_index(), 5, RelayInput::Control(input));
+                if let Some(delay_ms) = self.peer_delays_ms[index][peer.to_index()] {
+                    self.queue_input(peer.to_index(), delay_ms, RelayInput::Control(input));
+                }
             }
             EdgeOutput::MissingKey { .. } | EdgeOutput::UnreportedReceipt(_) => {}
         }
