@@ -139,6 +139,14 @@ impl Client {
         self.get_shared().wait_until(take_delivery).await.flatten()
     }
 
+    /// Waits until [`Self::receive`] may return at once. Takes and confirms nothing.
+    pub async fn wait_for_message(&self) {
+        let is_ready = |state: &mut State, now_ns| {
+            (!state.is_receiving || state.core.can_take_delivery(now_ns)).then_some(())
+        };
+        self.get_shared().wait_until(is_ready).await;
+    }
+
     /// Like [`Self::receive`], for an application that passes messages on. The sender gets
     /// `confirmed` only after `forward` has returned true, and `not_delivered` if it returns false.
     /// With `None` it gets `unconfirmed`.

@@ -109,6 +109,11 @@ impl Client {
         })
     }
 
+    #[pyo3(signature = (timeout_s=None))]
+    fn wait_for_message(&self, python: Python<'_>, timeout_s: Option<f64>) -> PyResult<()> {
+        run_future(python, timeout_s, self.0.wait_for_message())
+    }
+
     fn close(&self, python: Python<'_>) -> PyResult<()> {
         run_future(python, None, self.0.close())
     }

@@ -125,6 +125,8 @@ class Client:
         """Return the endpoint's outgoing flows."""
     def receive(self, timeout_s: float | None = None) -> Message:
         """Return the next message and confirm it to its sender, or raise TimeoutError."""
+    def wait_for_message(self, timeout_s: float | None = None) -> None:
+        """Block until receive may return at once, or raise TimeoutError. Take no message."""
     def close(self) -> None:
         """End the session. Its flows stay open."""
     def __enter__(self) -> Self: ...

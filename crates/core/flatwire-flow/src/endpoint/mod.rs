@@ -194,6 +194,11 @@ impl EndpointCore {
         self.receiver.as_ref().is_some_and(Receiver::has_message)
     }
 
+    /// Like `has_delivery`, but false while the receiver has no lease.
+    pub fn can_take_delivery(&self, now_ns: u64) -> bool {
+        self.has_delivery() && self.receiver.as_ref().is_some_and(|receiver| receiver.inbox.lease.is_valid(now_ns))
+    }
+
     /// Checks the next message's age and acknowledges it. Call it only when the application takes
     /// the message.
     pub fn take_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
