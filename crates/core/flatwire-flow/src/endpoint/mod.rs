@@ -196,7 +196,8 @@ impl EndpointCore {
 
     /// Like `has_delivery`, but false while the receiver has no lease.
     pub fn can_take_delivery(&self, now_ns: u64) -> bool {
-        self.has_delivery() && self.receiver.as_ref().is_some_and(|receiver| receiver.inbox.lease.is_valid(now_ns))
+        self.has_delivery()
+            && self.receiver.as_ref().is_some_and(|receiver| receiver.inbox.lease.is_valid(now_ns))
     }
 
     /// Checks the next message's age and acknowledges it. Call it only when the application takes
