@@ -21,7 +21,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixListener;
 
 use crate::clock::Clock;
-use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_2};
+use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_2, version_3};
 use crate::raft::SharedReplica;
 use crate::storage::FORMAT_VERSION;
 use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
@@ -74,6 +74,7 @@ impl Backup {
         let decode_body = match version {
             1 => decode_version_1,
             2 => version_2::decode_with_image,
+            3 => version_3::decode_with_image,
             FORMAT_VERSION => decode,
             _ => return Err(PlannerError::UnsupportedFormat(version)),
         };
@@ -95,6 +96,8 @@ impl Backup {
     pub(crate) fn into_state(self) -> Result<LedgerState, PlannerError> {
         let mut state = LedgerState::from_image(self.image)?;
         state.adoption.has_published = false;
+        // The restored log has other indices.
+        state.unverified_relays.clear();
         Ok(state)
     }
 

@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use crate::activity::ActivityRecorder;
 use crate::boot::{self, BootGate, Poller};
 use crate::clock::Clock;
+use crate::epoch::FirstFlow;
 use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
@@ -222,6 +223,7 @@ pub fn start_planner(
         clock,
         executor: executor.clone(),
         failure_hints,
+        first_flow: FirstFlow::new(rng.random()),
         gate: gate.clone(),
         known_version: known_version.clone(),
         node_config,

@@ -119,10 +119,11 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// Takes over a ledger that holds every entry of earlier leaders. Batches are numbered from
-    /// `first_sequence`.
+    /// `first_sequence`, and no new flow has an identifier below `first_flow`.
     pub(crate) fn new(
         context: &Context,
         first_sequence: u64,
+        first_flow: u64,
         recent_results: RecentResults,
     ) -> Self {
         let mut leader = Self {
@@ -130,7 +131,7 @@ impl Leader {
             pending_changes: HashMap::new(),
             cancellations: Cancellations::default(),
             recent_results,
-            sequencer: Sequencer::new(context.state),
+            sequencer: Sequencer::new(context.state, first_flow),
             repairs: RepairQueue::default(),
             installer: Installer::default(),
             outbox: Outbox::default(),

@@ -25,7 +25,9 @@ impl Leader {
         let needs_report =
             epoch::from_term(context.version.term) > 0 && !context.has_registration(relay);
         if request.after.is_none() && !needs_report {
-            self.outbox.mark_verified(relay);
+            if !self.propose_verification(context, relay) {
+                self.outbox.mark_verified(relay);
+            }
         } else if !self.is_verified(relay) {
             // The relay may run routes that the ledger lacks, or has pages of another ledger.
             return self.outputs.push(Output::Reply(request.handle, PlannerReply::Unavailable));
@@ -38,6 +40,7 @@ impl Leader {
     }
 
     pub(super) fn send_page(&mut self, context: &Context, request: PageRequest) {
+        self.outbox.mark_verified(request.relay);
         let page = read_page(context, &request, &self.outbox.new_flows);
         for instruction in page.iter().flat_map(|page| &page.batch.instructions) {
             self.outbox.inherited_flows.remove(&instruction.get_flow());

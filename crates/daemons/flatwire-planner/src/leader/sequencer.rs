@@ -50,7 +50,7 @@ pub(super) struct Sequencer {
 }
 
 impl Sequencer {
-    pub(crate) fn new(state: &LedgerState) -> Self {
+    pub(crate) fn new(state: &LedgerState, first_flow: u64) -> Self {
         Self {
             ledger: Some(state.get_links().clone()),
             released: Vec::new(),
@@ -61,7 +61,7 @@ impl Sequencer {
             next_move_ns: 0,
             next_alarm_move_ns: 0,
             move_timer_ns: None,
-            next_flow: state.get_next_flow().0,
+            next_flow: state.get_next_flow().0.max(first_flow),
         }
     }
 

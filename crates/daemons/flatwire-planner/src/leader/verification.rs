@@ -3,6 +3,9 @@
 //! A relay that has not registered in the current epoch is unverified: the leader neither instructs
 //! it nor takes its operations until it answers the announcement. If its answer shows another
 //! ledger, the leader starts an epoch after the relay's.
+//!
+//! After a restart of all planners every relay is unverified. The ledger records that, since a later
+//! leader could not tell a lost entry from one that has the same term and index in its own log.
 
 use flatwire_control::messages::RelayPosition;
 use flatwire_model::{NS_PER_S, RelayId};
@@ -10,6 +13,7 @@ use flatwire_model::{NS_PER_S, RelayId};
 use super::proposals::Continuation;
 use super::{Context, Leader, Output};
 use crate::epoch;
+use crate::ledger::Command;
 
 /// Longest wait of a search for unverified relays that are in service.
 const VERIFICATION_TIMEOUT_NS: u64 = NS_PER_S;
@@ -19,6 +23,12 @@ impl Leader {
     /// shown that this one's disk is current.
     pub(crate) fn start_verification(&mut self, context: &Context, may_lack_entries: bool) {
         let relays = (0..context.state.get_network().relays.len()).map(RelayId::from_index);
+        let registered = Vec::from_iter(relays.clone().filter(|&id| context.has_registration(id)));
+        if may_lack_entries && !registered.is_empty() {
+            let log_index = self.first_log_index;
+            self.proposals.push_command(Command::MarkUnverified { relays: registered, log_index });
+        }
+        self.outbox.mark_unverified(context.state.unverified_relays.keys().copied());
         self.outbox.mark_unverified(
             relays.filter(|&relay| may_lack_entries || !context.has_registration(relay)),
         );
@@ -38,9 +48,22 @@ impl Leader {
             self.verification_deadline_ns = Some(context.now_ns + VERIFICATION_TIMEOUT_NS);
             // A deposed leader gets such answers too, but it cannot commit.
             self.proposals.push_continuation(Continuation::Verify { relay, position });
+        } else if self.propose_verification(context, relay) {
+            self.proposals.push_continuation(Continuation::Verify { relay, position });
         } else {
             self.outbox.mark_verified(relay);
         }
+    }
+
+    /// Returns whether the ledger may mark `relay` as unverified, and then proposes to clear the mark.
+    /// The relay must get no instruction before that commits.
+    pub(super) fn propose_verification(&mut self, context: &Context, relay: RelayId) -> bool {
+        let is_marked = context.state.unverified_relays.contains_key(&relay)
+            || !self.is_verified(relay) && context.has_registration(relay);
+        if is_marked {
+            self.proposals.push_command(Command::MarkVerified(relay));
+        }
+        is_marked
     }
 
     pub(super) fn finish_verification(
@@ -90,10 +113,11 @@ impl Leader {
         position: RelayPosition,
     ) -> bool {
         let (applied, current) = (position.applied_version, context.version);
+        let marked_index = context.state.unverified_relays.get(&relay).copied();
         let has_lost_entry = applied > current
-            || applied.term < current.term
+            || (applied.term < current.term || !self.is_verified(relay))
                 && epoch::from_term(applied.term) == epoch::from_term(current.term)
-                && applied.log_index >= self.first_log_index;
+                && applied.log_index >= marked_index.unwrap_or(self.first_log_index);
         position.term > current.term
             || has_lost_entry
             || position.has_read_flows && !context.has_registration(relay)

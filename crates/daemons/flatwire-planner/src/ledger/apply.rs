@@ -110,6 +110,16 @@ impl LedgerState {
                 }
                 Ok(())
             }
+            Command::MarkUnverified { relays, log_index } => {
+                for &relay in relays {
+                    self.unverified_relays.entry(relay).or_insert(*log_index);
+                }
+                Ok(())
+            }
+            Command::MarkVerified(relay) => {
+                self.unverified_relays.remove(relay);
+                Ok(())
+            }
             Command::Register { relay, boot_id } => self.register_boot(*relay, *boot_id, epoch),
         };
         let results = batch.commands.iter().map(apply_command).collect();

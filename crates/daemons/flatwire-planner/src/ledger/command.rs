@@ -60,6 +60,10 @@ pub(crate) enum Command {
     /// Like `Confirm`, for silent `relays` at which no booked route of the stopping flow starts. They
     /// must read their flows again.
     SkipRemoval { flow: FlowId, revision: u32, relays: Vec<RelayId> },
+    /// States that no leader has instructed `relays` from `log_index` on. None may until `MarkVerified`.
+    MarkUnverified { relays: Vec<RelayId>, log_index: u64 },
+    /// States that the relay has applied no entry that the log has lost.
+    MarkVerified(RelayId),
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -22,6 +22,8 @@ pub(crate) struct LedgerImage {
     pub(super) flows: Vec<FlowRecord>,
     pub(super) network_update: NetworkUpdate,
     pub(super) extension: ImageExtension,
+    /// Added by format version 4.
+    pub(super) unverified_relays: BTreeMap<RelayId, u64>,
 }
 
 /// The fields that format version 3 adds. A migrated image has their default values.
@@ -69,6 +71,7 @@ impl LedgerState {
                 open_requests: Vec::new(),
                 reread_sequences: self.reread_sequences.clone(),
             },
+            unverified_relays: self.unverified_relays.clone(),
         };
         let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
         let open_requests = self.open_requests.entries.clone();
@@ -89,6 +92,7 @@ impl LedgerState {
             network_update: image.network_update,
             adoption: image.extension.adoption,
             reread_sequences: image.extension.reread_sequences,
+            unverified_relays: image.unverified_relays,
             ..Self::new(image.network)
         };
         for (flow, open_id) in image.extension.open_requests {

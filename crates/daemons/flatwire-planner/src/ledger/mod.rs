@@ -16,6 +16,7 @@ mod tests;
 mod tombstones;
 pub(crate) mod version_1;
 pub(crate) mod version_2;
+pub(crate) mod version_3;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -41,7 +42,7 @@ pub use record::{FlowPhase, FlowRecord};
 pub(crate) use standing::Standing;
 use tombstones::Tombstones;
 
-const FIRST_FLOW: FlowId = FlowId(1);
+pub(crate) const FIRST_FLOW: FlowId = FlowId(1);
 
 /// The latest registered boot of a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +61,9 @@ pub struct LedgerState {
     registrations: BTreeMap<RelayId, Registration>,
     /// The relays that may hold a flow without a record, and the sequence number of the latest such flow.
     pub(crate) reread_sequences: BTreeMap<RelayId, u64>,
+    /// The relays that have not answered since a restart of all planners, each with a log index that
+    /// it can have applied only if that restart lost entries.
+    pub(crate) unverified_relays: BTreeMap<RelayId, u64>,
     tombstones: Tombstones,
     open_requests: open_requests::OpenRequests,
     request_epochs: BTreeMap<EndpointId, u64>,
@@ -89,6 +93,7 @@ impl LedgerState {
             clock_ms: 0,
             registrations: BTreeMap::new(),
             reread_sequences: BTreeMap::new(),
+            unverified_relays: BTreeMap::new(),
             tombstones: Tombstones::default(),
             open_requests: Default::default(),
             request_epochs: BTreeMap::new(),

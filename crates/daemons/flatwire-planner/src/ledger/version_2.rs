@@ -1,7 +1,7 @@
 //! The batches and the ledger image of stored format version 2, and their conversions. That format
 //! has the current encodings of the commands and records.
 
-use flatwire_control::messages::{decode, encode};
+use flatwire_control::messages::encode;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -33,5 +33,5 @@ impl From<Batch> for super::Batch {
 
 /// Decodes a value whose last field is a ledger image, which `bytes` has in format version 2.
 pub(crate) fn decode_with_image<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    decode(&[bytes, &encode(&ImageExtension::default())].concat())
+    super::version_3::decode_with_image(&[bytes, &encode(&ImageExtension::default())].concat())
 }

@@ -32,6 +32,7 @@ use tenure::{Tenure, TenureEvent};
 use crate::activity::ActivityRecorder;
 use crate::boot::BootGate;
 use crate::clock::Clock;
+use crate::epoch::FirstFlow;
 use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
 use crate::ledger::LedgerState;
@@ -62,6 +63,7 @@ pub(crate) struct Resources {
     pub executor: Executor,
     /// Takes the planners that may have failed.
     pub failure_hints: mpsc::Sender<(PlannerId, HintKind)>,
+    pub first_flow: FirstFlow,
     pub gate: BootGate,
     pub known_version: SharedKnownVersion,
     pub node_config: Option<NodeConfig>,

@@ -21,6 +21,7 @@ use super::proposer::propose_batches;
 use super::recovery::{Reports, is_report_missing, is_report_usable, plan_recovery};
 use super::{DecodedRequest, Resources};
 use crate::activity::ActivityRecorder;
+use crate::epoch::FirstFlow;
 use crate::executor::Executor;
 use crate::leader::{
     Context, Delivery, Leader, OutgoingRequest, Output, RecentResults, SearchJob, SearchOutput,
@@ -94,6 +95,7 @@ pub(super) struct Tenure {
     executor: Executor,
     recorder: ActivityRecorder,
     recent_results: RecentResults,
+    first_flow: FirstFlow,
 }
 
 impl Tenure {
@@ -142,6 +144,7 @@ impl Tenure {
             executor: resources.executor.clone(),
             recorder: resources.recorder.clone(),
             recent_results: resources.recent_results.clone(),
+            first_flow: resources.first_flow.clone(),
         }
     }
 
@@ -211,7 +214,10 @@ impl Tenure {
         if !commands.is_empty() {
             return self.propose_recovery(context, &commands);
         }
-        let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
+        let first_flow =
+            self.first_flow.get_or_select(context.state.get_next_flow(), context.unix_time_ms);
+        let leader =
+            Leader::new(context, self.next_sequence, first_flow, self.recent_results.clone());
         self.leader.insert(leader).start_verification(context, self.may_lack_entries);
         for relay in Vec::from_iter(self.reports.keys().copied()) {
             self.verify_relay(context, relay);

@@ -1,4 +1,4 @@
-//! The migration of a database from format version 1 or 2.
+//! The migration of a database from format version 1, 2 or 3.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use super::tables::{self, SnapshotHeader};
 use super::{FORMAT_VERSION, LedgerId, Storage};
 use crate::PlannerError;
-use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2};
+use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_3};
 use crate::raft::{self, LogId, Vote};
 
 #[derive(Deserialize)]
@@ -50,6 +50,10 @@ impl Storage {
         self.migrate_rows::<version_2::Batch>(2, version_2::decode_with_image)
     }
 
+    pub(super) fn migrate_from_version_3(&self) -> Result<(), PlannerError> {
+        self.migrate_rows::<Batch>(3, version_3::decode_with_image)
+    }
+
     /// Rewrites every row of `format_version`, whose batches have type `B`, in the current format.
     /// It is one transaction, so a crash leaves either version.
     fn migrate_rows<B: DeserializeOwned + Into<Batch>>(
@@ -59,7 +63,9 @@ impl Storage {
     ) -> Result<(), PlannerError> {
         let mut entries: Vec<_> =
             self.read_entries::<Entry<B>>()?.into_iter().map(Into::into).collect();
-        fix_network_outcomes(&mut entries, format_version);
+        if format_version < 3 {
+            fix_network_outcomes(&mut entries, format_version);
+        }
         let ledger_id: Option<LedgerId> = self.read_value(tables::LEDGER_ID_KEY)?;
         let vote: Option<Vote> = self.read_value(tables::VOTE_KEY)?;
         let purged_log_id: Option<LogId> = self.read_value(tables::PURGED_KEY)?;
@@ -148,7 +154,7 @@ mod tests {
             let storage = Storage::open_directory(&directory).unwrap();
             // The row of the format version has no checksum.
             let unchecked = Storage { checksum_bytes: 0, ..storage.clone() };
-            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(3_u32));
+            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(4_u32));
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
             let mut state = LedgerState::from_image(decode(&snapshot.snapshot).unwrap()).unwrap();
             for entry in storage.read_entries::<raft::Entry>().unwrap() {

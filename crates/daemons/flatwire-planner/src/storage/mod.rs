@@ -29,7 +29,7 @@ use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
 /// The version of the tables, of every encoding in them, and of the results of log entries.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
 const DAMAGED_FILE_NAME: &str = "ledger.redb.damaged";
 const CACHE_BYTES: usize = 16 << 20;
@@ -145,8 +145,10 @@ impl Storage {
         }
         checksum::verify_rows(&unchecked.database.begin_read().map_err(redb::Error::from)?)?;
         let storage = Self { checksum_bytes: checksum::CHECKSUM_BYTES, ..unchecked };
-        if format_version == 2 {
-            storage.migrate_from_version_2()?;
+        match format_version {
+            2 => storage.migrate_from_version_2()?,
+            3 => storage.migrate_from_version_3()?,
+            _ => {}
         }
         Ok(storage)
     }

@@ -98,3 +98,81 @@ async fn group_whose_disks_are_all_old_reuses_no_flow_identifier() {
     assert!(new > lost, "flow {new} does not follow the lost flow {lost}");
     cluster.wait_until(3_000, |cluster| cluster.relays[&INGRESS].flows.keys().eq([&kept])).await;
 }
+
+/// Opens "lost", and restarts all planners on earlier disks while the relays that hold it are cut off.
+/// Then replaces the leader `election_count` times. Returns the lost flow.
+async fn roll_back_all_disks(cluster: &mut Cluster, election_count: usize) -> FlowId {
+    cluster.advance_time(100).await;
+    let old_disks = cluster.disks.iter().map(|(id, disk)| (*id, disk.copy_contents())).collect();
+    replace_leader(cluster).await;
+    let lost = cluster.open_flow("lost").await;
+    cluster.planners.clear();
+    cluster.disks = old_disks;
+    cluster.partitioned = [INGRESS, EGRESS].map(NodeId::Relay).into();
+    cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.advance_time(3_000).await;
+    for _ in 0..election_count {
+        replace_leader(cluster).await;
+    }
+    lost
+}
+
+async fn replace_leader(cluster: &mut Cluster) {
+    let leader = cluster.find_leader().unwrap();
+    cluster.crash_planner(leader);
+    cluster.start_planner(leader);
+    cluster.advance_time(3_000).await;
+}
+
+async fn open_flow_at_other_relays(cluster: &mut Cluster, name: &str) -> FlowId {
+    let (source, destinations) = (EndpointId(2), vec![EndpointId(4)]);
+    let spec = FlowSpec { source, destinations, ..create_spec(FlowClass::Trip) };
+    expect_grant(cluster.run_operation(RelayId(2), create_open_with_spec(name, spec)).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollback_that_only_cut_off_relays_can_show_reuses_no_flow_identifier() {
+    for election_count in 0..2 {
+        let mut cluster = start_cluster(1).await;
+        cluster.open_flow("kept").await;
+        let lost = roll_back_all_disks(&mut cluster, election_count).await;
+        assert_ne!(open_flow_at_other_relays(&mut cluster, "new").await, lost);
+    }
+}
+
+/// The new log passes the relays' term and index before they return.
+#[tokio::test(start_paused = true)]
+async fn relay_that_returns_long_after_a_rollback_drops_the_lost_flow() {
+    for election_count in 0..3 {
+        let mut cluster = start_cluster(1).await;
+        let kept = cluster.open_flow("kept").await;
+        roll_back_all_disks(&mut cluster, 0).await;
+        for index in 0..20 {
+            open_flow_at_other_relays(&mut cluster, &index.to_string()).await;
+        }
+        for _ in 0..election_count {
+            replace_leader(&mut cluster).await;
+        }
+        cluster.partitioned.clear();
+        cluster
+            .wait_until(15_000, |cluster| cluster.relays[&INGRESS].flows.keys().eq([&kept]))
+            .await;
+        assert_eq!(cluster.relays[&RelayId(2)].flows.len(), 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_missed_a_restart_on_current_disks_starts_no_epoch() {
+    let mut cluster = start_cluster(2).await;
+    let first = cluster.open_flow("a").await;
+    cluster.partitioned.insert(NodeId::Relay(INGRESS));
+    cluster.list_planners().into_iter().for_each(|id| cluster.crash_planner(id));
+    cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.advance_time(3_000).await;
+    replace_leader(&mut cluster).await;
+    cluster.partitioned.clear();
+    let second = cluster.open_flow("b").await;
+    replace_leader(&mut cluster).await;
+    cluster.assert_converged([first, second]).await;
+    assert!(cluster.relays[&INGRESS].control.get_status().term < 1 << 32);
+}

@@ -60,7 +60,7 @@ async fn planners_start_from_a_version_1_database() {
 
     for id in cluster.list_planners() {
         cluster.crash_planner(id);
-        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [3]);
+        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [4]);
         cluster.start_planner(id);
     }
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
@@ -120,8 +120,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x04";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(4))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x05";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(5))));
 }
 
 #[test]
@@ -135,8 +135,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[4]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(4))));
+    write_metadata(&disk, "format_version", &[5]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(5))));
 }
 
 #[test]
@@ -146,4 +146,14 @@ fn state_directory_is_private() {
     let state_directory = directory.path().join("planner");
     flatwire_planner::Storage::open_directory(&state_directory).unwrap();
     assert_eq!(state_directory.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[tokio::test(start_paused = true)]
+async fn planners_start_from_the_database_of_release_0_6_0_and_read_its_backup() {
+    let mut cluster = start_cluster(2).await;
+    restart_from_fixture(&mut cluster, "release-0.6.0.redb.deflate");
+    cluster.assert_converged([FlowId(1), FlowId(3)]).await;
+    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [4]));
+    let backup = Backup::from_bytes(&read_fixture("release-0.6.0.backup")).unwrap();
+    assert_eq!(backup.count_open_flows(), 2);
 }
