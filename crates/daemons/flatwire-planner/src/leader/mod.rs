@@ -234,6 +234,9 @@ impl Leader {
                 }
                 *flow
             }
+            (Command::Close { flow, close_id: Some(_) }, Err(_)) => {
+                return self.handle_obsolete_close(context, *flow);
+            }
             (Command::Confirm { flow, revision, .. }, Ok(())) => {
                 if context.state.get_flow(*flow).is_some_and(|record| record.revision > *revision) {
                     // The confirmation has retired revoked routes.

@@ -29,12 +29,14 @@ pub(super) struct PendingChange {
     open_id: Option<u64>,
     /// Whether a client of the source has abandoned an attempt since this change started.
     pub is_cancelled: bool,
+    /// Whether an earlier command, such as an abort, has ended the flow that this change closes.
+    is_obsolete: bool,
     deferred: Vec<Submission>,
 }
 
 impl PendingChange {
     fn new(requester: Requester, open_id: Option<u64>) -> Self {
-        Self { requester, open_id, is_cancelled: false, deferred: Vec::new() }
+        Self { requester, open_id, is_cancelled: false, is_obsolete: false, deferred: Vec::new() }
     }
 }
 
@@ -349,10 +351,23 @@ impl Leader {
         }
     }
 
+    /// Has the close of `flow` repeated. The open of an aborted flow may be repeated too, and would undo it.
+    pub(super) fn handle_obsolete_close(&mut self, context: &Context, flow: FlowId) {
+        if let Some(record) = context.state.get_flow(flow)
+            && let Some(change) = self.pending_changes.get_mut(&create_flow_key(&record.grant))
+        {
+            change.is_obsolete = true;
+        }
+    }
+
     pub(super) fn finish_close(&mut self, context: &Context, key: &FlowKey, flow: Option<FlowId>) {
         if let Some(change) = self.pending_changes.remove(key) {
-            let result = OperationResult::Closed { was_open: flow.is_some() };
-            self.send_result(context, change.requester, result, flow);
+            if change.is_obsolete {
+                self.send_stale_epoch(context, change.requester, key.0);
+            } else {
+                let result = OperationResult::Closed { was_open: flow.is_some() };
+                self.send_result(context, change.requester, result, flow);
+            }
             self.dispatch_deferred(context, change.deferred);
         }
     }

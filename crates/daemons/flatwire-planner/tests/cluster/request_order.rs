@@ -3,7 +3,7 @@
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_flow::OperationError;
 use flatwire_flow::api::{ClientRequest, FlowOperation, RequestId};
-use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS};
+use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS, NodeId, Protection, RelayId};
 
 use crate::endpoint::TestEndpoint;
 use crate::harness::Cluster;
@@ -52,7 +52,7 @@ async fn abandoned_open_takes_no_effect_after_the_next_answer() {
     for (is_crashed, delay_ms) in [(false, 50), (true, 200)] {
         let mut cluster = start_cluster(2).await;
         let epoch = learn_epoch(&mut cluster).await;
-        let egress = flatwire_model::NodeId::Relay(EGRESS);
+        let egress = NodeId::Relay(EGRESS);
         if is_crashed {
             cluster.crash_relay(EGRESS);
             cluster.advance_time(delay_ms).await;
@@ -127,5 +127,36 @@ async fn close_without_an_identifier_that_is_retried_at_the_other_home_reports_t
         endpoint.advance_time(200).await;
         let result = endpoint.cluster.results.values().last();
         assert_eq!(result, Some(&OperationResult::Closed { was_open }));
+    }
+}
+
+/// The egress fails during the installation, so the leader aborts the flow and has the open repeated.
+#[tokio::test(start_paused = true)]
+async fn close_that_races_an_abort_reports_no_flow_that_the_open_never_got() {
+    for delay_ms in 0..30 {
+        let mut network = create_network(3, 64);
+        network.endpoints[EGRESS.to_index()].home_relays.push(RelayId(3));
+        let mut cluster = Cluster::start(network, 1).await;
+        cluster.planner_delays_ms =
+            cluster.list_followers().into_iter().map(|id| (id, 20)).collect();
+        let epoch = learn_epoch(&mut cluster).await;
+        cluster.partitioned = [RelayId(3), EGRESS].map(NodeId::Relay).into();
+        let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+        let open =
+            cluster.submit_operation(INGRESS, set_epoch(create_open_with_spec("a", spec), epoch));
+        cluster.advance_time(500).await;
+        let egress = cluster.read_leader_records()[0].grant.legs[0].routes[0].egress;
+        cluster.crash_relay(egress);
+        cluster.partitioned.clear();
+        cluster.advance_time(delay_ms).await;
+        let close = cluster.run_operation(INGRESS, set_epoch(create_close("a"), epoch)).await;
+        cluster.wait_for_result(open).await;
+        cluster.advance_time(1_000).await;
+        if close == (OperationResult::Closed { was_open: true }) {
+            assert!(
+                cluster.relays[&INGRESS].flows.is_empty(),
+                "the close at {delay_ms} ms is undone"
+            );
+        }
     }
 }
