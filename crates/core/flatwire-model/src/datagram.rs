@@ -53,3 +53,23 @@ pub struct ControlDatagram {
     /// The sealed bytes.
     pub payload: Vec<u8>,
 }
+
+impl ControlDatagram {
+    /// Creates the unsealed datagram with which `planner` stores `watermark` in its relay's memory. The
+    /// relay answers an empty one with the latest. No link carries a datagram of this priority.
+    pub fn from_watermark(planner: NodeId, watermark: Vec<u8>) -> Self {
+        let priority = ControlPriority::LinkState;
+        Self {
+            source: planner,
+            destination: planner,
+            priority,
+            route_variant: 0,
+            payload: watermark,
+        }
+    }
+
+    /// Returns whether [`Self::from_watermark`] created the datagram.
+    pub fn is_watermark(&self) -> bool {
+        self.priority == ControlPriority::LinkState && self.source == self.destination
+    }
+}

@@ -306,6 +306,7 @@ async fn run_consensus(
     };
     let mut log_store = LogStore::load(&storage, writer.clone())?;
     (log_store.election_delay, log_store.simulated_write_times) = write_timing;
+    log_store.watermark = poller.rpc.watermark.clone();
     let mut state_machine = StateMachine::load(&storage, replica.clone(), writer, executor).await?;
     let mut successor = state_machine.create_successor();
     let mut raft =

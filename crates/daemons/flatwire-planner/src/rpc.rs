@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::boot::Watermark;
 use crate::clock::Clock;
 use crate::raft::transfer_timeout::TransferTimeouts;
 
@@ -40,6 +41,7 @@ pub(crate) struct RpcClient {
     pub transfer_timeouts: TransferTimeouts,
     /// When a follower last acknowledged a chunk of a snapshot.
     pub last_chunk_time: Arc<Mutex<Option<Instant>>>,
+    pub watermark: Watermark,
 }
 
 impl RpcClient {
@@ -93,6 +95,7 @@ pub(crate) struct RpcDriver {
     actions: mpsc::UnboundedReceiver<Action>,
     callbacks: BTreeMap<RequestId, ReplyCallback>,
     transfer_timeouts: TransferTimeouts,
+    watermark: Watermark,
 }
 
 impl RpcDriver {
@@ -107,8 +110,21 @@ impl RpcDriver {
             actions: sender,
             transfer_timeouts: transfer_timeouts.clone(),
             last_chunk_time: Arc::default(),
+            watermark: Watermark::default(),
         };
-        (Self { transport, network_version, clock, actions, callbacks, transfer_timeouts }, client)
+        let watermark = client.watermark.clone();
+        (
+            Self {
+                transport,
+                network_version,
+                clock,
+                actions,
+                callbacks,
+                transfer_timeouts,
+                watermark,
+            },
+            client,
+        )
     }
 
     /// Exchanges datagrams, and passes each incoming request to `handle_request`.
@@ -129,6 +145,10 @@ impl RpcDriver {
             let now_ns = self.clock.read_ns();
             actions.extend(std::iter::from_fn(|| self.actions.try_recv().ok()));
             for datagram in datagrams.drain(..) {
+                if datagram.is_watermark() {
+                    self.watermark.handle_reply(&datagram.payload);
+                    continue;
+                }
                 if let NodeId::Planner(peer) = datagram.source {
                     self.transfer_timeouts.record_datagram(peer);
                 }
@@ -138,11 +158,23 @@ impl RpcDriver {
             if self.transport.poll_timeout().is_some_and(|deadline_ns| deadline_ns <= now_ns) {
                 self.transport.handle_timeout(now_ns);
             }
-            while let Some(datagram) = self.transport.poll_datagram(now_ns) {
-                // A full queue is a lost datagram, which the transport retransmits.
+            self.send_datagrams(now_ns, &outbound);
+            self.dispatch_events(&mut handle_request);
+        }
+    }
+
+    /// A full queue is a lost datagram, which the transport retransmits. None overtakes the watermark.
+    fn send_datagrams(&mut self, now_ns: u64, outbound: &mpsc::Sender<ControlDatagram>) {
+        let mut has_sent_watermark = false;
+        while let Some(datagram) = self.transport.poll_datagram(now_ns) {
+            if !has_sent_watermark {
+                let watermark =
+                    ControlDatagram::from_watermark(datagram.source, self.watermark.to_bytes());
+                has_sent_watermark = outbound.try_send(watermark).is_ok();
+            }
+            if has_sent_watermark {
                 let _ = outbound.try_send(datagram);
             }
-            self.dispatch_events(&mut handle_request);
         }
     }
 

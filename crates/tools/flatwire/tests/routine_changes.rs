@@ -164,6 +164,11 @@ async fn a_version_that_would_end_the_quorum_is_refused_and_a_stop_names_its_rem
     assert_refused(&ring, "lose their majority", remove_planners(&[1])).await;
 
     ring.restart_planner_at(1, "");
+    assert_flow_opens(&ring, "after-restart").await;
+    // A restart of the whole host also loses the watermark that shows the disk to be current.
+    ring.planners[1] = None;
+    ring.restart_relay(1);
+    ring.restart_planner_at(1, "");
     let result = wait_for_status(
         &ring,
         3,
@@ -356,7 +361,7 @@ async fn status_names_a_planner_or_neighbor_of_another_release() {
         }
     });
     let expected = [
-        "planner socket: release mismatch: the planner runs release 0.5.0 or earlier",
+        "planner socket: release mismatch: the planner runs release 0.6.0 or earlier",
         "handshake with r1: no cell authenticates: release mismatch",
     ];
     wait_for_status(&ring, 0, &expected).await;

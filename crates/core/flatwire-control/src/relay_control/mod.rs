@@ -40,6 +40,8 @@ pub struct RelayControl {
     owner_requests: BTreeMap<RequestId, OwnerRequest>,
     /// The relays whose latest [`EdgeInput::PeerBacklog`] reported a backlog.
     backlog_peers: BTreeSet<RelayId>,
+    /// The latest watermark of each local planner, which outlasts that planner's restart.
+    watermarks: BTreeMap<NodeId, ControlDatagram>,
 }
 
 impl RelayControl {
@@ -62,6 +64,7 @@ impl RelayControl {
             link_reporter: LinkReporter::default(),
             owner_requests: BTreeMap::new(),
             backlog_peers: BTreeSet::new(),
+            watermarks: BTreeMap::new(),
         }
     }
 
@@ -96,11 +99,16 @@ impl RelayControl {
     pub fn handle_planner_datagram(&mut self, now_ns: u64, datagram: ControlDatagram) {
         let is_valid = matches!(datagram.source, NodeId::Planner(_))
             && self.is_local(datagram.source)
-            && datagram.priority != ControlPriority::LinkState;
-        if is_valid {
-            self.route_datagram(now_ns, datagram);
-        } else {
+            && (datagram.priority != ControlPriority::LinkState || datagram.is_watermark());
+        if !is_valid {
             self.agent.transport.count_rejected_datagram();
+        } else if !datagram.is_watermark() {
+            self.route_datagram(now_ns, datagram);
+        } else if datagram.payload.is_empty() {
+            let watermark = self.watermarks.get(&datagram.source).cloned();
+            self.agent.outputs.extend(watermark.map(ControlOutput::PlannerDatagram));
+        } else {
+            self.watermarks.insert(datagram.source, datagram);
         }
     }
 
@@ -125,6 +133,8 @@ impl RelayControl {
         self.router.handle_network(network.clone());
         self.agent.handle_network(now_ns, network.clone());
         self.network = network;
+        // A planner may have run at another relay under a version that this one has skipped.
+        self.watermarks.clear();
     }
 
     /// Reports that a key for `peer` is missing or did not open a message. Starts a handshake, at a

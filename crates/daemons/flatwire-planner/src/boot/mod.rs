@@ -1,11 +1,12 @@
 //! The boot rule. A planner cannot detect that its disk is old, so after every boot it stays out of
-//! Raft until its peers have bounded what it may have lost. See `docs/planner.md`.
+//! Raft until its peers or its relay have bounded what it may have lost. See `docs/planner.md`.
 
 mod gate;
 #[cfg(test)]
 mod model;
 mod poll;
 mod rule;
+mod watermark;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::time::sleep;
 pub(crate) use gate::{BootGate, MemberReport};
 use gate::{Stage, create_report};
 pub(crate) use poll::Poller;
+pub(crate) use watermark::Watermark;
 
 use crate::PlannerError;
 use crate::raft::{
@@ -51,6 +53,10 @@ pub(crate) async fn start_raft(
     gate.set_stage(Stage::Suspect(local.clone()));
 
     let (ledger_id, clearance) = poller.obtain_clearance(local, &unknown_planners).await?;
+    poller.rpc.watermark.set_clearance(ledger_id, clearance);
+    // A fence can end before the local log, whose entries Raft acknowledges without another write.
+    poller.rpc.watermark.raise_floor(last_log_id);
+    vote.into_iter().for_each(|vote| poller.rpc.watermark.raise_vote(vote));
     storage.write_transaction(|transaction| {
         tables::write_value(transaction, tables::LEDGER_ID_KEY, &ledger_id)
     })?;

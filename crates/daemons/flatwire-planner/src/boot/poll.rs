@@ -1,12 +1,14 @@
 //! Polls the other planners for what the boot rule needs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_model::{ControlPriority, Network, PlannerId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::time::Instant;
 
 use super::MemberReport;
 use super::rule::{Clearance, Report, covers_later_voters, derive_clearance, is_quorum_lost};
@@ -17,6 +19,8 @@ use crate::storage::LedgerId;
 use crate::{PlannerError, epoch};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The wait for silent planners, whose reports could show a foreign ledger, before the watermark counts.
+const WATERMARK_DELAY: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Poller {
@@ -32,13 +36,14 @@ pub(crate) struct Poller {
 struct Round {
     ledger_id: LedgerId,
     clearance: Clearance<LeaderId, LogId>,
-    /// `None` if a fence ended the round.
+    /// `None` if a fence or the watermark ended the round.
     reports: Option<BTreeMap<PlannerId, Report<LeaderId, LogId>>>,
 }
 
 impl Poller {
-    /// Waits for a fence from a leader or for two rounds of reports from all voters. Fails
-    /// if one of `unknown_planners`, which the local log has never added to the group, has been a voter.
+    /// Waits for a fence from a leader or for two rounds of reports from all voters. If a
+    /// voter is silent, the watermark suffices. Fails if one of `unknown_planners`, which the local
+    /// log has never added to the group, has been a voter.
     pub(super) async fn obtain_clearance(
         &self,
         local: MemberReport,
@@ -73,7 +78,8 @@ impl Poller {
             .flat_map(|&peer| [false, true].map(|is_fence| self.request_report(peer, is_fence)))
             .collect();
         let mut ledger_id = local.ledger_id;
-        let mut reports = BTreeMap::from([(self.id, local.report)]);
+        let mut reports = BTreeMap::from([(self.id, local.report.clone())]);
+        let mut watermark = pin!(self.wait_for_watermark(&local, Instant::now() + WATERMARK_DELAY));
         loop {
             if let (Some(ledger_id), Some(clearance)) =
                 (ledger_id, derive_clearance(&reports, &excused))
@@ -81,9 +87,12 @@ impl Poller {
             {
                 return Ok(Round { ledger_id, clearance, reports: Some(reports) });
             }
+            // A sole voter that has run on an old disk has left a watermark of that disk.
+            let may_use_watermark = unknown_planners.is_empty() && !is_quorum_lost(&reports);
             let (peer, is_fence, reply) = tokio::select! {
                 biased;
                 Some(reply) = replies.next() => reply,
+                round = &mut watermark, if may_use_watermark => return Ok(round),
                 () = tokio::time::sleep(WARNING_INTERVAL) => {
                     self.log_missing(members.iter().filter(|id| !reports.contains_key(id)));
                     continue;
@@ -106,6 +115,20 @@ impl Poller {
                 }
                 _ => reports.insert(peer, reply.report),
             };
+        }
+    }
+
+    /// Waits until `start`, and until the relay's watermark shows that the disk of `local` is current.
+    async fn wait_for_watermark(&self, local: &MemberReport, start: Instant) -> Round {
+        tokio::time::sleep_until(start).await;
+        loop {
+            if let Some((ledger_id, clearance)) =
+                local.ledger_id.zip(self.rpc.watermark.verify_disk(local))
+            {
+                tracing::info!("the relay's watermark shows that the ledger is current");
+                return Round { ledger_id, clearance, reports: None };
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 

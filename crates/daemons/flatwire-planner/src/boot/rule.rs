@@ -16,7 +16,7 @@ pub(crate) struct Report<V, L> {
 }
 
 /// Upper bounds on the promises that a planner may have made before it booted and has lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Clearance<V, L> {
     /// The planner adopts this vote, so it accepts no entry from an earlier leader.
     pub vote: V,
@@ -24,7 +24,12 @@ pub(crate) struct Clearance<V, L> {
     pub floor: L,
 }
 
-impl<V: Ord, L: Ord> Clearance<V, L> {
+impl<V: Copy + Ord, L: Copy + Ord> Clearance<V, L> {
+    /// Returns whether the member of `report` has kept all these promises.
+    pub(crate) fn is_reached_by(self, report: &Report<V, L>) -> bool {
+        report.vote >= Some(self.vote) && report.last_log_id >= Some(self.floor)
+    }
+
     /// Combines the results of two polls, of which the second began after the first had ended.
     ///
     /// A leader may count a lost promise after its supporters have reported, and lose its own

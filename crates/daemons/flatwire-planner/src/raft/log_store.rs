@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{ElectionDelay, Entry, LogId, Types, Vote};
+use crate::boot::Watermark;
 use crate::storage::{Storage, Writer, tables};
 use crate::{PlannerError, SimulatedWriteTimes};
 
@@ -34,6 +35,7 @@ pub(crate) struct LogStore {
     writer: Writer,
     pub election_delay: ElectionDelay,
     pub simulated_write_times: SimulatedWriteTimes,
+    pub watermark: Watermark,
 }
 
 impl LogStore {
@@ -50,6 +52,7 @@ impl LogStore {
             writer,
             election_delay: ElectionDelay::default(),
             simulated_write_times: SimulatedWriteTimes::default(),
+            watermark: Watermark::default(),
         })
     }
 
@@ -110,6 +113,7 @@ impl RaftLogStorage<Types> for LogStore {
             })
             .await?;
         self.log.lock().vote = Some(vote);
+        self.watermark.raise_vote(vote.leader_id);
         self.election_delay.record_vote_write(start);
         Ok(())
     }
@@ -127,6 +131,8 @@ impl RaftLogStorage<Types> for LogStore {
         let deleted_entries: Vec<_> = purged_entries.take(MAX_DELETED_ENTRY_COUNT).collect();
         drop(log);
         let delay = self.simulated_write_times.append;
+        let (watermark, last_log_id) =
+            (self.watermark.clone(), entries.last().map(|entry| entry.log_id));
         self.writer.submit_write(
             move |transaction| {
                 if let Some((_, entry)) = deleted_entries.last() {
@@ -134,12 +140,15 @@ impl RaftLogStorage<Types> for LogStore {
                 }
                 tables::append_entries(transaction, &entries)
             },
-            move |result| match delay.is_zero() {
-                true => callback.io_completed(result),
-                false => drop(tokio::spawn(async move {
-                    tokio::time::sleep(delay).await;
-                    callback.io_completed(result)
-                })),
+            move |result| {
+                watermark.raise_floor(last_log_id.filter(|_| result.is_ok()));
+                match delay.is_zero() {
+                    true => callback.io_completed(result),
+                    false => drop(tokio::spawn(async move {
+                        tokio::time::sleep(delay).await;
+                        callback.io_completed(result)
+                    })),
+                }
             },
         );
         Ok(())

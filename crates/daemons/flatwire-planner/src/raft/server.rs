@@ -120,6 +120,7 @@ impl PeerServer {
             }
             std::mem::take(&mut *partial).data
         };
+        self.failover.rpc.watermark.raise_floor(chunk.meta.last_log_id);
         let snapshot = Snapshot { meta: chunk.meta, snapshot: Arc::new(data) };
         self.gate.get_raft()?.install_full_snapshot(chunk.vote, snapshot).await.ok().map(Some)
     }

@@ -205,3 +205,70 @@ async fn admission_resumes_under_each_leader_after_both_followers_are_wiped() {
     }
     panic!("no seed elected planners {untested_leaders:?}");
 }
+
+/// Leaves one planner dead, and returns the others with the leader first.
+async fn start_with_a_dead_planner(planner_count: usize, seed: u64) -> (Cluster, Vec<PlannerId>) {
+    let mut cluster = Cluster::start(create_network(planner_count, 64), seed).await;
+    cluster.crash_planner(PlannerId(seed as u8 % 3));
+    cluster.advance_time(2_000).await;
+    let survivors = cluster.find_leader().into_iter().chain(cluster.list_followers()).collect();
+    (cluster, survivors)
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_resumes_after_restarts_while_another_planner_is_down() {
+    let cases = [(3, 0..1), (3, 1..2), (3, 0..2), (5, 0..2), (5, 2..4), (5, 0..4)];
+    for (seed, (planner_count, restarted)) in (0..).zip(cases) {
+        let (mut cluster, survivors) = start_with_a_dead_planner(planner_count, seed).await;
+        let mut tokens = Vec::new();
+        for _ in 0..3 {
+            for _ in 0..20 {
+                let open = create_open(&tokens.len().to_string());
+                tokens.push(cluster.submit_operation(INGRESS, open));
+                cluster.advance_time(1).await;
+            }
+            for &id in &survivors[restarted.clone()] {
+                cluster.crash_planner(id);
+                cluster.start_planner(id);
+            }
+            cluster.wait_until(2_000, |cluster| cluster.results.len() == tokens.len()).await;
+        }
+        let flows = Vec::from_iter(cluster.results.values().cloned().map(expect_grant));
+        cluster.assert_converged(flows).await;
+    }
+}
+
+/// The first restart has a clearance from the leader, which fails before the copy of its log begins.
+#[tokio::test(start_paused = true)]
+async fn second_restart_on_an_old_disk_does_not_erase_a_grant() {
+    for run_time_ms in (0..40).step_by(2) {
+        let mut cluster = start_cluster(2).await;
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        let old_disk = cluster.disks[&followers[0]].copy_contents();
+        cluster.partitioned.insert(NodeId::Planner(followers[1]));
+        let flow = cluster.open_flow("a").await;
+        cluster.advance_time(1_000).await;
+        cluster.crash_planner(followers[0]);
+        cluster.disks.insert(followers[0], old_disk);
+        cluster.start_planner(followers[0]);
+        cluster.partitioned.clear();
+        cluster.advance_time(run_time_ms).await;
+        [leader, followers[0]].into_iter().for_each(|id| cluster.crash_planner(id));
+        cluster.start_planner(followers[0]);
+        cluster.advance_time(3_000).await;
+        cluster.start_planner(leader);
+        cluster.assert_converged([flow]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K18")]
+async fn admission_resumes_after_a_host_restart_while_another_planner_is_down() {
+    let (mut cluster, survivors) = start_with_a_dead_planner(3, 0).await;
+    cluster.open_flow("a").await;
+    cluster.crash_planner(survivors[1]);
+    cluster.start_relay(cluster.network.planners[survivors[1].to_index()].relay);
+    cluster.start_planner(survivors[1]);
+    let result = cluster.run_operation(INGRESS, create_open("b")).await;
+    assert_ne!(result, OperationResult::Pending, "known issue K18");
+}
