@@ -1,4 +1,4 @@
-//! An exhaustive check of Raft with the boot rule, for bounded terms, logs and boots.
+//! An exhaustive check of Raft with the boot rule, for bounded terms, logs, boots and changes of the voters.
 //!
 //! A request and the recording of its reply are one step. Acting on recorded replies is a separate
 //! step, so a reply can still count after its sender has rebooted and lost it.
@@ -12,12 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use flatwire_model::PlannerId;
 use stateright::{Model, Property};
 
-use super::rule::{Clearance, Report, derive_clearance};
+use super::rule::{Clearance, Report, covers_later_voters, derive_clearance};
 
 /// A term and the node that campaigned in it.
 type Vote = (u8, u8);
 /// The vote of the leader that created an entry, and the log length up to it.
 type LogId = (Vote, u8);
+/// The vote of the leader that created the entry, and the index of the membership from there on.
+type Entry = (Vote, u8);
+/// One set of voters, or two during a change. A quorum has a majority of each.
+type Membership = &'static [&'static [usize]];
 
 const SAFETY: &str = "committed entries are never replaced";
 const RECOVERY: &str = "an entry commits after the last boot";
@@ -30,6 +34,9 @@ enum Variant {
     IgnoresVote,
     PollsMajority,
     PollsOnce,
+    IgnoresLaterVoters,
+    WatermarkOmitsFloor,
+    WatermarkOmitsVote,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,6 +45,7 @@ enum Role {
         reports: BTreeMap<PlannerId, Report<Vote, LogId>>,
         first_round: Option<Clearance<Vote, LogId>>,
         fence: Option<LogId>,
+        reaches_watermark: bool,
     },
     Follower,
     Candidate {
@@ -51,7 +59,7 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Node {
     vote: Vote,
-    log: Vec<Vote>,
+    log: Vec<Entry>,
     floor: Option<LogId>,
     role: Role,
 }
@@ -59,7 +67,7 @@ struct Node {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     nodes: Vec<Node>,
-    committed: Vec<Vote>,
+    committed: Vec<Entry>,
     is_violated: bool,
     is_recovered: bool,
     boot_count: u8,
@@ -79,11 +87,15 @@ enum Step {
     Poll(usize),
     RequestFence(usize),
     AcceptFence,
+    AcceptWatermark,
+    ChangeMembership,
 }
 
 struct BootModel {
     variant: Variant,
     node_count: usize,
+    /// The memberships that leaders pass through. A voter from `node_count` on is dead and removed.
+    memberships: &'static [Membership],
     /// Only the nodes with a lower identifier campaign.
     candidate_count: usize,
     max_term: u8,
@@ -95,11 +107,19 @@ struct BootModel {
     initial_steps: &'static [(usize, Step)],
 }
 
-fn get_last_log_id(log: &[Vote]) -> Option<LogId> {
-    log.last().map(|vote| (*vote, log.len() as u8))
+fn get_last_log_id(log: &[Entry]) -> Option<LogId> {
+    log.last().map(|(vote, _)| (*vote, log.len() as u8))
+}
+
+fn get_membership_index(log: &[Entry]) -> u8 {
+    log.last().map_or(0, |(_, index)| *index)
 }
 
 impl Node {
+    fn append_entry(&mut self) {
+        self.log.push((self.vote, get_membership_index(&self.log)));
+    }
+
     /// Handles a Raft request that carries `vote`. Returns `None` if the node rejects it.
     fn accept_vote(&mut self, vote: Vote) -> Option<()> {
         (!matches!(self.role, Role::Suspect { .. }) && vote >= self.vote).then(|| {
@@ -109,8 +129,44 @@ impl Node {
 }
 
 impl BootModel {
+    fn get_membership(&self, log: &[Entry]) -> Membership {
+        self.memberships[usize::from(get_membership_index(log))]
+    }
+
+    fn is_quorum(&self, log: &[Entry], is_member: impl Fn(usize) -> bool) -> bool {
+        let count_members = |voters: &[usize]| voters.iter().filter(|&&id| is_member(id)).count();
+        self.get_membership(log).iter().all(|voters| 2 * count_members(voters) > voters.len())
+    }
+
+    /// Returns the length of the part of the `log` of the leader `id` that a quorum has stored.
+    fn compute_quorum_length(&self, id: usize, log: &[Entry], matched_lengths: &[u8]) -> usize {
+        let is_stored = |&length: &u8| {
+            self.is_quorum(log, |peer| peer == id || matched_lengths.get(peer) >= Some(&length))
+        };
+        (1..=log.len() as u8).rfind(is_stored).map_or(0, usize::from)
+    }
+
+    /// Restarts `node`, which has the disk that it finds. `previous` is its state before the restart.
+    fn reboot_node(&self, id: usize, previous: &Node, node: &mut Node) {
+        let floor = previous.floor.filter(|_| self.variant != Variant::WatermarkOmitsFloor);
+        let vote = if self.variant == Variant::WatermarkOmitsVote { (0, 0) } else { previous.vote };
+        let report = self.create_report(node);
+        let reaches_watermark =
+            !matches!(previous.role, Role::Suspect { reaches_watermark: false, .. })
+                && (floor.max(get_last_log_id(&previous.log)))
+                    .is_some_and(|floor| Clearance { vote, floor }.is_reached_by(&report));
+        let reports = BTreeMap::from([(PlannerId::from_index(id), report)]);
+        node.floor = None;
+        node.role = Role::Suspect { reports, first_round: None, fence: None, reaches_watermark };
+    }
+
     fn create_report(&self, node: &Node) -> Report<Vote, LogId> {
-        let voters = (0..self.node_count).map(PlannerId::from_index).collect();
+        let voters = self
+            .get_membership(&node.log)
+            .concat()
+            .into_iter()
+            .map(PlannerId::from_index)
+            .collect();
         Report { vote: Some(node.vote), last_log_id: get_last_log_id(&node.log), voters }
     }
 
@@ -120,6 +176,21 @@ impl BootModel {
         if self.variant != Variant::IgnoresVote {
             node.vote = node.vote.max(clearance.vote);
         }
+    }
+
+    fn evaluate_poll(
+        &self,
+        reports: &BTreeMap<PlannerId, Report<Vote, LogId>>,
+    ) -> Option<Clearance<Vote, LogId>> {
+        let is_complete =
+            self.variant == Variant::PollsMajority && 2 * reports.len() > self.node_count;
+        let first_excused = if is_complete { 0 } else { self.node_count };
+        let excused = (first_excused..=self.node_count).map(PlannerId::from_index).collect();
+        derive_clearance(reports, &excused).filter(|_| {
+            let members = (0..self.node_count).map(PlannerId::from_index).collect();
+            self.variant == Variant::IgnoresLaterVoters
+                || covers_later_voters(reports, &members, &excused)
+        })
     }
 
     /// Lists the polls of the first node that awaits more than `max_late_report_count` reports.
@@ -151,7 +222,9 @@ impl BootModel {
         let last_log_id = get_last_log_id(&node.log);
         match (step, &mut node.role) {
             (Step::Campaign, Role::Follower | Role::Candidate { .. })
-                if node.vote.0 < self.max_term && last_log_id >= node.floor =>
+                if node.vote.0 < self.max_term
+                    && last_log_id >= node.floor
+                    && self.get_membership(&node.log).iter().any(|voters| voters.contains(&id)) =>
             {
                 node.vote = (node.vote.0 + 1, id as u8);
                 node.role = Role::Candidate { supporters: BTreeSet::from([id]) };
@@ -163,9 +236,9 @@ impl BootModel {
                 supporters.insert(peer_id);
             }
             (Step::TakeLeadership, Role::Candidate { supporters })
-                if 2 * supporters.len() > self.node_count =>
+                if self.is_quorum(&node.log, |id| supporters.contains(&id)) =>
             {
-                node.log.push(node.vote);
+                node.append_entry();
                 node.role = Role::Leader { matched_lengths: vec![0; self.node_count] };
             }
             (Step::Replicate(peer_id), Role::Leader { matched_lengths }) => {
@@ -173,11 +246,19 @@ impl BootModel {
                 state.nodes[peer_id].log.clone_from(&node.log);
                 matched_lengths[peer_id] = node.log.len() as u8;
             }
-            (Step::Commit, Role::Leader { matched_lengths }) => {
-                let mut lengths = matched_lengths.clone();
-                lengths[id] = node.log.len() as u8;
-                lengths.sort_unstable();
-                let prefix = &node.log[..lengths[self.node_count / 2].into()];
+            (Step::ChangeMembership, Role::Leader { matched_lengths })
+                if self.compute_quorum_length(id, &node.log, matched_lengths) == node.log.len() =>
+            {
+                let index = get_membership_index(&node.log) + 1;
+                self.memberships.get(usize::from(index))?;
+                node.log.push((node.vote, index));
+            }
+            // What a sole voter has committed cannot survive the loss of its disk.
+            (Step::Commit, Role::Leader { matched_lengths })
+                if !matches!(self.get_membership(&node.log), [[_]]) =>
+            {
+                let prefix =
+                    &node.log[..self.compute_quorum_length(id, &node.log, matched_lengths)];
                 state.is_violated |= prefix.iter().zip(&state.committed).any(|(a, b)| a != b);
                 if prefix.len() > state.committed.len() {
                     state.committed = prefix.to_vec();
@@ -200,27 +281,20 @@ impl BootModel {
         match (step, &mut node.role) {
             (Step::Reboot, _) if state.boot_count < self.max_boot_count => {
                 state.boot_count += 1;
-                let reports =
-                    BTreeMap::from([(PlannerId::from_index(id), self.create_report(node))]);
-                (node.floor, node.role) =
-                    (None, Role::Suspect { reports, first_round: None, fence: None });
+                self.reboot_node(id, &state.nodes[id], node);
             }
             (Step::RollBack(length), _)
                 if usize::from(state.rollback_count) < self.node_count / 2 =>
             {
                 state.rollback_count += 1;
                 node.log.truncate(length);
-                node.vote = node.log.last().copied().unwrap_or_default();
+                node.vote = node.log.last().copied().unwrap_or_default().0;
                 self.apply_boot_step(state, id, node, Step::Reboot)?;
             }
             (Step::Poll(peer_id), Role::Suspect { reports, first_round, .. }) => {
                 let report = self.create_report(&state.nodes[peer_id]);
-                let mut excused = report.voters.clone();
                 reports.entry(PlannerId::from_index(peer_id)).or_insert(report);
-                excused.retain(|_| {
-                    self.variant == Variant::PollsMajority && 2 * reports.len() > self.node_count
-                });
-                match (derive_clearance(reports, &excused), *first_round) {
+                match (self.evaluate_poll(reports), *first_round) {
                     (None, _) => {}
                     (Some(second), Some(first)) => {
                         self.apply_clearance(node, first.merge_round(second))
@@ -236,13 +310,17 @@ impl BootModel {
             }
             (Step::RequestFence(peer_id), Role::Suspect { fence: fence @ None, .. }) => {
                 let leader = &mut state.nodes[peer_id];
-                matches!(leader.role, Role::Leader { .. }).then(|| leader.log.push(leader.vote))?;
+                matches!(leader.role, Role::Leader { .. }).then(|| leader.append_entry())?;
                 *fence = get_last_log_id(&leader.log);
             }
             (Step::AcceptFence, &mut Role::Suspect { fence: Some(floor @ (vote, length)), .. })
-                if state.committed.get(usize::from(length) - 1) == Some(&vote) =>
+                if state.committed.get(..length.into()).and_then(get_last_log_id)
+                    == Some(floor) =>
             {
                 self.apply_clearance(node, Clearance { vote, floor });
+            }
+            (Step::AcceptWatermark, Role::Suspect { reaches_watermark: true, .. }) => {
+                node.role = Role::Follower;
             }
             _ => self.apply_raft_step(state, id, node, step)?,
         }
@@ -255,7 +333,7 @@ impl Model for BootModel {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let node = Node { vote: (0, 0), log: vec![(0, 0)], floor: None, role: Role::Follower };
+        let node = Node { vote: (0, 0), log: vec![((0, 0), 0)], floor: None, role: Role::Follower };
         let state = State {
             committed: node.log.clone(),
             nodes: vec![node; self.node_count],
@@ -278,7 +356,7 @@ impl Model for BootModel {
             let mut steps: Vec<_> = match node.role {
                 Role::Suspect { .. } => peers
                     .flat_map(|peer| [Step::Poll(peer), Step::RequestFence(peer)])
-                    .chain([Step::AcceptFence])
+                    .chain([Step::AcceptFence, Step::AcceptWatermark])
                     .collect(),
                 Role::Follower if id >= self.candidate_count => Vec::new(),
                 Role::Follower => vec![Step::Campaign],
@@ -286,7 +364,10 @@ impl Model for BootModel {
                     .map(Step::RequestVote)
                     .chain([Step::Campaign, Step::TakeLeadership])
                     .collect(),
-                Role::Leader { .. } => peers.map(Step::Replicate).chain([Step::Commit]).collect(),
+                Role::Leader { .. } => peers
+                    .map(Step::Replicate)
+                    .chain([Step::Commit, Step::ChangeMembership])
+                    .collect(),
             };
             if state.boot_count < self.max_boot_count {
                 steps.extend((0..=node.log.len()).map(Step::RollBack).chain([Step::Reboot]));

@@ -31,15 +31,22 @@ fn renumber_peers(node: &Node, old_ids: &[usize]) -> Node {
     let replies = old_ids.iter().map(|&id| get_reply(&node.role, id));
     let new_ids = replies.clone().enumerate().filter(|(_, reply)| *reply > 0).map(|(id, _)| id);
     let role = match &node.role {
-        Role::Suspect { reports, first_round, fence } => {
+        Role::Suspect { reports, first_round, fence, reaches_watermark } => {
             // A clearance depends only on who reported, and on the greatest vote and log.
             let merged = reports.values().cloned().reduce(|mut merged, report| {
                 merged.vote = merged.vote.max(report.vote);
-                merged.last_log_id = merged.last_log_id.max(report.last_log_id);
+                if report.last_log_id > merged.last_log_id {
+                    (merged.last_log_id, merged.voters) = (report.last_log_id, report.voters);
+                }
                 merged
             });
             let reports = new_ids.map(PlannerId::from_index).zip(merged.into_iter().cycle());
-            Role::Suspect { reports: reports.collect(), first_round: *first_round, fence: *fence }
+            Role::Suspect {
+                reports: reports.collect(),
+                first_round: *first_round,
+                fence: *fence,
+                reaches_watermark: *reaches_watermark,
+            }
         }
         Role::Follower => Role::Follower,
         Role::Candidate { .. } => Role::Candidate { supporters: new_ids.collect() },

@@ -3,7 +3,7 @@
 use stateright::{Checker, HasDiscoveries, Model};
 
 use super::walk::find_unsafe_walk;
-use super::{BootModel, SAFETY, Step, Variant};
+use super::{BootModel, Membership, SAFETY, Step, Variant};
 
 /// Node 2 loses its vote for node 1 and polls the others. Node 1 then counts that vote, commits,
 /// and loses its own disk before it reports.
@@ -27,12 +27,21 @@ const STALE_POLL_STEPS: &[(usize, Step)] = &[
     (1, Step::RollBack(1)),
 ];
 
+/// A sole planner is joined by two.
+const GROWTH: &[Membership] = &[&[&[0]], &[&[0], &[0, 1, 2]], &[&[0, 1, 2]]];
+/// Planner 2 replaces the dead planner 3.
+const REPLACEMENT: &[Membership] = &[&[&[0, 1, 3]], &[&[0, 1, 3], &[0, 1, 2]], &[&[0, 1, 2]]];
+/// The same, if planner 2 has not caught up when planner 3 is removed.
+const LATE_REPLACEMENT: &[Membership] =
+    &[&[&[0, 1, 3]], &[&[0, 1, 3], &[0, 1]], &[&[0, 1]], &[&[0, 1], &[0, 1, 2]], &[&[0, 1, 2]]];
+
 fn create_model(node_count: usize, max_term: u8, max_boot_count: u8) -> BootModel {
     let candidate_count = if node_count > 3 { 2 } else { node_count };
     let variant = Variant::Complete;
     BootModel {
         variant,
         node_count,
+        memberships: if node_count > 3 { &[&[&[0, 1, 2, 3, 4]]] } else { &[&[&[0, 1, 2]]] },
         candidate_count,
         max_term,
         max_boot_count,
@@ -72,6 +81,9 @@ fn boot_rule_preserves_committed_entries_with_larger_bounds() {
     assert_safe(create_model(3, 1, 3));
     assert_safe(create_model(3, 2, 1));
     assert_safe(create_model(3, 2, 2));
+    for memberships in [GROWTH, REPLACEMENT, LATE_REPLACEMENT] {
+        assert_safe(BootModel { memberships, ..create_model(3, 2, 1) });
+    }
 }
 
 #[test]
@@ -121,5 +133,22 @@ fn model_checker_finds_each_planted_defect() {
             let model = BootModel { variant, ..create_model(node_count, 1, 1) };
             assert!(has_counterexample(model), "{variant:?} is safe with {node_count} nodes");
         }
+    }
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn watermark_needs_the_floor_and_the_vote() {
+    for variant in [Variant::WatermarkOmitsFloor, Variant::WatermarkOmitsVote] {
+        assert!(has_counterexample(BootModel { variant, ..create_model(3, 1, 2) }), "{variant:?}");
+    }
+}
+
+#[test]
+fn boot_rule_preserves_committed_entries_while_the_voters_change() {
+    let model = BootModel { memberships: GROWTH, ..create_model(3, 2, 1) };
+    assert!(has_counterexample(BootModel { variant: Variant::IgnoresLaterVoters, ..model }));
+    for memberships in [GROWTH, REPLACEMENT, LATE_REPLACEMENT] {
+        assert_safe(BootModel { memberships, ..create_model(3, 1, 1) });
     }
 }

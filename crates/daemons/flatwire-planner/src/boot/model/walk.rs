@@ -9,7 +9,7 @@ use stateright::Model;
 use super::{BootModel, Step};
 
 const STEP_COUNT: usize = 200;
-const STEP_KIND_COUNT: usize = 10;
+const STEP_KIND_COUNT: usize = 12;
 
 /// Returns the lowest seed below `walk_count` whose walk replaces a committed entry.
 pub(super) fn find_unsafe_walk(model: &BootModel, walk_count: u64) -> Option<u64> {
@@ -58,5 +58,7 @@ fn classify_step(step: Step) -> (usize, usize) {
         Step::Poll(peer) => (7, peer),
         Step::RequestFence(peer) => (8, peer),
         Step::AcceptFence => (9, 0),
+        Step::AcceptWatermark => (10, 0),
+        Step::ChangeMembership => (11, 0),
     }
 }
