@@ -5,4 +5,4 @@
 - **Fix.** Every leader waits that has followed no other leader since its start. That includes a sole planner.
 - **Test.** `group_whose_disks_are_all_old_reuses_no_flow_identifier`.
 - **Cost.** After a full restart, the first open waits for a round trip to every relay, or for 1 s if one is in service and silent.
-- **Remains.** If every relay that knows of the lost entries is cut off, the identifier is reused. The names in the seal keep that from causing a wrong delivery.
+- **Remains.** If every relay that knows of the lost entries is cut off, see [K27](K27-rollback-with-cut-off-relays.md).

@@ -11,7 +11,7 @@
   disk. Either mismatch starts an epoch after the relay's. The step also varies with the clock, for the case that no reachable relay remembers.
 - **Tests.** `repeated_restores_of_one_backup_reuse_no_flow_identifier`, with a stopped clock, and `sole_planner_with_an_old_disk_reuses_no_flow_identifier`.
 - **Cost.** A restarted sole planner waits up to 1 s for a silent relay before its first search.
-- **Remains.** If only cut-off relays know the lost identifiers, they can be assigned again; no protocol can learn them.
+- **Remains.** If only cut-off relays know the lost identifiers, see [K27](K27-rollback-with-cut-off-relays.md).
 
 ## Versions
 

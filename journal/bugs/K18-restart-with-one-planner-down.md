@@ -1,4 +1,4 @@
-# K18, E6: a restart with another planner down stops admission (open)
+# K18, E6: a restart with another planner down stops admission (fixed for a process, open for a host)
 
 - **Found** in the journal, and shown by a model tester (`recorder/known_k18_restart_with_one_planner_down`). Another showed it for five
   planners, with one down and two restarting together.
@@ -14,13 +14,43 @@ Take planners A, B and C, and two histories. In both, A hears nothing for a seco
 A has received the same messages in both, and B has the same disk. Admission must continue while A is cut off, and one old disk must lose no
 grant. So A and B must wait in the second history, and therefore in the first. With five planners, the two that restart take B's part.
 
+## Fix: the relay as a witness
+
+All of a planner's traffic passes its relay, in order. So the planner precedes each batch of datagrams with a **watermark**: its vote, and the end of
+its synced log or its floor. That needs no round trip. A restarted planner whose disk reaches the watermark has lost no promise, and is an ordinary Raft member.
+
+| Condition | Why |
+|---|---|
+| It first polls for 500 ms, and needs reports with a log from half of the voters | Those reports reveal a foreign ledger after a restore |
+| A sole voter beside listed planners that its log lacks never uses it | It may have run on an old disk (G5), and the watermark would vouch for that |
+| The relay forgets it with each network version | The planner may have moved away and back |
+
+- **Tests.** `admission_resumes_after_restarts_while_another_planner_is_down` (three and five planners, during opens),
+  `second_restart_on_an_old_disk_does_not_erase_a_grant`, and on real processes `a_version_that_would_end_the_quorum_is_refused_and_a_stop_names_its_remedy`.
+- **Cost.** One more local frame for each batch, and planner socket protocol 5. A snapshot of a virtual machine with its memory rolls the watermark back too.
+  The rule never covered one taken while the planner runs, and now does not cover one taken while only the relay runs.
+- **Still open.** If the relay restarts too, as with its host, nothing remembers. The argument above then applies. So it does if the planner dies while it
+  installs a snapshot. The expected failure is `admission_resumes_after_a_host_restart_while_another_planner_is_down`.
+
+## Model check
+
+The model now has the watermark and joint memberships. With three nodes and one old disk:
+
+| Voters | Terms, boots | States | Result |
+|---|---|---|---|
+| Fixed | 1, 2 | 4,750,670 | safe; unsafe if the watermark omits the floor or the vote |
+| One grows to three | 2, 1 | 1,270,428 | safe; unsafe without the fix of G5 |
+| A dead one is replaced in one change | 2, 1 | 2,227,738 | safe |
+| The same in two changes | 2, 1 | 10,855,515 | safe |
+
+It assumes that every planner knows the network version. It has no change among five planners.
+
 ## Rejected
 
 | Option | Why |
 |---|---|
-| Keep the disk's position in the host's memory, or the relay's | It helps only after a process restart. A snapshot of a virtual machine with its memory, taken while the planner is stopped, would then lose grants; it is safe today |
 | Ask the relays for a later term | The one ingress that knows of the grant may be cut off with C |
 | Make a silent C a learner, so that A and B are all the voters | Safe, but if a partition then moves from C to A, admission stops with only a minority down |
 
-`--lost-planner` lets the operator state which history it was. Membership changes are not in the model, and G5 was such a defect.
-`old_disks_erase_no_grant_in_random_histories_of_the_voters` runs the real planners through them; it finds G5, and passed 40 seeds.
+`--lost-planner` lets the operator state which history it was.
+`old_disks_erase_no_grant_in_random_histories_of_the_voters` runs the real planners through membership changes; it finds G5, and passed 40 seeds.
