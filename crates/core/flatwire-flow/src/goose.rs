@@ -86,7 +86,8 @@ impl fmt::Display for FrameIdentity {
     }
 }
 
-fn decode_unsigned(bytes: &[u8]) -> Option<u32> {
+/// Returns the value of a BER integer's `bytes`, if it fits.
+pub fn decode_unsigned(bytes: &[u8]) -> Option<u32> {
     bytes.iter().try_fold(0u32, |value, &byte| Some(value.checked_mul(256)? | u32::from(byte)))
 }
 

@@ -20,7 +20,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const OUTDATED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// How often the flows are listed while one of them is not a circuit.
 const CIRCUIT_POLL_INTERVAL: Duration = Duration::from_secs(10);
-/// How often the home relays are asked for a circuit while a flow is down.
+/// How often an online flow is checked for being down.
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_PREFIX: &str = "~gateway-probe-";
 /// A closed flow's capacity is usually free after twice its deadline and this margin.
@@ -43,6 +43,8 @@ pub(crate) async fn maintain_flow(uplink: Arc<Uplink>, client: Client, options: 
         FlowManager { uplink: uplink.clone(), client, options, fallback_options: None };
     loop {
         let result = manager.open_flow().await;
+        // The interval starts now, so a flow that closes after it is opened again at once.
+        let retry_timer = sleep(RETRY_INTERVAL);
         let flow_closed = uplink.wait_for_close();
         match (result, uplink.get_open_sender()) {
             (Ok(()), Some(_)) => flow_closed.await,
@@ -56,7 +58,7 @@ pub(crate) async fn maintain_flow(uplink: Arc<Uplink>, client: Client, options: 
                 continue;
             }
         }
-        sleep(RETRY_INTERVAL).await;
+        retry_timer.await;
     }
 }
 
@@ -83,15 +85,19 @@ pub(crate) async fn adopt_circuits(client: Client, uplinks: Vec<Arc<Uplink>>) {
 }
 
 /// Does the same without a planner, while the online flow of `uplink` is down. Never returns.
-pub(crate) async fn replace_down_flow(uplink: Arc<Uplink>, client: Client) {
+pub(crate) async fn replace_down_flow(uplink: Arc<Uplink>, client: Client, options: FlowOptions) {
     loop {
         sleep(DOWN_POLL_INTERVAL).await;
-        if get_online_state(&uplink) == Some(FlowState::Down)
-            && let Ok(sender) = client.attach_flow(&uplink.service.name).await
+        if get_online_state(&uplink) != Some(FlowState::Down) || !client.is_responsive() {
+            continue;
+        }
+        // A home answers at once if it has a circuit with `options`. `attach_flow` would take any.
+        if let Ok(sender) = client.open_flow(&uplink.service.name, options.clone()).await
             && sender.get_info().flow.is_circuit()
         {
             uplink.set_sender(sender);
         }
+        sleep(RETRY_INTERVAL).await;
     }
 }
 

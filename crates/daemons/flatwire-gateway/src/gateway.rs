@@ -116,8 +116,16 @@ impl Services {
         self.tasks.spawn(close_abandoned_probes(client.clone()));
         for service in self.services.values() {
             if let Some(options) = service.uplink.service.flow.clone() {
-                self.tasks.spawn(maintain_flow(service.uplink.clone(), client.clone(), options));
-                self.tasks.spawn(replace_down_flow(service.uplink.clone(), client.clone()));
+                self.tasks.spawn(maintain_flow(
+                    service.uplink.clone(),
+                    client.clone(),
+                    options.clone(),
+                ));
+                self.tasks.spawn(replace_down_flow(
+                    service.uplink.clone(),
+                    client.clone(),
+                    options,
+                ));
             }
         }
         let uplinks = self.services.values().map(|service| service.uplink.clone());

@@ -1,12 +1,15 @@
 //! Watches the interfaces and addresses on which the services and the heartbeats depend.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use flatwire_sys::ethernet::{InterfaceState, get_interface_state};
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::libc;
@@ -28,13 +31,20 @@ const NOTIFICATION_GROUPS: libc::c_int = libc::RTMGRP_LINK
     | libc::RTMGRP_IPV6_ROUTE;
 /// Above the number of services, so that one that can carry trips outweighs all others.
 const TRIP_FAULT_WEIGHT: u32 = 1 << 16;
+/// Twice the longest repeat interval of a GOOSE publisher.
+const MAX_TIME_TO_LIVE: Duration = Duration::from_secs(120);
+const TIME_TO_LIVE_MARGIN: Duration = Duration::from_millis(500);
+/// Has a file for each VLAN interface of this network namespace.
+const VLAN_DIRECTORY: &str = "/proc/self/net/vlan";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct PortState {
     /// The interface that leads to the device, if it is known.
     interface: Option<String>,
     fault: Option<String>,
-    /// How often the port has failed.
+    /// The indices of the interface's members that have carrier, if it is a bond.
+    running_members: BTreeSet<u32>,
+    /// How often the port or one of those members has failed.
     fault_count: u64,
     /// The most specific route that has led to the device since the start.
     best_route: Option<DeviceRoute>,
@@ -75,6 +85,9 @@ impl Port {
     }
 }
 
+/// The time from the latest selected GOOSE frame until every publisher should have sent another.
+type FrameWindow = watch::Sender<Option<Range<Instant>>>;
+
 /// A service's view of its port.
 #[derive(Clone)]
 pub(crate) struct LanStatus {
@@ -82,6 +95,7 @@ pub(crate) struct LanStatus {
     /// Whether the devices can be on any interface.
     pub is_wildcard: bool,
     devices: watch::Sender<KnownDevices>,
+    frame_window: FrameWindow,
     socket: Arc<Socket>,
 }
 
@@ -91,6 +105,7 @@ impl LanStatus {
         Self {
             state: watch::channel(PortState::default()).1,
             is_wildcard: false,
+            frame_window: Default::default(),
             devices: Default::default(),
             socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
         }
@@ -131,6 +146,15 @@ impl LanStatus {
         self.update_devices(|devices| devices.connected.retain(|other| *other != device));
     }
 
+    /// Records that a GOOSE publisher has announced its next frame within `time_to_live`.
+    pub(crate) fn expect_frame(&self, time_to_live: Duration) {
+        let now = Instant::now();
+        let end = now + time_to_live.min(MAX_TIME_TO_LIVE) + TIME_TO_LIVE_MARGIN;
+        self.frame_window.send_modify(|window| {
+            *window = Some(now..window.take().map_or(end, |window| window.end.max(end)))
+        });
+    }
+
     fn update_devices(&self, change: impl FnOnce(&mut KnownDevices)) {
         if self.is_wildcard {
             self.devices.send_modify(change);
@@ -148,6 +172,7 @@ impl LanStatus {
 pub(crate) struct LanMonitor {
     /// Those of the services in their order, and then that of the heartbeats.
     ports: Vec<Port>,
+    frame_window: FrameWindow,
     /// Receives the kernel's notifications, and serves for interface queries.
     socket: Arc<Socket>,
     routes: RouteSocket,
@@ -180,7 +205,13 @@ impl LanMonitor {
         };
         let ports = services.chain(heartbeats).map(create_port).collect();
         let routes = RouteSocket::open()?;
-        let monitor = Arc::new(Self { ports, socket: Arc::new(socket), routes, alarms });
+        let monitor = Arc::new(Self {
+            ports,
+            frame_window: Default::default(),
+            socket: Arc::new(socket),
+            routes,
+            alarms,
+        });
         monitor.update_ports()?;
         let weak_monitor = Arc::downgrade(&monitor);
         std::thread::spawn(move || {
@@ -201,6 +232,7 @@ impl LanMonitor {
             state: port.state.subscribe(),
             is_wildcard: port.is_wildcard(),
             devices: port.devices.clone(),
+            frame_window: self.frame_window.clone(),
             socket: self.socket.clone(),
         })
     }
@@ -218,6 +250,24 @@ impl LanMonitor {
             && self.iter_faulty_ports().any(|port| !port.is_wildcard())
             && (fault_weight == self.ports.iter().map(|port| port.fault_weight).sum::<u32>()
                 || self.iter_faulty_ports().any(|port| port.service.is_empty()))
+    }
+
+    /// Returns whether the heartbeats have lost their port, and no service is known to use another.
+    pub(crate) fn may_be_isolated(&self) -> bool {
+        self.iter_faulty_ports().any(|port| port.service.is_empty()) && !self.has_working_service()
+    }
+
+    /// Returns whether some service's interface is known and works. That of a wildcard address is
+    /// unknown while it has no device.
+    pub(crate) fn has_working_service(&self) -> bool {
+        self.ports.iter().filter(|port| !port.service.is_empty()).any(|port| {
+            matches!(*port.state.borrow(), PortState { interface: Some(_), fault: None, .. })
+        })
+    }
+
+    /// Returns the time in which the GOOSE publishers fell silent, if all have.
+    pub(crate) fn get_expired_frame_window(&self) -> Option<Range<Instant>> {
+        self.frame_window.borrow().clone().filter(|window| window.end <= Instant::now())
     }
 
     /// Returns whether the services with a fault outweigh the others.
@@ -246,9 +296,15 @@ impl LanMonitor {
                 result => (None, result.map(drop)),
             };
             let fault = result.err().map(|error| format!("{error:#}"));
-            let fault_count =
-                old_state.fault_count + u64::from(fault.is_some() && old_state.fault.is_none());
-            let state = PortState { interface, fault, fault_count, best_route };
+            let running_members = BTreeSet::from_iter(
+                interface
+                    .iter()
+                    .flat_map(|name| self.routes.list_running_members(name, &addresses)),
+            );
+            let has_failed = fault.is_some() && old_state.fault.is_none()
+                || !running_members.is_superset(&old_state.running_members);
+            let fault_count = old_state.fault_count + u64::from(has_failed);
+            let state = PortState { interface, fault, running_members, fault_count, best_route };
             if state != old_state {
                 port.state.send_replace(state.clone());
             }
@@ -274,7 +330,13 @@ impl LanMonitor {
         best_route: &mut Option<DeviceRoute>,
     ) -> anyhow::Result<Option<&'a str>> {
         let (listen, connect) = match port.device {
-            Device::Goose { ref interface, .. } => return Ok(Some(interface)),
+            Device::Goose { ref interface, .. } => {
+                ensure!(
+                    !Path::new(VLAN_DIRECTORY).join(interface).exists(),
+                    "VLAN interface {interface:?} would add and remove tags; set interface to its parent"
+                );
+                return Ok(Some(interface));
+            }
             Device::Udp { listen, connect } => (listen, connect),
             Device::TcpListen(address) => (Some(address), None),
             Device::TcpConnect(address) => (None, Some(address)),

@@ -71,6 +71,8 @@ pub(crate) enum StandbyCause {
     Replaced,
     #[strum(to_string = "most of the LAN is down, and no heartbeat can tell the partner")]
     Resigned,
+    #[strum(to_string = "most of the LAN is down, and no relay answers")]
+    Disconnected,
 }
 
 /// What a standby knows after one heartbeat interval.
@@ -86,8 +88,10 @@ struct Observation {
     needs_key: bool,
     /// Whether a heartbeat of unknown age has arrived.
     is_one_way: bool,
-    /// Whether the services with a fault outweigh the others.
+    /// Whether the services with a fault outweigh the others, or every GOOSE publisher is silent.
     has_lost_majority: bool,
+    /// See [`LanMonitor::may_be_isolated`].
+    may_be_isolated: bool,
     /// Whether the partner goes first.
     defers: bool,
     /// Whether the relays serve a receiver of the endpoint, if they can tell.
@@ -114,13 +118,13 @@ struct TakeoverTimer {
 impl TakeoverTimer {
     /// Counts one interval, and returns whether the takeover is due.
     fn advance_interval(&mut self, observation: Observation) -> bool {
-        let Observation { is_isolated, has_receiver, .. } = observation;
+        let Observation { is_isolated, may_be_isolated, has_receiver, .. } = observation;
         self.silence = match self.silence {
             _ if observation.is_heard => None,
             Some(Silence::Resignation) if has_receiver != Some(true) => self.silence,
             _ if is_isolated => Some(Silence::LanRecovery),
             Some(Silence::Resignation) => Some(Silence::PathFailure),
-            None if observation.is_one_way => Some(Silence::PathFailure),
+            None if observation.is_one_way || may_be_isolated => Some(Silence::PathFailure),
             silence => silence,
         };
         let silence = self.silence.or(observation.is_unbound.then_some(Silence::PathFailure));
@@ -139,7 +143,9 @@ impl TakeoverTimer {
         };
         self.inactive_count = if is_waiting { 0 } else { self.inactive_count + 1 };
         let limit = match silence {
-            Some(Silence::Resignation) if observation.has_lost_majority => RESIGNED_INTERVAL_COUNT,
+            Some(Silence::Resignation) if observation.has_lost_majority || may_be_isolated => {
+                RESIGNED_INTERVAL_COUNT
+            }
             Some(Silence::Resignation) => 1,
             Some(_) if has_receiver != Some(false) => FENCED_INTERVAL_COUNT,
             _ if observation.defers => 3 * TAKEOVER_INTERVAL_COUNT,
@@ -207,9 +213,11 @@ impl Partner {
         observer_options: ConnectOptions,
     ) -> Result<Duration, ConnectError> {
         let silence = match cause {
-            StandbyCause::Replaced if self.is_partner_lost() => Some(Silence::PathFailure),
+            StandbyCause::Started => None,
+            // The partner has just shown that it runs. Its next heartbeat ends this silence.
+            StandbyCause::Replaced => Some(Silence::PathFailure),
             StandbyCause::Resigned => Some(Silence::Resignation),
-            _ => None,
+            StandbyCause::Disconnected => Some(Silence::LanRecovery),
         };
         let (mut timer, mut serving_time) =
             (TakeoverTimer { silence, ..TakeoverTimer::default() }, Instant::now());
@@ -241,7 +249,9 @@ impl Partner {
                 }),
                 needs_key: self.needs_key,
                 is_one_way,
-                has_lost_majority: self.lan.has_lost_majority(),
+                has_lost_majority: self.lan.has_lost_majority()
+                    || self.lan.get_expired_frame_window().is_some(),
+                may_be_isolated: self.lan.may_be_isolated(),
                 has_receiver: observer.as_ref().and_then(Client::has_receiver),
             };
             if timer.advance_interval(observation) {
@@ -258,6 +268,8 @@ impl Partner {
     /// when this gateway must leave the role although no relay has fenced it.
     pub(crate) async fn send_active_heartbeats(&mut self, client: &Client) -> StandbyCause {
         let (mut replaced_count, start) = (0, Instant::now());
+        // A takeover that knew of the heartbeats' fault has asked the relays for the partner.
+        let mut is_role_verified = self.lan.may_be_isolated();
         loop {
             let is_active = client.is_responsive() || start.elapsed() < ATTACH_TIMEOUT;
             self.exchange_heartbeats(is_active, Some(client)).await;
@@ -267,10 +279,22 @@ impl Partner {
             if replaced_count >= REPLACED_INTERVAL_COUNT {
                 return StandbyCause::Replaced;
             }
-            if !self.lan.has_lost_majority() {
+            is_role_verified |= self.lan.has_working_service();
+            // Publishers that fall silent together with the partner show a fault that keeps the carrier.
+            let has_lost_lan = self.lan.has_lost_majority()
+                || !is_role_verified && self.lan.may_be_isolated()
+                || self
+                    .lan
+                    .get_expired_frame_window()
+                    .is_some_and(|window| window.contains(&start));
+            if !has_lost_lan {
                 self.has_resigned = false;
             } else if self.is_partner_lost() && !std::mem::replace(&mut self.has_resigned, true) {
-                return StandbyCause::Resigned;
+                return if client.is_responsive() {
+                    StandbyCause::Resigned
+                } else {
+                    StandbyCause::Disconnected
+                };
             }
         }
     }

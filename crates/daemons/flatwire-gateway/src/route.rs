@@ -1,11 +1,12 @@
-//! Queries of the kernel's routing and neighbor tables.
+//! Queries of the kernel's routing, neighbor and interface tables.
 
 use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr};
 
 use flatwire_sys::ethernet::get_interface_flags;
+use nix::ifaddrs::InterfaceAddress;
 use nix::libc;
-use nix::net::if_::if_indextoname;
+use nix::net::if_::{InterfaceFlags, if_indextoname, if_nametoindex};
 use socket2::{Domain, Socket, Type};
 
 /// The size of `nlmsghdr`.
@@ -63,6 +64,28 @@ impl RouteSocket {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(libc::NUD_NONE)),
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns the indices of the interfaces in `addresses` that have carrier and belong to `bond`.
+    pub(crate) fn list_running_members(
+        &self,
+        bond: &str,
+        addresses: &[InterfaceAddress],
+    ) -> Vec<u32> {
+        let find_member_index = |entry: &InterfaceAddress| {
+            let index = entry.address?.as_link_addr()?.ifindex() as u32;
+            let request = [0, index, 0, 0].map(u32::to_ne_bytes).concat();
+            let link = self.send_query(libc::RTM_GETLINK, &request).ok()?;
+            // `ifinfomsg` is longer than the other bodies.
+            let master = find_attribute(&link[request.len() - BODY_BYTES..], libc::IFLA_MASTER)?;
+            (master == if_nametoindex(bond).ok()?.to_ne_bytes()).then_some(index)
+        };
+        let flags = InterfaceFlags::IFF_SLAVE | InterfaceFlags::IFF_RUNNING;
+        addresses
+            .iter()
+            .filter(|entry| entry.flags.contains(flags))
+            .filter_map(find_member_index)
+            .collect()
     }
 
     /// Returns the reply without its header. The kernel queues it during the send call.

@@ -150,7 +150,7 @@ async fn open_adapter(
                 interface_filters.collect(),
                 uplink.clone(),
             )?);
-            tasks.spawn(adapter.clone().forward_frames());
+            tasks.spawn(adapter.clone().forward_frames(lan.clone()));
             adapter
         }
         &Device::Udp { listen, connect } => {

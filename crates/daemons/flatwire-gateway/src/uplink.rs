@@ -24,7 +24,9 @@ pub(crate) struct Uplink {
     outstanding_count: watch::Sender<usize>,
     /// When the bound of the latest message ends.
     latest_expiry: watch::Sender<Option<Instant>>,
-    /// Until when messages wait for those of the previous flow. They keep half of their bound.
+    /// How long the latest confirmation took.
+    round_trip_time: watch::Sender<Duration>,
+    /// Until when messages wait for those of the previous flow.
     drain_deadline: watch::Sender<Option<Instant>>,
     flow_closed: Notify,
     sent_count: Counter,
@@ -42,6 +44,7 @@ impl Uplink {
             sender: watch::Sender::new(None),
             outstanding_count: watch::Sender::new(0),
             latest_expiry: watch::Sender::new(None),
+            round_trip_time: watch::Sender::default(),
             drain_deadline: watch::Sender::new(None),
             flow_closed: Notify::new(),
             sent_count,
@@ -189,7 +192,8 @@ impl Uplink {
         let flow = sender.get_info().flow;
         if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
             let state = sender.get_state().unwrap_or(FlowState::Down);
-            let limit = Instant::now() + Duration::from_nanos(sender.get_info().bound_ns / 2);
+            let bound = Duration::from_nanos(sender.get_info().bound_ns);
+            let limit = Instant::now() + compute_drain_limit(bound, *self.round_trip_time.borrow());
             self.sender.send_replace(Some(Arc::new(sender)));
             self.drain_deadline
                 .send_replace(self.latest_expiry.borrow().map(|expiry| expiry.min(limit)));
@@ -204,6 +208,7 @@ impl Uplink {
         payload: Bytes,
         device: impl Display,
     ) {
+        let start = Instant::now();
         let result = pending.await;
         self.outstanding_count.send_modify(|count| *count -= 1);
         match result {
@@ -217,13 +222,22 @@ impl Uplink {
                         .filter(|(_, outcome)| *outcome != Outcome::Confirmed)
                         .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
                         .collect();
-                if !failures.is_empty() {
+                if failures.is_empty() {
+                    self.round_trip_time.send_replace(start.elapsed());
+                } else {
                     let detail = append_frame_identity(failures.join(", "), &payload);
                     self.raise_device_alarm(AlarmKind::MessageFailed, device, detail);
                 }
             }
         }
     }
+}
+
+/// Returns how long a message can wait, and still arrive within `bound` on a route like the one that
+/// has `round_trip_time`.
+fn compute_drain_limit(bound: Duration, round_trip_time: Duration) -> Duration {
+    let slack = bound.saturating_sub(round_trip_time / 2);
+    (slack * 2 / 3).min(bound / 2)
 }
 
 /// Returns `detail`, followed by the identity of `payload` if that is a GOOSE frame.
@@ -238,6 +252,15 @@ pub(crate) fn append_frame_identity(detail: impl Display, payload: &[u8]) -> Str
 mod tests {
     use super::*;
     use crate::config::Device;
+
+    #[test]
+    fn wait_for_the_previous_flow_leaves_time_for_the_route() {
+        let bound = Duration::from_millis(40);
+        for delay in (0..40).map(Duration::from_millis) {
+            let limit = compute_drain_limit(bound, 2 * delay);
+            assert!(!limit.is_zero() && limit + delay < bound, "delay = {delay:?}");
+        }
+    }
 
     #[tokio::test]
     async fn messages_wait_for_the_outcomes_of_the_previous_flow() {

@@ -2,12 +2,15 @@
 
 use std::fmt;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
 use flatwire_flow::goose::{
-    CONTROL_BLOCK_REFERENCE_TAG, STATE_NUMBER_TAG, find_pdu_fields, split_header, take_element,
+    CONTROL_BLOCK_REFERENCE_TAG, STATE_NUMBER_TAG, decode_unsigned, find_pdu_fields, split_header,
+    take_element,
 };
 use macaddr::MacAddr6;
 
+const TIME_TO_LIVE_TAG: u8 = 0x81;
 const STATE_TIME_TAG: u8 = 0x84;
 const DATA_TAG: u8 = 0xab;
 
@@ -49,6 +52,14 @@ pub(super) fn parse_frame(frame: &[u8]) -> Option<FrameSummary> {
     Some(FrameSummary { control_block, state_hash })
 }
 
+/// Returns `timeAllowedToLive`, within which the publisher of `frame` sends its next one.
+pub(super) fn parse_time_to_live(frame: &[u8]) -> Option<Duration> {
+    let mut fields = find_pdu_fields(split_header(frame)?.1)?;
+    let (_, value) = std::iter::from_fn(|| take_element(&mut fields))
+        .find(|(tag, _)| *tag == TIME_TO_LIVE_TAG)?;
+    Some(Duration::from_millis(decode_unsigned(value)?.into()))
+}
+
 /// Returns the hashes of the control block's reference and of its state.
 fn hash_pdu(mut fields: &[u8]) -> Option<(u64, u64)> {
     let (mut reference, mut state) = (DefaultHasher::new(), DefaultHasher::new());
@@ -71,6 +82,7 @@ pub fn fuzz_goose_frame(frame: &[u8]) {
     let (addresses, body) = frame.split_at(frame.len().min(super::ADDRESS_BYTES));
     let tagged_frame = [addresses, &[0x81, 0, 0, 7], body].concat();
     assert_eq!(parse_frame(frame), parse_frame(&tagged_frame));
+    assert_eq!(parse_time_to_live(frame), parse_time_to_live(&tagged_frame));
     let parse_identity = flatwire_flow::goose::FrameIdentity::parse;
     assert_eq!(parse_identity(frame), parse_identity(&tagged_frame));
 }

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
-use flatwire_flow::goose::ADDRESS_BYTES;
+use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
 use flatwire_sys::ethernet::{get_bound_interface, open_ethernet_socket};
 
 #[cfg(any(test, fuzzing))]
 pub use self::frame::fuzz_goose_frame;
-use self::frame::{FrameSummary, format_address, parse_frame};
+use self::frame::{FrameSummary, format_address, parse_frame, parse_time_to_live};
 use self::scheduler::{Contract, Scheduler, Throttle};
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
@@ -23,6 +23,8 @@ use crate::service::Adapter;
 use crate::uplink::{Uplink, append_frame_identity};
 
 const BROADCAST_ADDRESS: [u8; 6] = [0xff; 6];
+/// For a PDU that cannot be parsed, such as an encrypted one.
+const DEFAULT_TIME_TO_LIVE: Duration = Duration::from_secs(10);
 
 /// Selects the frames that leave the LAN.
 #[derive(Clone, Debug)]
@@ -86,7 +88,7 @@ impl GooseAdapter {
     }
 
     /// Sends the LAN's matching frames to the peers. Never returns.
-    pub(crate) async fn forward_frames(self: Arc<Self>) {
+    pub(crate) async fn forward_frames(self: Arc<Self>, lan: LanStatus) {
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
         loop {
@@ -95,6 +97,9 @@ impl GooseAdapter {
             let frame = &buffer[..info.length];
             if !self.filter.matches(frame) {
                 continue;
+            }
+            if split_header(frame).is_some() {
+                lan.expect_frame(parse_time_to_live(frame).unwrap_or(DEFAULT_TIME_TO_LIVE));
             }
             if self.uplink.record_standby_frame(frame) {
                 continue;

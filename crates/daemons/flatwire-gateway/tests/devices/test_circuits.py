@@ -1,8 +1,10 @@
 """Gateways on the standing circuits that `flatwire gateway --check --csv` printed."""
 
 import contextlib
+import signal
 import socket
 import tempfile
+import time
 from pathlib import Path
 
 from conftest import SERVICE
@@ -112,3 +114,32 @@ def test_running_gateway_moves_to_its_published_circuit() -> None:
         )
         west.wait_until_protected()
         assert west.count_alarms("active") == 1
+
+
+def test_outage_does_not_move_a_service_to_a_circuit_with_other_parameters() -> None:
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        listen = f"127.0.0.1:{next(PORTS)}"
+        rows = list_standing_rows(
+            directory, "west", format_service("east", 2_000, listen=listen)
+        )
+        cluster = InventoryCluster(
+            directory, [rows[0], rows[1].replace("true", "false")]
+        )
+        stack.callback(cluster.close)
+        cluster.start_nodes()
+        west = Gateway(cluster, "west", format_service("east", 2_100, listen=listen))
+        stack.callback(west.close)
+        west.wait_until_protected()
+        [online_flow] = cluster.list_flows("west")
+        cluster.publish_flows(rows)
+        east_relay = cluster.processes[1]
+        east_relay.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: west.read_metric("flow_state") == 2)
+            time.sleep(1)
+        finally:
+            east_relay.send_signal(signal.SIGCONT)
+        west.wait_until_protected()
+        flows = [flow["flow"] for flow in cluster.list_flows("west")]
+        assert online_flow["flow"] in flows

@@ -8,6 +8,7 @@ import pytest
 from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
 from test_lan_faults import format_udp
+from test_pairs import isolate_standby
 
 from testbed import FLATWIRE, Cluster, wait_until
 
@@ -42,3 +43,14 @@ def test_datagram_is_not_confirmed_before_a_cable_fault_is_detected(
         host.set_device_cable(False)
         if is_confirmed():
             raise KnownIssueError("a datagram that reached no device was confirmed")
+
+
+@pytest.mark.xfail(reason="known issue U10", raises=KnownIssueError, strict=True)
+def test_standby_behind_a_failed_switch_never_takes_over(
+    start_gateway: StartGateway,
+) -> None:
+    _, standby = isolate_standby(start_gateway)
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        if standby.read_metric("active"):
+            raise KnownIssueError("a gateway without a LAN replaced its partner")

@@ -5,11 +5,24 @@ import copy
 import select
 import socket
 import threading
+import time
 
 import pytest
 from conftest import SERVICE, StartGateway
+from device_host import DeviceHost
+from test_datagrams import WEST_GROUP, format_goose
+from test_lan_faults import format_udp
 
-from testbed import PORTS, Cluster, Gateway, format_table, wait_until
+from testbed import (
+    PORTS,
+    Cluster,
+    Gateway,
+    create_lan,
+    format_table,
+    open_raw_socket,
+    run_ip,
+    wait_until,
+)
 
 
 def format_member(listen_port: int, partner_port: int) -> str:
@@ -52,6 +65,97 @@ class RelayProxy:
                         self.peers[source].sendall(data)
                         continue
                 self.peers.pop(source).shutdown(socket.SHUT_RDWR)
+
+
+class HeartbeatProxy:
+    """Carries the heartbeats of the two gateways that use `tables`, until `is_running` is false."""
+
+    def __init__(self) -> None:
+        self.is_running = True
+        self.socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.socket.bind(("127.0.0.1", next(PORTS)))
+        self.ports = [next(PORTS), next(PORTS)]
+        partner = "{}:{}".format(*self.socket.getsockname())
+        self.tables = [
+            format_table("[redundancy]", listen=f"127.0.0.1:{port}", partner=partner)
+            for port in self.ports
+        ]
+        threading.Thread(target=self.forward_datagrams, daemon=True).start()
+
+    def forward_datagrams(self) -> None:
+        while self.is_running:
+            datagram, (address, port) = self.socket.recvfrom(256)
+            self.socket.sendto(datagram, (address, sum(self.ports) - port))
+
+    def start_pair(
+        self, start_gateway: StartGateway, services: list[str]
+    ) -> list[Gateway]:
+        """Return two gateways that hear each other."""
+        first = start_gateway("west", self.tables[0] + services[0])
+        first.read_alarm("partner_lost")
+        second = start_gateway("west", self.tables[1] + services[1])
+        first.read_alarm("partner_found")
+        time.sleep(1)
+        return [first, second]
+
+
+def test_cut_of_the_heartbeat_path_changes_the_roles_at_most_once(
+    start_gateway: StartGateway,
+) -> None:
+    proxy = HeartbeatProxy()
+    services = [format_udp("east", listen=f"127.0.0.1:{next(PORTS)}") for _ in range(2)]
+    pair = proxy.start_pair(start_gateway, services)
+    takeover_count = sum(gateway.count_alarms("active") for gateway in pair)
+    proxy.is_running = False
+    time.sleep(2)
+    assert sum(gateway.count_alarms("active") for gateway in pair) <= takeover_count + 1
+
+
+def isolate_standby(start_gateway: StartGateway) -> tuple[Gateway, Gateway]:
+    """Return the active gateway, and a standby that has lost its LAN but not its carrier."""
+    proxy, (device_interface, *interfaces) = HeartbeatProxy(), create_lan(3)
+    services = [format_goose(name, ["east"], WEST_GROUP) for name in interfaces]
+    pair = proxy.start_pair(start_gateway, services)
+    index = pair[0].read_metric("active")
+    standby, active = pair[index], pair[1 - index]
+    # The timeAllowedToLive is 3 s.
+    header = WEST_GROUP.replace(":", "") + "020000000001 88b8 0003 0017 00000000"
+    frame = bytes.fromhex(header + "610d 800161 81020bb8 850101 860100")
+    open_raw_socket(device_interface).send(frame)
+    time.sleep(0.5)
+    run_ip(f"link set {interfaces[index]}s nomaster")
+    proxy.is_running = False
+    return active, standby
+
+
+def test_standby_behind_a_failed_switch_returns_the_role(
+    start_gateway: StartGateway,
+) -> None:
+    active, standby = isolate_standby(start_gateway)
+    standby.read_alarm("standby", "most of the LAN is down")
+    wait_until(
+        lambda: not standby.read_metric("active") and active.read_metric("active")
+    )
+
+
+def test_wildcard_standby_without_its_heartbeat_interface_asks_the_relays(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    active = start_gateway("west", format_udp("east", listen=f"0.0.0.0:{next(PORTS)}"))
+    active.wait_until_protected()
+    run_ip(f"link set {host.gateway_interface} down")
+    redundancy = format_table(
+        "[redundancy]",
+        listen=f"{host.gateway_ip}:{next(PORTS)}",
+        partner=f"{host.device_ip}:{next(PORTS)}",
+    )
+    standby = start_gateway(
+        "west", redundancy + format_udp("east", listen=f"0.0.0.0:{next(PORTS)}")
+    )
+    standby.read_alarm("partner_lost")
+    assert standby.count_alarms("active") == 0
+    active.close()
+    standby.wait_until_protected()
 
 
 def test_gateway_whose_relays_fall_silent_yields_to_its_partner(

@@ -1,0 +1,8 @@
+# U7: a VLAN interface removed or doubled GOOSE tags
+
+Found by a model tester on 0.6.0. The frames were `confirmed`, with no alarm.
+
+- **Cause.** The kernel removes and adds the tag below such an interface.
+- **Fix.** The service raises `lan_down`, names the remedy, and injects nothing.
+- **Test.** The tester's script, in a virtual machine. The project has none, since the test hosts' kernel lacks VLANs.
+- **Cost.** A site that used a VLAN interface must name its parent.
