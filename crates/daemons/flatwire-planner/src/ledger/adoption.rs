@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flatwire_admission::check_bound;
-use flatwire_model::{FlowId, Leg};
+use flatwire_model::{FlowId, Grant, Leg};
 use serde::{Deserialize, Serialize};
 
 use super::{FlowPhase, LedgerState, Rejection, Reservation};
@@ -56,6 +56,13 @@ impl LedgerState {
                     || self.links.check_supply(record.grant.iter_routes()).is_err())
         });
         records.map(|record| record.grant.flow).collect()
+    }
+
+    /// Returns whether an adopted version already breaks the bound of `grant`. The flow had left these
+    /// routes, or that version would have been refused, so they say nothing about a later one.
+    pub(super) fn has_outdated_routes(&self, grant: &Grant) -> bool {
+        self.adoption.untested_flows.contains(&grant.flow)
+            && check_bound(self.get_network(), grant).is_err()
     }
 
     pub(super) fn recover_flow(

@@ -272,7 +272,7 @@ impl LedgerState {
                     );
                 }
                 denied_flows.push(grant.flow);
-            } else if check_bound(next, grant).is_err()
+            } else if check_bound(next, grant).is_err() && !self.has_outdated_routes(grant)
                 || record.is_displaced() && entry.is_some_and(exceeds_bound)
             {
                 if !is_replaced {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_admission::{Ledger, Purpose, find_placement};
+use flatwire_admission::{Ledger, Outages, Purpose, find_placement};
 use flatwire_control::messages::EarlierFlows;
 use flatwire_model::{AdminState, DirectedLinkId, FlowId, Grant, Leg, RelayId, Route};
 
@@ -213,6 +213,11 @@ impl<'a> Plan<'a> {
         self.try_legs(record, &grant.legs, reported_version.max(record.grant.version + 1))
     }
 
+    fn try_placement(&mut self, record: &FlowRecord, outages: &Outages, version: u32) -> bool {
+        find_placement(&self.links, outages, &record.grant.spec)
+            .is_ok_and(|placement| self.try_legs(record, &placement.legs, version))
+    }
+
     /// Finds routes for a flow whose latest ones do not fit, or else closes it.
     fn replace_routes(&mut self, &Candidate { record, reported, .. }: &Candidate) {
         let (known, Context { state, outages, .. }) = (&record.grant, self.context);
@@ -223,9 +228,10 @@ impl<'a> Plan<'a> {
         let is_live =
             known.iter_routes().all(|route| outages.is_route_live(state.get_network(), route));
         let has_routes = is_live && self.try_legs(record, &known.legs, version)
-            || find_placement(&self.links, outages, &known.spec)
-                .is_ok_and(|placement| self.try_legs(record, &placement.legs, version))
-            || self.try_legs(record, &known.legs, version);
+            || self.try_placement(record, outages, version)
+            || self.try_legs(record, &known.legs, version)
+            // An outage closes no flow. It ends, or a repair avoids it.
+            || self.try_placement(record, &Outages::default(), version);
         if !has_routes {
             self.commands.push(Command::Close { flow: known.flow, close_id: None });
         }

@@ -1,10 +1,11 @@
 //! Restores and old disks, under relays that keep running.
 
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_control::messages::Operation;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
-    AdminState, FlowClass, FlowId, FlowSpec, Leg, NS_PER_S, Network, NodeId, PlannerId, Protection,
-    RelayId,
+    AdminState, EndpointId, FlowClass, FlowId, FlowSpec, Leg, NS_PER_S, Network, NodeId, PlannerId,
+    Protection, RelayId,
 };
 use flatwire_planner::{Backup, PlannerError, Storage};
 use futures_util::FutureExt;
@@ -339,4 +340,55 @@ async fn added_home_gets_the_flows_of_its_source_that_keep_their_routes() {
     .await;
     cluster.assert_converged([flow]).await;
     assert_eq!(cluster.relays[&home].flows, cluster.relays[&INGRESS].flows);
+}
+
+/// Returns a backup in which the flow uses a link whose latency has since grown past the flow's bound.
+async fn create_outdated_backup(
+    cluster: &mut Cluster,
+    key: &SecretKey,
+    ingress: RelayId,
+) -> (FlowId, Vec<u8>) {
+    let source = EndpointId(ingress.0.into());
+    let open = create_open_with_spec("a", FlowSpec { source, ..create_spec(FlowClass::Trip) });
+    let flow = expect_grant(cluster.run_operation(ingress, open).await);
+    cluster.advance_time(1_000).await;
+    let backup = create_backup(cluster);
+    let link = read_legs(cluster, ingress, flow)[0].routes[0].paths[0].hops[0].direction.to_link();
+    let close = Operation::Close {
+        source,
+        name: "a".into(),
+        flow: None,
+        epoch: 0,
+        close_id: 0,
+        confirms_generation: false,
+    };
+    cluster.run_operation(ingress, close).await;
+    cluster.advance_time(1_000).await;
+    publish_change(cluster, key, |network| {
+        network.links[link.to_index()].latency_ns = NS_PER_S / 8
+    })
+    .await;
+    (flow, backup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_closes_no_flow_because_its_egress_starts_late() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let (flow, backup) = create_outdated_backup(&mut cluster, &key, INGRESS).await;
+    cluster.crash_relay(EGRESS);
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(10_000).await;
+    cluster.start_relay(EGRESS);
+    cluster.advance_time(5_000).await;
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_flow_of_a_dead_ingress_blocks_no_version() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let (_, backup) = create_outdated_backup(&mut cluster, &key, RelayId(3)).await;
+    cluster.crash_relay(RelayId(3));
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(10_000).await;
+    publish_change(&mut cluster, &key, |_| {}).await;
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::Outages;
 use flatwire_control::identifiers::IdentifierDigest;
 use flatwire_control::messages::{LedgerVersion, RelayPosition};
 use flatwire_model::{
