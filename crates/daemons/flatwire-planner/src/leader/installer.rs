@@ -39,14 +39,20 @@ impl Installer {
         }
     }
 
-    /// Lets this leader abort `flow`, which no earlier leader has granted, unless it has used it since.
-    pub(crate) fn permit_abort(&mut self, flow: FlowId, outbox: &mut Outbox) {
+    /// Lets this leader abort `flow` if no earlier leader has granted it, and this one has not used it since.
+    pub(crate) fn finish_grant_check(
+        &mut self,
+        flow: FlowId,
+        may_be_granted: bool,
+        outbox: &mut Outbox,
+    ) {
         if outbox.inherited_flows.remove(&flow)
+            && !may_be_granted
             && self.flows.get(&flow).is_some_and(Progress::is_installing)
         {
             outbox.new_flows.insert(flow);
-            self.changed.push(flow);
         }
+        self.changed.push(flow);
     }
 
     /// Answers `requester` with a grant once the open `flow` is usable.

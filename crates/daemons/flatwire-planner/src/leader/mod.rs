@@ -88,7 +88,7 @@ pub(crate) enum Output {
     Search(SearchJob),
     Send(OutgoingRequest),
     Reply(ReplyHandle, PlannerReply),
-    /// Queries `relays` whether they have granted `flow`. See [`Leader::handle_ungranted_flow`].
+    /// Queries `relays` whether they have granted `flow`. See [`Leader::handle_grant_check`].
     CheckGrant {
         flow: FlowId,
         relays: Vec<RelayId>,
@@ -303,9 +303,9 @@ impl Leader {
         }
     }
 
-    /// Takes the answer of all relays of an [`Output::CheckGrant`] that they have not granted `flow`.
-    pub(crate) fn handle_ungranted_flow(&mut self, flow: FlowId) {
-        self.installer.permit_abort(flow, &mut self.outbox);
+    /// Takes the result of an [`Output::CheckGrant`].
+    pub(crate) fn handle_grant_check(&mut self, flow: FlowId, may_be_granted: bool) {
+        self.installer.finish_grant_check(flow, may_be_granted, &mut self.outbox);
     }
 
     /// Processes the outcome of an [`Output::Send`].

@@ -44,7 +44,8 @@ pub(super) struct Progress {
     pub revision: u32,
     stage_start_ns: u64,
     admission: Admission,
-    has_grant_check: bool,
+    /// When the source's homes were asked whether an earlier leader has granted the flow.
+    grant_check_ns: Option<u64>,
     /// Whether the ingresses of a new flow have been added to `preparing`.
     has_ingress_check: bool,
     /// Ingresses that have not answered the preparation, or the ends of a new flow's routes that lack it.
@@ -240,17 +241,25 @@ impl Progress {
         }
         if self.iter_stragglers(context).next().is_some() {
             if outbox.inherited_flows.contains(&flow)
-                && !self.has_grant_check
                 && self.find_failed_egress(context, outbox).is_some()
             {
-                self.has_grant_check = true;
-                outbox.due_grant_checks.push(flow);
+                self.start_grant_check(context, flow, outbox);
             }
             // A change of the outages advances only the flows that have a timer.
             self.check_deadline(context, context.now_ns + SILENCE_TIMEOUT_NS);
             return;
         }
         let health = assess_flow(network, &record.grant, |route| context.is_in_service(route));
+        if health.state != FlowState::Protected
+            && outbox.inherited_flows.contains(&flow)
+            && iter_source_relays(network, &record.grant)
+                .all(|home| !context.outages.relays.contains(&home))
+        {
+            let deadline_ns = self.start_grant_check(context, flow, outbox) + SLOW_RELAY_TIMEOUT_NS;
+            if !self.check_deadline(context, deadline_ns) {
+                return;
+            }
+        }
         if (self.is_cancelled || health.state != FlowState::Protected)
             && outbox.new_flows.contains(&flow)
             && let Some(relay) = iter_egresses(&record.grant).next()
@@ -277,6 +286,14 @@ impl Progress {
                 outbox.queue_instruction(relay, record);
             }
         }
+    }
+
+    /// Returns the time at which the check of `flow` has started.
+    fn start_grant_check(&mut self, context: &Context, flow: FlowId, outbox: &mut Outbox) -> u64 {
+        *self.grant_check_ns.get_or_insert_with(|| {
+            outbox.due_grant_checks.push(flow);
+            context.now_ns
+        })
     }
 
     /// Makes a new flow wait for each ingress that has not just submitted its open. The link state

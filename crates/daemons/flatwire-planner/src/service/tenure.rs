@@ -44,8 +44,11 @@ pub(super) enum TenureEvent {
         is_applied: bool,
     },
     Announced(RelayId, RelayReport),
-    /// No home relay of its source has granted the flow.
-    Ungranted(FlowId),
+    /// The home relays of its source have answered whether they have granted the flow.
+    GrantChecked {
+        flow: FlowId,
+        may_be_granted: bool,
+    },
     /// The wait for the reports of all relays has ended.
     ReportTimeout,
     /// A batch was rejected or may be lost, so the speculative state is invalid.
@@ -265,7 +268,9 @@ impl Tenure {
             (TenureEvent::Delivered { delivery, is_applied }, Some(leader)) => {
                 leader.handle_delivery(context, delivery, is_applied);
             }
-            (TenureEvent::Ungranted(flow), Some(leader)) => leader.handle_ungranted_flow(flow),
+            (TenureEvent::GrantChecked { flow, may_be_granted }, Some(leader)) => {
+                leader.handle_grant_check(flow, may_be_granted)
+            }
             (TenureEvent::Announced(relay, report), _) => {
                 return self.handle_report(context, relay, report);
             }
@@ -331,9 +336,8 @@ impl Tenure {
                     let check = check_grant(self.rpc.clone(), self.leader_id.term, flow, relays);
                     let events = self.event_sender.clone();
                     self.tasks.spawn(async move {
-                        if !check.await {
-                            let _ = events.send(TenureEvent::Ungranted(flow));
-                        }
+                        let may_be_granted = check.await;
+                        let _ = events.send(TenureEvent::GrantChecked { flow, may_be_granted });
                     });
                 }
                 // The task outlives this tenure, which its vote ends.

@@ -43,6 +43,8 @@ async fn egress_that_is_unreachable_during_two_elections_gets_the_flow() {
     let mut cluster = Cluster::start(create_network(5, 64), 2).await;
     let token = commit_without_egress(&mut cluster, INGRESS).await;
     cluster.crash_planner(cluster.find_leader().unwrap());
+    // No leader aborts a flow that a list has shown.
+    cluster.run_operation(INGRESS, Operation::List { source: None, after: None }).await;
     report_egress_links(&mut cluster, false);
     let flow = expect_grant(cluster.wait_for_result(token).await);
     cluster.advance_time(2_000).await;
@@ -176,4 +178,15 @@ async fn returning_home_drops_the_flows_that_left_the_ledger_in_its_absence() {
         cluster.assert_converged(flows.clone()).await;
         assert!(cluster.relays[&absent].flows.keys().eq(&flows));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_grants_no_inherited_flow_whose_egress_has_failed() {
+    let mut cluster = start_cluster(2).await;
+    let token = commit_without_egress(&mut cluster, INGRESS).await;
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    report_egress_links(&mut cluster, false);
+    let refusal = Refusal::Installation { relay: "r5".into() };
+    assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
+    assert!(cluster.relays[&INGRESS].flows.is_empty());
 }
