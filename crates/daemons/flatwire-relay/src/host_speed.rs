@@ -21,14 +21,44 @@ const RECORD_BYTES: usize = 160;
 const REFERENCE_ROUND: Duration = Duration::from_micros(80);
 /// The part of its stated speed that a host must reach. The rest allows for measurement noise.
 const TOLERATED_FRACTION: f64 = 0.7;
+/// A multiple of the usual period of a CPU quota, 100 ms.
+const SUSTAINED_INTERVAL: Duration = Duration::from_millis(300);
+const SUSTAINED_INTERVAL_COUNT: usize = 5;
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Measures the `speed_percent` of a whole core of this host, in about 20 ms.
 pub fn measure_core_speed() -> io::Result<f64> {
+    let durations = std::iter::repeat_with(create_round()?).take(ROUND_COUNT);
+    Ok(compute_core_speed(durations.collect::<io::Result<_>>()?))
+}
+
+/// Measures the `speed_percent` that this thread sustains for 1.5 s. Unlike [`measure_core_speed`], it
+/// shows a CPU quota, and the time that a hypervisor gives to other guests.
+pub fn measure_sustained_speed() -> io::Result<f64> {
+    measure_median_speed(create_round()?)
+}
+
+/// Uses the median interval, so that a single stall has no effect.
+fn measure_median_speed(mut run_round: impl FnMut() -> io::Result<Duration>) -> io::Result<f64> {
+    let mut speeds = [0.0; SUSTAINED_INTERVAL_COUNT];
+    for speed in &mut speeds {
+        let (start, mut round_count) = (Instant::now(), 0);
+        while start.elapsed() < SUSTAINED_INTERVAL {
+            run_round()?;
+            round_count += 1;
+        }
+        *speed = 100.0 * (REFERENCE_ROUND * round_count).div_duration_f64(start.elapsed());
+    }
+    speeds.sort_by(f64::total_cmp);
+    Ok(speeds[SUSTAINED_INTERVAL_COUNT / 2])
+}
+
+/// Returns a function that does the work of one round, and returns its duration.
+fn create_round() -> io::Result<impl FnMut() -> io::Result<Duration>> {
     let cipher = Cipher::new(&SymmetricKey::generate());
     let (mut writer, mut reader) = UnixStream::pair()?;
     let (mut buffer, mut nonce) = ([0; WRITE_RECORD_COUNT * RECORD_BYTES], 0);
-    let mut run_round = |_| {
+    Ok(move || {
         let start = Instant::now();
         for _ in 0..ROUND_WRITE_COUNT {
             for record in buffer.chunks_exact_mut(RECORD_BYTES) {
@@ -39,9 +69,7 @@ pub fn measure_core_speed() -> io::Result<f64> {
             reader.read_exact(&mut buffer)?;
         }
         Ok(start.elapsed())
-    };
-    let durations = (0..ROUND_COUNT).map(&mut run_round).collect::<io::Result<_>>()?;
-    Ok(compute_core_speed(durations))
+    })
 }
 
 /// Uses the fastest tenth of the rounds, so that stalls and preemption have no effect.
@@ -85,6 +113,20 @@ pub(crate) async fn monitor_speed(driver: SharedDriver) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sustained_speed_shows_a_quota_that_spares_most_rounds() {
+        let mut round_count = 0;
+        let run_round = || {
+            round_count += 1;
+            if round_count % 250 == 0 {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            Ok(REFERENCE_ROUND)
+        };
+        let speed = measure_median_speed(run_round).unwrap();
+        assert!(speed > 0.0 && speed < 30.0, "{speed}");
+    }
 
     #[test]
     fn stalls_have_no_effect_but_a_slow_core_fails_the_check() {

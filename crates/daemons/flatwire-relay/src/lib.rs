@@ -29,6 +29,6 @@ pub use flatwire_management::{
     FlowLatency, HostFault, LinkStatus, LogCursor, LogPage, ManagementClient, RelayReport,
     RelayStatus, TripCounters, UpdateProgress,
 };
-pub use host_speed::measure_core_speed;
+pub use host_speed::{measure_core_speed, measure_sustained_speed};
 pub use logging::start_logging;
 pub use scheduling::compute_core_share;

@@ -30,9 +30,8 @@ pub(crate) fn run_command(
     Command::Doctor { cells_per_second, duration_s, json }: Command,
 ) -> anyhow::Result<ExitCode> {
     eprintln!("Running the pacer on loopback for {duration_s} s.");
-    let (pacer, core_share, links) =
+    let (pacer, speed_percent, links) =
         pacing::measure_pacing(cells_per_second, Duration::from_secs(duration_s))?;
-    let speed_percent = (flatwire_relay::measure_core_speed()? * core_share) as u64;
     let mut findings = Vec::from(check_pacing(&links));
     findings.push(check_speed(speed_percent));
     findings.extend(check_host(pacer)?);

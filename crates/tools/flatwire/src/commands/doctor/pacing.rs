@@ -51,12 +51,12 @@ fn receive_cells(socket: &CellSocket, batch: &mut ReceiveBatch, capture: &mut Ca
     }
 }
 
-/// Emits at least `cells_per_second` with default settings, and returns the fraction of a core that
+/// Emits at least `cells_per_second` with default settings, and returns the `speed_percent` that
 /// an event loop would have, and a report for each link.
 pub(crate) fn measure_pacing(
     cells_per_second: u32,
     duration: Duration,
-) -> anyhow::Result<(PacerStatus, f64, Vec<CaptureReport>)> {
+) -> anyhow::Result<(PacerStatus, u64, Vec<CaptureReport>)> {
     let cells_per_slot = cells_per_second.div_ceil(1_000 * LINK_COUNT as u32).try_into()?;
     let schedule = Schedule { period_us: 1_000, cells_per_slot, ..Schedule::default() };
     let (mut sinks, mut addresses) = (Vec::new(), Vec::new());
@@ -98,9 +98,11 @@ pub(crate) fn measure_pacing(
         period_ns: schedule.period_ns(),
         cells_per_slot: cells_per_slot.into(),
     };
+    let peak_percent =
+        flatwire_relay::measure_core_speed()? * flatwire_relay::compute_core_share(&pacer);
     Ok((
         pacer.status(),
-        flatwire_relay::compute_core_share(&pacer),
+        peak_percent.min(flatwire_relay::measure_sustained_speed()?) as u64,
         sinks.iter().map(|(_, capture)| audit_capture(capture, &schedule, &[window])).collect(),
     ))
 }
