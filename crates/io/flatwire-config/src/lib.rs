@@ -1,6 +1,7 @@
 //! The signed network file, key files and per-node configuration files.
 
 mod commit_proof;
+mod delegation;
 mod deployment;
 mod document;
 pub mod file;

@@ -107,11 +107,11 @@ impl NodeConfig {
         if network == committed.get_network() {
             return Ok(Adoption::Confirm);
         }
-        match committed.check_successor(network) {
+        let signers = committed.list_trusted_signers(network);
+        match committed.check_signer(&signers).and_then(|()| committed.check_continuity(network)) {
             Ok(()) => Ok(Adoption::Apply),
             Err(_) if current.get_commit_proof().is_none() && !self.has_stored_network() => {
-                committed
-                    .check_signer(&[&network.authority_keys[..], &self.authority_keys].concat())?;
+                committed.check_signer(&[&signers[..], &self.authority_keys].concat())?;
                 // A node that a pending version adds waits for that version.
                 Ok(if self.is_listed(committed.get_network()) {
                     Adoption::Restart
@@ -125,7 +125,7 @@ impl NodeConfig {
                     && proof.has_signer_in(network)
                     && self.is_listed(committed.get_network()) =>
             {
-                committed.check_signer(&network.authority_keys).map(|()| Adoption::Restart)
+                committed.check_signer(&signers).map(|()| Adoption::Restart)
             }
             Err(_)
                 if current.get_commit_proof().is_none()

@@ -13,6 +13,7 @@ use flatwire_model::{CircuitTable, Network, PublicKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::delegation::{Delegation, follow_delegations};
 use crate::document::{DocumentResult, NetworkDocument};
 use crate::file::{parse_toml, read_text, write_toml};
 use crate::keys::SecretKey;
@@ -76,18 +77,28 @@ struct NetworkFile<D> {
     /// Only the text file has this field.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_if_text")]
     commit_proof: Option<CommitProof>,
+    /// The compact encoding has these at its end, if there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "read_if_text")]
+    delegations: Vec<Delegation>,
 }
 
-fn read_if_text<'de, D: serde::Deserializer<'de>>(
+fn read_if_text<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
     input: D,
-) -> Result<Option<CommitProof>, D::Error> {
-    if input.is_human_readable() { Option::deserialize(input) } else { Ok(None) }
+) -> Result<T, D::Error> {
+    if input.is_human_readable() { T::deserialize(input) } else { Ok(T::default()) }
 }
 
 impl<D> NetworkFile<D> {
     fn with_commit_proof(&self, commit_proof: Option<CommitProof>) -> NetworkFile<&D> {
         let Self { format_version, signer, ref signature, ref network, .. } = *self;
-        NetworkFile { format_version, signer, signature: signature.clone(), network, commit_proof }
+        NetworkFile {
+            format_version,
+            signer,
+            signature: signature.clone(),
+            network,
+            commit_proof,
+            delegations: Vec::new(),
+        }
     }
 }
 
@@ -104,6 +115,8 @@ pub struct SignedNetwork {
     signature: Vec<u8>,
     digest: [u8; 32],
     commit_proof: Option<CommitProof>,
+    /// At most one of each authority, in the order of their versions.
+    delegations: Vec<Delegation>,
     /// The file as it was signed, if it has format version 1.
     version_1_file: Option<Arc<NetworkFile<DocumentVersion1>>>,
 }
@@ -111,6 +124,7 @@ pub struct SignedNetwork {
 impl SignedNetwork {
     /// Validates and signs `network`.
     pub fn sign(network: &Network, authority_key: &SecretKey) -> Result<Self, UpdateError> {
+        let delegations = Vec::from_iter(Delegation::sign(network, authority_key));
         let network = NetworkDocument::from_network(network);
         let signature = authority_key.to_signing_key().sign(&network.encode_signed_bytes());
         Self::verify_file(&NetworkFile {
@@ -119,7 +133,20 @@ impl SignedNetwork {
             signature: signature.as_ref().to_vec(),
             network,
             commit_proof: None,
+            delegations,
         })
+    }
+
+    /// Signs `network` as the next version, with the delegations that lead to `authority_key`.
+    pub fn sign_successor(
+        &self,
+        network: &Network,
+        authority_key: &SecretKey,
+    ) -> Result<Self, UpdateError> {
+        let mut next = Self::sign(network, authority_key)?;
+        let earlier = self.delegations.iter().filter(|delegation| delegation.signer != next.signer);
+        next.delegations.splice(..0, earlier.cloned());
+        Ok(next)
     }
 
     /// Reads a network file.
@@ -144,7 +171,10 @@ impl SignedNetwork {
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
         match &self.version_1_file {
             Some(file) => write_toml(path, &file.with_commit_proof(self.commit_proof)),
-            None => write_toml(path, &self.to_file().with_commit_proof(self.commit_proof)),
+            None => {
+                let (commit_proof, delegations) = (self.commit_proof, self.delegations.clone());
+                write_toml(path, &NetworkFile { commit_proof, delegations, ..self.to_file() })
+            }
         }
     }
 
@@ -162,8 +192,11 @@ impl SignedNetwork {
         {
             DocumentVersion1::FORMAT_VERSION => Self::verify_version_1(decode_file(bytes)?),
             NetworkDocument::FORMAT_VERSION => {
-                let (mut file, omitted): (NetworkFile<NetworkDocument>, Vec<_>) =
-                    decode_file(bytes)?;
+                let ((mut file, omitted), rest): ((NetworkFile<NetworkDocument>, Vec<_>), _) =
+                    postcard::take_from_bytes(bytes).map_err(UpdateError::from_cause)?;
+                if !rest.is_empty() {
+                    file.delegations = decode_file(rest)?;
+                }
                 file.network.circuits.restore_omitted(&omitted, known);
                 Self::verify_file(&file)
             }
@@ -185,7 +218,11 @@ impl SignedNetwork {
                 let (changed, omitted) = self.network.circuits.split_changes(known_revision);
                 let mut file = self.to_file();
                 file.network.circuits = changed;
-                postcard::to_vec(&(file, omitted))
+                if self.delegations.is_empty() {
+                    postcard::to_vec(&(file, omitted))
+                } else {
+                    postcard::to_vec(&(file, omitted, &self.delegations))
+                }
             }
         };
         bytes.expect("a network file is serializable")
@@ -241,6 +278,11 @@ impl SignedNetwork {
         if is_trusted { Ok(()) } else { Err(UpdateError::UntrustedSigner(self.signer)) }
     }
 
+    /// Lists the keys that a node with the version `known` accepts as the signer of this committed one.
+    pub(crate) fn list_trusted_signers(&self, known: &Network) -> Vec<PublicKey> {
+        [&known.authority_keys, follow_delegations(known, &self.delegations)].concat()
+    }
+
     /// Checks that this network may replace `current`: an authority of `current` signed it, its
     /// version is higher, and every identifier keeps its meaning.
     pub fn check_successor(&self, current: &Network) -> Result<(), UpdateError> {
@@ -279,6 +321,7 @@ impl SignedNetwork {
                 .try_into()
                 .expect("SHA-256 has 32 bytes"),
             commit_proof: None,
+            delegations: file.delegations.clone(),
             version_1_file: None,
         };
         match file.commit_proof {
@@ -299,6 +342,7 @@ impl SignedNetwork {
             signature: self.signature.clone(),
             network: NetworkDocument::from_network(&self.network),
             commit_proof: None,
+            delegations: Vec::new(),
         }
     }
 }

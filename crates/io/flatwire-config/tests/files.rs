@@ -5,8 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use flatwire_config::{
-    Deployment, KeyKind, PlannerConfig, RelayConfig, SecretKey, SignedNetwork, UpdateError,
-    write_deployment,
+    Adoption, Deployment, KeyKind, PlannerConfig, RelayConfig, SecretKey, SignedNetwork,
+    UpdateError, write_deployment,
 };
 use flatwire_model::{Link, Network, Policy, Site};
 use tempfile::TempDir;
@@ -191,4 +191,44 @@ fn network_of_format_version_1_verifies_when_read_forwarded_and_stored() {
     SignedNetwork::sign(network, &key).unwrap().write(&stored_file).unwrap();
     assert!(fs::read_to_string(&stored_file).unwrap().starts_with("format_version = 2"));
     assert_eq!(SignedNetwork::read(&stored_file).unwrap().get_network(), network);
+}
+
+#[test]
+fn node_follows_missed_changes_of_the_signer_but_accepts_no_revoked_one() {
+    let (directory, deployment) = create_deployment();
+    let node = &deployment.relays[0].config.node;
+    let planner_key = &deployment.planners[0].config.node.list_keys()[0];
+    let first = SecretKey::read(&deployment.authority_key_file, KeyKind::Authority).unwrap();
+    let [second, third] = [(); 2].map(|()| SecretKey::generate(KeyKind::Authority));
+    let commit_version = |previous: &SignedNetwork, version, signer, listed: &[&SecretKey]| {
+        let mut network = Network::clone(previous.get_network());
+        network.version = version;
+        network.authority_keys = listed.iter().map(|key| key.to_public_key()).collect();
+        let file = directory.path().join("next.toml");
+        previous.sign_successor(&network, signer).unwrap().write(&file).unwrap();
+        let bytes = SignedNetwork::read(&file).unwrap().to_bytes();
+        SignedNetwork::from_bytes(&bytes).unwrap().certify_commit(0, planner_key).unwrap()
+    };
+    let initial = deployment.network.certify_commit(0, planner_key).unwrap();
+    let added = commit_version(&initial, 2, &first, &[&first, &second]);
+    let replaced = commit_version(&added, 3, &second, &[&third]);
+    let latest = commit_version(&replaced, 4, &third, &[&third]);
+    for known in [&initial, &added, &replaced] {
+        assert_eq!(node.select_adoption(known, &latest), Ok(Adoption::Apply));
+    }
+    // Only a committed version may skip the one that adds its signer.
+    assert!(latest.check_successor(initial.get_network()).is_err());
+
+    let revoked = commit_version(&added, 3, &first, &[&first]);
+    let assert_untrusted = |known, offered: &SignedNetwork| {
+        let result = node.select_adoption(known, offered);
+        assert!(matches!(result, Err(UpdateError::UntrustedSigner(_))), "{result:?}");
+    };
+    assert_untrusted(&revoked, &commit_version(&added, 9, &second, &[&first, &second]));
+    let forged = commit_version(&added, 9, &third, &[&third]);
+    assert_untrusted(&initial, &forged);
+    forged.write(&node.network_file).unwrap();
+    let [listed, unlisted] = [&second, &third].map(|key| key.to_public_key().to_string());
+    replace_text(&node.network_file, &listed, &unlisted);
+    assert_untrusted(&initial, &SignedNetwork::read(&node.network_file).unwrap());
 }

@@ -50,7 +50,9 @@ pub fn configure_network(
 ) -> anyhow::Result<Configuration> {
     let mut inventory = DeploymentInventory::read(inventory_directory)?;
     let network_file = output_directory.join(NETWORK_FILE_NAME);
-    let previous = read_previous_version(&network_file, &options.authority_key)?;
+    let accepted =
+        network_file.exists().then(|| read_accepted_version(&network_file)).transpose()?;
+    let previous = derive_previous_version(accepted.as_ref(), &options.authority_key);
     check_optional_tables(inventory_directory, &previous)?;
     let mut warnings = inventory.list_warnings();
     keep_schedules(&mut inventory, &previous)?;
@@ -63,7 +65,10 @@ pub fn configure_network(
     update_authorities(&mut network.authority_keys, options)?;
     let is_changed = network != previous;
     network.version += u64::from(is_changed);
-    let network = SignedNetwork::sign(&network, &options.authority_key)?;
+    let network = match accepted {
+        Some(accepted) => accepted.sign_successor(&network, &options.authority_key)?,
+        None => SignedNetwork::sign(&network, &options.authority_key)?,
+    };
     network
         .check_signer(&previous.authority_keys)
         .with_context(|| network_file.display().to_string())?;
@@ -95,16 +100,13 @@ fn link_network_file(network_file: &Path, host_directory: &Path) -> std::io::Res
 }
 
 /// The first version follows an empty version 0 that trusts `authority_key`.
-fn read_previous_version(
-    network_file: &Path,
-    authority_key: &SecretKey,
-) -> anyhow::Result<Network> {
-    if network_file.exists() {
-        return Ok(Network::clone(read_accepted_version(network_file)?.get_network()));
+fn derive_previous_version(accepted: Option<&SignedNetwork>, authority_key: &SecretKey) -> Network {
+    if let Some(accepted) = accepted {
+        return Network::clone(accepted.get_network());
     }
     let mut network = Network::default();
     network.authority_keys.push(authority_key.to_public_key());
-    Ok(network)
+    network
 }
 
 fn update_authorities(keys: &mut Vec<PublicKey>, options: &ConfigureOptions) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 mod ring;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork, write_deployment};
 use flatwire_model::{AdminState, Network, RelayId};
@@ -41,6 +41,14 @@ async fn wait_for_ledger_version(ring: &Ring, version: u64) {
             Ok(actual) if actual == version => Ok(()),
             result => Err(result),
         }
+    })
+    .await;
+}
+
+async fn wait_for_removal(sender: &flatwire_client::Client, name: &str) {
+    retry_until_ok(async || match sender.attach_flow(name).await.map(drop) {
+        Err(flatwire_client::OperationError::NotFound) => Ok(()),
+        result => Err(result),
     })
     .await;
 }
@@ -167,6 +175,8 @@ async fn nodes_that_missed_an_authority_rotation_catch_up() {
     let key = SecretKey::create(&key_file, KeyKind::Authority).unwrap().to_public_key();
     publish_change(&ring, |network| network.authority_keys.push(key)).await;
     ring.deployment.authority_key_file = key_file;
+    // Like a file of release 0.6.0, the next one has no delegation.
+    fs::remove_file(ring.directory.path().join("next.toml")).unwrap();
     publish_change(&ring, |network| network.authority_keys = vec![key]).await;
 
     ring.restart_planner_at(1, "");
@@ -324,11 +334,7 @@ async fn ledger_without_a_backup_closes_the_flows_and_admits_new_ones() {
         run_planner_command(&ring, arguments).await;
         ring.restart_relay(0);
         ring.restart_planner();
-        retry_until_ok(async || match sender.attach_flow("lost").await.map(drop) {
-            Err(flatwire_client::OperationError::NotFound) => Ok(()),
-            result => Err(result),
-        })
-        .await;
+        wait_for_removal(&sender, "lost").await;
         assert!(list_flow_names(&sender).await.is_empty());
         assert_flow_opens(&ring, "new").await;
     }
@@ -365,4 +371,68 @@ async fn second_restore_with_a_stopped_relay_replaces_the_planners() {
     }
     wait_for_ledger_version(&ring, 3).await;
     assert_flow_opens(&ring, "trip").await;
+}
+
+#[tokio::test]
+async fn absent_relay_and_old_backup_follow_an_authority_rotation_without_a_fetch() {
+    let mut ring = Ring::start().await;
+    run_planner_command(&ring, "backup backup").await;
+    ring.relays[3] = None;
+    let key_file = ring.directory.path().join("next-authority.key");
+    let key = SecretKey::create(&key_file, KeyKind::Authority).unwrap().to_public_key();
+    publish_change(&ring, |network| network.authority_keys.push(key)).await;
+    ring.deployment.authority_key_file = key_file;
+    publish_change(&ring, |network| network.authority_keys = vec![key]).await;
+
+    ring.restart_relay(3);
+    wait_for_version(&ring, 3, 3).await;
+    wipe_planner(&mut ring, 0);
+    run_planner_command(&ring, "restore backup").await;
+    ring.restart_planner();
+    wait_for_ledger_version(&ring, 3).await;
+    assert_flow_opens(&ring, "later").await;
+}
+
+/// Restarts the first `planner_count` planners together. Meanwhile, `copy_file` gets the path of each
+/// one's ledger, and one for a copy.
+fn restart_with_copies(ring: &mut Ring, planner_count: usize, copy_file: fn(PathBuf, PathBuf)) {
+    ring.planners[..planner_count].fill_with(|| None);
+    for index in 0..planner_count {
+        let directory = &ring.deployment.planners[index].config.node.state_directory;
+        copy_file(directory.join("ledger.redb"), directory.join("ledger.copy"));
+        ring.restart_planner_at(index, "");
+    }
+}
+
+#[tokio::test]
+async fn rollback_of_every_disk_reuses_no_identifier_and_closes_the_lost_flow() {
+    for planner_count in [1, 3] {
+        let mut network = create_network();
+        for index in 1..planner_count {
+            network.add_planner(&format!("p{index}"), RelayId(0)).unwrap();
+        }
+        network.add_endpoint("local", &[RelayId(0)]).unwrap();
+        let mut ring = Ring::start_with(network, |_, _| {}).await;
+        let sender = ring.connect_sender("breaker").await;
+        open_flow(&sender, "kept", create_flow_options(&["meter"])).await;
+        restart_with_copies(&mut ring, planner_count, |file, copy| {
+            _ = fs::copy(file, copy).unwrap()
+        });
+        let lost =
+            open_flow(&sender, "lost", create_flow_options(&["meter"])).await.get_info().flow;
+
+        // Only r2 knows of the lost entries.
+        ring.relays[2].as_ref().unwrap().pause();
+        ring.planners.fill_with(|| None);
+        [0, 1, 3].into_iter().for_each(|index| ring.restart_relay(index));
+        restart_with_copies(&mut ring, planner_count, |file, copy| fs::rename(copy, file).unwrap());
+        let scada = ring.connect_sender("scada").await;
+        let new = open_flow(&scada, "new", create_flow_options(&["local"])).await;
+        assert!(new.get_info().flow > lost);
+
+        ring.relays[2].as_ref().unwrap().send_signal(nix::sys::signal::Signal::SIGCONT);
+        wait_for_removal(&sender, "lost").await;
+        assert_eq!(list_flow_names(&sender).await, ["kept"]);
+        assert_eq!(list_flow_names(&scada).await, ["new"]);
+    }
 }

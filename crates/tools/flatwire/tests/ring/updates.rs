@@ -22,7 +22,8 @@ pub(crate) async fn write_next_version(
     apply_change(&mut network);
     let key = SecretKey::read(&ring.deployment.authority_key_file, KeyKind::Authority).unwrap();
     let file = ring.directory.path().join("next.toml");
-    SignedNetwork::sign(&network, &key).unwrap().write(&file).unwrap();
+    let previous = SignedNetwork::read(&file).unwrap_or_else(|_| ring.deployment.network.clone());
+    previous.sign_successor(&network, &key).unwrap().write(&file).unwrap();
     file
 }
 

@@ -157,7 +157,7 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
     let current = client.get_network().await?;
     let state = if undo { AdminState::Active } else { AdminState::Draining };
     let next = match change_relay_state(stored.get_network(), &name, state)? {
-        Some(network) => SignedNetwork::sign(&network, &authority_key)?,
+        Some(network) => stored.sign_successor(&network, &authority_key)?,
         None => stored.clone(),
     };
     // `next` is already in effect if an earlier run was interrupted before it wrote the file.
