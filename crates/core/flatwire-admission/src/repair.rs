@@ -12,7 +12,7 @@ use crate::link::Share;
 use crate::search::routes::RouteRequest;
 use crate::search::terminals::Terminals;
 use crate::search::view::View;
-use crate::standby::select_standby_routes;
+use crate::standby::{find_third_route, has_other_ends, select_standby_routes};
 use crate::topology::Outages;
 
 /// New legs for an admitted flow. Book `added`, install `legs`, and release `removed` after its
@@ -40,7 +40,11 @@ struct LegHealth<'a> {
     /// The routes that still deliver, kept or not.
     live: Vec<&'a Route>,
     required_count: usize,
-    /// Whether the leg has over two routes, of which one is neither kept nor a standby route.
+    /// Whether two routes work and need not be vacated, though they may not protect each other.
+    has_usable_pair: bool,
+    /// See [`find_third_route`].
+    third_route: Option<&'a Route>,
+    /// Whether the leg has over two routes, of which one is no kept, standby or third route.
     has_surplus_route: bool,
 }
 
@@ -76,13 +80,24 @@ impl<'a> LegHealth<'a> {
             let mut partners = usable.clone().skip(index + 1);
             Some(vec![first, partners.find(|second| !shares_risk(first, second))?])
         });
-        let kept = pair.unwrap_or_else(|| usable.take(1).collect());
+        // The other homes may be new, and have no client yet.
+        let first_homes = endpoints.map(|id| network.get_endpoint(id).home_relays.first().copied());
+        let kept = pair.unwrap_or_else(|| {
+            let has_later_home =
+                |route: &&Route| [route.ingress, route.egress].map(Some) != first_homes;
+            Vec::from_iter(usable.clone().min_by_key(has_later_home))
+        });
+        let has_usable_pair = kept.len() >= 2 || usable.count() >= 2;
+        let third_route =
+            find_third_route(network, grant, leg).filter(|route| !kept.contains(route));
         let has_surplus_route = leg.routes.len() > 2
             && leg.routes.len()
-                > kept.len() + select_standby_routes(network, outages, grant, leg, &kept).len();
+                > kept.len()
+                    + usize::from(third_route.is_some())
+                    + select_standby_routes(network, outages, grant, leg, &kept).len();
         let is_local = sources.len() == 1 && sources == targets;
         let required_count = if is_local || spec.protection == Protection::None { 1 } else { 2 };
-        Self { kept, live, required_count, has_surplus_route }
+        Self { kept, live, required_count, has_usable_pair, third_route, has_surplus_route }
     }
 
     fn is_complete(&self) -> bool {
@@ -204,6 +219,8 @@ fn append_repaired_leg<'a>(
         (health.live.len() > 2 && health.live.starts_with(&pair)).then_some((pair, Vec::new()))
     };
     let (mut kept, added) = found.or_else(drop_standby_routes)?;
+    let stays_beside_pair = added.len() == 2 && kept.len() == 1 && kept == health.kept;
+    let third_route = if stays_beside_pair { kept.pop() } else { health.third_route };
     let mut repair = Repair { settle_ns, ..earlier.clone() };
     let mut replacements = added.iter().cloned();
     let replace_route = |route: &Route| match kept.iter().position(|kept| *kept == route) {
@@ -217,6 +234,12 @@ fn append_repaired_leg<'a>(
     let mut leg = Leg { destination: old_leg.destination, routes };
     leg.routes.extend(replacements);
     repair.added.extend(added);
+    if let Some(route) = third_route.filter(|route| has_other_ends(&leg.routes, route))
+        && keeps_bound_with_route(&view.topology.network, grant, &leg, route)
+        && let Some(index) = repair.removed.iter().rposition(|removed| removed == route)
+    {
+        leg.routes.push(repair.removed.remove(index));
+    }
     for route in append_standby_routes(view, grant, old_leg, &mut leg, &mut repair.removed) {
         let mut view = view.clone();
         view.add_routes(&grant.spec, &repair.added[earlier.added.len()..]);
@@ -311,7 +334,8 @@ fn find_replacements<'a>(
     Some((leg.routes.iter().filter(|route| !health.live.contains(route)).collect(), tightened))
 }
 
-/// Tries a partner for the kept route, then a new pair, then one route for a leg that is down.
+/// Tries a partner for the kept route, then a new pair, then one route for a leg that is down. If the
+/// topology has no pair with the ends of the kept route, that stays beside the new pair.
 fn find_new_routes<'a>(
     view: &View,
     request: &RouteRequest,
@@ -325,6 +349,20 @@ fn find_new_routes<'a>(
         }
         // A split pair would almost never fit here, and doubles the cost of a failure.
         let pair = request.find_unsplit_routes(view)?.routes;
+        if health.has_usable_pair && health.third_route.is_none() && has_other_ends(&pair, kept) {
+            let ends = (kept.ingress, kept.egress);
+            if let Some(pair) = find_pair_with_ends(view, request, ends) {
+                return Some((Vec::new(), pair));
+            }
+            let no_outages = Outages::default();
+            let mut ideal = view.to_idle();
+            ideal.outages = &no_outages;
+            if single.find_unsplit_routes(&ideal).is_none()
+                && find_pair_with_ends(&ideal, request, ends).is_none()
+            {
+                return Some((vec![kept], pair));
+            }
+        }
         return Some((Vec::new(), keep_ends(view, request, health, pair)?));
     }
     let accepts_single = health.live.is_empty() && request.route_count > 1;
@@ -353,11 +391,18 @@ fn keep_ends(
     {
         return Some(routes);
     }
-    let find_pair = |&(ingress, egress): &(RelayId, RelayId)| {
-        let mut partner = RouteRequest { route_count: 1, ..request.clone() };
-        let first = request.with_ends(ingress, egress).find_unsplit_routes(view)?.routes;
-        partner.exclude_route(view, &first[0]);
-        request.refit_routes(view, first.iter().chain(&partner.find_unsplit_routes(view)?.routes))
-    };
-    ends.iter().find_map(find_pair).or((health.live.len() < 2).then_some(routes))
+    let pair = ends.iter().find_map(|&ends| find_pair_with_ends(view, request, ends));
+    pair.or((health.live.len() < 2).then_some(routes))
+}
+
+/// Finds a pair whose first route joins `ingress` and `egress`.
+fn find_pair_with_ends(
+    view: &View,
+    request: &RouteRequest,
+    (ingress, egress): (RelayId, RelayId),
+) -> Option<Vec<Route>> {
+    let mut partner = RouteRequest { route_count: 1, ..request.clone() };
+    let first = request.with_ends(ingress, egress).find_unsplit_routes(view)?.routes;
+    partner.exclude_route(view, &first[0]);
+    request.refit_routes(view, first.iter().chain(&partner.find_unsplit_routes(view)?.routes))
 }

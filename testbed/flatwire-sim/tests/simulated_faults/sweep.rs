@@ -61,3 +61,15 @@ fn restore_moves_no_flow_onto_a_removed_link() {
 fn removed_link_is_out_of_service_for_a_relay_with_an_earlier_version() {
     assert_eq!(simulate_seed(50_318, None).unwrap().list_failures(), []);
 }
+
+/// In this seed, a new shared-risk group leaves `trip28` only a pair between other homes than its routes join.
+#[test]
+fn flow_regains_protection_on_a_pair_with_other_ends() {
+    assert_eq!(simulate_seed(50_397, None).unwrap().list_failures(), []);
+}
+
+/// In this seed, an egress of `telemetry4` returns while a route that was replaced on the same links is still booked.
+#[test]
+fn confirmation_by_the_egresses_delays_no_further_repair() {
+    assert_eq!(simulate_seed(700_365, None).unwrap().list_failures(), []);
+}

@@ -1,6 +1,6 @@
 //! Repairs of flows whose endpoints share or change a home relay.
 
-use flatwire_admission::Purpose;
+use flatwire_admission::{Outages, Purpose, needs_repair};
 use flatwire_model::*;
 
 use crate::repair::apply_repair;
@@ -41,17 +41,26 @@ fn flow_gets_a_new_pair_after_a_home_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "known issue O2")]
 fn second_homes_on_a_ring_give_protection_and_keep_a_route_between_the_first_homes() {
-    let mut network = create_ring();
-    let mut ledger = create_ledger(&network);
-    let mut grant = admit_flow(&mut ledger, &create_spec(0, 3, Protection::Full)).unwrap();
-    for (endpoint, home) in [(0, 1), (3, 4)] {
-        network.endpoints[endpoint].home_relays.push(RelayId(home));
-        ledger = ledger.with_network(network.clone().into()).unwrap();
-        apply_repair(&mut ledger, &[], &mut grant).unwrap();
+    let additions = [(0, 1), (3, 4)];
+    for additions_per_version in [1, 2] {
+        let mut network = create_ring();
+        let mut ledger = create_ledger(&network);
+        let mut grant = admit_flow(&mut ledger, &create_spec(0, 3, Protection::Full)).unwrap();
+        for version in additions.chunks(additions_per_version) {
+            for &(endpoint, home) in version {
+                network.endpoints[endpoint].home_relays.push(RelayId(home));
+            }
+            ledger = ledger.with_network(network.clone().into()).unwrap();
+            apply_repair(&mut ledger, &[], &mut grant).unwrap();
+            assert_eq!(assess_flow(&network, &grant, |_| true).state, FlowState::Protected);
+        }
+        for failed_relays in [&[][..], &[2], &[], &[5], &[], &[1], &[], &[4], &[]] {
+            apply_repair(&mut ledger, failed_relays, &mut grant);
+            let mut ends = grant.iter_routes().map(|route| (route.ingress.0, route.egress.0));
+            assert!(ends.any(|ends| ends == (0, 3)), "{failed_relays:?}");
+        }
+        assert!(!needs_repair(&network, &Outages::default(), &grant));
         assert_eq!(assess_flow(&network, &grant, |_| true).state, FlowState::Protected);
     }
-    let mut ends = grant.iter_routes().map(|route| (route.ingress.0, route.egress.0));
-    assert!(ends.any(|ends| ends == (0, 3)), "known issue O2");
 }
