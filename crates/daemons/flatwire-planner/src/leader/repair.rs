@@ -186,6 +186,7 @@ impl RepairQueue {
                         grant: record.grant.clone(),
                         standing: record.standing.clone(),
                         circuit: context.state.find_circuit(record).map(Box::new),
+                        unsettled_routes: self.settling.list_unsettled_routes(context, record),
                         wait_ns: failures.map(|failures| context.now_ns - failures.first_ns),
                         may_use_reserve: self.trip_priority.request_reserve(context.now_ns, key),
                     }));

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, find_moves, find_placement_from,
-    find_planned_repair, find_repair, find_unreserved_repair, has_idle_repair,
+    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, check_bound, find_moves,
+    find_placement_from, find_planned_repair, find_repair, find_unreserved_repair, has_idle_repair,
 };
-use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal, RelayId};
+use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal, RelayId, Route};
 
 use super::release::find_release;
-use crate::ledger::Standing;
+use crate::ledger::{Standing, has_same_links};
 
 /// An open that awaits its route search.
 #[derive(Clone)]
@@ -34,6 +34,8 @@ pub(super) struct RepairTask {
     pub standing: Standing,
     /// Set if the flow has precomputed routes.
     pub circuit: Option<Box<Circuit>>,
+    /// Former routes of `grant` that may still carry messages under larger budgets.
+    pub unsettled_routes: Vec<Route>,
     /// The time since the first search failed, if this is a retry.
     pub wait_ns: Option<u64>,
     /// False while the reserved share of each link is kept for trips that wait for a route.
@@ -87,8 +89,24 @@ impl MoveTask {
 }
 
 impl RepairTask {
+    /// Returns `repair` if messages on `unsettled_routes` keep their bound beside its routes. They have
+    /// all arrived or expired one bound after its installation.
+    fn check_unsettled_routes(&self, ledger: &Ledger, repair: Repair) -> Option<Repair> {
+        if self.unsettled_routes.is_empty() {
+            return Some(repair);
+        }
+        let mut joint = Grant { legs: repair.legs.clone(), ..Grant::clone(&self.grant) };
+        for (leg, old_leg) in joint.legs.iter_mut().zip(&self.grant.legs) {
+            let is_in_leg =
+                |old: &&Route| old_leg.routes.iter().any(|route| has_same_links(route, old));
+            leg.routes.extend(self.unsettled_routes.iter().filter(is_in_leg).cloned());
+        }
+        check_bound(ledger.network(), &joint).ok()?;
+        Some(Repair { settle_ns: joint.bound_ns, ..repair })
+    }
+
     fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
-        let Self { grant, standing, circuit, wait_ns, may_use_reserve } = self;
+        let Self { grant, standing, circuit, wait_ns, may_use_reserve, .. } = self;
         // Further searches must not delay the first of other flows.
         let has_time = wait_ns.is_some() || grant.spec.class == FlowClass::Trip;
         let search = if *may_use_reserve { find_repair } else { find_unreserved_repair };
@@ -105,7 +123,7 @@ impl RepairTask {
                 repair = find_release(ledger, outages, grant, wait_ns.unwrap_or(0));
             }
         }
-        match repair {
+        match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
             Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),
             None => SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity),
         }

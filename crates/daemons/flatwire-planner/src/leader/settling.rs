@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::FlowId;
+use flatwire_model::{FlowId, Route};
 
 use super::Context;
 use crate::ledger::{FlowRecord, has_same_links};
@@ -21,6 +21,17 @@ pub(super) struct SettlingFlows {
     timers: BTreeSet<(u64, FlowId, u32)>,
 }
 
+/// Iterates over the vacated routes in service whose links the grant uses with other budgets.
+fn iter_refitted_routes<'a>(
+    context: &Context,
+    record: &'a FlowRecord,
+) -> impl Iterator<Item = &'a Route> {
+    record.list_vacated_routes().into_iter().filter(|vacated| {
+        context.is_in_service(vacated)
+            && record.grant.iter_routes().any(|route| has_same_links(route, vacated))
+    })
+}
+
 impl SettlingFlows {
     pub(crate) fn insert_flow(&mut self, flow: FlowId, grant_version: u32, settle_ns: u64) {
         self.reroutes.insert(flow, Reroute { grant_version, settle_ns });
@@ -35,15 +46,23 @@ impl SettlingFlows {
         (reroute.grant_version == record.grant.version).then_some(reroute.settle_ns)
     }
 
-    /// Returns whether the next repair must wait. If the time is unknown, as after a change of
-    /// leader, it waits for the release of the old budgets.
+    /// Returns whether the next repair must wait for the timer.
     pub(crate) fn is_settling(&self, context: &Context, record: &FlowRecord) -> bool {
-        let mut live_routes =
-            record.list_vacated_routes().into_iter().filter(|route| context.is_in_service(route));
-        self.find_settle_ns(record) != Some(0)
-            && live_routes.any(|retired| {
-                record.grant.iter_routes().any(|route| has_same_links(route, retired))
-            })
+        self.find_settle_ns(record) > Some(0)
+            && iter_refitted_routes(context, record).next().is_some()
+    }
+
+    /// Lists the old routes whose bound a repair must keep, because their settling time is unknown, as
+    /// after a change of leader or a new network version.
+    pub(crate) fn list_unsettled_routes(
+        &self,
+        context: &Context,
+        record: &FlowRecord,
+    ) -> Vec<Route> {
+        match self.find_settle_ns(record) {
+            Some(_) => Vec::new(),
+            None => iter_refitted_routes(context, record).cloned().collect(),
+        }
     }
 
     /// Starts the wait. Every relay in service has installed the grant of `record`.
