@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use flatwire_admission::{Ledger, Purpose};
+use flatwire_admission::{Ledger, Purpose, keeps_circuit_bound};
 use flatwire_config::{KeyKind, RelayConfig, SecretKey};
 use flatwire_model::AdminState;
 use flatwire_setup::{
@@ -370,15 +370,35 @@ fn absent_table_or_column_removes_no_circuit_or_certificate() {
     expect_refusal("1 certificates");
 }
 
-#[test]
-#[should_panic(expected = "known issue O6")]
-fn added_row_keeps_running_bounds_without_another_route() {
+/// Adds rows on the only two routes, and counts the versions that break the bound of a running circuit.
+fn count_delaying_versions(min_period_us: u32) -> usize {
+    let mut version_count = 0;
     for burst_messages in [2, 4, 12] {
-        let (workspace, flows) =
+        let (mut workspace, flows) =
             (Workspace::create(), [("a", burst_messages), ("b", 12), ("c", 12)]);
+        workspace.options.plan.min_period_us = min_period_us;
+        let mut running_circuits = Vec::new();
         for flow_count in 1..=flows.len() {
-            let warnings = workspace.configure_circuits(&flows[..flow_count]).warnings;
-            assert!(!warnings.iter().any(|text| text.contains("--force")), "known issue O6");
+            let Configuration { network, warnings, .. } =
+                workspace.configure_circuits(&flows[..flow_count]);
+            let network = network.get_network();
+            let is_delaying = !running_circuits.iter().all(|old| keeps_circuit_bound(network, old));
+            assert_eq!(warnings.iter().any(|text| text.contains("--force")), is_delaying);
+            version_count += usize::from(is_delaying);
+            running_circuits = network.circuits.iter_circuits().collect();
+            assert_eq!(running_circuits.len(), flow_count);
         }
     }
+    version_count
+}
+
+#[test]
+fn added_row_keeps_running_bounds_without_another_route() {
+    assert_eq!(count_delaying_versions(0), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue O6")]
+fn added_row_keeps_running_bounds_without_a_shorter_period() {
+    assert_eq!(count_delaying_versions(2_000), 0, "known issue O6");
 }

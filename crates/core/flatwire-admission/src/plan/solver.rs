@@ -28,6 +28,9 @@ const TRIP_WAIT_SHARES: [f64; 3] = [MAX_WAIT_SHARE, 0.4, 0.15];
 const GROWTHS: [f64; 3] = [1.0, 0.5, 0.2];
 /// The most tries for a plan whose slots keep the bounds of the previous circuits' routes.
 const MAX_SEAMLESS_TRY_COUNT: usize = 3;
+/// The rate factors of such plans, in the order of the tries. The first keeps the periods, since other
+/// links may have the room.
+const SEAMLESS_RATE_FACTORS: [f64; 3] = [0.0, 1.0, 2.0];
 
 /// The settings of one run of the optimizer.
 #[derive(Clone, Copy)]
@@ -82,11 +85,12 @@ impl<'a> Problem<'a> {
         {
             return Ok(self.find_solution(is_thorough)?.into_plan(self));
         }
-        // A period below the base period can double a small host's load, so it must admit more.
+        // A period below the base period can double a small host's load, so it must admit more, or keep
+        // the bounds of running routes.
         let options = PlanOptions { min_period_us: BASE_PERIOD_US, ..self.options.clone() };
         let slower_problem = Problem { options: &options, ..self.clone() };
         let mut slower = slower_problem.find_solution(false)?;
-        if slower.admits_all() {
+        if slower.admits_all() && self.is_seamless(&slower.network) {
             return Ok(slower.into_plan(self));
         }
         let solution = self.find_solution(is_thorough)?;
@@ -96,7 +100,9 @@ impl<'a> Problem<'a> {
         if is_thorough {
             slower = slower_problem.find_solution(true)?;
         }
-        Ok(if slower.admissions >= solution.admissions { slower } else { solution }.into_plan(self))
+        let get_rank =
+            |solution: &Solution| (solution.admissions, self.is_seamless(&solution.network));
+        Ok(if get_rank(&slower) >= get_rank(&solution) { slower } else { solution }.into_plan(self))
     }
 
     fn find_solution(&'a self, is_thorough: bool) -> Result<Solution, PlanError> {
@@ -108,27 +114,45 @@ impl<'a> Problem<'a> {
         {
             return self.solve_trips_first(flows, attempt);
         }
-        let mut rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
+        let rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
         let best = self.extend_previous(flows.clone(), &rules, attempt)?;
-        // A larger slot takes longer on its line. Other links may have the room that a running route lacks.
-        let mut directions = self.list_delaying_directions(&best.network);
+        let seamless = SEAMLESS_RATE_FACTORS.into_iter().find_map(|rate_factor| {
+            self.find_seamless_solution(&flows, rules.clone(), &best, rate_factor, attempt)
+        });
+        Ok(seamless.unwrap_or(best))
+    }
+
+    /// A larger slot takes longer on its line. If those of `best` break the bound of a running route, finds
+    /// a solution that admits as much with their previous size, at `rate_factor` times their planned rate.
+    fn find_seamless_solution(
+        &'a self,
+        flows: &[FlowState<'a>],
+        mut rules: Vec<SlotRule>,
+        best: &Solution,
+        rate_factor: f64,
+        attempt: Attempt,
+    ) -> Option<Solution> {
+        let mut planned = best.network.clone();
         for _ in 0..MAX_SEAMLESS_TRY_COUNT {
+            let directions = self.list_delaying_directions(&planned);
             let can_keep =
                 |id: &DirectedLinkId| matches!(rules[id.to_index()], SlotRule::Grow { .. });
             if directions.is_empty() || !directions.iter().all(can_keep) {
                 break;
             }
             for id in directions {
-                rules[id.to_index()] = SlotRule::Fixed(self.network.get_schedule(id));
+                let schedule = self.shorten_previous_period(&planned, id, rate_factor);
+                planned.set_schedule(id, schedule);
+                rules[id.to_index()] = SlotRule::Fixed(schedule);
             }
-            let next = self.extend_previous(flows.clone(), &rules, attempt).ok();
-            let Some(next) = next.filter(|next| next.admissions >= best.admissions) else { break };
-            directions = self.list_delaying_directions(&next.network);
-            if directions.is_empty() {
-                return Ok(next);
+            let next = self.extend_previous(flows.to_vec(), &rules, attempt).ok();
+            let next = next.filter(|next| next.admissions >= best.admissions)?;
+            if self.is_seamless(&next.network) {
+                return Some(next);
             }
+            planned = next.network;
         }
-        Ok(best)
+        None
     }
 
     /// Plans on the previous schedules, and under `growing_rules` if those do not suffice.

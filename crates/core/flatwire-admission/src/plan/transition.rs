@@ -1,12 +1,14 @@
 //! Capacity for the switch from the previous plan. A circuit changes make-before-break, so the old
 //! routes of a changed or removed circuit stay booked beside all new ones.
 
-use flatwire_model::{Circuit, DirectedLinkId, Network, Route};
+use flatwire_model::{Circuit, DirectedLinkId, Network, Route, Schedule};
 
 use super::flows::{FlowState, Role};
 use super::load::list_hop_loads;
 use super::optimizer::{Optimizer, keeps_bound};
+use super::periods::{BASE_PERIOD_US, PERIOD_STEP_US, list_live_ports};
 use super::problem::Problem;
+use super::slots::{MAX_CAPACITY_PERCENT, compute_guaranteed_rate};
 use crate::ledger::Ledger;
 
 /// A circuit of the previous plan.
@@ -22,6 +24,49 @@ pub fn keeps_circuit_bound(network: &Network, circuit: &Circuit) -> bool {
 }
 
 impl Problem<'_> {
+    /// Returns whether no schedule of `planned` breaks the bound of a previous circuit's routes.
+    pub(crate) fn is_seamless(&self, planned: &Network) -> bool {
+        self.list_delaying_directions(planned).is_empty()
+    }
+
+    /// Returns the previous slot of `id` with the longest period that gives `rate_factor` times its rate in
+    /// `planned`, or else with the shortest that the line and the relay allow. That lengthens no delay.
+    pub(crate) fn shorten_previous_period(
+        &self,
+        planned: &Network,
+        id: DirectedLinkId,
+        rate_factor: f64,
+    ) -> Schedule {
+        let rate = rate_factor * compute_guaranteed_rate(planned.get_schedule(id));
+        let relay = planned.get_relay(planned.get_sender(id));
+        let others =
+            list_live_ports(planned, relay).into_iter().filter(|&index| index != id.to_index());
+        let other_cell_rate: f64 = others
+            .map(|index| planned.get_schedule(DirectedLinkId::from_index(index)).cells_per_second())
+            .sum();
+        let is_allowed = |schedule: &Schedule| {
+            schedule.period_us >= self.options.min_period_us
+                && schedule.wire_bps()
+                    <= planned.get_link(id).capacity_bps / 100 * MAX_CAPACITY_PERCENT
+                && self.get_max_cell_rate(relay).is_none_or(|max_rate| {
+                    other_cell_rate + schedule.cells_per_second() <= max_rate as f64
+                })
+        };
+        let mut schedule = self.network.get_schedule(id);
+        while compute_guaranteed_rate(schedule) < rate && schedule.period_us > PERIOD_STEP_US {
+            let period_us = match schedule.period_us {
+                period_us @ ..=BASE_PERIOD_US => (period_us - 1) / PERIOD_STEP_US * PERIOD_STEP_US,
+                period_us => (period_us / 2).max(BASE_PERIOD_US),
+            };
+            let shorter = Schedule { period_us, ..schedule };
+            if !is_allowed(&shorter) {
+                break;
+            }
+            schedule = shorter;
+        }
+        schedule
+    }
+
     /// Returns directions whose previous schedules restore the bounds that `planned` takes from the
     /// previous circuits. Their old routes carry messages until the switch.
     pub(crate) fn list_delaying_directions(&self, planned: &Network) -> Vec<DirectedLinkId> {
