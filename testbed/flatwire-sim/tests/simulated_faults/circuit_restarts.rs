@@ -197,3 +197,22 @@ fn circuit_that_was_repaired_around_a_cut_outlasts_a_restart_of_the_other_home()
     };
     assert_delivery_after_second_home_restart(add_cut, "d0");
 }
+
+#[test]
+fn leg_returns_to_its_own_ingress_without_loss_beside_a_leg_of_the_other_home() {
+    let mut grid = Grid::create_line(6, MEDIUM, 4.0);
+    let homes = ["c0", "f1"].map(|name| grid.get_relay(name));
+    grid.scenario.network.add_endpoint("source", &homes).unwrap();
+    let second_destination = grid.get_endpoint("f0");
+    let spec = &mut grid.add_flow("source", "b0", 2).spec;
+    spec.destinations.push(second_destination);
+    spec.protection = Protection::None;
+    add_circuits(&mut grid);
+    grid.add_fault(100, PauseRelayMs(homes[1], 500.0));
+    let mut simulation = grid.start_simulation();
+    for (time_ms, ingress) in [(50, homes[1]), (1_500, homes[0]), (3_900, homes[1])] {
+        simulation.replay_until(time_ms * MS);
+        assert_eq!(find_grant(&simulation, "flow0").legs[1].routes[0].ingress, ingress);
+    }
+    assert!(list_unconfirmed_times_ms(&finish_checked(simulation), 0).last() < Some(&1_500));
+}

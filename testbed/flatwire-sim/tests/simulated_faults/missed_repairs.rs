@@ -1,9 +1,10 @@
-//! An ingress misses the repair of an online flow, and returns while no planner runs.
+//! An ingress or egress misses the repair of an online flow, and returns while no planner runs.
 
-use flatwire_model::FlowState::Protected;
+use flatwire_model::FlowState::{Down, Protected};
 use flatwire_model::Protection;
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::PlannerTarget;
+use flatwire_sim::SimulationResult;
 
 use crate::circuits::find_grant;
 use crate::grid::{Grid, MEDIUM, MS, finish_checked};
@@ -47,4 +48,43 @@ fn egress_that_a_repair_left_delivers_for_an_ingress_that_missed_it() {
 #[test]
 fn restarted_egress_delivers_for_an_ingress_that_missed_a_repair() {
     assert_delivery_on_retired_route(true);
+}
+
+/// `crashed` fails, and the leader moves an unprotected flow to `ends`, whose egress is cut off meanwhile.
+/// That egress returns after the crash of the planners.
+fn simulate_missed_repair(
+    [source, destination]: [&str; 2],
+    crashed: &str,
+    ends: [&str; 2],
+) -> SimulationResult {
+    let mut grid = Grid::create_ring(MEDIUM, 6.0);
+    grid.add_flow(source, destination, 20).spec.protection = Protection::None;
+    let ends = ends.map(|name| grid.get_relay(name));
+    grid.add_fault(100, CrashRelay(grid.get_relay(crashed)));
+    for port in grid.scenario.network.get_relay(ends[1]).ports.clone() {
+        for direction in [port, port.to_reverse()] {
+            grid.add_fault(170, SetLossRate(direction, 1.0));
+            grid.add_fault(2_500, SetLossRate(direction, 0.0));
+        }
+    }
+    grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
+    let mut simulation = grid.start_simulation();
+    simulation.replay_until(1_900 * MS);
+    let grant = find_grant(&simulation, "flow0");
+    let route = &grant.legs[0].routes[0];
+    assert_eq!((grant.version, [route.ingress, route.egress]), (2, ends));
+    finish_checked(simulation)
+}
+
+#[test]
+fn egress_that_missed_a_repair_delivers_for_the_new_ingress() {
+    let result = simulate_missed_repair(["d", "f0"], "d0", ["d1", "f0"]);
+    assert_eq!(get_states(&result, 0, [5_000]), [Protected]);
+    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&5_000));
+}
+
+#[test]
+fn flow_is_down_while_its_new_egress_lacks_it() {
+    let result = simulate_missed_repair(["d0", "f"], "f0", ["d0", "f1"]);
+    assert_eq!(get_states(&result, 0, [5_000]), [Down]);
 }

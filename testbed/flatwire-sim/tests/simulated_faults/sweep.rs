@@ -68,8 +68,10 @@ fn flow_regains_protection_on_a_pair_with_other_ends() {
     assert_eq!(simulate_seed(50_397, None).unwrap().list_failures(), []);
 }
 
-/// In this seed, an egress of `telemetry4` returns while a route that was replaced on the same links is still booked.
+/// In these seeds, a home returns during a network update, while a route that was replaced on the same links is still booked.
 #[test]
-fn confirmation_by_the_egresses_delays_no_further_repair() {
-    assert_eq!(simulate_seed(700_365, None).unwrap().list_failures(), []);
+fn unknown_settling_time_delays_no_repair_that_keeps_the_bound() {
+    for seed in [700_365, 712_781] {
+        assert_eq!(simulate_seed(seed, None).unwrap().list_failures(), [], "seed {seed}");
+    }
 }

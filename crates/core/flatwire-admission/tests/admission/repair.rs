@@ -163,7 +163,7 @@ fn second_homes_leave_a_route_between_the_first_homes() {
     network.endpoints[2].home_relays.push(RelayId(3));
     // The only disjoint pair is r0-r3 and r1-r2.
     let repair = find_repair(&create_ledger(&network), &Outages::default(), &grant).unwrap();
-    assert_eq!(list_paths(&network, &repair.legs[0].routes), [[1, 2], [0, 3], [0, 2]]);
+    assert_eq!(list_paths(&network, &repair.legs[0].routes), [[0, 2], [0, 3], [1, 2]]);
 }
 
 #[test]

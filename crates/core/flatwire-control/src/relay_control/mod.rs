@@ -128,6 +128,11 @@ impl RelayControl {
         self.agent.transport.set_private_key(private_key);
     }
 
+    /// See [`Transport::set_alternate_key`].
+    pub fn set_alternate_key(&mut self, private_key: PrivateKey) {
+        self.agent.transport.set_alternate_key(private_key);
+    }
+
     /// Adopts a new network description.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.router.handle_network(network.clone());

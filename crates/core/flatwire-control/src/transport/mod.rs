@@ -44,6 +44,8 @@ struct Context {
     local: NodeId,
     network: Arc<Network>,
     private_key: PrivateKey,
+    /// The previous or the next static key, for peers that run another network version.
+    alternate_key: Option<PrivateKey>,
     boot_id: u64,
     rng: ChaCha20Rng,
     initiation_limit: TokenBucket,
@@ -102,6 +104,7 @@ impl Transport {
                 local,
                 network,
                 private_key,
+                alternate_key: None,
                 boot_id: rng.random(),
                 rng,
                 initiation_limit: TokenBucket::new(
@@ -223,7 +226,16 @@ impl Transport {
     /// Replaces the static key. Call it just before [`Self::handle_network`] with the version that
     /// publishes the matching public key.
     pub fn set_private_key(&mut self, private_key: PrivateKey) {
-        self.context.private_key = private_key;
+        let previous_key = std::mem::replace(&mut self.context.private_key, private_key);
+        self.set_alternate_key(previous_key);
+    }
+
+    /// Also authenticates this node with `private_key`, to peers whose network version lists it. A version
+    /// can reach two nodes minutes apart. [`Self::set_private_key`] does this for the key that it replaces.
+    pub fn set_alternate_key(&mut self, private_key: PrivateKey) {
+        if private_key != self.context.private_key {
+            self.context.alternate_key = Some(private_key);
+        }
     }
 
     /// Adopts a new network description. Sessions with a removed node end at once. Sessions made

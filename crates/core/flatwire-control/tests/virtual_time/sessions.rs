@@ -145,3 +145,42 @@ fn repeated_handshakes_remove_no_key_whose_messages_may_be_queued() {
     grid.run_for_ms(6_000);
     assert!(request_handshakes(&mut grid, 1) >= 8);
 }
+
+#[test]
+fn key_rotation_keeps_a_session_while_one_end_lacks_the_version() {
+    for rotated_relays in [&[0][..], &[5], &[0, 5]] {
+        for mut grid in [create_connected_grid(), Grid::new(2, 3, 10_000_000)] {
+            let mut network = Network::clone(&grid.network);
+            for &relay in rotated_relays {
+                network.relays[relay].public_key = create_private_key(90 + relay).to_public_key();
+                grid.get_relay(relay).set_alternate_key(create_private_key(90 + relay));
+            }
+            for relay in [0, 5] {
+                if rotated_relays.contains(&relay) {
+                    grid.get_relay(relay).set_private_key(create_private_key(90 + relay));
+                }
+                let now_ns = grid.now_ns;
+                grid.get_relay(relay).handle_network(now_ns, Arc::new(network.clone()));
+                grid.send_to_relay(0, 5, b"message");
+                for _ in 0..70 {
+                    grid.run_for_ms(1_000);
+                    assert!(
+                        is_send_key_usable(&grid, 0, 5) && is_send_key_usable(&grid, 5, 0),
+                        "{rotated_relays:?}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn end_of_the_last_session_invalidates_the_send_key() {
+    let mut grid = create_connected_grid();
+    change_network(&mut grid, |network| {
+        network.relays[5].public_key = create_private_key(99).to_public_key()
+    });
+    grid.run_for_ms(30_000);
+    let invalidation = KeyEvent::SendKeyInvalidated { peer: flatwire_model::RelayId(5) };
+    assert!(grid.edge_inputs[0].contains(&EdgeInput::Key(invalidation)));
+}
