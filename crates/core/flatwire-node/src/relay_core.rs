@@ -125,6 +125,11 @@ impl RelayCore {
         self.control.set_private_key(private_key);
     }
 
+    /// Supplies a static key that other nodes may expect before this relay has the version that lists it.
+    pub fn set_next_key(&mut self, private_key: PrivateKey) {
+        self.control.set_alternate_key(private_key);
+    }
+
     /// Applies a later version of the network, which also reaches the forwarder as a command.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.key_exchange.handle_network(network.clone());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use flatwire_admission::{Ledger, Outages};
 use flatwire_model::FlowState::{Degraded, Down, Protected};
 use flatwire_model::Protection;
+use flatwire_replay::ObservationKind::Confirmed;
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::PlannerTarget;
 use flatwire_sim::Simulation;
@@ -214,5 +215,10 @@ fn leg_returns_to_its_own_ingress_without_loss_beside_a_leg_of_the_other_home() 
         simulation.replay_until(time_ms * MS);
         assert_eq!(find_grant(&simulation, "flow0").legs[1].routes[0].ingress, ingress);
     }
-    assert!(list_unconfirmed_times_ms(&finish_checked(simulation), 0).last() < Some(&1_500));
+    let result = finish_checked(simulation);
+    let first_index =
+        result.scenario.messages.partition_point(|message| message.time_ns < 1_500 * MS);
+    let confirmations = result.observations.iter().filter(|observation| {
+ matches!(observation.kind, Confirmed { message_index, .. } if message_index as usize >= first_index) });
+    assert_eq!(confirmations.count(), 2 * (result.scenario.messages.len() - first_index));
 }

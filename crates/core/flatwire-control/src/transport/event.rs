@@ -50,7 +50,7 @@ pub enum KeyEvent {
     /// Messages to `peer` are sealed with `key` and name `key_id` from now on. No key is selected
     /// twice, so its nonces may start at zero.
     SendKeySelected { peer: RelayId, key_id: u8, key: [u8; 32] },
-    /// `peer` has restarted since its send key was selected. Another follows once it answers.
+    /// `peer` has restarted, or the session of its send key has ended. Another follows once it answers.
     SendKeyInvalidated { peer: RelayId },
 }
 

@@ -239,7 +239,7 @@ impl Transport {
     }
 
     /// Adopts a new network description. Sessions with a removed node end at once. Sessions made
-    /// with a replaced static key serve until a new one is established, for at most 30 s.
+    /// with a replaced static key serve until a new one is established, and with a peer's for at most 30 s.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         let previous = std::mem::replace(&mut self.context.network, network.clone());
         let is_key_replaced =
@@ -248,7 +248,7 @@ impl Transport {
             if find_public_key(&network, id).is_none() {
                 peer.sessions.revoke_keys(&mut self.context);
             } else if is_key_replaced(id) || is_key_replaced(self.context.local) {
-                peer.sessions.rotate_keys(now_ns);
+                peer.sessions.rotate_keys(now_ns, is_key_replaced(id));
             }
             self.dirty_peers.insert(id);
         }

@@ -32,7 +32,7 @@ pub(crate) struct Session {
 
 impl Context {
     /// Reports a change of message keys, which exist only between two relays.
-    fn report_key(
+    pub(super) fn report_key(
         &mut self,
         peer: NodeId,
         build_event: impl FnOnce(flatwire_model::RelayId) -> KeyEvent,

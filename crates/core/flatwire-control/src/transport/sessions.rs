@@ -3,7 +3,7 @@
 //! An initiation can be replayed, so a responder only receives on the resulting session until a
 //! packet arrives under its keys. Until then the established sessions are untouched.
 
-use flatwire_crypto::{Initiator, Responder};
+use flatwire_crypto::{Initiator, PrivateKey, Responder};
 use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId, TokenBucket};
 use rand::RngExt;
@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::handshake_timer::HandshakeTimer;
 use super::session::{Hello, Session};
 use super::wire::Header;
-use super::{Context, find_public_key};
+use super::{Context, KeyEvent, find_public_key};
 use crate::messages::{decode, encode};
 
 /// Most unconfirmed sessions, and most established ones whose messages cannot be in flight.
@@ -20,6 +20,8 @@ const MAX_SESSION_COUNT: usize = 3;
 const MAX_RECENT_SESSION_COUNT: usize = 32;
 const RESPONSE_INTERVAL_NS: u64 = 25 * NS_PER_MS;
 const RESPONSE_BURST_COUNT: u32 = 4;
+/// After this many unanswered initiations, one for each route, each is followed by one with the alternate key.
+const MAX_SOLE_ATTEMPT_COUNT: u32 = 3;
 const REPLACED_KEY_LIFETIME_NS: u64 = 30 * NS_PER_S;
 /// Once the new static key has a session, the old sessions only open messages that are in flight.
 const SUPERSEDED_KEY_LIFETIME_NS: u64 = MAX_BOUND_NS + NS_PER_S;
@@ -43,7 +45,9 @@ pub(crate) struct Sessions {
     /// In order of establishment; the last one sends. All belong to one boot of the peer.
     established: Vec<Session>,
     unconfirmed: Vec<UnconfirmedSession>,
-    initiation: Option<Initiation>,
+    /// The handshakes in progress: with this node's static key, and then with its alternate key.
+    initiations: Vec<Initiation>,
+    is_alternate_due: bool,
     is_initiation_reserved: bool,
     /// A route variant and a payload.
     unsent_response: Option<(u8, Vec<u8>)>,
@@ -68,7 +72,8 @@ impl Sessions {
             timer: HandshakeTimer::default(),
             established: Vec::new(),
             unconfirmed: Vec::new(),
-            initiation: None,
+            initiations: Vec::new(),
+            is_alternate_due: false,
             is_initiation_reserved: false,
             unsent_response: None,
             response_limit: TokenBucket::new(RESPONSE_BURST_COUNT, RESPONSE_INTERVAL_NS, 0),
@@ -97,7 +102,7 @@ impl Sessions {
         loop {
             let key_id = self.next_key_id;
             self.next_key_id = key_id.wrapping_add(1);
-            let is_offered = self.initiation.as_ref().is_some_and(|own| own.key_id == key_id);
+            let is_offered = self.initiations.iter().any(|own| own.key_id == key_id);
             if !is_offered && self.find_session(key_id).is_none() {
                 return key_id;
             }
@@ -110,8 +115,18 @@ impl Sessions {
         now_ns: u64,
         context: &mut Context,
     ) -> Option<Vec<u8>> {
+        if std::mem::take(&mut self.is_alternate_due)
+            && let Some(private_key) = &context.alternate_key
+        {
+            if self.initiations.len() == 1 {
+                self.add_initiation(private_key, context);
+            }
+            if let Some(initiation) = self.initiations.get(1) {
+                return Some(initiation.payload.clone());
+            }
+        }
         self.timer.get_due_ns().filter(|&due_ns| due_ns <= now_ns)?;
-        if self.initiation.is_none() {
+        if self.initiations.is_empty() {
             if matches!(self.peer, NodeId::Relay(_))
                 && !std::mem::take(&mut self.is_initiation_reserved)
             {
@@ -122,26 +137,25 @@ impl Sessions {
                     return None;
                 }
             }
-            self.initiation = self.create_initiation(context);
+            self.add_initiation(&context.private_key, context);
         }
         self.timer.record_initiation(now_ns);
-        self.initiation.as_ref().map(|initiation| initiation.payload.clone())
+        self.is_alternate_due = self.timer.get_attempt_count() > MAX_SOLE_ATTEMPT_COUNT;
+        self.initiations.first().map(|initiation| initiation.payload.clone())
     }
 
-    fn create_initiation(&mut self, context: &Context) -> Option<Initiation> {
+    fn add_initiation(&mut self, private_key: &PrivateKey, context: &Context) -> Option<()> {
         let key_id = self.allocate_key_id();
         let (initiator, message) = Initiator::start_handshake(
-            &context.private_key,
+            private_key,
             &find_public_key(&context.network, self.peer)?,
             &build_prologue(context.local, self.peer),
             &encode_hello(key_id, context),
         )
         .ok()?;
-        Some(Initiation {
-            initiator,
-            key_id,
-            payload: [encode(&Header::Initiation), message].concat(),
-        })
+        let payload = [encode(&Header::Initiation), message].concat();
+        self.initiations.push(Initiation { initiator, key_id, payload });
+        Some(())
     }
 
     /// Returns the route variant and payload of a response if one is due.
@@ -163,9 +177,10 @@ impl Sessions {
         }
         let public_key = find_public_key(&context.network, self.peer)?;
         let prologue = build_prologue(self.peer, context.local);
-        let (responder, hello) =
-            Responder::read_initiation(&context.private_key, &public_key, &prologue, message)
-                .ok()?;
+        let mut private_keys = std::iter::once(&context.private_key).chain(&context.alternate_key);
+        let (responder, hello) = private_keys.find_map(|private_key| {
+            Responder::read_initiation(private_key, &public_key, &prologue, message).ok()
+        })?;
         let hello: Hello = decode(&hello)?;
         let key_id = self.allocate_key_id();
         let (keys, response) = responder.write_response(&encode_hello(key_id, context)).ok()?;
@@ -191,9 +206,9 @@ impl Sessions {
         message: &[u8],
         context: &mut Context,
     ) -> Option<()> {
-        let initiation = self.initiation.as_mut().filter(|own| own.key_id == key_id)?;
+        let initiation = self.initiations.iter_mut().find(|own| own.key_id == key_id)?;
         let (keys, hello) = initiation.initiator.read_response(message).ok()?;
-        self.initiation = None;
+        self.initiations = Vec::new();
         let session = Session::new(self.peer, &keys, key_id, decode(&hello)?, context);
         self.establish_session(now_ns, session, context);
         Some(())
@@ -245,7 +260,7 @@ impl Sessions {
         }
         session.report_selection(self.peer, context);
         self.established.push(session);
-        self.initiation = None;
+        self.initiations = Vec::new();
         self.timer.record_session(now_ns);
     }
 
@@ -257,28 +272,41 @@ impl Sessions {
         }
     }
 
-    /// Ends all sessions and handshakes.
-    pub(crate) fn revoke_keys(&mut self, context: &mut Context) {
-        self.remove_sessions(context, |_| true);
-        (self.initiation, self.timer) = Default::default();
+    /// Like [`Self::remove_sessions`], where no new session follows.
+    fn end_sessions(&mut self, context: &mut Context, is_match: impl Fn(&Session) -> bool) {
+        if self.get_sending_session().is_some_and(&is_match) {
+            context.report_key(self.peer, |peer| KeyEvent::SendKeyInvalidated { peer });
+        }
+        self.remove_sessions(context, is_match);
     }
 
-    /// Starts a handshake with the new static keys and limits the lifetime of the present sessions.
-    pub(crate) fn rotate_keys(&mut self, now_ns: u64) {
+    /// Ends all sessions and handshakes.
+    pub(crate) fn revoke_keys(&mut self, context: &mut Context) {
+        self.end_sessions(context, |_| true);
+        (self.initiations, self.timer) = Default::default();
+    }
+
+    /// Starts a handshake with the new static keys, after which the present sessions end. If
+    /// `is_peer_key_replaced`, they also end without one.
+    pub(crate) fn rotate_keys(&mut self, now_ns: u64, is_peer_key_replaced: bool) {
         let key_ids = (0..=u8::MAX).filter(|&key_id| self.find_session(key_id).is_some()).collect();
-        self.expiring = Some((now_ns + REPLACED_KEY_LIFETIME_NS, key_ids));
-        self.initiation = None;
+        let mut expiry_ns = self.expiring.take().map_or(u64::MAX, |(expiry_ns, _)| expiry_ns);
+        if is_peer_key_replaced {
+            expiry_ns = now_ns + REPLACED_KEY_LIFETIME_NS;
+        }
+        self.expiring = Some((expiry_ns, key_ids));
+        self.initiations = Vec::new();
         self.timer.request_initiation(now_ns);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let expiry_ns = self.expiring.as_ref().map(|&(expiry_ns, _)| expiry_ns);
-        crate::find_earliest([self.timer.get_due_ns(), expiry_ns])
+        crate::find_earliest([self.timer.get_due_ns(), expiry_ns.filter(|&ns| ns < u64::MAX)])
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
         if let Some((_, key_ids)) = self.expiring.take_if(|(expiry_ns, _)| *expiry_ns <= now_ns) {
-            self.remove_sessions(context, |session| key_ids.contains(&session.local_key_id));
+            self.end_sessions(context, |session| key_ids.contains(&session.local_key_id));
         }
     }
 }

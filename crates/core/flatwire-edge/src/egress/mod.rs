@@ -65,7 +65,8 @@ impl Egress {
             let routes = leg.routes.iter().filter(|_| ends_here);
             let mut ingresses: SmallVec<[_; 4]> =
                 routes.map(|route| (route.ingress, route.egress == relay)).collect();
-            if (is_listed || grant.version > 1) && context.is_home(leg.destination, relay) {
+            let may_change_ingress = is_listed || grant.version > 1 || leg.routes.len() == 1;
+            if may_change_ingress && context.is_home(leg.destination, relay) {
                 // Either home of the source may hold a grant version that this boot has not seen.
                 let homes = context.get_home_relays(grant.spec.source);
                 ingresses.extend(homes.iter().map(|&home| (home, false)));

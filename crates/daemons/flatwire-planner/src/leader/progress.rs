@@ -330,7 +330,26 @@ impl Progress {
             .filter(|relay| !context.outages.relays.contains(relay))
     }
 
+    /// Returns whether a reroute of an unprotected flow only moves legs to egresses that have not answered.
+    /// A switch would restore nothing, and the ingress would count on those once their links return.
+    fn lacks_every_new_egress(&self, context: &Context, record: &FlowRecord) -> bool {
+        let (network, vacated_routes) = (context.state.get_network(), record.list_vacated_routes());
+        let has_silent_successor = |vacated: &&Route| {
+            record.grant.legs.iter().any(|leg| {
+                network.get_endpoint(leg.destination).home_relays.contains(&vacated.egress)
+                    && matches!(&leg.routes[..], [route] if route.egress != vacated.egress && self.instructed.contains(&route.egress))
+            })
+        };
+        record.grant.spec.protection == Protection::None
+            && !record.standing.is_circuit
+            && !vacated_routes.is_empty()
+            && vacated_routes.iter().all(has_silent_successor)
+    }
+
     fn instruct_withheld(&mut self, context: &Context, record: &FlowRecord, outbox: &mut Outbox) {
+        if !self.withheld.is_empty() && self.lacks_every_new_egress(context, record) {
+            return;
+        }
         while !self.withheld.is_empty() {
             let is_answered = self.iter_stragglers(context).next().is_none();
             if !is_answered && !self.check_deadline(context, self.stage_start_ns + STAGE_TIMEOUT_NS)

@@ -21,7 +21,7 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 /// A page must cross a line of 64 kbit/s within the timeout of its query.
 const MAX_EVENT_ROW_COUNT: usize = 32;
 
-/// Any node of the network may send these, so none of them changes state.
+/// Any node of the network may send these, so none of them changes stored state or whom the relay trusts.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     Status,
@@ -34,7 +34,8 @@ pub(crate) enum PeerRequest {
     },
     /// Prompts the relay to poll its neighbors for a later version.
     AnnounceNetwork,
-    /// Queries whether the key directory holds the private half of this key.
+    /// Queries whether the key directory holds the private half of this key. If so, the relay
+    /// accepts handshakes for that key too.
     HasKey(PublicKey),
     Events(EventQuery),
     Report,
@@ -97,9 +98,12 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
             Vec::new()
         }
         Some(PeerRequest::HasKey(public_key)) => {
-            let has_key =
-                run_blocking(move || Ok(updates.config.node.load_key(public_key).is_ok()));
-            encode(&has_key.await.unwrap_or(false))
+            let key = run_blocking(move || Ok(updates.config.node.load_key(public_key).ok()));
+            let key = key.await.ok().flatten();
+            if let Some(key) = &key {
+                driver.update(|driver| driver.core.set_next_key(key.to_private_key()));
+            }
+            encode(&key.is_some())
         }
         Some(PeerRequest::Events(query)) => {
             encode(&read_local_events(driver, query, MAX_EVENT_ROW_COUNT).await)

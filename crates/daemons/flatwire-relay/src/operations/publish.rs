@@ -47,6 +47,9 @@ pub(crate) async fn publish_network(
             network.clone(),
             operator.clone(),
         ));
+        // The answers do not matter, but a relay that has its next key loads it.
+        let (driver, network) = (driver.clone(), network.clone());
+        tokio::spawn(async move { check_replaced_keys(&driver, &network).await });
     }
     let result = submit_network(driver, &network, is_forced, &request).await;
     let outcome = result.as_ref().map_or_else(Status::message, |()| "committed");
