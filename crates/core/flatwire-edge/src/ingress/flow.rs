@@ -106,6 +106,27 @@ impl IngressFlow {
         self.update_state(context);
     }
 
+    /// Starts the legs that `next`, for which this relay only prepares, moves here from the other home.
+    /// Homes that both keep a route are switched in one stage, so the other may stop first.
+    pub(crate) fn add_gained_legs(&mut self, context: &Context, next: &Grant) {
+        let current = self.fallback.as_ref().map_or(&self.grant, |fallback| &fallback.instructed);
+        if !context.is_registered || next.version <= current.version || next.legs.len() < 2 {
+            return;
+        }
+        let mut grant = Grant::clone(current);
+        let is_local = |route: &Route| route.ingress == context.relay;
+        for (leg, next_leg) in grant.legs.iter_mut().zip(&next.legs) {
+            if matches!(&next_leg.routes[..], [route] if is_local(route))
+                && !leg.routes.iter().any(is_local)
+            {
+                leg.clone_from(next_leg);
+            }
+        }
+        if grant != **current {
+            self.install_grant(context, Arc::new(grant));
+        }
+    }
+
     pub(crate) fn handle_registration(&mut self, context: &Context) {
         if self.fallback.is_none() {
             self.fallback = Fallback::new(context, &self.grant).map(Box::new);

@@ -82,6 +82,8 @@ impl Ingress {
             flow.install_grant(context, grant);
             flow.is_enabled = is_enabled;
             flow.deletion_ns = None;
+        } else {
+            flow.add_gained_legs(context, &grant);
         }
         if flow.ready_ns > now_ns {
             self.timeouts.insert((flow.ready_ns, id));
