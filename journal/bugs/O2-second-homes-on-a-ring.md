@@ -1,4 +1,4 @@
-# O2: second homes on a ring left the first ones without a route (partly open)
+# O2: second homes on a ring left the first ones without a route
 
 **Found by** a model tester, on a build that had the fix of 1.6.
 
@@ -11,12 +11,12 @@ attached at a and d, lost 0.5 s of alarms, and then depended on spare copies.
 
 **Test.** `second_homes_get_no_circuit_that_leaves_the_first_homes_without_a_route`.
 
-**Cost.** That circuit is `degraded` until its specification changes or its row is added again. An online flow is, until it is closed and opened again.
+**Second fix.** That left the flow `degraded`, and homes that came in two versions still crossed the routes. Sweep seed 50397 had the same cause, after a new
+shared-risk group. The leader now books the crossed pair and keeps the working route as a third. It does so only if even idle links without outages have no pair with that
+route's ends, so an ordinary crash leaves no third route. Of two working routes it keeps the one between the homes that are listed first, as the plan does.
 
-**Still open.** If the homes come in two versions, the first gives b-c-d and a-f-e-d, and the leader's repair after the second shortens the latter to a-f-e.
-The leader sees the same state when e returns from a crash, where that repair is owed, and it does not know where clients are attached. A permanent third route
-would serve both cases, but would hold capacity after every such crash, and a circuit's format has two routes. The expected failure is
-`second_homes_on_a_ring_give_protection_and_keep_a_route_between_the_first_homes`.
+**Tests.** `second_homes_on_a_ring_give_protection_and_keep_a_route_between_the_first_homes`, `flow_regains_protection_on_a_pair_with_other_ends` (the seed), and
+`second_homes_leave_a_route_between_the_first_homes`, which expected no repair before.
 
-The sweep's seed 50397 fails its final check with a circuit that stays `degraded` after a new shared-risk group, although a new open would be protected. From its
-topology we infer the same cause, that only a crossed pair exists. The check does not excuse it.
+**Cost.** Such a flow holds three routes until it closes. A circuit's pair is not planned, so it needs free capacity, and a leader after a restart of its ingress.
+The third route is lost if a later repair replaces it.

@@ -6,6 +6,10 @@ Found by a model tester, in 3 of 12 random sequences of 15 added rows.
   ones run until the switch, and exceed the bound meanwhile.
 - **Fix.** Such a plan is repeated with the previous schedules on the delaying directions, and that result is taken if it admits as much.
   Of 180 added rows in 12 sequences, one still needs `--force`, and `configure` now says so.
-- **Tests.** `added_rows_keep_the_bounds_of_running_routes`; for what remains, `added_row_keeps_running_bounds_without_another_route`.
-- **Cost.** Up to three further plans for such an edit.
-- **Remains.** If the new row has no other route, the slot must grow. A full fix needs two versions, of which the first only lowers the budgets. That was not attempted, for lack of time.
+- **Second fix.** Without another route, the direction keeps its slot and gets a shorter period. That adds supply in every window and lengthens no delay.
+- **Tests.** `added_rows_keep_the_bounds_of_running_routes` and `added_row_keeps_running_bounds_without_another_route`. In nine sequences of eight added rows, on lines of 2, 10 and
+  100 Mbit/s with no other route, no version needed `--force`.
+- **Cost.** Up to nine further plans for such an edit, twice if periods below 1 ms are allowed. Smaller cells spend more of a line on headers, and a relay wakes more often:
+  periods fell from 2 ms to 0.5 ms in those sequences. `--min-period-us` limits that.
+- **Remains.** If the line, the cell rate or that option allows no shorter period, the slot must grow: `added_row_keeps_running_bounds_without_a_shorter_period`.
+- **Rejected.** Two versions, of which the first only lowers the budgets. The lower budgets must fit beside the old ones, which needs the larger slot already.

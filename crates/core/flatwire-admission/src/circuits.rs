@@ -1,6 +1,8 @@
 //! The admission test of a standing circuit, and the choice among its precomputed routes.
 
-use flatwire_model::{AdminState, Circuit, Failure, FlowId, Grant, Leg, Network, Refusal, Route};
+use flatwire_model::{
+    AdminState, Circuit, Failure, FlowId, Grant, Leg, Network, Refusal, Route, assess_leg,
+};
 
 use crate::validation::validate_route;
 use crate::{Ledger, Outages, Purpose, Repair, check_bound, needs_repair, validate_spec};
@@ -57,6 +59,24 @@ pub fn find_standing_legs(
     };
     let legs: Vec<_> = grant.legs.iter().zip(&circuit.legs).map(select_leg).collect();
     (legs != grant.legs).then_some(legs)
+}
+
+/// Returns the legs of `grant` to the routes of `circuit` where those give a better state, also if they
+/// are draining or partly failed. The ingress then uses them anyway.
+pub fn find_fallback_repair(
+    network: &Network,
+    outages: &Outages,
+    grant: &Grant,
+    circuit: &Circuit,
+) -> Option<Repair> {
+    let is_live = |route: &Route| outages.is_route_live(network, route);
+    let assess = |leg: &Leg| {
+        assess_leg(network, grant.spec.source, grant.spec.protection, leg, is_live).state
+    };
+    let select_leg =
+        |(leg, standing)| std::cmp::min_by_key(leg, standing, |leg: &&Leg| assess(leg)).clone();
+    let legs: Vec<_> = grant.legs.iter().zip(&circuit.legs).map(select_leg).collect();
+    (legs != grant.legs).then(|| Repair { legs, ..Repair::default() })
 }
 
 /// Returns whether the replacements for `failure` are needed. A draining relay counts as failed.

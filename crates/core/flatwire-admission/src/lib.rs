@@ -26,7 +26,7 @@ pub mod version_2;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use cell_rate::list_cell_rate_excesses;
-pub use circuits::{find_planned_repair, find_standing_legs};
+pub use circuits::{find_fallback_repair, find_planned_repair, find_standing_legs};
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;

@@ -68,10 +68,14 @@ fn flow_regains_protection_on_a_pair_with_other_ends() {
     assert_eq!(simulate_seed(50_397, None).unwrap().list_failures(), []);
 }
 
-/// In these seeds, a home returns during a network update, while a route that was replaced on the same links is still booked.
+/// In this seed, a home of `telemetry4` returns during a network update, while an earlier route on the same links is still booked.
 #[test]
 fn unknown_settling_time_delays_no_repair_that_keeps_the_bound() {
-    for seed in [700_365, 712_781] {
-        assert_eq!(simulate_seed(seed, None).unwrap().list_failures(), [], "seed {seed}");
-    }
+    assert_eq!(simulate_seed(700_365, None).unwrap().list_failures(), []);
+}
+
+/// In this seed, only its own route over a draining link protects the repaired circuit `telemetry4`.
+#[test]
+fn ledger_follows_an_ingress_that_returns_to_a_draining_route() {
+    assert_eq!(simulate_seed(712_781, None).unwrap().list_failures(), []);
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, check_bound, find_moves,
-    find_placement_from, find_planned_repair, find_repair, find_unreserved_repair, has_idle_repair,
+    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, check_bound, find_fallback_repair,
+    find_moves, find_placement_from, find_planned_repair, find_repair, find_unreserved_repair,
+    has_idle_repair,
 };
 use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal, RelayId, Route};
 
@@ -113,7 +114,9 @@ impl RepairTask {
         let planned = circuit
             .as_ref()
             .and_then(|circuit| find_planned_repair(ledger, outages, grant, circuit));
-        let mut repair = planned.or_else(|| search(ledger, outages, grant));
+        let mut repair = planned
+            .or_else(|| search(ledger, outages, grant))
+            .or_else(|| find_fallback_repair(ledger.network(), outages, grant, circuit.as_ref()?));
         if repair.is_none() && has_time {
             if !has_idle_repair(ledger, outages, grant) {
                 return SearchResult::Unrepaired(grant.clone(), RepairFailure::Topology);
