@@ -1,10 +1,18 @@
 # P1: rate rejections after a home relay's clock pause
 
-**Open. Found by** the new `check_rate_rejections`, in each run of the plan `clock-pauses` (16 and 37 messages with seeds 7103 and 7104).
+**Found by** `check_rate_rejections`, in each run of the plan `clock-pauses` (16 and 37 messages with seeds 7103 and 7104).
 
-**Shows as** a rejection for `peak_messages_per_second` of a message that is within the contract by the sender's clock. In those two runs all came from the
-single-homed sender, within about 1 s of a pause of its home. The sender is told, so nothing is lost silently.
+**How it showed.** Within about 1 s of a pause of its only home, a sender had messages rejected for `peak_messages_per_second` that were within the contract by its own clock.
 
-**Probable cause,** not confirmed: the ingress's token bucket does not fill while its clock stands still. No fix was tried.
+**Cause.** The ingress's policer did not fill while its clock stood still. The notice of the pause also lowers the sender's origins, by more than the pause, and twice if a ping was answered first.
 
-**Tests.** `clock_pause_of_the_ingress_rejects_no_message_within_the_rate` is the expected failure. The plan `clock-pauses` fails too, and CI does not run it.
+**Fix.** The policer gets the tokens of each reported pause. An origin that a pause covers may conform at any time up to that much later, but not after the present.
+The shaper gets only the part that a negative round trip proves, so a false pause adds no demand to any link. The policer leads it by at most one bound.
+
+**Tests.** `clock_pause_of_the_ingress_rejects_no_message_within_the_rate`, which was the expected failure, `burst_after_a_proven_pause_is_neither_rejected_nor_postponed` and
+`false_pauses_give_a_greedy_sender_no_more_than_its_booked_demand`.
+
+**Cost.** 24 bytes for each flow at its ingress.
+
+**Rejected.** Filling both buckets by the notice gives every flow a fresh burst after a false pause. Filling only the policer postpones nominal arrivals without limit.
+Taking the pause from the client's pings lets a client exceed its contract, so a pause that no link shows fills nothing.

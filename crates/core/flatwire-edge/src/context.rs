@@ -34,6 +34,7 @@ pub(crate) struct Context {
     pub boot_ns: u64,
     pub is_registered: bool,
     pub clock_pauses: flatwire_model::ClockPauses,
+    pub pause_totals: crate::ingress::PauseTotals,
     /// In increasing order.
     pub down_links: Arc<[flatwire_model::LinkId]>,
     /// The relays that have restarted and cannot deliver yet, in increasing order.

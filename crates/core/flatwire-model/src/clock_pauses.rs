@@ -8,8 +8,17 @@ const MAX_PAUSE_COUNT: usize = 8;
 pub struct ClockPause {
     /// The latest instant on that clock that may precede the pause.
     pub until_ns: u64,
-    /// How long the clock was stopped.
+    /// How long the clock may have been stopped.
     pub length_ns: u64,
+    /// The part of `length_ns` that no fall in latency can explain.
+    pub proven_ns: u64,
+}
+
+impl ClockPause {
+    /// Creates a pause of which no part is proven.
+    pub fn new(until_ns: u64, length_ns: u64) -> Self {
+        Self { until_ns, length_ns, proven_ns: 0 }
+    }
 }
 
 /// The recent pauses of one clock, latest first.
@@ -53,9 +62,9 @@ mod tests {
     #[test]
     fn burst_of_short_pauses_does_not_add_an_earlier_long_one_to_later_origins() {
         let mut pauses = ClockPauses::default();
-        pauses.add_pause(ClockPause { until_ns: 100, length_ns: 1_000_000 });
+        pauses.add_pause(ClockPause::new(100, 1_000_000));
         for index in 0..20 {
-            pauses.add_pause(ClockPause { until_ns: 10_000 + index, length_ns: 1 });
+            pauses.add_pause(ClockPause::new(10_000 + index, 1));
         }
         assert_eq!([100, 101].map(|time_ns| pauses.get_lost_ns(time_ns)), [1_000_020, 20]);
     }
@@ -64,7 +73,7 @@ mod tests {
     fn lost_time_is_exact_for_recent_instants_and_never_understated() {
         let mut pauses = ClockPauses::default();
         for index in 1..=20 {
-            pauses.add_pause(ClockPause { until_ns: 100 * index, length_ns: 1 });
+            pauses.add_pause(ClockPause::new(100 * index, 1));
         }
         for index in 1..=21 {
             let (lost_ns, expected_ns) = (pauses.get_lost_ns(100 * index), 21 - index);

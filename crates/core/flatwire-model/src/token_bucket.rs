@@ -72,6 +72,11 @@ impl TokenBucket {
     pub fn delay_refill(&mut self, full_ns: u64) {
         self.full_ns = self.full_ns.max(full_ns);
     }
+
+    /// Adds the tokens that `duration_ns` refills.
+    pub fn advance_refill(&mut self, duration_ns: u64) {
+        self.full_ns = self.full_ns.saturating_sub(duration_ns);
+    }
 }
 
 #[cfg(test)]

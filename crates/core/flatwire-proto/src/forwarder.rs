@@ -282,8 +282,11 @@ impl Forwarder {
         if is_first_sign {
             self.pause_window_end_ns = now_ns + PAUSE_BACKLOG_NS;
         }
-        let pause =
-            ClockPause { until_ns: now_ns + PAUSE_BACKLOG_NS, length_ns: length_ns + margin_ns };
+        let pause = ClockPause {
+            until_ns: now_ns + PAUSE_BACKLOG_NS,
+            length_ns: length_ns + margin_ns,
+            proven_ns: proven_ns.unwrap_or(0),
+        };
         for link in self.links.iter_links_mut() {
             link.queue.clock_pauses.add_pause(pause);
             link.add_clock_pause(now_ns, length_ns);
@@ -293,9 +296,12 @@ impl Forwarder {
     }
 
     fn report_pause(&mut self, pause: ClockPause) {
-        let earlier_ns = self.unreported_pause.map_or(0, |earlier| earlier.length_ns);
-        self.unreported_pause =
-            Some(ClockPause { length_ns: earlier_ns + pause.length_ns, ..pause });
+        let earlier = self.unreported_pause.unwrap_or_default();
+        self.unreported_pause = Some(ClockPause {
+            until_ns: pause.until_ns,
+            length_ns: earlier.length_ns + pause.length_ns,
+            proven_ns: earlier.proven_ns + pause.proven_ns,
+        });
         self.reported_until_ns = pause.until_ns;
     }
 
@@ -332,7 +338,7 @@ impl Forwarder {
             // This length expires every message that the edge and its clients hold.
             let until_ns = self.reported_until_ns;
             self.clock_pause_ns = self.clock_pause_ns.max(until_ns);
-            self.report_pause(ClockPause { until_ns, length_ns: MAX_BOUND_NS });
+            self.report_pause(ClockPause::new(until_ns, MAX_BOUND_NS));
         }
     }
 

@@ -10,6 +10,7 @@ impl Edge {
     /// origins that are late by its length, so it is taken off them until the sender confirms it.
     pub fn handle_clock_pause(&mut self, pause: ClockPause) {
         self.context.clock_pauses.add_pause(pause);
+        self.context.pause_totals.add_pause(pause);
         for (&connection, unconfirmed_ns) in &mut self.unconfirmed_pauses_ns {
             *unconfirmed_ns = unconfirmed_ns.saturating_add(pause.length_ns);
             self.context

@@ -50,6 +50,7 @@ impl Edge {
             boot_ns: now_ns,
             is_registered: false,
             clock_pauses: Default::default(),
+            pause_totals: Default::default(),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             accepted_circuits: BTreeMap::new(),

@@ -7,15 +7,15 @@ use flatwire_flow::api::{
 };
 use flatwire_flow::{prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
-use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
+use flatwire_model::timing::INGRESS_ALLOWANCE_NS;
 use flatwire_model::{
-    FlowState, Grant, NS_PER_MS, NS_PER_US, RelayId, Route, TokenBucket, assess_flow,
-    is_route_intact,
+    FlowState, Grant, NS_PER_MS, NS_PER_US, RelayId, Route, assess_flow, is_route_intact,
 };
 
 use super::ClaimKey;
 use super::copies::{SpareCopies, select_copies};
 use super::fallback::Fallback;
+use super::rate_limiter::RateLimiter;
 use super::route::{LocalFragment, LocalRoute};
 use super::summary::GrantSummary;
 use crate::context::Context;
@@ -25,9 +25,6 @@ use crate::receipt::Receipt;
 
 /// Allowance for a record to reach the pacer.
 const HANDOFF_NS: u64 = 250 * NS_PER_US;
-/// Extra policing tolerance for changes in the client's estimate of this relay's clock. The shaper
-/// keeps it out of the demand on the links.
-const CLOCK_TOLERANCE_NS: u64 = 5 * NS_PER_MS;
 /// The previous boot may have emptied a circuit's bucket, so a restart waits for its refill, up to this long.
 const MAX_REFILL_WAIT_NS: u64 = 750 * NS_PER_MS;
 /// Most time by which a record leaves ahead of its nominal arrival, if its flow has `is_lead_limited`.
@@ -51,10 +48,7 @@ pub(super) struct IngressFlow {
     pub ready_ns: u64,
     /// Whether `ready_ns` can precede `drained_ns`, which relies on [`MAX_LEAD_NS`] in the previous boot.
     is_lead_limited: bool,
-    /// Polices the sender's own timestamps, so that a stall of this relay rejects nothing.
-    pub policer: TokenBucket,
-    /// Makes the nominal arrivals conform to the booked demand, whatever the sender claims.
-    shaper: TokenBucket,
+    pub rate_limiter: RateLimiter,
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
     /// The advertised receivers that `routes` and `copies` reach, in order of preference.
@@ -68,8 +62,6 @@ pub(super) struct IngressFlow {
 impl IngressFlow {
     pub(crate) fn new(context: &Context, grant: Arc<Grant>) -> Self {
         let interval_ns = compute_policed_interval_ns(grant.spec.message_interval_ns);
-        let build_bucket =
-            |tolerance_ns| TokenBucket::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
         let refill_ns = interval_ns.saturating_mul(grant.spec.burst_messages.into());
         let max_wait_ns = if grant.flow.is_circuit() { MAX_REFILL_WAIT_NS } else { 0 };
         let restart_delay_ns = grant.bound_ns.max(refill_ns.min(max_wait_ns));
@@ -87,8 +79,7 @@ impl IngressFlow {
             drained_ns: add_boot_time(restart_delay_ns),
             ready_ns: add_boot_time(restart_delay_ns.min(ready_delay_ns)),
             is_lead_limited: conforming_delay_ns < restart_delay_ns,
-            policer: build_bucket(POLICING_TOLERANCE_NS + CLOCK_TOLERANCE_NS),
-            shaper: build_bucket(POLICING_TOLERANCE_NS),
+            rate_limiter: RateLimiter::new(grant.spec.burst_messages, interval_ns, grant.bound_ns),
             routes: Vec::new(),
             copies: SpareCopies::new(),
             receivers: Box::default(),
@@ -261,14 +252,19 @@ impl IngressFlow {
         local_fragments: &mut Vec<LocalFragment>,
     ) -> Result<u64, Rejection> {
         self.check_readiness(context, now_ns)?;
-        self.check_contract(now_ns, message)?;
+        self.check_message(now_ns, message)?;
+        // A pause's notice overstates its length, and a ping may have corrected the origin already.
+        let latest_origin_ns =
+            message.origin_ns + context.clock_pauses.get_lost_ns(message.origin_ns);
+        let arrival_ns = self.rate_limiter.admit_message(
+            context.pause_totals,
+            message.origin_ns..=latest_origin_ns.min(now_ns),
+            (message.origin_ns + INGRESS_ALLOWANCE_NS).max(now_ns + HANDOFF_NS),
+        );
+        let arrival_ns = arrival_ns.ok_or(Rejection::RateExceeded)?;
         for route in &self.routes {
             context.request_key(route.egress);
         }
-        self.policer.take_token(message.origin_ns);
-        let arrival_ns = self
-            .shaper
-            .take_token((message.origin_ns + INGRESS_ALLOWANCE_NS).max(now_ns + HANDOFF_NS));
         let release_ns = Some(arrival_ns.saturating_sub(MAX_LEAD_NS))
             .filter(|&release_ns| self.is_lead_limited && release_ns > now_ns);
         // The records of a path stay in order.
@@ -359,13 +355,11 @@ impl IngressFlow {
         }
     }
 
-    fn check_contract(&self, now_ns: u64, message: &Message) -> Result<(), Rejection> {
+    fn check_message(&self, now_ns: u64, message: &Message) -> Result<(), Rejection> {
         if message.payload.len() > self.summary.max_message_bytes {
             Err(Rejection::TooLarge)
         } else if message.origin_ns + self.summary.bound_ns <= now_ns {
             Err(Rejection::Expired)
-        } else if message.origin_ns < self.policer.get_conforming_ns() {
-            Err(Rejection::RateExceeded)
         } else {
             Ok(())
         }

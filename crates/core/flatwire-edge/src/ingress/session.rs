@@ -78,7 +78,7 @@ impl Ingress {
             let error_ns = legs.map(|leg| compute_age_error_ns(&context.network, leg)).max();
             let error_ns = error_ns.filter(|_| drained_ns > 0).unwrap_or(0);
             drained_ns = installed.drained_ns.max(drained_ns + error_ns);
-            bucket_full_ns = installed.policer.get_full_ns();
+            bucket_full_ns = installed.rate_limiter.compute_full_ns(context.pause_totals);
             context.request_keys(&installed.grant);
         }
         let status = self.compute_status(context, now_ns, key, &claim);

@@ -86,7 +86,9 @@ fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
 /// Notifies the edge of a pause that has just ended, as its pacer does.
 fn report_pause(harness: &mut Harness, relay: usize, pause_ms: u64) {
     let until_ns = harness.now_ns + harness.relays[relay].offset_ns + PAUSE_BACKLOG_NS;
-    let pause = ClockPause { until_ns, length_ns: pause_ms * NS_PER_MS };
+    // A round trip of 5 ms leaves that much unproven.
+    let proven_ns = pause_ms.saturating_sub(5) * NS_PER_MS;
+    let pause = ClockPause { until_ns, length_ns: pause_ms * NS_PER_MS, proven_ns };
     harness.relays[relay].edge.handle_clock_pause(pause);
 }
 
@@ -160,7 +162,6 @@ fn later_message_exposes_the_pause_of_a_remote_receiver_for_all_that_wait() {
 }
 
 #[test]
-#[should_panic(expected = "known issue P1")]
 fn clock_pause_of_the_ingress_rejects_no_message_within_the_rate() {
     let count_rate_rejections = |pause_ms: u64| {
         let mut harness = Harness::start(build_single_homed_grant());
@@ -188,6 +189,7 @@ fn clock_pause_of_the_ingress_rejects_no_message_within_the_rate() {
             .filter(|cause| **cause == Rejection::RateExceeded)
             .count()
     };
-    assert_eq!(count_rate_rejections(0), 0);
-    assert_eq!(count_rate_rejections(45), 0, "known issue P1");
+    for pause_ms in [0, 4, 20, 30, 45] {
+        assert_eq!(count_rate_rejections(pause_ms), 0, "pause_ms = {pause_ms}");
+    }
 }

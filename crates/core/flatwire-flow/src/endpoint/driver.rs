@@ -237,7 +237,7 @@ impl EndpointCore {
     /// Adds a pause of the client's clock to the ages of the messages that have arrived.
     fn age_waiting_messages(&mut self, now_ns: u64, length_ns: u64) {
         if let Some(receiver) = &mut self.receiver {
-            receiver.inbox.clock_pauses.add_pause(ClockPause { until_ns: now_ns, length_ns });
+            receiver.inbox.clock_pauses.add_pause(ClockPause::new(now_ns, length_ns));
         }
     }
 
