@@ -12,6 +12,18 @@
 
 **Cost.** On a congested or lossy path, an outcome can come up to 400 ms later.
 
-**Still open.** Receipts have no booking. A reverse path with less than about 20 B/s for each active flow still leaves messages `unconfirmed`; `plan` gives each direction far more.
-A booking would need receipts on fixed routes, and would refuse flows that stored ledgers hold.
-`admitted_flows_get_their_receipts_over_a_slow_reverse_path` is the expected failure: with 600 flows and 7.7 kB/s of cells on each reverse link, 6,411 of 7,200 delivered alarms end `unconfirmed`.
+## Booking
+
+**How it showed.** With 600 flows and 7.7 kB/s of cells on each reverse link, 6,411 of 7,200 delivered alarms still ended `unconfirmed`.
+
+**Fix.** The ledger books each route's receipts on the control route that the egress takes, with the router's own metric. The leader refuses a flow if receipts and peak rates exceed a link's payload rate,
+and names that link. Of the 600 flows, 202 are admitted, and all their messages are confirmed. No replica applies the test, so stored logs and flows keep their outcomes.
+
+**Tests.** `admitted_flows_get_their_receipts_over_a_slow_reverse_path`, which was the expected failure.
+
+**Cost.** One shortest-path search for each egress and network version, and a walk of the control route for each booking.
+
+**Rejected.** Booking the reverse of each route's own hops: receipts do not take that path. Booking within the control share alone would refuse flows on nearly idle links.
+
+**Still open.** Detours are not booked, a version is not refused for its receipts, and guaranteed records precede all but the control share. Closing those needs receipts as guaranteed records
+on routes of their own, which doubles every grant. `receipts_fit_the_reverse_path_that_remains_after_a_failure` is the expected failure.
