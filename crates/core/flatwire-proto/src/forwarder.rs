@@ -105,6 +105,8 @@ pub struct Forwarder {
     pause_backlog: PauseBacklog,
     /// False while a backlog may hide a pause. No record with an age then leaves the forwarder.
     is_clock_verified: bool,
+    /// Since when records wait for the links with a backlog to show the fall of another link.
+    fall_hold_start_ns: Option<u64>,
     /// The time of the latest [`Self::finish_read`].
     last_read_ns: u64,
     /// The next event, which precedes the queued ones.
@@ -133,6 +135,7 @@ impl Forwarder {
             reported_until_ns: 0,
             pause_backlog: PauseBacklog::default(),
             is_clock_verified: true,
+            fall_hold_start_ns: None,
             last_read_ns: now_ns,
             unreported_pause: None,
             route_source: RouteSource::Leader,
@@ -273,6 +276,7 @@ impl Forwarder {
         if length_ns <= if is_first_sign { MIN_PAUSE_NS } else { 0 } {
             return;
         }
+        self.pause_backlog.add_pause(length_ns);
         // The pause may have lasted until just before the next cell, which only that cell will show.
         let limits_ns = self.links.0.iter().flatten().filter_map(|link| {
             Some(link.get_offset_fall_ns(now_ns)? + link.get_schedules()[1].period_ns())
@@ -282,17 +286,29 @@ impl Forwarder {
         if is_first_sign {
             self.pause_window_end_ns = now_ns + PAUSE_BACKLOG_NS;
         }
-        let pause = ClockPause {
-            until_ns: now_ns + PAUSE_BACKLOG_NS,
-            length_ns: length_ns + margin_ns,
-            proven_ns: proven_ns.unwrap_or(0),
-        };
+        self.add_clock_pause(now_ns, length_ns, margin_ns, proven_ns.unwrap_or(0));
+    }
+
+    /// Takes `fall_ns` of each link's fall for a pause that may have lasted `margin_ns` longer.
+    fn add_clock_pause(&mut self, now_ns: u64, fall_ns: u64, margin_ns: u64, proven_ns: u64) {
+        let until_ns = now_ns + PAUSE_BACKLOG_NS;
+        let pause = ClockPause { until_ns, length_ns: fall_ns + margin_ns, proven_ns };
         for link in self.links.iter_links_mut() {
             link.queue.clock_pauses.add_pause(pause);
-            link.add_clock_pause(now_ns, length_ns);
+            link.add_clock_pause(now_ns, fall_ns);
         }
-        self.pause_backlog.add_pause(length_ns);
         self.report_pause(pause);
+    }
+
+    /// Ends a hold for `fall_ns` on a current link once it has lasted that long, by assuming the pause.
+    /// The links with a backlog may never decide, and a further wait would cost more than the age.
+    fn limit_fall_hold(&mut self, now_ns: u64, fall_ns: u64) {
+        if now_ns >= *self.fall_hold_start_ns.get_or_insert(now_ns) + fall_ns {
+            let periods_ns = self.iter_schedules().map(|[_, inbound]| inbound.period_ns());
+            let margin_ns = periods_ns.min().unwrap_or(0);
+            self.add_clock_pause(now_ns, fall_ns, margin_ns, 0);
+            (self.is_clock_verified, self.fall_hold_start_ns) = (true, None);
+        }
     }
 
     fn report_pause(&mut self, pause: ClockPause) {
@@ -315,7 +331,7 @@ impl Forwarder {
         let has_stalled = now_ns > self.last_read_ns + MIN_SOCKET_BUFFER_NS;
         self.last_read_ns = now_ns;
         let (mut has_backlog, mut may_hide_pause) = (false, false);
-        let (mut has_current_cell, mut has_current_fall) = (false, false);
+        let (mut has_current_cell, mut current_fall_ns) = (false, 0);
         for (index, link) in self.links.0.iter_mut().enumerate() {
             let Some(link) = link else { continue };
             link.finish_read(
@@ -326,11 +342,17 @@ impl Forwarder {
             may_hide_pause |= link.may_hide_pause();
             if link.has_current_cell(now_ns) {
                 has_current_cell = true;
-                has_current_fall |= link.get_offset_fall_ns(now_ns) > Some(MIN_PAUSE_NS);
+                current_fall_ns = current_fall_ns.max(link.get_offset_fall_ns(now_ns).unwrap_or(0));
             }
         }
         // A pause shows on every link, so the backlog of one link delays no flow of the others.
-        self.is_clock_verified = !may_hide_pause || has_current_cell && !has_current_fall;
+        self.is_clock_verified =
+            !may_hide_pause || has_current_cell && current_fall_ns <= MIN_PAUSE_NS;
+        if has_current_cell && !self.is_clock_verified {
+            self.limit_fall_hold(now_ns, current_fall_ns);
+        } else {
+            self.fall_hold_start_ns = None;
+        }
         if self.is_clock_verified {
             self.links.iter_links_mut().for_each(Link::confirm_clock);
         }

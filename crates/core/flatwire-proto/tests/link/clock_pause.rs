@@ -1,6 +1,5 @@
 //! Relays whose clock stops or runs wrong. The harness checks every reported age.
 
-use flatwire_model::timing::PAUSE_BACKLOG_NS;
 use flatwire_model::{PortIndex, Schedule};
 
 use crate::harness::{Harness, MS, create_line};
@@ -242,8 +241,7 @@ fn link_that_fails_after_its_backlog_holds_no_record_of_another() {
     }
 }
 
-#[test]
-fn false_pause_in_an_endless_backlog_holds_another_link_for_a_bounded_time() {
+fn connect_with_endless_backlog() -> Harness {
     let mut network = create_line(3, Schedule::default(), 100_000_000);
     network.links[0].schedules[0].cells_per_slot = 2;
     let mut harness = Harness::connect_network(network);
@@ -254,14 +252,31 @@ fn false_pause_in_an_endless_backlog_holds_another_link_for_a_bounded_time() {
     harness.run_for(50 * MS);
     harness.nodes[1].reads_only_at_slots = false;
     harness.run_for(50 * MS);
+    harness
+}
+
+#[test]
+fn false_pause_in_an_endless_backlog_holds_another_link_for_a_bounded_time() {
+    let mut harness = connect_with_endless_backlog();
     for neighbor in [0, 2] {
         harness.get_channel(neighbor, 1).extra_latency_ns = -2 * MS as i64;
     }
     let bound_ns = harness.send_stream(&[2, 1], 0..200, MS);
     assert!(!harness.nodes[1].backlog.is_empty());
     let ages_ns = harness.nodes[1].deliveries.iter().map(|delivery| delivery.true_age_ns);
-    assert!(ages_ns.clone().max() <= Some(PAUSE_BACKLOG_NS + bound_ns), "{:?}", ages_ns.max());
-    harness.assert_delivered(1, 200, PAUSE_BACKLOG_NS + bound_ns);
+    assert!(ages_ns.clone().max() <= Some(bound_ns + 2 * MS), "{:?}", ages_ns.max());
+    harness.assert_delivered(1, 200, 32 * MS);
+}
+
+#[test]
+fn real_pause_in_an_endless_backlog_hides_no_age_on_another_link() {
+    for pause_ns in [MS, 2 * MS, 3 * MS] {
+        let mut harness = connect_with_endless_backlog();
+        harness.send_stream(&[2, 1], 0..100, MS / 8);
+        harness.pause_with_clock(1, pause_ns);
+        harness.send_stream(&[2, 1], 100..200, MS);
+        harness.assert_delivered(1, 200, u64::MAX);
+    }
 }
 
 #[test]
