@@ -120,18 +120,24 @@ fn second_stall_as_long_as_the_pause_of_the_ingress_is_not_hidden() {
     }
 }
 
+/// The receiver takes no message yet.
+fn start_with_receiver_on_relay_host() -> Harness {
+    let grant = build_grant("source", vec![("local_sink", vec![build_route(&[&[0]])])]);
+    let mut harness = Harness::start(grant);
+    // This receiver reads the relay's clock. No clock advances during the pause.
+    harness.clients[RECEIVER].start_ns = harness.relays[0].offset_ns.wrapping_neg();
+    harness.disconnect(RECEIVER, 0);
+    harness.reconnect(RECEIVER, 0);
+    harness.run_ms(2_000);
+    harness.clients[RECEIVER].is_taking = false;
+    harness
+}
+
 #[test]
 fn message_that_waited_on_the_paused_host_of_its_receiver_is_not_delivered() {
     // The message waits in the client library, or at the egress for a reconnection.
     for is_connected in [true, false] {
-        let grant = build_grant("source", vec![("local_sink", vec![build_route(&[&[0]])])]);
-        let mut harness = Harness::start(grant);
-        // This receiver reads the relay's clock. No clock advances during the pause.
-        harness.clients[RECEIVER].start_ns = harness.relays[0].offset_ns.wrapping_neg();
-        harness.disconnect(RECEIVER, 0);
-        harness.reconnect(RECEIVER, 0);
-        harness.run_ms(2_000);
-        harness.clients[RECEIVER].is_taking = false;
+        let mut harness = start_with_receiver_on_relay_host();
         if !is_connected {
             harness.disconnect(RECEIVER, 0);
         }
@@ -192,4 +198,20 @@ fn clock_pause_of_the_ingress_rejects_no_message_within_the_rate() {
     for pause_ms in [0, 4, 20, 30, 45] {
         assert_eq!(count_rate_rejections(pause_ms), 0, "pause_ms = {pause_ms}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue K1")]
+fn message_that_is_taken_before_the_notice_of_a_pause_is_not_stale() {
+    let mut harness = start_with_receiver_on_relay_host();
+    harness.send(SENDER, "stale").unwrap();
+    harness.run_ms(2);
+    // The host is paused here for 1 s, and its application runs before its relay.
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_ms(1);
+    report_pause(&mut harness, 0, 1_000);
+    harness.run_ms(100);
+    let payloads = send_fresh_message(&mut harness);
+    assert!(payloads.contains(&"fresh".into()));
+    assert_eq!(payloads, ["fresh"], "known issue K1");
 }
