@@ -59,6 +59,11 @@ fn estimate_fill_ns(schedule: Schedule) -> u64 {
     LINK_COST_NS + schedule.slot_bytes() * FILL_KIB_COST_NS / 1_024
 }
 
+/// Returns the part of an upper estimate that covers full cells on a host at its usual speed.
+fn to_usual_cost_ns(estimate_ns: u64) -> u64 {
+    estimate_ns * 3 / 5
+}
+
 fn estimate_send_ns(schedule: Schedule) -> u64 {
     SEND_CALL_COST_NS + u64::from(schedule.cells_per_slot) * SEND_CELL_COST_NS
 }
@@ -127,16 +132,21 @@ impl Window {
         let guard_ns = fill_ns + read_ns / 4;
 
         let free_ns = (MAX_BUSY_FRACTION * period_ns as f64 - mean_send_ns as f64).max(0.0);
-        let guard_ns = guard_ns.min((MAX_GUARD_SHARE * free_ns) as u64);
+        // The read and the fill are work, so a lead or guard that is too short for them would only let
+        // the load delay the release. If even that work does not fit, they lack equal shares.
+        let work_ns = ((MAX_WORK_FRACTION * period_ns as f64) as u64).saturating_sub(mean_send_ns);
+        let least_guard_ns = to_usual_cost_ns(fill_ns).min(work_ns * fill_ns / (fill_ns + read_ns));
+        let guard_ns = guard_ns
+            .min((MAX_GUARD_SHARE * free_ns) as u64)
+            .max(least_guard_ns)
+            .min(MAX_RELEASE_DELAY_NS.saturating_sub(send_ns));
         let padding_ns = WAKE_LATENCY_NS + LEAD_RANGE_NS * 3 / 5 + read_ns + mean_waits_ns;
-        let work_scale = ((free_ns - guard_ns as f64) / padding_ns as f64).min(1.0);
+        let work_scale = ((free_ns - guard_ns as f64) / padding_ns as f64).clamp(0.0, 1.0);
         let scale_work = |time_ns: u64| (time_ns as f64 * work_scale) as u64;
         let shift_range_ns = SHIFT_RANGE_NS.min(period_ns / 4);
         let dither_range_ns = DITHER_RANGE_NS.min(period_ns / 10);
-        // The read is work, so a lead that is too short for it would only delay the release.
-        let spare_ns =
-            ((MAX_WORK_FRACTION * period_ns as f64) as u64).saturating_sub(mean_send_ns + guard_ns);
-        let least_lead_ns = (read_ns * 3 / 5).min(spare_ns);
+        let spare_ns = work_ns.saturating_sub(guard_ns);
+        let least_lead_ns = to_usual_cost_ns(read_ns).min(spare_ns);
         let lead_ns = scale_work(WAKE_LATENCY_NS + read_ns).max(least_lead_ns);
         // The gaps of one window are rarely all in the tail, so one tail is allowed for.
         let gap_count = schedules.len() as u64 + MAX_DELAY_FACTOR - 1;

@@ -21,8 +21,6 @@ const SLOW_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 5_000, cells
 /// The time to fill one cell.
 const EMPTY_CELL_NS: u64 = 300;
 const FULL_CELL_NS: u64 = 600;
-/// The send calls of [`SHORT_SLOTS`] leave time for a guard of only this much for each cell.
-const SHORT_SLOT_PADDED_CELL_NS: u64 = 400;
 /// The time of a send call, and of each cell in it.
 const SEND_CALL_NS: u64 = 6_000;
 const SEND_CELL_NS: u64 = 900;
@@ -54,9 +52,13 @@ fn create_network(schedule: Schedule, link_count: usize) -> Network {
 }
 
 fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
-    let (network, hub) = (create_network(schedule, LINK_COUNT), RelayId(0));
+    create_worker_with_links(schedule, LINK_COUNT, sink)
+}
+
+fn create_worker_with_links(schedule: Schedule, link_count: usize, sink: &UdpSocket) -> Worker {
+    let (network, hub) = (create_network(schedule, link_count), RelayId(0));
     let create_port = |index| Port::new(PortIndex::from_index(index), bind_socket(sink));
-    let ports = Vec::from_iter((0..LINK_COUNT).map(create_port));
+    let ports = Vec::from_iter((0..link_count).map(create_port));
     let channels = Channels {
         commands: RingBuffer::new(1).1,
         events: RingBuffer::new(1).0,
@@ -92,10 +94,20 @@ fn simulate_step(worker: &mut Worker, fill_cell_ns: u64, calls: &mut Vec<SendCal
 
 /// Returns the send calls of a relay that has one of `stalls_us` in each [`STALL_INTERVAL_NS`].
 fn simulate_relay(schedule: Schedule, fill_cell_ns: u64, stalls_us: &[u64]) -> Vec<SendCall> {
+    simulate_links(schedule, LINK_COUNT, fill_cell_ns, stalls_us)
+}
+
+fn simulate_links(
+    schedule: Schedule,
+    link_count: usize,
+    fill_cell_ns: u64,
+    stalls_us: &[u64],
+) -> Vec<SendCall> {
     let simulate = || {
         advance_time(NS_PER_S);
         let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let (mut worker, mut calls) = (create_worker(schedule, &sink), Vec::new());
+        let (mut worker, mut calls) =
+            (create_worker_with_links(schedule, link_count, &sink), Vec::new());
         for stall_us in [0].iter().chain(stalls_us) {
             let end_ns = worker.clock.now_ns() + STALL_INTERVAL_NS;
             advance_time(stall_us * NS_PER_US);
@@ -115,12 +127,8 @@ fn count_late_calls(calls: &[SendCall]) -> u64 {
 
 #[test]
 fn send_times_after_stalls_are_the_same_for_empty_and_full_cells() {
-    for (schedule, full_cell_ns) in [
-        (Schedule::default(), FULL_CELL_NS),
-        (LONG_SLOTS, FULL_CELL_NS),
-        (SHORT_SLOTS, SHORT_SLOT_PADDED_CELL_NS),
-    ] {
-        let [empty, full] = [EMPTY_CELL_NS, full_cell_ns]
+    for schedule in [Schedule::default(), LONG_SLOTS, SHORT_SLOTS] {
+        let [empty, full] = [EMPTY_CELL_NS, FULL_CELL_NS]
             .map(|cell_ns| simulate_relay(schedule, cell_ns, &[200, 700, 1_500, 5_000]));
         assert_eq!(count_late_calls(&empty), count_late_calls(&full), "{schedule:?}");
         assert!(empty == full, "the send times differ for {schedule:?}");
@@ -291,10 +299,30 @@ fn memory_of_new_links_is_reserved_in_a_sleep_and_not_in_a_window() {
 #[test]
 #[should_panic(expected = "known issue K19")]
 fn send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard() {
+    // In a slow phase of its host, a fill takes twice as long.
     let [empty, full] =
-        [EMPTY_CELL_NS, FULL_CELL_NS].map(|cell_ns| simulate_relay(SHORT_SLOTS, cell_ns, &[0]));
+        [EMPTY_CELL_NS, FULL_CELL_NS].map(|cell_ns| simulate_relay(SHORT_SLOTS, 2 * cell_ns, &[0]));
     assert!(empty.len() > 1_000);
     assert!(empty == full, "known issue K19");
+}
+
+#[test]
+fn guard_of_large_slots_makes_no_cell_late() {
+    let schedule = Schedule { cell_bytes: 1_472, period_us: 4_000, cells_per_slot: 40 };
+    let [empty, full] =
+        [EMPTY_CELL_NS, FULL_CELL_NS].map(|cell_ns| simulate_relay(schedule, cell_ns, &[0; 3]));
+    assert!(full.len() > 300 && empty == full);
+    assert_eq!(count_late_calls(&full), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue K20")]
+fn no_cell_is_late_if_the_slots_of_all_links_take_over_one_millisecond() {
+    // 96,000 cells a second.
+    let schedule = Schedule { cell_bytes: 512, period_us: 8_000, cells_per_slot: 64 };
+    let calls = simulate_links(schedule, 12, FULL_CELL_NS, &[0]);
+    assert!(calls.len() > 100);
+    assert_eq!(count_late_calls(&calls), 0, "known issue K20");
 }
 
 #[test]
