@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use nalgebra::{Cholesky, DMatrix, DVector, Dyn};
 
-use crate::dataset::Dataset;
+use crate::dataset::{Dataset, iter_row_labels};
 use crate::statistics::compute_auc;
 
 const FOLD_COUNT: usize = 5;
@@ -102,7 +102,7 @@ impl Detectors {
             self.compute_covariances(block_labels, &(0..0)).component_div(&self.feature_scales);
         let [ridge_auc, feature_auc] = scores
             .each_ref()
-            .map(|scores| compute_auc(scores, self.dataset.iter_row_labels(block_labels)));
+            .map(|scores| compute_auc(scores, iter_row_labels(&self.dataset.block_rows, block_labels)));
         Evaluation {
             scores,
             best_feature_index: correlations.iamax(),

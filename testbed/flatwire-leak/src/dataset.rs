@@ -85,15 +85,9 @@ impl Dataset {
             block_rows,
         })
     }
+}
 
-    /// Repeats each block's label for each of its rows.
-    pub(crate) fn iter_row_labels<'a>(
-        &'a self,
-        block_labels: &'a [bool],
-    ) -> impl Iterator<Item = bool> + 'a {
-        self.block_rows
-            .iter()
-            .zip(block_labels)
-            .flat_map(|(rows, &label)| rows.clone().map(move |_| label))
-    }
+/// Repeats each block's label for each of its rows.
+pub(crate) fn iter_row_labels(block_rows: &[Range<usize>], block_labels: &[bool]) -> impl Iterator<Item = bool> {
+    block_rows.iter().zip(block_labels).flat_map(|(rows, &label)| rows.clone().map(move |_| label))
 }

@@ -8,6 +8,7 @@
 
 mod classifier;
 mod dataset;
+mod delay_runs;
 mod features;
 mod late_cells;
 mod permutation;

@@ -1,5 +1,7 @@
 //! The block permutation test, corrected for multiple comparisons.
 
+use std::ops::Range;
+
 use flatwire_audit::capture::Window;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -7,7 +9,8 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::classifier::{DETECTOR_COUNT, Detectors};
-use crate::dataset::{Dataset, split_block};
+use crate::dataset::{Dataset, iter_row_labels, split_block};
+use crate::delay_runs::{FEATURE_NAME, score_delay_runs};
 use crate::late_cells::run_late_cell_test;
 use crate::report::{Auc, LeakReport, LeakVerdict, LinkResult};
 use crate::statistics::{compute_auc, compute_z_scores};
@@ -61,12 +64,12 @@ pub(crate) fn select_blocks(
 }
 
 /// Returns the AUC of `scores` with a 95% interval from resampling whole blocks.
-fn estimate_auc(dataset: &Dataset, scores: &[f64], block_labels: &[bool]) -> Auc {
+fn estimate_auc(block_rows: &[Range<usize>], scores: &[f64], block_labels: &[bool]) -> Auc {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let draw_sample = |_| {
         let blocks = (0..block_labels.len()).map(|_| random.random_range(0..block_labels.len()));
         let rows = blocks.flat_map(|block| {
-            dataset.block_rows[block].clone().map(move |row| (scores[row], block_labels[block]))
+            block_rows[block].clone().map(move |row| (scores[row], block_labels[block]))
         });
         let (scores, labels): (Vec<f64>, Vec<bool>) = rows.unzip();
         compute_auc(&scores, labels.into_iter())
@@ -75,7 +78,7 @@ fn estimate_auc(dataset: &Dataset, scores: &[f64], block_labels: &[bool]) -> Auc
     samples.sort_unstable_by(f64::total_cmp);
     let tail_count = BOOTSTRAP_SAMPLE_COUNT / 40;
     Auc {
-        value: compute_auc(scores, dataset.iter_row_labels(block_labels)),
+        value: compute_auc(scores, iter_row_labels(block_rows, block_labels)),
         low: samples[tail_count],
         high: samples[BOOTSTRAP_SAMPLE_COUNT - 1 - tail_count],
     }
@@ -111,9 +114,10 @@ fn test_link(
 
     let labels = select_labels(0);
     let evaluation = detectors.evaluate_labels(&labels);
-    let [auc, single_feature_auc] =
-        evaluation.scores.map(|scores| estimate_auc(&detectors.dataset, &scores, &labels));
-    let result = LinkResult {
+    let [auc, single_feature_auc] = evaluation
+        .scores
+        .map(|scores| estimate_auc(&detectors.dataset.block_rows, &scores, &labels));
+    let mut result = LinkResult {
         link: trace.name.clone(),
         window_s: window_ns as f64 / 1e9,
         block_count: labels.len(),
@@ -123,7 +127,20 @@ fn test_link(
         z_score: z_scores[0],
         corrected_p_value: 1.0,
     };
-    Some((result, z_scores))
+    // The run detector scores whole blocks, so it is tested with only one window length.
+    if window_ns != WINDOW_LENGTHS_NS[0] {
+        return Some((result, z_scores));
+    }
+    let run_scores = score_delay_runs(trace, &selected_blocks);
+    let run_aucs = (0..LABELLING_COUNT)
+        .map(|index| compute_auc(&run_scores, select_labels(index).into_iter()));
+    let run_z_scores = compute_z_scores(&Vec::from_iter(run_aucs));
+    if run_z_scores[0] > result.z_score {
+        let block_rows = Vec::from_iter((0..labels.len()).map(|index| index..index + 1));
+        result.single_feature_auc = estimate_auc(&block_rows, &run_scores, &labels);
+        (result.best_feature, result.z_score) = (FEATURE_NAME.to_owned(), run_z_scores[0]);
+    }
+    Some((result, compute_maxima([z_scores, run_z_scores].into_iter())))
 }
 
 /// Returns the element-wise maximum of `series`, each of which has a value per labelling.

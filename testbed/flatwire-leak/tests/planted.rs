@@ -123,6 +123,36 @@ fn detects_rare_stalls_that_are_shorter_than_frequent_decoys() {
 }
 
 #[test]
+fn detects_one_short_run_of_delayed_slots_among_longer_host_stalls() {
+    const BLOCK_SLOT_COUNT: u64 = 6 * BLOCK_NS / SCHEDULE.period_ns;
+    let blocks = Vec::from_iter(create_blocks(60, 1).into_iter().map(|block| Window {
+        start_ns: 6 * block.start_ns,
+        end_ns: 6 * block.end_ns,
+        ..block
+    }));
+    let short_blocks = Vec::from_iter(blocks.iter().flat_map(|&block| [block; 6]));
+    let (mut burst_index, mut stall_ns) = (0, 0_u64);
+    let trace = create_trace("a__b", &short_blocks, 2, |cells, is_storm, random| {
+        let slot_index = cells[0].cell_index / 2 % BLOCK_SLOT_COUNT;
+        if slot_index == 0 {
+            burst_index = random.random_range(0..BLOCK_SLOT_COUNT - 14);
+        }
+        let is_delayed = is_storm && (burst_index..burst_index + 14).contains(&slot_index);
+        stall_ns = stall_ns.saturating_sub(SCHEDULE.period_ns / 2);
+        if random.random_bool(0.004) {
+            stall_ns += random.random_range(0..10_000_000);
+        }
+        delay_slot(
+            cells,
+            stall_ns + random.random_range(0..200_000) + u64::from(is_delayed) * 90_000,
+        );
+    });
+    let report = run_leak_test(&[trace], &blocks);
+    assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
+    assert_eq!(report.results[0].best_feature, "delay_run", "{report}");
+}
+
+#[test]
 fn detects_a_send_call_that_waits_for_another_link() {
     let blocks = create_blocks(60, 1);
     let traces = [0, 1].map(|index| {
