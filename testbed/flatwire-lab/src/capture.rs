@@ -15,6 +15,7 @@ use pcap_file::pcap::{PcapHeader, PcapPacket, PcapTsResolution, PcapWriter};
 use socket2::Socket;
 
 use crate::cores::{ThreadRole, configure_thread};
+use crate::line::LineSpacer;
 use crate::receive::{RECEIVE_BUFFER_BYTES, Received, receive_packet};
 use crate::threads::{StopFlag, ThreadGroup};
 use crate::wiring::derive_mac_address;
@@ -44,7 +45,8 @@ impl DatagramTap {
 pub(crate) enum CaptureSource {
     /// A packet socket on the far end of the sender's veth pair.
     Interface(Socket),
-    /// The emulator's UDP socket. The headers are synthesized from `addresses`.
+    /// The emulator's UDP socket. The headers are synthesized from `addresses`, and the spacing from
+    /// the link's capacity.
     Emulator { batches: mpsc::Receiver<DatagramBatch>, addresses: [SocketAddrV4; 2] },
 }
 
@@ -70,9 +72,10 @@ impl Captures {
             ensure!(!name.contains('/'), "cannot capture {name}: a file name cannot contain '/'");
             let path = directory.join(name.replace('>', "__") + ".pcap");
             let (writer, cores) = (create_writer(&path, snapshot_bytes)?, cores.to_vec());
+            let line = LineSpacer::new(network.get_link(direction).capacity_bps);
             threads.spawn_thread("capture", move |stop_flag| {
                 configure_thread(ThreadRole::Ordinary, &cores);
-                write_capture(writer, &source, &stop_flag)
+                write_capture(writer, &source, line, &stop_flag)
                     .with_context(|| path.display().to_string())
             })?;
         }
@@ -101,6 +104,7 @@ pub(crate) fn create_writer(path: &Path, snapshot_bytes: u16) -> anyhow::Result<
 fn write_capture(
     mut writer: Writer,
     source: &CaptureSource,
+    mut line: LineSpacer,
     stop_flag: &StopFlag,
 ) -> anyhow::Result<()> {
     let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
@@ -123,9 +127,9 @@ fn write_capture(
                 }
             }
             CaptureSource::Emulator { batches, addresses } => {
-                batches
-                    .try_iter()
-                    .try_for_each(|batch| write_datagrams(&mut writer, &batch, *addresses))?;
+                batches.try_iter().try_for_each(|batch| {
+                    write_datagrams(&mut writer, &batch, &mut line, *addresses)
+                })?;
             }
         }
         // If this process is killed, cells in the buffer would be missing as if never sent.
@@ -137,6 +141,7 @@ fn write_capture(
 fn write_datagrams(
     writer: &mut Writer,
     batch: &DatagramBatch,
+    line: &mut LineSpacer,
     [source, destination]: [SocketAddrV4; 2],
 ) -> anyhow::Result<()> {
     const TIME_TO_LIVE: u8 = 64;
@@ -147,7 +152,12 @@ fn write_datagrams(
             .ipv4(source.ip().octets(), destination.ip().octets(), TIME_TO_LIVE)
             .udp(source.port(), destination.port())
             .write(&mut frame, payload)?;
-        write_frame(writer, batch.timestamp_ns, frame.len(), &frame)?;
+        write_frame(
+            writer,
+            line.add_packet(batch.timestamp_ns, payload.len()),
+            frame.len(),
+            &frame,
+        )?;
     }
     Ok(())
 }

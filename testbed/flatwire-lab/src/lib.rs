@@ -30,6 +30,7 @@ mod cluster;
 mod cores;
 mod emulator;
 mod ladder;
+mod line;
 mod load;
 pub mod multihost;
 mod options;

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
-use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US, PACKET_OVERHEAD_BYTES};
+use flatwire_model::{NS_PER_MS, NS_PER_US};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+
+use crate::line::compute_serialization_ns;
 
 /// Release times are rounded up to this grid, so that one wake-up serves many directions. It does
 /// not divide a slot period, so the rounding varies and the least delay equals the latency.
@@ -75,9 +77,8 @@ impl DelayQueue {
             return;
         }
         let is_rounded = arrival_ns < self.busy_until_ns + MIN_UNROUNDED_GAP_NS;
-        let wire_bits = (packet.len() as u64 + PACKET_OVERHEAD_BYTES) * 8;
-        self.busy_until_ns =
-            self.busy_until_ns.max(arrival_ns) + wire_bits * NS_PER_S / capacity_bps;
+        self.busy_until_ns = self.busy_until_ns.max(arrival_ns)
+            + compute_serialization_ns(packet.len(), capacity_bps);
         if is_cut || self.rng.random_bool(loss_rate) {
             return;
         }
@@ -115,6 +116,8 @@ impl DelayQueue {
 
 #[cfg(test)]
 mod tests {
+    use flatwire_model::NS_PER_S;
+
     use super::*;
 
     const PACKET: [u8; 434] = [7; 434];

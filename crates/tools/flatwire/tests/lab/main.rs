@@ -3,5 +3,6 @@
 mod commands;
 mod concurrency;
 mod faults;
+mod line_rate;
 mod load;
 mod multihost;
