@@ -100,9 +100,9 @@ impl Detectors {
         }
         let correlations =
             self.compute_covariances(block_labels, &(0..0)).component_div(&self.feature_scales);
-        let [ridge_auc, feature_auc] = scores
-            .each_ref()
-            .map(|scores| compute_auc(scores, iter_row_labels(&self.dataset.block_rows, block_labels)));
+        let [ridge_auc, feature_auc] = scores.each_ref().map(|scores| {
+            compute_auc(scores, iter_row_labels(&self.dataset.block_rows, block_labels))
+        });
         Evaluation {
             scores,
             best_feature_index: correlations.iamax(),

@@ -88,6 +88,9 @@ impl Dataset {
 }
 
 /// Repeats each block's label for each of its rows.
-pub(crate) fn iter_row_labels(block_rows: &[Range<usize>], block_labels: &[bool]) -> impl Iterator<Item = bool> {
+pub(crate) fn iter_row_labels(
+    block_rows: &[Range<usize>],
+    block_labels: &[bool],
+) -> impl Iterator<Item = bool> {
     block_rows.iter().zip(block_labels).flat_map(|(rows, &label)| rows.clone().map(move |_| label))
 }

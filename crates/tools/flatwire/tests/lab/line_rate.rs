@@ -38,7 +38,8 @@ fn check_spacing(network: &str) {
         .output()
         .unwrap();
     assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
-    let (capture, _) = read_capture(File::open(output_directory.join("a0__a1.pcap")).unwrap()).unwrap();
+    let (capture, _) =
+        read_capture(File::open(output_directory.join("captures/a0__a1.pcap")).unwrap()).unwrap();
     let mut gaps_ns =
         Vec::from_iter(capture.cells.windows(2).map(|pair| pair[1].time_ns - pair[0].time_ns));
     gaps_ns.sort_unstable();
