@@ -13,25 +13,46 @@ use crate::trace::Trace;
 pub(crate) const FEATURE_NAME: &str = "delay_run";
 /// A slot is compared with the median of this many slots on each side, which cancels slow wander.
 const BASELINE_SLOT_COUNT: usize = 64;
-const RUN_SLOT_COUNTS: [usize; 4] = [4, 8, 16, 32];
+/// Its score is compared with the mean of this many on each side, which cancels a host's noisy phases.
+const CONTRAST_SLOT_COUNT: usize = 32;
+/// Gives most of the weight to the most delayed quarter of the slots.
+const RANK_EXPONENT: i32 = 4;
+const RUN_SLOT_COUNTS: [usize; 5] = [6, 8, 11, 16, 22];
 
-/// Returns the time of each slot and the squared rank of its delay. A late slot gets the median
+/// Subtracts from each of `values` the baseline of those within `radius` indices of it.
+fn subtract_baselines(
+    values: &[f64],
+    radius: usize,
+    compute_baseline: fn(&[f64]) -> f64,
+) -> Vec<f64> {
+    let differences = values.par_iter().enumerate().map(|(index, value)| {
+        let end_index = values.len().min(index + radius + 1);
+        value - compute_baseline(&values[index.saturating_sub(radius)..end_index])
+    });
+    differences.collect()
+}
+
+/// Returns the time of each slot and a score for the rank of its delay. A late slot gets the median
 /// rank: nearly all are the host's, and the late-cell test counts them.
 fn score_slots(trace: &Trace) -> (Vec<u64>, Vec<f64>) {
     let mut slots = Vec::from_iter(trace.cells.iter().zip(&trace.residuals_ns));
     slots.dedup_by_key(|(cell, _)| cell.cell_index / trace.schedule.cells_per_slot);
     let (times_ns, residuals_ns): (Vec<u64>, Vec<f64>) =
         slots.into_iter().map(|(cell, residual_ns)| (cell.time_ns, residual_ns)).unzip();
-    let compute_delay_ns = |index: usize| {
-        let end_index = residuals_ns.len().min(index + BASELINE_SLOT_COUNT + 1);
-        let baseline_ns = &residuals_ns[index.saturating_sub(BASELINE_SLOT_COUNT)..end_index];
-        residuals_ns[index] - compute_median(baseline_ns.iter().copied())
-    };
-    let delays_ns: Vec<f64> = (0..times_ns.len()).into_par_iter().map(compute_delay_ns).collect();
-    let scores = compute_ranks(&delays_ns).into_iter().zip(delays_ns).map(|(rank, delay_ns)| {
-        if delay_ns > MAX_SCHEDULE_ERROR_NS as f64 { 0.5 } else { rank }.powi(2)
+    let delays_ns = subtract_baselines(&residuals_ns, BASELINE_SLOT_COUNT, |values| {
+        compute_median(values.iter().copied())
     });
-    (times_ns, scores.collect())
+    let scores = Vec::from_iter(compute_ranks(&delays_ns).into_iter().zip(delays_ns).map(
+        |(rank, delay_ns)| {
+            if delay_ns > MAX_SCHEDULE_ERROR_NS as f64 { 0.5 } else { rank }.powi(RANK_EXPONENT)
+        },
+    ));
+    (
+        times_ns,
+        subtract_baselines(&scores, CONTRAST_SLOT_COUNT, |values| {
+            compute_mean(values.iter().copied())
+        }),
+    )
 }
 
 /// Returns a score for each of `blocks`: the rank of its most delayed run, summed over the run lengths.
@@ -42,7 +63,7 @@ pub(crate) fn score_delay_runs(trace: &Trace, blocks: &[Window]) -> Vec<f64> {
         let maxima = blocks.iter().map(|block| {
             let scores = &slot_scores[count_before(block.start_ns)..count_before(block.end_ns)];
             let means = scores.windows(slot_count).map(|run| compute_mean(run.iter().copied()));
-            means.fold(0.0, f64::max)
+            means.fold(f64::MIN, f64::max)
         });
         compute_ranks(&Vec::from_iter(maxima))
     });
