@@ -124,7 +124,7 @@ fn start_driver(
     let pacer = Pacer::start(config, &network, relay, &clock)?;
     // Threads that start after the pacer inherit `pacer.other_cores`.
     let (entries, event_writer) = start_writer(&config.node.state_directory, &network)?;
-    let recorder = Recorder::new(entries, network.clone());
+    let recorder = Recorder::new(entries, relay, network.clone());
     let core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
     tracing::info!(name, network_version = version, "relay started");
     let driver =
@@ -140,6 +140,7 @@ async fn start_tasks(
     tasks.spawn(serve_peer_requests(driver.clone()));
     tasks.spawn(run_core(driver.clone()));
     tasks.spawn(run_periodic_work(driver.clone()));
+    tasks.spawn(run_recorder_ticks(driver.clone()));
     if let Some(path) = &config.api.planner_socket {
         tasks.spawn(serve_planners(bind_unix_listener(path)?, driver.clone()));
     }
@@ -190,5 +191,13 @@ async fn run_periodic_work(driver: SharedDriver) -> anyhow::Result<()> {
             driver.recorder.expire_trips(driver.clock.now_ns(), driver.core.get_down_links());
         });
         sleep(STATISTICS_INTERVAL).await;
+    }
+}
+
+async fn run_recorder_ticks(driver: SharedDriver) -> anyhow::Result<()> {
+    let clock = driver.lock().clock.clone();
+    loop {
+        driver.lock().recorder.handle_tick(clock.now_ns());
+        sleep(Recorder::TICK_INTERVAL).await;
     }
 }

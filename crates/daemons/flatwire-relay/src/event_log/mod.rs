@@ -5,6 +5,7 @@ mod entry;
 mod lines;
 mod query;
 mod recent_failures;
+mod recorded_legs;
 mod recorder;
 mod run_marker;
 mod segments;

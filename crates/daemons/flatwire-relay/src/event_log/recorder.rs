@@ -3,29 +3,33 @@
 mod egress;
 mod ingress;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use flatwire_control::messages::Instruction;
 use flatwire_flow::api::{ClientRequest, FlowOperation, OperationReply, RelayEvent, RequestId};
 use flatwire_management::{FailedFlow, TripCounters};
 use flatwire_model::{
-    EndpointId, FlowClass, FlowId, Grant, LinkId, MAX_NAME_BYTES, NS_PER_S, Network,
+    EndpointId, FlowClass, FlowId, Grant, LinkId, MAX_NAME_BYTES, NS_PER_S, Network, RelayId,
 };
 use flatwire_node::ConnectionId;
 use jiff::Timestamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::ingress::{SentKey, SentTrip};
+use self::ingress::SentTrip;
 use super::early_acknowledgements::EarlyAcknowledgements;
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::recent_failures::{Failure, RecentFailures};
+use super::recorded_legs::{RecordedLegs, SentKey};
 use super::trip::{FailureCause, Trip};
 use super::writer::EntryQueue;
 
 /// How long after its bound a trip waits for its outcome.
 const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;
+/// The calls of `handle_tick` in [`OUTCOME_TIMEOUT_NS`].
+const TIMEOUT_TICK_COUNT: usize = 10;
 /// Most rejections of one flow between two calls of `expire_trips`, so a flood cannot fill the record.
 const MAX_REJECTION_COUNT: u32 = 16;
 const MAX_DETAIL_BYTES: usize = 1_024;
@@ -41,6 +45,8 @@ struct PendingTrip {
 
 struct Client {
     endpoint: EndpointId,
+    /// Whether the client sends `ReportOutcome`, as every library that confirms pauses does.
+    reports_outcomes: bool,
     /// The flow name of each unanswered `Open`.
     opens: BTreeMap<RequestId, String>,
 }
@@ -48,12 +54,14 @@ struct Client {
 pub(crate) struct Recorder {
     pub(crate) trip_counters: TripCounters,
     queue: EntryQueue,
+    relay: RelayId,
     network: Arc<Network>,
     grants: FxHashMap<FlowId, Arc<Grant>>,
     /// Spares the messages of other classes a lookup in `grants`.
     trip_flows: FxHashSet<FlowId>,
     clients: FxHashMap<ConnectionId, Client>,
     sent_trips: BTreeMap<SentKey, SentTrip>,
+    recorded_legs: RecordedLegs,
     received_trips: BTreeMap<TripKey, PendingTrip>,
     /// Includes the flows in `received_trips`.
     received_trip_flows: FxHashSet<FlowId>,
@@ -66,18 +74,26 @@ pub(crate) struct Recorder {
     /// The trips that the core has not answered yet, with their sequence numbers.
     submitted_trips: BTreeMap<(FlowId, u64), Arc<Trip>>,
     recent_failures: RecentFailures,
+    /// The times of the latest [`TIMEOUT_TICK_COUNT`] ticks.
+    tick_times_ns: VecDeque<u64>,
 }
 
 impl Recorder {
-    pub(crate) fn new(queue: EntryQueue, network: Arc<Network>) -> Self {
+    /// The interval between two calls of [`Self::handle_tick`].
+    pub(crate) const TICK_INTERVAL: Duration =
+        Duration::from_nanos(OUTCOME_TIMEOUT_NS / TIMEOUT_TICK_COUNT as u64);
+
+    pub(crate) fn new(queue: EntryQueue, relay: RelayId, network: Arc<Network>) -> Self {
         let recorder = Self {
             trip_counters: TripCounters::default(),
             queue,
+            relay,
             network,
             grants: FxHashMap::default(),
             trip_flows: FxHashSet::default(),
             clients: FxHashMap::default(),
             sent_trips: BTreeMap::new(),
+            recorded_legs: RecordedLegs::default(),
             received_trips: BTreeMap::new(),
             received_trip_flows: FxHashSet::default(),
             early_acknowledgements: EarlyAcknowledgements::default(),
@@ -85,6 +101,7 @@ impl Recorder {
             rejection_counts: FxHashMap::default(),
             submitted_trips: BTreeMap::new(),
             recent_failures: RecentFailures::default(),
+            tick_times_ns: VecDeque::new(),
         };
         recorder.record_change(EventKind::NetworkApplied, "relay started");
         recorder
@@ -127,11 +144,12 @@ impl Recorder {
         request: &ClientRequest,
     ) {
         match (request, self.clients.get_mut(&connection)) {
-            (ClientRequest::Attach { endpoint, .. }, None) => {
-                let client = self
-                    .network
-                    .find_endpoint(endpoint)
-                    .map(|endpoint| Client { endpoint, opens: BTreeMap::new() });
+            (ClientRequest::Attach { endpoint, confirms_pauses, .. }, None) => {
+                let client = self.network.find_endpoint(endpoint).map(|endpoint| Client {
+                    endpoint,
+                    reports_outcomes: *confirms_pauses,
+                    opens: BTreeMap::new(),
+                });
                 self.clients.extend(client.map(|client| (connection, client)));
             }
             (
@@ -185,10 +203,10 @@ impl Recorder {
     ) {
         match *event {
             RelayEvent::Accepted { flow, sequence } => {
-                self.handle_answer(now_ns, flow, sequence, Ok(()))
+                self.handle_answer(now_ns, connection, flow, sequence, Ok(()))
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
-                self.handle_answer(now_ns, flow, sequence, Err(rejection))
+                self.handle_answer(now_ns, connection, flow, sequence, Err(rejection))
             }
             RelayEvent::Receipt { .. } => self.handle_receipt(now_ns, event),
             RelayEvent::Deliver(ref message) => {
@@ -207,12 +225,22 @@ impl Recorder {
         }
     }
 
+    /// Notes that the event loop runs. A timeout also lasts [`TIMEOUT_TICK_COUNT`] ticks, and a stall
+    /// counts as one, so the outcomes that arrived during a stall are read before their trips expire.
+    pub(crate) fn handle_tick(&mut self, now_ns: u64) {
+        if self.tick_times_ns.len() == TIMEOUT_TICK_COUNT {
+            self.tick_times_ns.pop_front();
+        }
+        self.tick_times_ns.push_back(now_ns);
+    }
+
     /// Records the trips whose outcome is overdue, and the rejections that were only counted.
     pub(crate) fn expire_trips(&mut self, now_ns: u64, down_links: &Arc<[LinkId]>) {
         self.queue.check_progress();
-        let has_timed_out = |trip: &Trip| {
-            trip.origin_ns + trip.arrival_age_ns + trip.grant.bound_ns + OUTCOME_TIMEOUT_NS < now_ns
-        };
+        let oldest_tick_ns = self.tick_times_ns.front().copied().unwrap_or(now_ns);
+        let cutoff_ns = now_ns.saturating_sub(OUTCOME_TIMEOUT_NS).min(oldest_tick_ns);
+        let has_timed_out =
+            |trip: &Trip| trip.origin_ns + trip.arrival_age_ns + trip.grant.bound_ns < cutoff_ns;
         let is_overdue = |_: &TripKey, pending: &mut PendingTrip| has_timed_out(&pending.trip);
         let overdue = self.sent_trips.extract_if(.., |_, sent| has_timed_out(&sent.trip));
         for (key, sent) in Vec::from_iter(overdue) {

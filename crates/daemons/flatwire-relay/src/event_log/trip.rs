@@ -39,6 +39,7 @@ pub(super) enum FailureCause {
     RejectedByIngress(Rejection),
     ReportedByReceiver,
     ReportedBySender,
+    UnknownToIngress,
     Discarded,
     NoReceipt,
     RefusedByReceiver,
@@ -58,6 +59,9 @@ impl fmt::Display for FailureCause {
                 "the receiver reported that it did not take the message; the egress's log has the cause"
             }
             Self::ReportedBySender => "the sender learned through its other home relay that the message was not delivered",
+            Self::UnknownToIngress => {
+                "the sender reported this outcome; this relay has restarted since, or never received the message"
+            }
             Self::Discarded => {
                 "no copy from this ingress reached a receiver: no route was usable, or no receiver was attached within the bound"
             }

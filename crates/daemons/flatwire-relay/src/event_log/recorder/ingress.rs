@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use flatwire_flow::Outcome;
 use flatwire_flow::api::{OutcomeReport, Rejection, RelayEvent, Verdict};
-use flatwire_model::{EndpointId, FlowId, Grant, LinkId, MAX_NAME_BYTES, Network};
+use flatwire_model::{EndpointId, FlowId, Grant, LinkId, MAX_NAME_BYTES, Network, RelayId};
+use flatwire_node::ConnectionId;
 
 use super::{
     MAX_REJECTION_COUNT, Recorder, TripKey, describe_failure, describe_outcome, describe_trip,
@@ -15,10 +16,8 @@ use super::{
 };
 use crate::event_log::entry::{EventKind, EventStream, Fields};
 use crate::event_log::recent_failures::Failure;
+use crate::event_log::recorded_legs::SentKey;
 use crate::event_log::trip::{FailureCause, Trip};
-
-/// A message's flow, sequence number and leg index.
-pub(super) type SentKey = (FlowId, u64, u8);
 
 /// One leg of a trip that this ingress has answered, until its outcome is known.
 pub(super) struct SentTrip {
@@ -27,6 +26,11 @@ pub(super) struct SentTrip {
     cause: FailureCause,
     /// Whether the sender has reported `unconfirmed`.
     is_unconfirmed: bool,
+    /// Whether the source had two home relays when the trip arrived.
+    has_other_home: bool,
+    /// Whether only the other home has routes for the trip, and its sender reports outcomes. This
+    /// relay then rejects every copy, which is no evidence of a failure.
+    is_redundant_copy: bool,
 }
 
 impl SentTrip {
@@ -44,6 +48,7 @@ impl Recorder {
     pub(super) fn handle_answer(
         &mut self,
         now_ns: u64,
+        connection: ConnectionId,
         flow: FlowId,
         sequence: u64,
         answer: Result<(), Rejection>,
@@ -54,8 +59,18 @@ impl Recorder {
             return;
         };
         let cause = answer.err().map_or(FailureCause::NoReceipt, FailureCause::RejectedByIngress);
+        let has_other_home = has_other_home(&self.network, &trip);
+        let is_redundant_copy = answer.is_err()
+            && starts_at_other_relay(&trip.grant, self.relay)
+            && self.clients.get(&connection).is_some_and(|client| client.reports_outcomes);
         for leg_index in (0..).take(trip.grant.spec.destinations.len()) {
-            let sent = SentTrip { trip: trip.clone(), cause, is_unconfirmed: false };
+            let sent = SentTrip {
+                trip: trip.clone(),
+                cause,
+                is_unconfirmed: false,
+                has_other_home,
+                is_redundant_copy,
+            };
             self.sent_trips.insert((flow, sequence, leg_index), sent);
         }
         if answer.is_ok() {
@@ -87,7 +102,7 @@ impl Recorder {
             Verdict::Discarded => sent.cause = FailureCause::Discarded,
         }
         // After `Discarded`, the copy that the other ingress sent may still be delivered.
-        if verdict == Verdict::NotDelivered || !has_other_home(&self.network, &sent.trip) {
+        if verdict == Verdict::NotDelivered || !sent.has_other_home {
             self.record_leg(now_ns, key, false);
         }
     }
@@ -103,19 +118,16 @@ impl Recorder {
         let key = (flow, sequence, leg_index);
         let sent = self.sent_trips.get_mut(&key);
         match (result, sent.filter(|sent| sent.trip.grant.spec.source == source)) {
+            (_, None) if self.recorded_legs.contains_leg(key) => {}
             (Err(rejection), sent) => {
+                self.recorded_legs.insert_leg(key, true);
                 let fields = match sent.map(|sent| sent.trip.clone()) {
                     Some(trip) => {
                         let keys = (flow, sequence, 0)..=(flow, sequence, u8::MAX);
                         self.sent_trips.extract_if(keys, |_, _| true).for_each(drop);
                         describe_trip(trip, Some(sequence))
                     }
-                    // A relay that has restarted may lack the grant.
-                    None => Fields {
-                        request: Some((source, truncate_text(&report.name, MAX_NAME_BYTES))),
-                        sequence: Some(sequence),
-                        ..Fields::default()
-                    },
+                    None => describe_report(source, report),
                 };
                 let cause = Some(FailureCause::RejectedByIngress(rejection));
                 self.record_rejection(
@@ -124,7 +136,13 @@ impl Recorder {
                     Failure::Certain(sequence),
                 );
             }
-            (Ok(_), None) => {}
+            (Ok(Outcome::Confirmed), None) => {}
+            (Ok(Outcome::NotDelivered), None) => {
+                self.record_unknown_leg(now_ns, source, report, EventKind::NotDelivered)
+            }
+            (Ok(Outcome::Unconfirmed), None) => {
+                self.record_unknown_leg(now_ns, source, report, EventKind::Unconfirmed)
+            }
             (Ok(Outcome::Confirmed), Some(_)) => self.record_leg(now_ns, key, true),
             (Ok(Outcome::NotDelivered), Some(sent)) => {
                 if sent.cause == FailureCause::NoReceipt {
@@ -137,6 +155,31 @@ impl Recorder {
         }
     }
 
+    /// Records the reported failure of a leg that this run of the relay has not seen.
+    fn record_unknown_leg(
+        &mut self,
+        now_ns: u64,
+        source: EndpointId,
+        report: &OutcomeReport,
+        event: EventKind,
+    ) {
+        let &OutcomeReport { flow, sequence, leg_index, .. } = report;
+        let fields = Fields {
+            destination: self
+                .find_outgoing_grant(source, flow)
+                .and_then(|grant| grant.spec.destinations.get(usize::from(leg_index)).copied()),
+            cause: Some(FailureCause::UnknownToIngress),
+            ..describe_report(source, report)
+        };
+        if !self.recorded_legs.has_failed_leg(flow, sequence)
+            && let Some(flow_key) = fields.find_flow()
+        {
+            self.recent_failures.count_failure(now_ns, flow_key, Failure::Certain(sequence));
+        }
+        self.recorded_legs.insert_leg((flow, sequence, leg_index), true);
+        self.record_outcome(event, fields);
+    }
+
     /// Records a leg that has had no conclusive receipt or report for 1 s after its bound.
     pub(super) fn record_timeout(
         &mut self,
@@ -145,8 +188,12 @@ impl Recorder {
         sent: SentTrip,
         down_links: &Arc<[LinkId]>,
     ) {
+        if sent.is_redundant_copy && !sent.is_unconfirmed {
+            return;
+        }
+        self.recorded_legs.insert_leg(key, true);
         let (_, sequence, leg_index) = key;
-        let is_certain = sent.is_unconfirmed || !has_other_home(&self.network, &sent.trip);
+        let is_certain = sent.is_unconfirmed || !sent.has_other_home;
         let failure = if is_certain { Failure::Certain(sequence) } else { Failure::Local };
         if !sent.is_rejected() || sent.is_unconfirmed {
             self.count_failure(now_ns, &sent.trip, failure);
@@ -161,6 +208,7 @@ impl Recorder {
 
     fn record_leg(&mut self, now_ns: u64, key: SentKey, is_confirmed: bool) {
         let Some(sent) = self.sent_trips.remove(&key) else { return };
+        self.recorded_legs.insert_leg(key, !is_confirmed);
         let key = sent.create_trip_key(key);
         if is_confirmed {
             self.record_outcome(EventKind::Confirmed, describe_outcome(key, sent.trip, None));
@@ -176,6 +224,21 @@ impl Recorder {
     ) -> Option<Arc<Grant>> {
         self.find_trip_grant(flow).filter(|grant| grant.spec.source == source)
     }
+}
+
+/// Identifies a trip without its grant, which a relay that has restarted may lack.
+fn describe_report(source: EndpointId, report: &OutcomeReport) -> Fields {
+    Fields {
+        request: Some((source, truncate_text(&report.name, MAX_NAME_BYTES))),
+        sequence: Some(report.sequence),
+        ..Fields::default()
+    }
+}
+
+/// Returns whether `grant` has routes, none of which starts at `relay`.
+fn starts_at_other_relay(grant: &Grant, relay: RelayId) -> bool {
+    let mut routes = grant.legs.iter().flat_map(|leg| &leg.routes).peekable();
+    routes.peek().is_some() && routes.all(|route| route.ingress != relay)
 }
 
 fn has_other_home(network: &Network, trip: &Trip) -> bool {

@@ -3,7 +3,7 @@ use flatwire_flow::api::{
     Acknowledgement, Message, OutcomeReport, PROTOCOL_VERSION, Rejection, Verdict,
 };
 use flatwire_management::RECENT_FAILURE_WINDOW_NS;
-use flatwire_model::{FlowSpec, Leg, NS_PER_MS, Protection, Site};
+use flatwire_model::{FlowSpec, Leg, NS_PER_MS, Protection, Route, Site};
 
 use super::*;
 
@@ -14,10 +14,16 @@ const BOUND_NS: u64 = 40 * NS_PER_MS;
 
 /// Returns the recorder of a relay that has one trip flow, whose sender and receiver are attached.
 fn create_recorder() -> Recorder {
+    create_home_recorder(&["relay"], RelayId(0), false)
+}
+
+/// Like [`create_recorder`], for the first of `home_names`. The flow's route starts at `ingress`.
+fn create_home_recorder(home_names: &[&str], ingress: RelayId, uses_library: bool) -> Recorder {
     let mut network = Network::default();
     let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
     let site = network.add_site(site).unwrap();
-    let homes = [network.add_relay("relay", site).unwrap()];
+    let homes =
+        Vec::from_iter(home_names.iter().map(|name| network.add_relay(name, site).unwrap()));
     let [source, destination] =
         ["scada", "breaker"].map(|name| network.add_endpoint(name, &homes).unwrap());
     let spec = FlowSpec {
@@ -30,10 +36,11 @@ fn create_recorder() -> Recorder {
         message_interval_ns: NS_PER_MS,
         protection: Protection::Full,
     };
-    let legs = vec![Leg { destination, routes: Vec::new() }];
+    let route = Route { ingress, egress: ingress, paths: Vec::new() };
+    let legs = vec![Leg { destination, routes: vec![route] }];
     let grant =
         Grant { flow: FLOW, version: 1, name: "trip".into(), spec, bound_ns: BOUND_NS, legs };
-    let mut recorder = Recorder::new(EntryQueue::default(), Arc::new(network));
+    let mut recorder = Recorder::new(EntryQueue::default(), RelayId(0), Arc::new(network));
     recorder
         .handle_instruction(Instruction::Install { grant: grant.into(), is_ingress_enabled: true });
     for (connection, endpoint) in [(RECEIVER, "breaker"), (SENDER, "scada")] {
@@ -42,7 +49,7 @@ fn create_recorder() -> Recorder {
             protocol_version,
             endpoint,
             client_ns: 0,
-            confirms_pauses: false,
+            confirms_pauses: uses_library,
         };
         recorder.handle_request(0, connection, &attach);
     }
@@ -196,5 +203,70 @@ fn copy_that_follows_the_acknowledgement_adds_no_outcome() {
         assert_eq!((recorder.trip_counters.delivered_count, recorder.received_trips.len()), (1, 0));
         recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS, &Arc::default());
         assert!(recorder.acknowledged_trips.is_empty());
+    }
+}
+
+#[test]
+fn unreported_rejection_at_the_home_without_routes_is_no_failure() {
+    let rejection = Rejection::NoRoute;
+    for (ingress, uses_library, result, expected) in [
+        (1, true, None, ([0, 0, 0, 0], 0)),
+        (1, true, Some(Err(rejection)), ([0, 1, 0, 0], 1)),
+        (1, true, Some(Ok(Outcome::Unconfirmed)), ([0, 0, 0, 1], 1)),
+        (1, false, None, ([0, 1, 0, 0], 0)),
+        (0, true, None, ([0, 1, 0, 0], 0)),
+    ] {
+        let mut recorder = create_home_recorder(&["a", "b"], RelayId(ingress), uses_library);
+        let answer = RelayEvent::Rejected { flow: FLOW, sequence: 1, rejection };
+        recorder.handle_event(0, SENDER, &answer);
+        result.into_iter().for_each(|result| report_result(&mut recorder, 1, result));
+        let mut network = Network::clone(&recorder.network);
+        network.endpoints[0].home_relays.remove(0);
+        recorder.handle_network(Arc::new(network));
+        recorder.handle_disconnect(SENDER);
+        assert_eq!(
+            count_outcomes(&mut recorder),
+            expected,
+            "{ingress}, {uses_library}, {result:?}"
+        );
+    }
+}
+
+#[test]
+fn stall_expires_no_trip_before_its_report_is_read() {
+    let mut recorder = create_recorder();
+    recorder.handle_tick(0);
+    for sequence in [1, 2] {
+        recorder.handle_event(0, SENDER, &RelayEvent::Accepted { flow: FLOW, sequence });
+    }
+    let resume_ns = 60 * NS_PER_S;
+    for tick_index in 0..TIMEOUT_TICK_COUNT as u64 {
+        let now_ns = resume_ns + tick_index * Recorder::TICK_INTERVAL.as_nanos() as u64;
+        recorder.handle_tick(now_ns);
+        recorder.expire_trips(now_ns, &Arc::default());
+        if tick_index == 5 {
+            report_result(&mut recorder, 1, Ok(Outcome::Confirmed));
+        }
+    }
+    assert_eq!(count_outcomes(&mut recorder), ([1, 0, 0, 1], 1));
+}
+
+#[test]
+fn reported_failure_counts_once_whether_or_not_the_relay_saw_the_trip() {
+    for is_known in [false, true] {
+        for (result, expected) in [
+            (Err(Rejection::NoRoute), ([0, 1, 0, 0], 1)),
+            (Ok(Outcome::NotDelivered), ([0, 0, 1, 0], 1)),
+            (Ok(Outcome::Unconfirmed), ([0, 0, 0, 1], 1)),
+        ] {
+            let mut recorder = create_recorder();
+            if is_known {
+                recorder.handle_event(0, SENDER, &RelayEvent::Accepted { flow: FLOW, sequence: 1 });
+            }
+            for _ in 0..2 {
+                report_result(&mut recorder, 1, result);
+                assert_eq!(count_outcomes(&mut recorder), expected, "{is_known}, {result:?}");
+            }
+        }
     }
 }
