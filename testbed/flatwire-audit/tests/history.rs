@@ -203,6 +203,26 @@ fn outcome_faults_are_detected() {
 }
 
 #[test]
+fn late_rejection_is_a_late_outcome() {
+    for (delay_ms, expected) in
+        [(1_039, &[OwedRejection][..]), (1_040, &[LateOutcome, OwedRejection])]
+    {
+        assert_violations(expected, |run| {
+            run.reject_message(1);
+            run.get_row(1, Event::Rejected).time_ns += delay_ms * MS;
+        });
+    }
+}
+
+#[test]
+fn absent_admission_row_hides_no_owed_miss() {
+    assert_violations(&[MissingAdmission], |run| {
+        run.fail_message(1);
+        run.admissions.clear();
+    });
+}
+
+#[test]
 fn only_a_pause_of_the_sender_excuses_a_late_outcome() {
     for (fault, expected) in [
         ("pause_endpoint_ms source 1100", &[][..]),

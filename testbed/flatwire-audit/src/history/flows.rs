@@ -33,6 +33,9 @@ impl FlowAudit<'_> {
     pub(crate) fn check_flow(&self, violations: &mut Violations, statistics: &mut Statistics<'_>) {
         let FlowRecord { requested_ns, decided_ns, is_refused, ref grant, .. } = *self.record;
         let name = &self.flow.name;
+        if !self.record.has_admission_row {
+            violations.add(ViolationKind::MissingAdmission, || format!("flow {name}"));
+        }
         let latency_ns =
             (self.flow.open_time_ns > 0).then(|| decided_ns.saturating_sub(requested_ns));
         statistics.refusal_latencies_ns.extend(latency_ns.filter(|_| is_refused));

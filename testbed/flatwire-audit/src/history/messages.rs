@@ -44,6 +44,7 @@ impl Contract<'_> {
 struct Transfer {
     offer: Observation,
     is_accepted: Option<bool>,
+    answer_ns: u64,
     is_conforming: bool,
     is_owed: bool,
     record: DestinationRecord,
@@ -74,7 +75,8 @@ impl FlowAudit<'_> {
             let message = &self.auditor.scenario.messages[message_index];
             let record = &self.auditor.messages[message_index];
             let (Some(offer), is_accepted) = (record.offer, record.is_accepted) else { continue };
-            let is_sent = is_accepted == Some(true) || record.answer_ns > offer.time_ns;
+            let answer_ns = record.answer_ns;
+            let is_sent = is_accepted == Some(true) || answer_ns > offer.time_ns;
             let is_conforming = contract.check_message(message, is_accepted == Some(true));
             // The client library also spends a token on a message that the ingress then rejects.
             let may_be_policed =
@@ -89,6 +91,7 @@ impl FlowAudit<'_> {
                 let transfer = Transfer {
                     offer,
                     is_accepted,
+                    answer_ns,
                     is_conforming: is_conforming && !may_be_policed,
                     is_owed,
                     record,
@@ -163,7 +166,9 @@ impl FlowAudit<'_> {
         let is_premature = |row: Observation| {
             offer.time_ns.saturating_sub(row.time_ns) > self.auditor.clock_error_ns
         };
-        let is_outcome_late = record.outcome.is_some_and(|(time_ns, _)| {
+        let rejection_ns = is_rejected.then_some(transfer.answer_ns);
+        let result_ns = record.outcome.map(|(time_ns, _)| time_ns).or(rejection_ns);
+        let is_outcome_late = result_ns.is_some_and(|time_ns| {
             let sender = Element::Endpoint(self.flow.source);
             time_ns.saturating_sub(offer.time_ns) > self.get_bound_ns() + OUTCOME_TIMEOUT_NS
                 && !self.timeline.is_paused(sender, &(offer.time_ns..time_ns))

@@ -43,6 +43,8 @@ pub enum ViolationKind {
     LateDelivery,
     /// A message of the scenario has no `offered` row, so the history is incomplete.
     MissingOffer,
+    /// A flow has no row in `admissions.csv`, so it is unknown which of its messages were owed.
+    MissingAdmission,
     /// A message has no answer, or is accepted and has no outcome for a destination.
     SilentLoss,
     /// A second answer or outcome, or an outcome for a rejected message or another endpoint.
