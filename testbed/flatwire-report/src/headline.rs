@@ -12,7 +12,22 @@ pub(crate) type Sentence = (Verdict, String);
 impl Report {
     /// States whether trips were missed, and whether an observer could see the storm.
     pub(crate) fn create_headline(&self) -> [Sentence; 2] {
-        [self.describe_trips(), self.describe_visibility()]
+        [self.describe_misses(), self.describe_visibility()]
+    }
+
+    /// Describes the trips, and then each other class that has a miss, which also prevents green.
+    fn describe_misses(&self) -> Sentence {
+        let (mut verdict, mut text) = self.describe_trips();
+        for (class, ClassReport { missed_count, conforming_count, .. }) in &self.history.classes {
+            if class != "trip" && *missed_count > 0 {
+                let verb = if *missed_count == 1 { "was" } else { "were" };
+                text += &format!(
+                    " {missed_count} of {conforming_count} {class} messages {verb} missed."
+                );
+                verdict = Verdict::Violated;
+            }
+        }
+        (verdict, text)
     }
 
     /// The sentence is green only if every offered trip arrived once, intact and in time.

@@ -86,7 +86,7 @@ pub(crate) fn render_page(scenario: &Scenario, report: &Report) -> Result<String
                 }
                 h1 { "flatwire: " (report.format_title()) }
                 // Misses that no promise covers violate none, but the run is no success.
-                ul.verdicts.missed-trips[report.history.get_class("trip").missed_count > 0] {
+                ul.verdicts.missed-trips[report.history.classes.values().any(|class| class.missed_count > 0)] {
                     @for (promise, verdict) in report.list_verdicts() {
                         li class=(verdict) { b { (verdict) } (promise) }
                     }

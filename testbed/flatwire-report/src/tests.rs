@@ -200,6 +200,22 @@ fn corrupted_or_rejected_trips_open_the_report() {
 }
 
 #[test]
+fn missed_alarms_prevent_green() {
+    let mut report = create_report(0, false);
+    let alarms = ClassReport { conforming_count: 90, missed_count: 4, ..ClassReport::default() };
+    report.history.classes.insert("alarm".to_owned(), alarms);
+    let options = GenerateOptions { relay_count: 6, duration_s: 1.0, ..Default::default() };
+    let page = render_page(&generate_scenario(&options).unwrap(), &report).unwrap();
+    for expected in [
+        r#"<p class="headline violated">No trip was missed"#,
+        "4 of 90 alarm messages were missed.",
+        r#"class="verdicts missed-trips""#,
+    ] {
+        assert!(page.contains(expected), "{expected}");
+    }
+}
+
+#[test]
 fn longest_of_several_bounds_is_not_shown_as_the_bound() {
     let mut report = create_report(0, false);
     let trips = report.history.classes.get_mut("trip").unwrap();
