@@ -65,10 +65,24 @@ pub(crate) async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCo
 
 /// Keeps a spreadsheet from evaluating a name that an endpoint chose.
 fn escape_formulas(mut row: EventRow) -> EventRow {
-    let EventRow { source, flow, destination, route, control_block, .. } = &mut row;
-    let names = [source, flow, destination, route, control_block].into_iter().flatten();
+    let EventRow { source, flow, destination, route, control_block, detail, .. } = &mut row;
+    let names =
+        [source, flow, destination, route, control_block].into_iter().flatten().chain([detail]);
     for name in names.filter(|name| name.trim_start().starts_with(['=', '+', '-', '@'])) {
         name.insert(0, '\'');
     }
     row
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detail_that_starts_with_a_name_is_escaped() {
+        let row = serde_json::json!({
+            "time": "2027-01-08T04:30:00Z", "event": "forced_close", "network_version": 2, "detail": "=E1+Q1/trip",
+        });
+        assert_eq!(escape_formulas(serde_json::from_value(row).unwrap()).detail, "'=E1+Q1/trip");
+    }
 }
