@@ -75,6 +75,15 @@ async fn flow_is_opened_used_listed_and_closed() {
 }
 
 #[tokio::test]
+async fn status_names_no_dead_leader() {
+    let mut ring = Ring::start().await;
+    ring.planners.clear();
+    let status = expect_result(&ring, "status --json", 1, r#""role":"unreachable""#).await;
+    let status = serde_json::from_str::<Value>(&status.stdout).unwrap();
+    assert_eq!(status["relay"].get("leader"), Some(&Value::Null));
+}
+
+#[tokio::test]
 async fn bad_input_gets_a_message_that_names_its_cause() {
     let ring = Ring::start().await;
     let open = "flow open bad --endpoint scada --class trip --to";

@@ -37,7 +37,7 @@ struct PlannerRow {
 pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.connection.to_management_client()?;
     let local_relay = client.get_status().await?;
-    let relay = match &arguments.name {
+    let mut relay = match &arguments.name {
         Some(name) => client.get_relay_status(name).await?,
         None => local_relay.clone(),
     };
@@ -48,6 +48,10 @@ pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCod
     let (leader, stop) = (group.find_leader().map(|(leader, _)| leader), group.diagnose_stop());
     for row in planners.iter_mut().filter(|row| row.role == "leader" && Some(row.id) != leader) {
         row.role = "no quorum";
+    }
+    // An idle relay sends the leader no request, and so does not notice its failure.
+    if leader.is_none() {
+        (relay.leader, relay.control.leader) = (None, None);
     }
     let is_ready = relay.is_ready() && stop.is_none();
     let isolation = find_isolation(&network, &local_relay).filter(|_| leader.is_none());
@@ -101,7 +105,7 @@ fn print_summary(
     isolation: Option<Isolation>,
 ) -> io::Result<()> {
     let state = match (relay.control.incarnation, &relay.leader) {
-        (Some(_), Some(_)) if stop.is_some() => "carrying its flows, but admission has stopped",
+        (Some(_), _) if stop.is_some() => "carrying its flows, but admission has stopped",
         (Some(_), Some(_)) => "ready",
         (Some(_), None) => "carrying its flows, but no planner leader is reachable",
         (None, _) => {
