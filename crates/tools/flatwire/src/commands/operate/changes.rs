@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use flatwire_model::{AdminState, CircuitEntry, Link, Network, RelayId};
+use flatwire_model::{AdminState, CircuitEntry, Link, LinkId, Network, RelayId};
 
 /// Describes each element that `next` adds or changes.
 pub(crate) fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
@@ -79,28 +79,47 @@ fn compare_elements<T: PartialEq>(
 }
 
 /// Names the endpoints that have no home relay in the grid's largest connected part once all
-/// draining relays and links are switched off.
-pub(crate) fn list_cut_off_endpoints(network: &Network) -> Vec<&str> {
-    let components =
-        network.planners.iter().map(|planner| find_reachable_relays(network, planner.relay));
-    let connected = components.max_by_key(BTreeSet::len).unwrap_or_default();
+/// draining relays and links are switched off. It omits those that `down_links` alone cut off.
+pub(crate) fn list_cut_off_endpoints<'a>(
+    network: &'a Network,
+    down_links: &[LinkId],
+) -> Vec<&'a str> {
+    let find_connected = |states: &[AdminState], down_links| {
+        let roots = network.planners.iter().map(|planner| planner.relay);
+        let components = roots.map(|root| find_reachable_relays(network, root, states, down_links));
+        components.max_by_key(BTreeSet::len).unwrap_or_default()
+    };
+    let components = [
+        find_connected(&[AdminState::Active], &[]),
+        find_connected(&[AdminState::Active, AdminState::Draining], down_links),
+        find_connected(&[AdminState::Active], down_links),
+    ];
     (network.endpoints.iter())
         .filter(|endpoint| endpoint.state != AdminState::Removed)
-        .filter(|endpoint| !endpoint.home_relays.iter().any(|relay| connected.contains(relay)))
+        .filter(|endpoint| {
+            let [survives_drain, survives_outages, survives_both] = (components.each_ref())
+                .map(|relays| endpoint.home_relays.iter().any(|home| relays.contains(home)));
+            !survives_drain || survives_outages && !survives_both
+        })
         .map(|endpoint| &*endpoint.name)
         .collect()
 }
 
-fn find_reachable_relays(network: &Network, root: RelayId) -> BTreeSet<RelayId> {
+/// Searches the relays and links in one of `states`, without `down_links`.
+fn find_reachable_relays(
+    network: &Network,
+    root: RelayId,
+    states: &[AdminState],
+    down_links: &[LinkId],
+) -> BTreeSet<RelayId> {
     let (mut reached, mut frontier) = (BTreeSet::new(), vec![root]);
     while let Some(id) = frontier.pop() {
         let relay = network.get_relay(id);
-        if relay.state == AdminState::Active && reached.insert(id) && (relay.transit || id == root)
-        {
-            let ports = relay
-                .ports
-                .iter()
-                .filter(|&&port| network.get_link(port).state == AdminState::Active);
+        if states.contains(&relay.state) && reached.insert(id) && (relay.transit || id == root) {
+            let ports = relay.ports.iter().filter(|&&port| {
+                states.contains(&network.get_link(port).state)
+                    && !down_links.contains(&port.to_link())
+            });
             frontier.extend(ports.map(|&port| network.get_receiver(port)));
         }
     }
@@ -127,7 +146,21 @@ mod tests {
         let mut next = current.clone();
         next.relays[b.to_index()].state = AdminState::Draining;
         assert_eq!(describe_changes(&current, &next), ["drain relay b"]);
-        assert!(list_cut_off_endpoints(&current).is_empty());
-        assert_eq!(list_cut_off_endpoints(&next), ["single", "behind"]);
+        assert!(list_cut_off_endpoints(&current, &[]).is_empty());
+        assert_eq!(list_cut_off_endpoints(&next, &[]), ["single", "behind"]);
+    }
+
+    #[test]
+    fn draining_cuts_off_an_endpoint_whose_other_home_is_down() {
+        let mut network = Network::default();
+        let [a, b, c] = ["a", "b", "c"].map(|name| network.add_relay(name, SiteId(0)).unwrap());
+        network.add_planner("planner", a).unwrap();
+        let [_, down_link] =
+            [b, c].map(|home| network.add_link(Link::new([a, home], 0, 0)).unwrap());
+        network.add_endpoint("dual", &[b, c]).unwrap();
+        network.add_endpoint("already-cut-off", &[c]).unwrap();
+        network.relays[b.to_index()].state = AdminState::Draining;
+        assert!(list_cut_off_endpoints(&network, &[]).is_empty());
+        assert_eq!(list_cut_off_endpoints(&network, &[down_link]), ["dual"]);
     }
 }

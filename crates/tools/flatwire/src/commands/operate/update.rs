@@ -63,7 +63,7 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
     let client = arguments.update.relay.to_management_client()?;
     let current = client.get_network().await?;
     let submit_network = async {
-        review_changes(&current, &next)?;
+        review_changes(&client, &current, &next).await?;
         match arguments.update.dry_run {
             true => Ok(client.check_network(&next, arguments.force).await?),
             false => commit_version(&client, &next, arguments.force).await,
@@ -167,7 +167,7 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
         network_file.display(),
         current.version
     );
-    review_changes(&current, &next)?;
+    review_changes(&client, &current, &next).await?;
     if update.dry_run {
         client.check_network(&next, false).await?;
         return Ok(ExitCode::SUCCESS);
@@ -201,13 +201,18 @@ fn change_relay_state(
 }
 
 /// Checks that `next` may follow `current`, and prints its effects.
-fn review_changes(current: &Network, next: &SignedNetwork) -> anyhow::Result<()> {
+async fn review_changes(
+    client: &ManagementClient,
+    current: &Network,
+    next: &SignedNetwork,
+) -> anyhow::Result<()> {
     if **next.get_network() != *current {
         next.check_successor(current)?;
     }
     print_list("changes", &describe_changes(current, next.get_network()))?;
     let heading = "endpoints that are cut off while the draining relays and links are stopped";
-    Ok(print_list(heading, &list_cut_off_endpoints(next.get_network()))?)
+    let down_links = client.get_status().await?.control.down_links;
+    Ok(print_list(heading, &list_cut_off_endpoints(next.get_network(), &down_links))?)
 }
 
 async fn wait_for_completion(
