@@ -55,6 +55,11 @@ impl LedgerState {
                 self.adoption.record_publication(epoch);
                 Ok(())
             }
+            Command::StageNetworkWithQuotas { is_forced, .. } => {
+                self.stage_network_with_quotas(*is_forced, &mut released)?;
+                self.adoption.record_publication(epoch);
+                Ok(())
+            }
             Command::AdoptCommittedNetwork { rank } => {
                 self.adopt_committed_network(*rank, &mut released)
             }

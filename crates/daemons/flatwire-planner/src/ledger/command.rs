@@ -29,7 +29,7 @@ pub(crate) enum Command {
     Register { relay: RelayId, boot_id: u64 },
     /// Writes a chunk of a compressed signed network, and discards what follows it.
     UploadNetwork { offset: usize, bytes: Vec<u8> },
-    /// Commits the uploaded network, and switches the ledger to its transitional form.
+    /// Format version 3's form of `StageNetworkWithQuotas`. It keeps flows past a lowered `max_flows`.
     StageNetwork { version: u64, operator: String, is_forced: bool },
     /// Ends the transition to `version`.
     CompleteNetwork { version: u64 },
@@ -64,6 +64,8 @@ pub(crate) enum Command {
     MarkUnverified { relays: Vec<RelayId>, log_index: u64 },
     /// States that the relay has applied no entry that the log has lost.
     MarkVerified(RelayId),
+    /// Commits the uploaded network, and switches the ledger to its transitional form.
+    StageNetworkWithQuotas { version: u64, operator: String, is_forced: bool },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -9,6 +9,7 @@ mod image;
 pub(crate) mod network_update;
 mod open_requests;
 mod paged_map;
+mod quotas;
 mod record;
 mod standing;
 #[cfg(test)]

@@ -336,7 +336,7 @@ pub(crate) fn format_flow(network: &Network, grant: &Grant) -> String {
     format!("{}/{}", network.get_endpoint(grant.spec.source).name, grant.name)
 }
 
-fn is_permitted(network: &Network, grant: &Grant) -> bool {
+pub(super) fn is_permitted(network: &Network, grant: &Grant) -> bool {
     let mut endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
     endpoints.all(|&endpoint| network.get_endpoint(endpoint).state != AdminState::Removed)
         && network.check_policy(&grant.spec, 0).is_ok()

@@ -77,7 +77,7 @@ impl PendingUpdate {
                 Command::UploadNetwork { .. } | Command::HoldCircuits(_) => {
                     self.propose_next_command(leader)
                 }
-                Command::StageNetwork { .. }
+                Command::StageNetworkWithQuotas { .. }
                 | Command::AdoptCommittedNetwork { .. }
                 | Command::RaiseNetworkRank(_)
                 | Command::OpenLinks { .. }
@@ -124,6 +124,7 @@ pub(super) fn check_archive(
         .network;
     if !is_forced {
         check_circuit_rows(state, &next).map_err(OperatorReply::Refused)?;
+        state.check_flow_counts(&next, false).map_err(|refusal| describe_refusal(&refusal))?;
         let current = state.get_network();
         let is_live = |route: &Route| outages.is_route_live(current, route);
         if let Some(record) = state.iter_flows().find(|record| {

@@ -53,7 +53,7 @@ impl Service {
                 check_archive(state, raft, outages, &signed_network, is_forced).map(|version| {
                     build_upload_commands(
                         &signed_network,
-                        Command::StageNetwork { version, operator, is_forced },
+                        Command::StageNetworkWithQuotas { version, operator, is_forced },
                     )
                 })
             }

@@ -197,3 +197,23 @@ async fn raft_timers_follow_a_network_with_longer_round_trips() {
     );
     cluster.wait_until(2_000, |cluster| cluster.find_leader().is_some()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn lowered_max_flows_is_refused_or_closes_the_newest_flows() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let flows =
+        [cluster.open_flow("c").await, cluster.open_flow("b").await, cluster.open_flow("a").await];
+    let next =
+        create_next_version(&cluster, &key, |network| network.policy.rules[0].max_flows = Some(1));
+    let reply = call_leader(&mut cluster, create_stage(&next, false)).await;
+    assert!(
+        matches!(&reply, OperatorReply::Refused(cause) if cause.contains("max_flows = 1")),
+        "{reply:?}"
+    );
+    cluster.assert_converged(flows).await;
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, true)).await, OperatorReply::Done);
+    cluster.assert_converged([flows[0]]).await;
+    let expected =
+        OperatorReply::Flows { flow_count: 2, names: vec!["e1/b".into(), "e1/a".into()] };
+    assert_eq!(call_leader(&mut cluster, OperatorRequest::ListClosedFlows).await, expected);
+}
