@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_flow::api::AdvertisedReceiver;
 use flatwire_model::{EndpointId, RelayId};
 
 use crate::egress::REFRESH_INTERVAL_NS;
@@ -45,17 +44,6 @@ impl AdvertisedReceivers {
         egress: RelayId,
     ) -> Option<AdvertisedSession> {
         self.sessions.get(&(endpoint, egress)).map(|&(session, _)| session)
-    }
-
-    /// Returns whether `egress` is not the home of `receiver`, and serves another session of `endpoint`.
-    pub(crate) fn has_rival(
-        &self,
-        endpoint: EndpointId,
-        egress: RelayId,
-        receiver: &AdvertisedReceiver,
-    ) -> bool {
-        egress != receiver.egress
-            && self.get_session(endpoint, egress).is_some_and(|own| own.session != receiver.session)
     }
 
     /// Removes the advertisements of `egress`, which has restarted and cannot withdraw them.

@@ -10,6 +10,8 @@ const _: () = assert!(
     flatwire_model::MAX_RELAY_COUNT <= 1 << 12 && flatwire_model::MAX_DESTINATION_COUNT <= 1 << 4
 );
 
+/// The bit of the nonce field that holds [`Fragment::is_exclusive`]. No nonce has it.
+pub(crate) const EXCLUSIVE_FLAG: u32 = 1 << 30;
 /// The largest distance with a [`PredecessorCode`] of its own.
 const MAX_PREDECESSOR_DISTANCE: u8 = 16;
 /// The code above [`MAX_PREDECESSOR_DISTANCE`] has this gap, and each further one twice as much.
@@ -75,6 +77,8 @@ pub(crate) struct Fragment {
     pub predecessor: PredecessorCode,
     pub index: u8,
     pub is_last: bool,
+    /// Whether no ingress sends the message to the destination's other home.
+    pub is_exclusive: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +102,8 @@ impl Header {
             | u64::from(fragment.is_last);
         let mut bytes = [0; HEADER_BYTES];
         bytes[..7].copy_from_slice(&fields.to_be_bytes()[1..]);
-        bytes[7..11].copy_from_slice(&self.nonce.to_be_bytes());
+        let nonce_field = self.nonce | if fragment.is_exclusive { EXCLUSIVE_FLAG } else { 0 };
+        bytes[7..11].copy_from_slice(&nonce_field.to_be_bytes());
         bytes[11..].copy_from_slice(&fragment.sequence.to_be_bytes());
         bytes
     }
@@ -110,7 +115,7 @@ impl Header {
         Self {
             ingress: RelayId((fields >> 44) as u16),
             key_id: (fields >> 36) as u8,
-            nonce: read_word(3) as u32,
+            nonce: read_word(3) as u32 & !EXCLUSIVE_FLAG,
             flow_hint: FlowId(fields >> 16).into(),
             fragment: Fragment {
                 leg_index: (fields >> 12) as u8 & 0xf,
@@ -118,6 +123,7 @@ impl Header {
                 predecessor: PredecessorCode((fields >> 7) as u8 & MAX_PREDECESSOR_CODE),
                 index: (fields >> 1) as u8 & 0x3f,
                 is_last: fields & 1 == 1,
+                is_exclusive: read_word(3) as u32 & EXCLUSIVE_FLAG != 0,
             },
         }
     }
@@ -149,7 +155,8 @@ mod tests {
         fn the_fragment_key_covers_the_fields_that_all_routes_share(bytes: [u8; HEADER_BYTES]) {
             let describe = |bytes: &[u8; HEADER_BYTES]| {
                 let Header { flow_hint, fragment, .. } = Header::decode(bytes);
-                (flow_hint, Fragment { predecessor: PredecessorCode::default(), ..fragment })
+                let predecessor = PredecessorCode::default();
+                (flow_hint, Fragment { predecessor, is_exclusive: false, ..fragment })
             };
             for bit_index in 0..HEADER_BYTES * 8 {
                 let mut other = bytes;

@@ -6,12 +6,12 @@ use flatwire_control::KeyEvent;
 use flatwire_crypto::{Cipher, SymmetricKey, TAG_BYTES};
 use flatwire_model::{FlowId, RecordBody, RelayId};
 
-use crate::envelope::{Fragment, HEADER_BYTES, Header};
+use crate::envelope::{EXCLUSIVE_FLAG, Fragment, HEADER_BYTES, Header};
 use crate::identity::FlowIdentity;
 use crate::replay::ReplayFilter;
 
 /// The number of nonces of one kind from which a key should be replaced.
-const REKEY_NONCE_COUNT: u32 = 1 << 30;
+const REKEY_NONCE_COUNT: u32 = EXCLUSIVE_FLAG / 2;
 /// Set in the nonces of spare copies.
 const COPY_NONCE_FLAG: u32 = 1 << 31;
 
@@ -110,7 +110,7 @@ impl MessageKeys {
     ) -> Option<RecordBody> {
         let SendKey { key_id, key, nonce_counts, .. } = self.send_keys.get_mut(&egress)?;
         let count =
-            Some(&mut nonce_counts[kind as usize]).filter(|count| **count < COPY_NONCE_FLAG)?;
+            Some(&mut nonce_counts[kind as usize]).filter(|count| **count < EXCLUSIVE_FLAG)?;
         let nonce = *count | if kind == RecordKind::Copy { COPY_NONCE_FLAG } else { 0 };
         *count += 1;
         let header = Header { ingress, key_id: *key_id, nonce, flow_hint: flow.into(), fragment };

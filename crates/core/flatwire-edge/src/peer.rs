@@ -57,9 +57,11 @@ impl PeerMessage {
 }
 
 /// The state of a receiver, and the fields of its [`SessionRank`] that depend on no clock.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AdvertisedSession {
     pub is_live: bool,
+    /// Whether it also gets the messages that name no home.
+    pub is_confirmed: bool,
     pub generation: u64,
     pub session: u64,
 }

@@ -91,6 +91,9 @@ pub enum ClientRequest {
     Send(Message),
     /// Starts or resumes the endpoint's receiver session, with the fencing rule of `Claim`.
     Subscribe { rank: SessionRank },
+    /// The other home has answered a ping that followed this one's `Subscribed`, and has served no
+    /// other session after `exclusive_ns`. It spares the receiver the wait for the homes' own exchange.
+    ConfirmSubscription { exclusive_ns: u64 },
     /// Reports what the receiving application took, and what it never will.
     Acknowledge(Vec<Acknowledgement>),
     /// Reports to the event log a trip that the sender rejected itself. It has no answer.
@@ -185,6 +188,14 @@ pub struct Message {
     pub payload: Bytes,
 }
 
+impl Message {
+    /// Returns the only home of destination `leg_index` that gets this message, if there is one.
+    pub fn find_named_home(&self, leg_index: u8) -> Option<RelayId> {
+        let receiver = self.receivers.iter().find(|receiver| receiver.leg_index == leg_index)?;
+        Some(receiver.egress).filter(|&egress| egress != AdvertisedReceiver::ANY_HOME)
+    }
+}
+
 /// A receiver whose home cannot reach the destination's other home, which may thus serve another.
 /// Of two with the same `leg_index`, the greater is preferred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -199,11 +210,14 @@ pub struct AdvertisedReceiver {
     pub generation: u64,
     /// As in its [`SessionRank`].
     pub session: u64,
-    /// The home that serves it.
+    /// The home that serves it, or [`Self::ANY_HOME`].
     pub egress: RelayId,
 }
 
 impl AdvertisedReceiver {
+    /// The `egress` of a confirmed receiver, which gets the messages that are sent to both homes.
+    pub const ANY_HOME: RelayId = RelayId(u16::MAX);
+
     /// Groups `receivers` by destination, with the preferred one first in each group.
     pub fn sort_by_preference(receivers: impl Iterator<Item = Self>) -> Box<[Self]> {
         let mut receivers: Box<[Self]> = receivers.collect();

@@ -41,11 +41,15 @@ impl From<ClientRequest> for proto::Request {
                 Kind::Subscribe(Subscribe { session, started_ns, rank })
             }
             ClientRequest::Acknowledge(ranges) => {
-                Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges), outcome_report: None })
+                Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges), ..Default::default() })
             }
             ClientRequest::ReportOutcome(report) => {
                 let outcome_report = Some(report.into());
-                Kind::Acknowledge(Acknowledge { ranges: Vec::new(), outcome_report })
+                Kind::Acknowledge(Acknowledge { outcome_report, ..Default::default() })
+            }
+            ClientRequest::ConfirmSubscription { exclusive_ns } => {
+                let other_home_exclusive_ns = Some(exclusive_ns);
+                Kind::Acknowledge(Acknowledge { other_home_exclusive_ns, ..Default::default() })
             }
         };
         Self { kind: Some(kind) }
@@ -81,11 +85,16 @@ impl TryFrom<proto::Request> for ClientRequest {
             Kind::Subscribe(Subscribe { session, started_ns, rank }) => {
                 Self::Subscribe { rank: decode_rank(session, started_ns, rank) }
             }
-            Kind::Acknowledge(Acknowledge { ranges, outcome_report: Some(report) })
+            Kind::Acknowledge(Acknowledge { ranges, outcome_report: Some(report), .. })
                 if ranges.is_empty() =>
             {
                 Self::ReportOutcome(report.try_into()?)
             }
+            Kind::Acknowledge(Acknowledge {
+                ranges,
+                other_home_exclusive_ns: Some(exclusive_ns),
+                ..
+            }) if ranges.is_empty() => Self::ConfirmSubscription { exclusive_ns },
             Kind::Acknowledge(Acknowledge { ranges, .. }) => {
                 Self::Acknowledge(ranges.into_iter().map(Into::into).collect())
             }

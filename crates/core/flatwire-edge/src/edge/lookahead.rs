@@ -19,7 +19,11 @@ impl Edge {
     pub fn get_request_wait_limit(&self, request: &ClientRequest) -> WaitLimit {
         use ClientRequest::*;
         match *request {
-            Attach { .. } | Ping { .. } | GetEndpointKey | Subscribe { .. } => WaitLimit::ZERO,
+            Attach { .. }
+            | Ping { .. }
+            | GetEndpointKey
+            | Subscribe { .. }
+            | ConfirmSubscription { .. } => WaitLimit::ZERO,
             Operation { .. }
             | Acknowledge(_)
             | ConfirmPause { .. }

@@ -374,6 +374,9 @@ impl Edge {
             ClientRequest::Subscribe { rank } => {
                 egress.handle_subscribe(context, now_ns, client, rank)
             }
+            ClientRequest::ConfirmSubscription { exclusive_ns } => {
+                egress.handle_confirmation(context, now_ns, client, exclusive_ns)
+            }
             ClientRequest::Acknowledge(batch) if batch.len() > MAX_ACKNOWLEDGEMENT_COUNT => {
                 return Err(format!(
                     "Acknowledge exceeds the limit of {MAX_ACKNOWLEDGEMENT_COUNT} ranges"

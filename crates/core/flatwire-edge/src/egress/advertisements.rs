@@ -1,10 +1,11 @@
-//! Tells the ingresses about each receiver whose other home this relay cannot reach.
+//! Tells the ingresses about each receiver whose other home does not answer this relay.
 //!
-//! The homes cannot fence each other's receivers then, but a sender may reach both. It learns both
-//! receivers from its ingresses, and names one of them in each message.
+//! The homes cannot fence or confirm each other's receivers then, but a sender may reach both. It learns
+//! both receivers from its ingresses, and names the home of the preferred one unless that is confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use flatwire_flow::api::SessionRank;
 use flatwire_model::{EndpointId, NS_PER_MS, NS_PER_S, RelayId};
 
 use super::Egress;
@@ -23,9 +24,9 @@ pub(crate) const REFRESH_INTERVAL_NS: u64 = 2 * NS_PER_S;
 pub(super) struct Advertisements {
     /// For each destination, the ingresses of all its flows so far.
     ingresses: BTreeMap<EndpointId, BTreeSet<RelayId>>,
-    /// What each reachable ingress has been told.
-    sessions: BTreeMap<(RelayId, EndpointId), AdvertisedSession>,
-    /// Whether the latest update found a destination whose other home is unreachable.
+    /// What each ingress has been told, or `None` if it has been unreachable since.
+    sessions: BTreeMap<(RelayId, EndpointId), Option<AdvertisedSession>>,
+    /// Whether the latest update found a destination whose other home has not answered.
     is_partitioned: bool,
     update_ns: Option<u64>,
     refresh_ns: u64,
@@ -39,7 +40,8 @@ impl Advertisements {
     }
 
     pub(crate) fn schedule_update(&mut self, now_ns: u64) {
-        let delay_ns = if self.is_partitioned { UPDATE_DELAY_NS } else { UPDATE_INTERVAL_NS };
+        let is_active = self.is_partitioned || !self.sessions.is_empty();
+        let delay_ns = if is_active { UPDATE_DELAY_NS } else { UPDATE_INTERVAL_NS };
         self.update_ns = Some(self.update_ns.unwrap_or(u64::MAX).min(now_ns + delay_ns));
     }
 
@@ -63,25 +65,36 @@ impl Egress {
         let mut changes = BTreeMap::<_, Vec<_>>::new();
         state.is_partitioned = false;
         for (&endpoint, ingresses) in &state.ingresses {
-            if context.find_other_home(endpoint).is_none_or(|peer| context.can_reach_relay(peer)) {
-                continue;
-            }
-            state.is_partitioned = true;
+            let is_reachable =
+                context.find_other_home(endpoint).is_none_or(|peer| context.can_reach_relay(peer));
+            state.is_partitioned |= !is_reachable;
             // A session that is not live may still resume, and then takes what has arrived for it.
             let Some(subscription) = self.subscriptions.get(&endpoint) else { continue };
-            let (rank, is_live) = (subscription.rank, subscription.is_live(now_ns));
-            let session =
-                AdvertisedSession { is_live, generation: rank.generation, session: rank.session };
+            let (is_live, is_confirmed) =
+                (subscription.is_live(now_ns), subscription.confirmed_ns.is_some());
+            let awaits_answer = is_live && !is_confirmed;
+            state.is_partitioned |= awaits_answer;
+            let is_overdue = awaits_answer
+                && !subscription.has_rival
+                && subscription.subscribed_ns + UPDATE_INTERVAL_NS <= now_ns;
+            if is_reachable && !is_overdue {
+                continue;
+            }
+            let SessionRank { generation, session, .. } = subscription.rank;
+            let session = Some(AdvertisedSession { is_live, is_confirmed, generation, session });
             for &ingress in ingresses.iter().filter(|&&ingress| context.can_reach_relay(ingress)) {
                 state.sessions.insert((ingress, endpoint), session);
                 if previous.remove(&(ingress, endpoint)) != Some(session) || is_refresh_due {
-                    changes.entry(ingress).or_default().push((endpoint, Some(session)));
+                    changes.entry(ingress).or_default().push((endpoint, session));
                 }
             }
         }
-        for (ingress, endpoint) in previous.into_keys().filter(|key| context.can_reach_relay(key.0))
-        {
-            changes.entry(ingress).or_default().push((endpoint, None));
+        for (ingress, endpoint) in previous.into_keys() {
+            if context.can_reach_relay(ingress) {
+                changes.entry(ingress).or_default().push((endpoint, None));
+            } else {
+                state.sessions.insert((ingress, endpoint), None);
+            }
         }
         state.update_ns = state.is_partitioned.then_some(now_ns + UPDATE_INTERVAL_NS);
         let local_changes = changes.remove(&context.relay).unwrap_or_default();

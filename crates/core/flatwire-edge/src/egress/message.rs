@@ -46,6 +46,8 @@ pub(super) struct EgressMessage {
     pub is_undelivered: bool,
     /// Whether a booked route has supplied a fragment within the bound, with a precise age or as the only path.
     pub is_booked: bool,
+    /// Whether no ingress sends the message to the destination's other home.
+    pub is_exclusive: bool,
     pub was_forwarded: bool,
     /// The value of `origin_ns` at the latest forwarding, if that was provisional.
     pub provisional_origin_ns: Option<u64>,

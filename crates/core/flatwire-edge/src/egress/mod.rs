@@ -207,6 +207,7 @@ impl Egress {
                 is_undelivered: origin_ns > context.boot_ns
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
                 is_booked: false,
+                is_exclusive: fragment.is_exclusive,
                 was_forwarded: false,
                 provisional_origin_ns: None,
                 content: Content::EMPTY,

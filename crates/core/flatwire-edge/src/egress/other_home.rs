@@ -82,9 +82,12 @@ impl Egress {
         let mut queries = BTreeMap::<_, Vec<_>>::new();
         for endpoint in std::mem::take(&mut self.home_checks.endpoints) {
             let subscription = &self.subscriptions[&endpoint];
-            let (Some(_), Some(peer)) =
-                (subscription.connection, context.find_other_home(endpoint))
-            else {
+            if subscription.connection.is_none() {
+                continue;
+            }
+            let Some(peer) = context.find_other_home(endpoint) else {
+                // A network version may have removed the other home.
+                self.confirm_session(context, now_ns, endpoint, now_ns);
                 continue;
             };
             self.home_checks.endpoints.insert(endpoint);
@@ -145,7 +148,9 @@ impl Egress {
             OtherReceiver::Absent { idle_ns } => {
                 self.home_checks.endpoints.remove(&endpoint);
                 self.home_checks.other_sessions.remove(&endpoint);
-                self.finish_check(context, now_ns, endpoint, now_ns.saturating_sub(idle_ns));
+                let exclusive_ns = now_ns.saturating_sub(idle_ns);
+                self.finish_check(context, now_ns, endpoint, exclusive_ns);
+                self.confirm_session(context, now_ns, endpoint, exclusive_ns);
             }
             OtherReceiver::Connected(mut rival) => {
                 // Where start times decide, only a rival that is certainly later may win.
@@ -153,7 +158,7 @@ impl Egress {
                 let report_ns = if has_generations { now_ns } else { sent_ns };
                 rival.started_ns = rival.started_ns.saturating_add_unsigned(report_ns);
                 if now_ns - sent_ns <= MAX_ROUND_TRIP_NS && rival.outranks(subscription.rank) {
-                    subscription.has_rival = true;
+                    subscription.record_rival();
                     subscription.fence_receiver(context, now_ns, rival);
                 }
             }
@@ -176,7 +181,7 @@ impl Egress {
             None => context.boot_ns,
             Some(own) if own.rank.session == session => own.exclusive_ns,
             Some(own) if own.connection.is_none() => {
-                own.has_rival = true;
+                own.record_rival();
                 own.disconnected_ns
             }
             Some(own) => {
@@ -209,7 +214,7 @@ impl Egress {
             let exclusive_ns = subscription.exclusive_ns.max(exclusive_ns);
             subscription.exclusive_ns = exclusive_ns;
             context.send_event(connection, RelayEvent::Subscribed { exclusive_ns });
-            self.repeat_messages(context, now_ns, endpoint);
+            self.repeat_messages(context, now_ns, endpoint, |_| true);
         }
     }
 }

@@ -1,4 +1,9 @@
 //! The receiver sessions of the attached endpoints.
+//!
+//! A session is confirmed at a home once the other home has had no other session at some instant
+//! after the subscription here. It remains so until this home admits another, here or there. Two
+//! different sessions are thus never confirmed at once. Only a confirmed session gets the messages
+//! that may also reach the other home.
 
 use flatwire_flow::api::{
     Acknowledgement, IncomingFlow, Message, RelayEvent, SessionRank, Verdict,
@@ -6,11 +11,11 @@ use flatwire_flow::api::{
 use flatwire_model::{EndpointId, FlowClass, FlowId, NS_PER_S};
 
 use super::copies::has_route_in_service;
-use super::message::Content;
+use super::message::{Content, EgressMessage};
 use super::table::{EgressFlow, Source};
 use super::{Egress, MessageKey, Timer};
 use crate::ConnectionId;
-use crate::context::{Client, Context};
+use crate::context::{Client, Context, RETENTION_NS};
 use crate::describe::get_endpoint_name;
 use crate::receipt::Receipt;
 
@@ -21,6 +26,10 @@ pub(super) struct Subscription {
     pub rank: SessionRank,
     /// The last time at which another session was connected.
     pub exclusive_ns: u64,
+    /// Set while the session is confirmed: the last time at which the other home served another.
+    pub confirmed_ns: Option<u64>,
+    /// The time of the session's first subscription.
+    pub subscribed_ns: u64,
     pub connection: Option<ConnectionId>,
     /// The latest connection of the session, which may have ended.
     latest_connection: ConnectionId,
@@ -38,6 +47,11 @@ impl Subscription {
     /// Returns whether the receiver is connected and sends its pings.
     pub(crate) fn is_live(&self, now_ns: u64) -> bool {
         self.connection.is_some() && now_ns < self.last_ping_ns + RECEIVER_SILENCE_NS
+    }
+
+    /// Notes that the other home serves another session, which it may confirm.
+    pub(crate) fn record_rival(&mut self) {
+        (self.has_rival, self.confirmed_ns) = (true, None);
     }
 
     /// Stops serving the session, in favor of `winner`.
@@ -85,6 +99,8 @@ impl Egress {
     ) {
         rank.started_ns = rank.started_ns.min(now_ns as i64);
         let mut has_rival = self.home_checks.has_later_rival(client.endpoint, rank);
+        let mut confirmed_ns = context.find_other_home(client.endpoint).is_none().then_some(0);
+        let mut subscribed_ns = now_ns;
         let exclusive_ns = match self.subscriptions.get_mut(&client.endpoint) {
             None => context.boot_ns,
             Some(current) if current.rank.session == rank.session => {
@@ -96,6 +112,7 @@ impl Egress {
                     return;
                 }
                 (rank, has_rival) = (current.rank, has_rival || current.has_rival);
+                (confirmed_ns, subscribed_ns) = (current.confirmed_ns, current.subscribed_ns);
                 current.exclusive_ns
             }
             Some(current) if current.rank.outranks(rank) => {
@@ -111,6 +128,8 @@ impl Egress {
         let subscription = Subscription {
             rank,
             exclusive_ns,
+            confirmed_ns,
+            subscribed_ns,
             connection: Some(client.connection),
             latest_connection: client.connection,
             disconnected_ns: now_ns,
@@ -127,7 +146,7 @@ impl Egress {
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
         self.home_checks.schedule_check(now_ns, client.endpoint);
         self.advertisements.schedule_update(now_ns);
-        self.repeat_messages(context, now_ns, client.endpoint);
+        self.repeat_messages(context, now_ns, client.endpoint, |_| true);
         let (destination, generation) = (client.endpoint, self.last_generation);
         self.timers.set_timer(
             now_ns,
@@ -135,16 +154,52 @@ impl Egress {
         );
     }
 
-    /// Passes on the stored messages of the receiver's session: trips at once, and the others in
-    /// steps, so that a large burst delays no trip.
+    /// Takes the receiver's own evidence that its other home has served no other session after `exclusive_ns`.
+    pub(crate) fn handle_confirmation(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        client: Client,
+        exclusive_ns: u64,
+    ) {
+        let subscription = self.subscriptions.get(&client.endpoint);
+        if subscription.is_some_and(|current| current.connection == Some(client.connection)) {
+            self.confirm_session(context, now_ns, client.endpoint, exclusive_ns.min(now_ns));
+        }
+    }
+
+    /// Confirms the connected session of `endpoint` for the messages from `exclusive_ns` on.
+    pub(super) fn confirm_session(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        endpoint: EndpointId,
+        exclusive_ns: u64,
+    ) {
+        if let Some(subscription) = self.subscriptions.get_mut(&endpoint)
+            && subscription.connection.is_some()
+            && subscription.confirmed_ns.is_none_or(|confirmed_ns| exclusive_ns < confirmed_ns)
+        {
+            subscription.confirmed_ns = Some(exclusive_ns);
+            self.advertisements.schedule_update(now_ns);
+            self.repeat_messages(context, now_ns, endpoint, |message| !message.was_forwarded);
+        }
+    }
+
+    /// Passes on the stored messages of the receiver's session that satisfy `is_match`: trips at once,
+    /// and the others in steps, so that a large burst delays no trip.
     pub(super) fn repeat_messages(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         destination: EndpointId,
+        is_match: fn(&EgressMessage) -> bool,
     ) {
         let Subscription { rank, generation, .. } = self.subscriptions[&destination];
-        for key in self.list_messages(destination, rank.session) {
+        let is_due = |message: &EgressMessage| {
+            message.receiver_session == Some(rank.session) && is_match(message)
+        };
+        for key in self.list_messages(destination, is_due) {
             if self.flows.get_flow_mut(key.1).is_some_and(|flow| flow.class == FlowClass::Trip) {
                 self.forward_message(context, now_ns, key, true);
             } else {
@@ -153,14 +208,18 @@ impl Egress {
         }
     }
 
-    /// Lists the unfinished messages for `destination` that arrived during `session`, in key order.
-    fn list_messages(&mut self, destination: EndpointId, session: u64) -> Vec<MessageKey> {
+    /// Lists the unfinished messages for `destination` that satisfy `is_match`, in key order.
+    fn list_messages(
+        &mut self,
+        destination: EndpointId,
+        is_match: impl Fn(&EgressMessage) -> bool,
+    ) -> Vec<MessageKey> {
         let mut keys =
             Vec::from_iter(self.timers.iter_message_keys().filter(|key| key.0 == destination));
         keys.retain(|&(_, id, sequence)| {
             let flow = self.flows.get_flow_mut(id);
             let message = flow.and_then(|flow| flow.messages.get_mut(&(destination, sequence)));
-            message.is_some_and(|message| message.receiver_session == Some(session))
+            message.is_some_and(|message| is_match(message))
         });
         keys.sort_unstable();
         keys
@@ -206,9 +265,32 @@ impl Egress {
         {
             self.finish_message((client.endpoint, flow, key.1));
         }
+        if !is_delivered && self.may_have_rival(now_ns, client.endpoint, flow) {
+            // The statement holds for this home only.
+            return self.send_receipt(
+                context,
+                now_ns,
+                first_key,
+                count,
+                Verdict::Discarded,
+                |_| true,
+            );
+        }
         let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
         self.send_receipt(context, now_ns, first_key, count, verdict, |source| source.is_booked);
         self.record_acknowledgement(now_ns, first_key, count, verdict);
+    }
+
+    /// Returns whether the other home of `endpoint` may have served another session beside this
+    /// relay's, so recently that the sender of flow `id` still awaits outcomes from then.
+    fn may_have_rival(&mut self, now_ns: u64, endpoint: EndpointId, id: FlowId) -> bool {
+        let bound_ns = self.flows.get_flow_mut(id).map_or(0, |flow| flow.bound_ns);
+        self.subscriptions.get(&endpoint).is_some_and(|subscription| {
+            subscription.confirmed_ns.is_none_or(|confirmed_ns| {
+                confirmed_ns > subscription.subscribed_ns
+                    && now_ns < confirmed_ns + bound_ns + RETENTION_NS
+            })
+        })
     }
 
     pub(super) fn send_receipt(
@@ -283,7 +365,8 @@ impl Egress {
         let margin_ns = if was_stored { (now_ns - message.arrival_ns) / 64 } else { 0 };
         let origin_ns =
             context.clock_pauses.correct_origin(message.origin_ns).saturating_sub(margin_ns);
-        if origin_ns + flow.bound_ns <= now_ns {
+        let is_confirmed = subscription.confirmed_ns.is_some_and(|time_ns| time_ns <= origin_ns);
+        if origin_ns + flow.bound_ns <= now_ns || !(message.is_exclusive || is_confirmed) {
             return None;
         }
         let is_precise =

@@ -13,7 +13,7 @@ use flatwire_model::{
 };
 
 use super::ClaimKey;
-use super::copies::{SpareCopies, select_copies};
+use super::copies::{SpareCopies, SpareCopy, select_copies};
 use super::fallback::Fallback;
 use super::rate_limiter::RateLimiter;
 use super::route::{LocalFragment, LocalRoute};
@@ -52,7 +52,7 @@ pub(super) struct IngressFlow {
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
     /// The advertised receivers that `routes` and `copies` reach, in order of preference.
-    receivers: Box<[AdvertisedReceiver]>,
+    pub receivers: Box<[AdvertisedReceiver]>,
     /// The legs with two egresses whose latest receipt on a route from here was `Discarded`.
     discarding_leg_mask: u64,
     /// Set while the leader has moved a circuit off its own routes.
@@ -159,18 +159,34 @@ impl IngressFlow {
         }
         self.state = context.assess_flow(&self.grant).state;
         self.copies = select_copies(context, &self.grant, self.state, self.discarding_leg_mask);
+        self.routes.iter_mut().for_each(|route| route.observe_other_home(context, &self.grant));
         self.receivers = self.list_receivers(context);
     }
 
     fn list_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {
         let grant = &*self.grant;
         let routes = self.routes.iter().map(|route| (route.leg_index, route.egress, Some(route)));
-        let copies = self.copies.iter().map(|copy| (copy.leg_index, copy.header.egress, None));
+        let can_deliver = |copy: &&SpareCopy| {
+            let mut routes = grant.legs[copy.leg_index].routes.iter();
+            !routes.any(|route| {
+                route.egress == copy.header.egress && context.is_egress_starting(grant.flow, route)
+            })
+        };
+        let copies = self
+            .copies
+            .iter()
+            .filter(can_deliver)
+            .map(|copy| (copy.leg_index, copy.header.egress, None));
         AdvertisedReceiver::sort_by_preference(routes.chain(copies).filter_map(
             |(leg_index, egress, route)| {
-                let AdvertisedSession { is_live, generation, session } = context
+                let destination = grant.legs[leg_index].destination;
+                let awaits_advertisement = route.is_some_and(|route| !route.has_seen_other_home)
+                    && context.has_key(egress);
+                let AdvertisedSession { is_live, is_confirmed, generation, session } = context
                     .advertised_receivers
-                    .get_session(grant.legs[leg_index].destination, egress)?;
+                    .get_session(destination, egress)
+                    .or(awaits_advertisement.then(AdvertisedSession::default))?;
+                let egress = if is_confirmed { AdvertisedReceiver::ANY_HOME } else { egress };
                 let (leg_index, has_route) = (leg_index as u8, route.is_some());
                 route
                     .is_none_or(|route| context.is_route_up(grant.flow, route.get_route(grant)))
@@ -228,15 +244,11 @@ impl IngressFlow {
         prefetch_value(&self.routes[..]);
     }
 
-    /// Returns the routes and copies that lead to another receiver than the one that may take `message`,
-    /// as a mask of `GrantSummary::compute_route_mask`. This relay selects one where the sender has not.
-    pub(crate) fn compute_rival_mask(&self, context: &Context, message: &Message) -> u64 {
-        let is_rival = |leg_index: u8, egress| {
-            let mut receivers = message.receivers.iter().chain(&self.receivers);
-            receivers.find(|receiver| receiver.leg_index == leg_index).is_some_and(|receiver| {
-                let destination = self.grant.legs[usize::from(leg_index)].destination;
-                context.advertised_receivers.has_rival(destination, egress, receiver)
-            })
+    /// Returns the routes and copies that lead to another home than the one that `message` names,
+    /// as a mask of `GrantSummary::compute_route_mask`.
+    pub(crate) fn compute_rival_mask(&self, message: &Message) -> u64 {
+        let is_rival = |leg_index, egress| {
+            message.find_named_home(leg_index).is_some_and(|home| home != egress)
         };
         self.summary.select_routes(is_rival)
     }
@@ -290,7 +302,7 @@ impl IngressFlow {
             }
             route.advance_path();
         }
-        if route_mask == 0 {
+        if route_mask == 0 && !(is_carried && rival_mask != 0) {
             return Err(Rejection::NoRoute);
         }
         for copy in &self.copies {
@@ -299,7 +311,7 @@ impl IngressFlow {
                 route_mask |= mask;
             }
         }
-        Ok(route_mask)
+        if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
     }
 
     pub(crate) fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {

@@ -38,6 +38,9 @@ pub(super) struct LocalRoute {
     pub leg_index: usize,
     route_index: usize,
     pub egress: RelayId,
+    /// Whether the destination's other home has been in service since this route last became usable.
+    /// If not, an advertisement of `egress` may still be in flight.
+    pub has_seen_other_home: bool,
     /// The path that carries the next message.
     path_index: usize,
     paths: SmallVec<[PathState; 1]>,
@@ -56,6 +59,7 @@ impl LocalRoute {
                 leg_index,
                 route_index,
                 egress: route.egress,
+                has_seen_other_home: false,
                 path_index: 0,
                 paths: route.paths.iter().map(build_path).collect(),
             })
@@ -74,6 +78,7 @@ impl LocalRoute {
         if self.leg_index != previous.leg_index {
             return;
         }
+        self.has_seen_other_home |= self.egress == previous.egress && previous.has_seen_other_home;
         if route.paths.len() == previous_route.paths.len()
             && route.paths.iter().any(|path| previous_route.paths.contains(path))
         {
@@ -98,6 +103,15 @@ impl LocalRoute {
         };
         self.paths[self.path_index].hop_entries.is_some()
             && (self.paths.len() == 1 || is_usable(&self.get_route(grant).paths))
+    }
+
+    /// Updates `has_seen_other_home` from the link state.
+    pub(crate) fn observe_other_home(&mut self, context: &Context, grant: &Grant) {
+        let mut homes = context.get_home_relays(grant.legs[self.leg_index].destination).iter();
+        self.has_seen_other_home = context.has_key(self.egress)
+            && context.is_route_up(grant.flow, self.get_route(grant))
+            && (self.has_seen_other_home
+                || homes.all(|&home| home == self.egress || context.has_link_in_service(home)));
     }
 
     pub(crate) fn advance_path(&mut self) {
@@ -174,6 +188,7 @@ pub(super) fn iter_fragments(
             ),
             index: index as u8,
             is_last: range.end == payload_bytes,
+            is_exclusive: message.find_named_home(leg_index as u8).is_some(),
         };
         (fragment, range)
     })

@@ -185,7 +185,13 @@ impl Ingress {
         {
             message.predecessor_distance = claim.compute_predecessor_distance(now_ns, sequence);
         }
-        let rival_mask = flow.compute_rival_mask(context, &message);
+        // Only the sender can make two ingresses, or two boots, agree. One without a rank never does.
+        let is_sole_ingress =
+            context.get_home_relays(client.endpoint).len() == 1 && now_ns >= flow.drained_ns;
+        if is_sole_ingress || claim.rank.generation == 0 {
+            message.receivers.clone_from(&flow.receivers);
+        }
+        let rival_mask = flow.compute_rival_mask(&message);
         let route_mask =
             flow.send_message(context, now_ns, &message, rival_mask, &mut self.local_fragments)?;
         context.counters.accepted_message_count += 1;

@@ -1,9 +1,11 @@
 //! All homes agree on one order of an endpoint's senders, and of its receivers.
 
+use std::collections::BTreeSet;
+
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::ConnectionId;
 use flatwire_flow::EndpointEvent;
-use flatwire_flow::Outcome::Confirmed;
+use flatwire_flow::Outcome::{Confirmed, NotDelivered};
 use flatwire_model::{FlowState, RelayId};
 use rand::RngExt;
 
@@ -205,7 +207,6 @@ fn trips_return_to_the_other_receiver_when_the_named_one_stalls() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K2")]
 fn route_that_returns_during_a_partition_duplicates_no_trip() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.set_down_links(&[&PARTITION_LINKS[..], &[(1, 3), (3, 4)]].concat());
@@ -213,9 +214,97 @@ fn route_that_returns_during_a_partition_duplicates_no_trip() {
     harness.run_ms(1_500);
     harness.set_down_links(&PARTITION_LINKS);
     send_trips(&mut harness, 50);
-    let duplicate_count = count_duplicates(&harness, [RECEIVER, successor]);
-    assert!(duplicate_count <= 2, "duplicate_count = {duplicate_count}");
-    assert_eq!(duplicate_count, 0, "known issue K2");
+    assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0);
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 50]);
+}
+
+#[test]
+fn no_loss_or_delay_of_control_messages_duplicates_a_trip_or_falsifies_its_outcome() {
+    let mut taken_count = 0;
+    for seed in 0..40 {
+        let mut harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
+        harness.copy_condition = Condition { delay_ms: 2, jitter_ms: 4, ..Condition::default() };
+        let mut trip_count = 0;
+        for _ in 0..25 {
+            let rng = &mut harness.rng;
+            let (receiver, home_index) =
+                (rng.random_range(1..harness.clients.len()), rng.random_range(0..2));
+            match rng.random_range(0..7) {
+                0 | 1 => {
+                    for delay_ms in harness.peer_delays_ms.as_flattened_mut() {
+                        *delay_ms =
+                            [None, None, Some(5), Some(5), Some(1_200)][rng.random_range(0..5)];
+                    }
+                }
+                2 => harness.set_down_links(&PARTITION_LINKS[..6 * home_index]),
+                3 => harness.reconnect(receiver, home_index),
+                4 => harness.disconnect(receiver, home_index),
+                action => {
+                    if action == 5 {
+                        harness.restart_relay(2 + home_index);
+                    }
+                    (1..harness.clients.len())
+                        .for_each(|client| harness.disconnect(client, home_index));
+                    let successor = harness.start_receiver();
+                    harness.disconnect(successor, 1 - home_index);
+                }
+            }
+            for _ in 0..[1, 5, 150][harness.rng.random_range(0..3)] {
+                harness.send(SENDER, trip_count.to_string()).unwrap();
+                harness.run_ms(10);
+                trip_count += 1;
+            }
+        }
+        harness.run_until_outcomes();
+        let mut take_counts = vec![0; trip_count];
+        for payload in (1..harness.clients.len()).flat_map(|client| harness.get_payloads(client)) {
+            take_counts[str::from_utf8(&payload).unwrap().parse::<usize>().unwrap()] += 1;
+            taken_count += 1;
+        }
+        assert!(take_counts.iter().all(|&count| count <= 1), "seed {seed}");
+        let deliveries = harness.clients.iter().flat_map(|client| &client.deliveries);
+        let sequences = BTreeSet::from_iter(deliveries.map(|(_, delivery)| delivery.sequence));
+        for event in harness.iter_events(SENDER) {
+            if let EndpointEvent::Outcome {
+                sequence,
+                outcome: outcome @ (Confirmed | NotDelivered),
+                ..
+            } = event
+            {
+                assert_eq!(sequences.contains(sequence), *outcome == Confirmed, "seed {seed}");
+            }
+        }
+    }
+    assert!(taken_count > 20_000, "taken_count = {taken_count}");
+}
+
+#[test]
+fn receiver_that_starts_at_both_homes_needs_no_exchange_between_them() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    (harness.peer_delays_ms[2][3], harness.peer_delays_ms[3][2]) = (None, None);
+    let successor = harness.start_receiver();
+    while !harness.iter_events(successor).any(|event| *event == EndpointEvent::Ready) {
+        harness.run_ms(1);
+    }
+    send_trips(&mut harness, 10);
+    assert_eq!(harness.get_payloads(successor).len(), 10);
+}
+
+#[test]
+fn receiver_that_never_met_its_failed_home_gets_the_first_trip_of_a_restarted_ingress() {
+    let down_links = [(0, 3), (1, 3), (2, 3), (3, 4)];
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_relay(3);
+    harness.set_down_links(&down_links);
+    let successor = harness.start_receiver();
+    harness.run_ms(1_000);
+    harness.peer_delays_ms[2] = [None; RELAY_COUNT];
+    (0..2).for_each(|relay| harness.restart_relay(relay));
+    harness.set_down_links(&down_links);
+    harness.run_ms(100);
+    send_trips(&mut harness, 1);
+    assert_eq!(harness.get_payloads(successor).len(), 1);
 }
 
 #[test]

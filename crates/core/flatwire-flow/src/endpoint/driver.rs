@@ -104,6 +104,9 @@ impl EndpointCore {
                 self.handle_flow_event(now_ns, home_index, offset, event);
             }
         }
+        if let Some(receiver) = &mut self.receiver {
+            receiver.inbox.lease.confirm_subscriptions(&mut self.context, now_ns);
+        }
         self.advance_startup(now_ns);
     }
 

@@ -222,6 +222,13 @@ impl Context {
         }
     }
 
+    /// Advances the next ping to `ping_ns`.
+    pub(crate) fn schedule_ping(&mut self, ping_ns: u64, home_index: usize) {
+        if let Home::Connected(connection) = &mut self.homes[home_index] {
+            connection.next_ping_ns = connection.next_ping_ns.min(ping_ns);
+        }
+    }
+
     /// Advances the next ping to the earliest time that the ping interval allows.
     pub(crate) fn schedule_early_ping(&mut self, now_ns: u64, home_index: usize) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {

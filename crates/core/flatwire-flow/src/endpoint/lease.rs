@@ -7,6 +7,8 @@
 use flatwire_model::NS_PER_MS;
 
 use super::MAX_HOME_COUNT;
+use super::home::Context;
+use crate::api::ClientRequest;
 
 /// Exceeds [`UNREACHABLE_PROBE_COUNT`] ping intervals, so a home that fails suspends no delivery.
 pub(super) const LEASE_NS: u64 = 850 * NS_PER_MS;
@@ -19,6 +21,8 @@ struct HomeLease {
     /// Whether the current connection has answered `Subscribe`.
     is_subscribed: bool,
     subscribe_ns: u64,
+    /// The time of that answer, until the home has got `ConfirmSubscription`.
+    unconfirmed_ns: Option<u64>,
     last_probe_ns: u64,
     unanswered_count: u8,
     expiry_ns: u64,
@@ -56,8 +60,14 @@ impl Lease {
     }
 
     /// Returns whether the home served another session until this one subscribed.
-    pub(crate) fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) -> bool {
+    pub(crate) fn handle_subscribed(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        exclusive_ns: i64,
+    ) -> bool {
         let home = &mut self.0[home_index];
+        home.unconfirmed_ns = Some(now_ns);
         (home.is_subscribed, home.unanswered_count) = (true, 0);
         home.expiry_ns = home.expiry_ns.max(home.subscribe_ns + LEASE_NS);
         home.exclusive_ns = exclusive_ns;
@@ -71,6 +81,27 @@ impl Lease {
             home.expiry_ns = home.expiry_ns.max(probe_ns + LEASE_NS);
             if probe_ns == home.last_probe_ns {
                 home.unanswered_count = 0;
+            }
+        }
+    }
+
+    /// Confirms each subscription once the other home has answered a later probe, and requests that probe.
+    pub(crate) fn confirm_subscriptions(&mut self, context: &mut Context, now_ns: u64) {
+        if self.0.iter().all(|home| home.unconfirmed_ns.is_none())
+            || !self.0.iter().all(|home| home.is_subscribed)
+        {
+            return;
+        }
+        for (home_index, offset) in context.iter_attached() {
+            let Some(unconfirmed_ns) = self.0[home_index].unconfirmed_ns else { continue };
+            let other = &self.0[1 - home_index];
+            if other.expiry_ns > unconfirmed_ns + LEASE_NS {
+                let exclusive_ns = *offset.to_relay_range(other.exclusive_ns).end().max(&0) as u64;
+                context
+                    .send_request(home_index, ClientRequest::ConfirmSubscription { exclusive_ns });
+                self.0[home_index].unconfirmed_ns = None;
+            } else if other.unanswered_count == 0 {
+                context.schedule_ping(now_ns.max(unconfirmed_ns + 1), 1 - home_index);
             }
         }
     }

@@ -116,7 +116,8 @@ impl Receiver {
     }
 
     pub(crate) fn handle_subscribed(&mut self, now_ns: u64, home_index: usize, exclusive_ns: i64) {
-        let has_replaced_session = self.inbox.lease.handle_subscribed(home_index, exclusive_ns);
+        let has_replaced_session =
+            self.inbox.lease.handle_subscribed(now_ns, home_index, exclusive_ns);
         // A predecessor that never read its fence can reach a restarted home first.
         if has_replaced_session && self.home_exclusive_ns[home_index].is_some() {
             self.inbox.raise_fence(now_ns, exclusive_ns);
