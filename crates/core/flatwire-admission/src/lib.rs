@@ -39,6 +39,7 @@ pub use plan::{
     Progress, RestorationGap, ScheduleOrigin, Upgrades, choose_schedules, compute_least_cover_bps,
     find_upgrades, fit_schedule, keeps_circuit_bound,
 };
+pub use repair::home_move::{SoleHome, find_home_move};
 pub use repair::{Repair, find_repair, find_unreserved_repair, has_idle_repair, needs_repair};
 pub use search::{
     Placement, find_best_protection, find_placement, find_placement_from, refit_routes,

@@ -1,5 +1,7 @@
 //! Replaces the routes of an admitted flow that failed or must be vacated, within its bound.
 
+pub(crate) mod home_move;
+
 use flatwire_model::{
     AdminState, Grant, Leg, Network, Protection, RelayId, Route, compute_pair_protection,
     is_route_intact, iter_route_relays,

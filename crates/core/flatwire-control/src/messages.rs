@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use flatwire_model::{
     CircuitRevision, EndpointId, FlowId, FlowSpec, Grant, LinkId, Network, PlannerId, Refusal,
-    Route,
+    RelayId, Route,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,9 @@ pub enum Operation {
     List { source: Option<EndpointId>, after: Option<FlowId> },
     /// A client has attached to this circuit, so the earlier flows with its name are closed.
     AdoptCircuit(FlowId),
+    /// The client of `endpoint` is attached only to `home`, so `flow` should start or end there.
+    /// The relay repeats this while it holds, and the ledger does not store it.
+    MoveFlow { flow: FlowId, endpoint: EndpointId, home: RelayId },
 }
 
 /// Returns a `close_id` for a client that sends none. The upper half advances with its `epoch`.

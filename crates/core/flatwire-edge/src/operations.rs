@@ -164,13 +164,14 @@ impl Operations {
                 .filter(|(spec, refusal)| refusal.is_none() && *spec == circuit.grant.spec)?;
         }
         if circuit.has_predecessor {
-            // Nobody awaits the result.
-            let operation = Operation::AdoptCircuit(circuit.grant.flow);
-            context
-                .outputs
-                .push_back(EdgeOutput::Operation { token: self.create_token(), operation });
+            self.submit_unawaited(context, Operation::AdoptCircuit(circuit.grant.flow));
         }
         Some(build_granted_reply(context, &circuit.grant))
+    }
+
+    /// Submits an operation whose result nobody awaits.
+    pub(crate) fn submit_unawaited(&mut self, context: &mut Context, operation: Operation) {
+        context.outputs.push_back(EdgeOutput::Operation { token: self.create_token(), operation });
     }
 
     fn create_token(&mut self) -> OperationToken {

@@ -40,6 +40,10 @@ pub(crate) enum PeerMessage {
     Receivers(Vec<(EndpointId, Option<AdvertisedSession>)>),
     /// Passes between the two homes of sources.
     Claims(ClaimMessage),
+    /// Asks the other home of these endpoints which of them have a live receiver there.
+    PresenceQuery(Vec<EndpointId>),
+    /// Answers `PresenceQuery`, unless there are none.
+    PresenceReport(Vec<EndpointId>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! Replacement routes.
 
 use flatwire_admission::{
-    Ledger, Outages, Purpose, Repair, check_bound, find_placement_from, find_repair, needs_repair,
+    Ledger, Outages, Purpose, Repair, SoleHome, check_bound, find_home_move, find_placement_from,
+    find_repair, needs_repair,
 };
 use flatwire_model::*;
 
@@ -262,7 +263,6 @@ fn unprotected_flow_is_refused_if_its_sender_reaches_only_a_draining_home() {
 }
 
 #[test]
-#[should_panic(expected = "known issue C9")]
 fn unprotected_flow_returns_to_the_sole_home_of_its_sender() {
     let (network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
     let mut ledger = create_ledger(&network);
@@ -270,5 +270,12 @@ fn unprotected_flow_returns_to_the_sole_home_of_its_sender() {
     let mut grant = placement.unwrap().into_grant(FlowId(1), "flow".into(), spec);
     apply_repair(&mut ledger, &[0], &mut grant);
     apply_repair(&mut ledger, &[], &mut grant);
-    assert_eq!(grant.legs[0].routes[0].ingress, RelayId(0), "known issue C9");
+    let home = SoleHome { endpoint: grant.spec.source, relay: RelayId(0) };
+    assert_eq!(find_home_move(&ledger, &fail_relays(&[0]), &grant, home), None);
+    grant.legs = find_home_move(&ledger, &Outages::default(), &grant, home).unwrap().legs;
+    assert_eq!(grant.legs[0].routes[0].ingress, RelayId(0));
+    assert!(
+        check_bound(&network, &grant).is_ok()
+            && !needs_repair(&network, &Outages::default(), &grant)
+    );
 }

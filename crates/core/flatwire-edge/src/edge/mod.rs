@@ -179,6 +179,14 @@ impl Edge {
                 Some(PeerMessage::Claims(claims)) => {
                     ingress.handle_claim_reports(context, now_ns, peer, claims)
                 }
+                Some(PeerMessage::PresenceQuery(endpoints)) => {
+                    egress.handle_presence_query(context, now_ns, peer, endpoints)
+                }
+                Some(PeerMessage::PresenceReport(endpoints)) => {
+                    for operation in egress.list_moves(context, now_ns, peer, endpoints) {
+                        self.operations.submit_unawaited(context, operation);
+                    }
+                }
                 Some(PeerMessage::Receivers(mut sessions)) => {
                     sessions.retain(|&(endpoint, _)| context.is_home(endpoint, peer));
                     if context.advertised_receivers.update_sessions(now_ns, peer, sessions) {
@@ -343,6 +351,9 @@ impl Edge {
                 ingress.handle_claim(context, now_ns, client, flow, rank, &names)?;
                 if is_sole_home {
                     ingress.claim_reports.add_claim(context, now_ns, (flow, client.endpoint));
+                    if let Some(operation) = ingress.find_move(context, now_ns, client, flow) {
+                        self.operations.submit_unawaited(context, operation);
+                    }
                 }
             }
             // Only the relay's event log reads it.

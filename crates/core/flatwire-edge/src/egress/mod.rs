@@ -9,6 +9,7 @@ mod other_home;
 mod subscription;
 mod table;
 mod timers;
+mod unserved_flows;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use self::other_home::HomeChecks;
 use self::subscription::Subscription;
 use self::table::{FlowTable, MessageKey, Source};
 use self::timers::{Timer, Timers};
+use self::unserved_flows::UnprotectedFlows;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::envelope::{FlowHint, Fragment, Header};
 use crate::keys::RecordKind;
@@ -53,12 +55,14 @@ pub(crate) struct Egress {
     arenas: FxHashMap<EndpointId, PayloadArena>,
     home_checks: HomeChecks,
     advertisements: Advertisements,
+    unprotected_flows: UnprotectedFlows,
     receipts: ReceiptBatcher,
     timers: Timers,
 }
 
 impl Egress {
     pub(crate) fn install_flow(&mut self, context: &mut Context, now_ns: u64, grant: &Arc<Grant>) {
+        self.unprotected_flows.install_flow(context, now_ns, grant);
         let (relay, is_listed) = (context.relay, context.is_listed_circuit(grant.flow));
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let ends_here = leg.routes.iter().any(|route| route.egress == relay);
@@ -91,6 +95,7 @@ impl Egress {
             let deletion_ns =
                 *flow.deletion_ns.get_or_insert(now_ns + flow.bound_ns + RETENTION_NS);
             self.timers.set_timer(deletion_ns, Timer::DeleteFlow(id));
+            self.unprotected_flows.remove_flow(&flow.grant);
         }
     }
 
@@ -239,6 +244,7 @@ impl Egress {
         }
         self.receipts.handle_timeout(context, now_ns);
         self.send_due_queries(context, now_ns);
+        self.send_due_presence_queries(context, now_ns);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
@@ -247,6 +253,7 @@ impl Egress {
             self.receipts.poll_timeout(),
             self.home_checks.poll_timeout(),
             self.advertisements.poll_timeout(),
+            self.unprotected_flows.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -80,6 +80,8 @@ pub(super) struct Claim {
     pub reported_status: Option<IngressStatus>,
     /// The highest sequence number that was answered.
     pub last_sequence: Option<u64>,
+    /// The earliest time of the next request to move the flow to this relay.
+    pub next_move_ns: u64,
     /// Accepted messages in sequence order. Policing and [`RETENTION_NS`] limit their number.
     messages: VecDeque<SentMessage>,
     /// Confirmations, with their egress, of messages that the sender's other home passed on before
@@ -99,6 +101,7 @@ impl Claim {
             connection: None,
             reported_status: None,
             last_sequence: None,
+            next_move_ns: 0,
             messages: VecDeque::with_capacity(1),
             early_receipts: VecDeque::new(),
             predecessor: None,

@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use flatwire_control::messages::Operation;
 use flatwire_flow::api::{RelayEvent, SessionRank};
-use flatwire_model::{NS_PER_MS, RelayId};
+use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
 
 use super::{ClaimKey, Ingress};
 use crate::ConnectionId;
-use crate::context::Context;
+use crate::context::{Client, Context};
 use crate::peer::{ClaimMessage, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 
 /// How long a report waits for those of other flows.
@@ -20,6 +21,8 @@ const REPORT_DELAY_NS: u64 = 5 * NS_PER_MS;
 const REPORT_INTERVAL_NS: u64 = 200 * NS_PER_MS;
 /// The time after which a report without an acknowledgement is repeated.
 const ACKNOWLEDGEMENT_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
+/// Limits the load that the claims of one session put on the leader.
+const MIN_MOVE_INTERVAL_NS: u64 = 500 * NS_PER_MS;
 
 /// The claims that each other home has yet to learn of.
 #[derive(Default)]
@@ -132,6 +135,28 @@ impl Ingress {
                 self.claim_reports.add_claim(context, now_ns, key);
             }
         }
+    }
+
+    /// Returns the operation that makes `flow` start at this relay, the only one that `client` reaches.
+    pub(crate) fn find_move(
+        &mut self,
+        context: &Context,
+        now_ns: u64,
+        client: Client,
+        flow: FlowId,
+    ) -> Option<Operation> {
+        let (endpoint, home) = (client.endpoint, context.relay);
+        let grant = &self.get_owned_flow((flow, endpoint)).filter(|flow| flow.is_open())?.grant;
+        // A circuit would return to its own routes.
+        let is_due = grant.spec.protection == Protection::None
+            && (grant.iter_routes().any(|route| route.ingress != home)
+                || flow.is_circuit() && grant.version > 1);
+        let claim = self.claims.get_mut(&(flow, endpoint))?;
+        (is_due && claim.connection == Some(client.connection) && claim.next_move_ns <= now_ns)
+            .then(|| {
+                claim.next_move_ns = now_ns + MIN_MOVE_INTERVAL_NS;
+                Operation::MoveFlow { flow, endpoint, home }
+            })
     }
 
     /// Passes the claim of `key` to `winner`, which may resume it from `connection` or a later one.

@@ -234,23 +234,34 @@ fn one_egress_without_a_receiver_does_not_fail_the_message() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M9")]
-fn unprotected_flow_to_a_receiver_at_the_other_home_delivers_or_is_not_protected() {
-    let mut grant = build_grant("source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);
-    grant.spec.protection = Protection::None;
-    let mut harness = Harness::start(grant);
-    harness.copy_condition = Condition { delay_ms: 3, ..Condition::default() };
-    harness.send(SENDER, "both homes").unwrap();
-    harness.run_until_outcomes();
-    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
-    harness.disconnect(RECEIVER, 0);
-    for _ in 0..3 {
-        harness.send(SENDER, "one home").unwrap();
+fn homes_request_the_move_of_an_unprotected_flow_until_it_serves_its_client() {
+    for (client, home, moved_path) in [(SENDER, RelayId(1), [1, 2]), (RECEIVER, RelayId(3), [0, 3])]
+    {
+        let mut grant =
+            build_grant("dual_source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);
+        grant.spec.protection = Protection::None;
+        let endpoint = [grant.spec.source, grant.spec.destinations[0]][client];
+        let mut harness = Harness::start(grant.clone());
+        let collect_operations = |harness: &mut Harness| {
+            harness.run_ms(50);
+            harness.operations.clear();
+            harness.run_ms(3_000);
+            Vec::from_iter(harness.operations.drain(..).map(|(_, operation)| operation))
+        };
+        assert_eq!(collect_operations(&mut harness), []);
+        harness.disconnect(client, 0);
+        assert_eq!(
+            collect_operations(&mut harness),
+            vec![Operation::MoveFlow { flow: FLOW, endpoint, home }; 3]
+        );
+        (grant.version, grant.legs[0].routes[0]) = (2, build_route(&[&moved_path]));
+        let install = Instruction::Install { grant: grant.into(), is_ingress_enabled: true };
+        harness.broadcast_control(EdgeInput::Instruction(install));
+        assert_eq!(collect_operations(&mut harness), []);
+        harness.send(SENDER, "trip").unwrap();
         harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
     }
-    let is_confirmed = harness.get_outcomes(SENDER)[3] == Confirmed;
-    let state = harness.clients[SENDER].core.get_flow_state(FLOW).unwrap();
-    assert!(is_confirmed || state != FlowState::Protected, "known issue M9");
 }
 
 #[test]

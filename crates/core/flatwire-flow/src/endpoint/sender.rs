@@ -348,8 +348,13 @@ impl Sender {
             return;
         }
         session.repeat_unanswered_claim(context);
-        if session.next_retry_ns <= now_ns && session.is_removed(context) {
-            self.removed_circuits.insert(flow);
+        let (is_removed, required_home) =
+            (session.is_removed(context), session.find_required_home(context));
+        if session.next_retry_ns <= now_ns && (is_removed || required_home.is_some()) {
+            self.removed_circuits.extend(is_removed.then_some(flow));
+            if let Some((home_index, offset)) = required_home {
+                session.send_claim(context, home_index, offset);
+            }
             session.next_retry_ns = now_ns + RETRY_INTERVAL_NS;
             self.retries.insert((session.next_retry_ns, flow));
         }

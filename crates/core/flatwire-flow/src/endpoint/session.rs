@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S, TokenBucket};
+use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S, Protection, TokenBucket};
 
 use super::home::Context;
 use super::rank::LocalRank;
@@ -165,6 +165,20 @@ impl Session {
                 self.send_claim(context, home_index, offset);
             }
         }
+    }
+
+    /// Returns the only home that the client reaches, if the flow has no protection and must be moved
+    /// there, or is a circuit that must be kept there.
+    pub(crate) fn find_required_home(&self, context: &Context) -> Option<(usize, ClockOffset)> {
+        let needs_request = |health: &RouteHealth| {
+            health.local_route_counts.contains(&0)
+                || self.info.flow.is_circuit() && health.version > 1
+        };
+        context.iter_attached().find(|&(home_index, _)| {
+            self.info.spec.protection == Protection::None
+                && context.is_sole_home(home_index)
+                && self.get_health(context, home_index).is_some_and(needs_request)
+        })
     }
 
     /// Returns whether no home has the flow, or it is no circuit and [`Self::is_removed`].

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_admission::find_standing_legs;
+use flatwire_admission::{SoleHome, find_standing_legs};
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_model::{FlowId, Leg, NS_PER_S, Refusal};
 
@@ -11,6 +11,8 @@ use crate::ledger::{Command, FlowKey, FlowRecord, Reservation, create_flow_key};
 
 /// How long a circuit's own routes must be in service before it returns to them.
 const RETURN_DELAY_NS: u64 = 2 * NS_PER_S;
+/// How long one request of a relay keeps a circuit at the only home of its client.
+const SOLE_HOME_DELAY_NS: u64 = 4 * NS_PER_S;
 
 /// The circuits whose own routes are in service again. Their replacements' capacity is planned for
 /// other failures too, so they must leave it.
@@ -34,6 +36,24 @@ impl ReturningCircuits {
             self.timers.insert((*due_ns, flow));
         } else if let Some(due_ns) = self.due_times_ns.remove(&flow) {
             self.timers.remove(&(due_ns, flow));
+        }
+    }
+
+    /// Restarts the timer of `record` if its own routes would not serve `home`.
+    pub(crate) fn postpone_return(
+        &mut self,
+        context: &Context,
+        record: &FlowRecord,
+        home: SoleHome,
+    ) {
+        let (flow, spec) = (record.grant.flow, &record.grant.spec);
+        if let Some(due_ns) = self.due_times_ns.get_mut(&flow)
+            && find_returned_legs(context, record)
+                .is_some_and(|legs| home.is_missed_by(spec, &legs))
+        {
+            self.timers.remove(&(*due_ns, flow));
+            *due_ns = context.now_ns + SOLE_HOME_DELAY_NS;
+            self.timers.insert((*due_ns, flow));
         }
     }
 

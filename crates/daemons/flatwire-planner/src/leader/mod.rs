@@ -4,6 +4,7 @@
 mod backlog;
 mod cancellations;
 mod circuits;
+mod home_moves;
 mod installer;
 mod job;
 mod operations;

@@ -61,6 +61,10 @@ impl Leader {
             Operation::Open { name, spec, epoch, .. } => ((spec.source, name.clone()), *epoch),
             Operation::Close { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
             &Operation::AdoptCircuit(flow) => return self.adopt_circuit(context, requester, flow),
+            &Operation::MoveFlow { flow, endpoint, home: relay } => {
+                let home = flatwire_admission::SoleHome { endpoint, relay };
+                return self.move_flow(context, requester, flow, home);
+            }
             &Operation::List { source, after } if is_confirmed => {
                 let result = list_flows(context.state, &self.outbox.new_flows, source, after);
                 if let OperationResult::Listed { grants, .. } = &result {

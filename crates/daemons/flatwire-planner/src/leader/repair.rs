@@ -1,9 +1,9 @@
 //! Decides which flows need new routes, and turns the head of their queue into search tasks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_admission::{Outages, needs_repair};
+use flatwire_admission::{Outages, SoleHome, needs_repair};
 use flatwire_model::{FlowClass, FlowId, FlowState, Grant, assess_flow};
 
 use super::Context;
@@ -25,6 +25,8 @@ pub(super) struct RepairQueue {
     /// The active flows that are degraded or down, whether or not a repair can help them.
     impaired: BTreeSet<FlowId>,
     settling: SettlingFlows,
+    /// The queued flows that get one search for a route to or from another home.
+    home_moves: BTreeMap<FlowId, SoleHome>,
     pub returning: ReturningCircuits,
     trip_priority: TripPriority,
     scanner: Scanner,
@@ -121,8 +123,26 @@ impl RepairQueue {
         }
     }
 
+    /// Queues `record` behind the urgent repairs, unless it serves `home` or a repair is under way.
+    pub(crate) fn request_home_move(
+        &mut self,
+        context: &Context,
+        record: &FlowRecord,
+        home: SoleHome,
+    ) {
+        let grant = &record.grant;
+        if home.is_missed_by(&grant.spec, &grant.legs)
+            && self.states.get_state(grant.flow).is_none()
+            && !self.settling.is_settling(context, record)
+        {
+            self.home_moves.insert(grant.flow, home);
+            self.states.set_state(create_repair_key(grant), RepairState::Due);
+        }
+    }
+
     /// Removes the state of a flow that needs no repair.
     fn remove_flow(&mut self, key: RepairKey) {
+        self.home_moves.remove(&key.1);
         self.states.reset_flow(key.1);
         self.trip_priority.remove_flow(key.1);
     }
@@ -175,7 +195,12 @@ impl RepairQueue {
                 || self.states.count_in_progress() < MAX_SHARED_REPAIR_COUNT)
             && self.trip_priority.request_search(context.now_ns, class)
         {
-            match context.state.get_flow(flow).filter(|record| needs_new_routes(context, record)) {
+            let sole_home = self.home_moves.remove(&flow);
+            let needs_search = |record: &&FlowRecord| {
+                needs_new_routes(context, record)
+                    || sole_home.is_some() && record.phase == FlowPhase::Active
+            };
+            match context.state.get_flow(flow).filter(needs_search) {
                 Some(record) if self.settling.is_settling(context, record) => {
                     self.defer_flow(context, &record.grant, RepairFailure::Capacity)
                 }
@@ -184,6 +209,7 @@ impl RepairQueue {
                     let failures = self.states.get_failures(key.1);
                     tasks.push(SearchTask::Repair(RepairTask {
                         grant: record.grant.clone(),
+                        sole_home: sole_home.filter(|_| !needs_new_routes(context, record)),
                         standing: record.standing.clone(),
                         circuit: context.state.find_circuit(record).map(Box::new),
                         unsettled_routes: self.settling.list_unsettled_routes(context, record),

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, check_bound, find_fallback_repair,
-    find_moves, find_placement_from, find_planned_repair, find_repair, find_unreserved_repair,
-    has_idle_repair,
+    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome, check_bound,
+    find_fallback_repair, find_home_move, find_moves, find_placement_from, find_planned_repair,
+    find_repair, find_unreserved_repair, has_idle_repair,
 };
 use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal, RelayId, Route};
 
@@ -32,6 +32,8 @@ pub(super) enum SearchTask {
 /// A flow that needs new routes.
 pub(super) struct RepairTask {
     pub grant: Arc<Grant>,
+    /// Set if the routes work, but not for a client that reaches only this home.
+    pub sole_home: Option<SoleHome>,
     pub standing: Standing,
     /// Set if the flow has precomputed routes.
     pub circuit: Option<Box<Circuit>>,
@@ -114,10 +116,13 @@ impl RepairTask {
         let planned = circuit
             .as_ref()
             .and_then(|circuit| find_planned_repair(ledger, outages, grant, circuit));
-        let mut repair = planned
-            .or_else(|| search(ledger, outages, grant))
-            .or_else(|| find_fallback_repair(ledger.network(), outages, grant, circuit.as_ref()?));
-        if repair.is_none() && has_time {
+        let mut repair = match self.sole_home {
+            Some(home) => find_home_move(ledger, outages, grant, home).filter(|_| *may_use_reserve),
+            None => planned.or_else(|| search(ledger, outages, grant)).or_else(|| {
+                find_fallback_repair(ledger.network(), outages, grant, circuit.as_ref()?)
+            }),
+        };
+        if repair.is_none() && has_time && self.sole_home.is_none() {
             if !has_idle_repair(ledger, outages, grant) {
                 return SearchResult::Unrepaired(grant.clone(), RepairFailure::Topology);
             }

@@ -7,7 +7,7 @@ use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
-    AdminState, Circuit, FlowClass, FlowId, FlowSpec, Network, Refusal, RelayId, Route,
+    AdminState, Circuit, FlowClass, FlowId, FlowSpec, Network, Protection, Refusal, RelayId, Route,
 };
 use flatwire_planner::{Backup, Storage};
 use rand::{RngExt, SeedableRng};
@@ -406,5 +406,34 @@ async fn drain_names_a_flow_whose_other_home_is_dead() {
             OperatorReply::Flows { flow_count: expected.len() as u64, names: expected }
         );
         grid.cluster.crash_relay(RelayId(7));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unprotected_circuit_stays_at_the_sole_home_of_its_client_while_a_relay_requests_that() {
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    for endpoint in [spec.source, spec.destinations[0]] {
+        let (mut network, home) = (create_network(3, 16), RelayId(7));
+        network.endpoints[endpoint.to_index()].home_relays.push(home);
+        network.circuits.set_circuits(vec![create_circuit("a", spec.clone(), 7)]);
+        let flow = network.circuits.get_entries()[0].flow;
+        let mut cluster = Cluster::start(network, 1).await;
+        let read_route = |cluster: &Cluster| {
+            let grant = cluster.read_leader_records()[0].grant.clone();
+            let route = &grant.legs[0].routes[0];
+            ([route.ingress, route.egress].contains(&home), grant.version)
+        };
+        // Relay 3 is no home of `endpoint`.
+        for (requester, expected) in [(RelayId(3), (false, 1)), (home, (true, 2))] {
+            for _ in 0..8 {
+                cluster
+                    .run_operation(requester, Operation::MoveFlow { flow, endpoint, home })
+                    .await;
+                cluster.advance_time(1_000).await;
+                assert_eq!(read_route(&cluster), expected);
+            }
+        }
+        cluster.advance_time(5_000).await;
+        assert_eq!(read_route(&cluster), (false, 3));
     }
 }
