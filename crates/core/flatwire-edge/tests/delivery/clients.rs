@@ -5,7 +5,7 @@ use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_flow::Outcome::*;
 use flatwire_flow::api::Rejection;
 use flatwire_flow::{EndpointEvent, OperationError};
-use flatwire_model::{FlowId, FlowState, NS_PER_MS, Protection};
+use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
 
 use crate::harness::*;
 

@@ -13,5 +13,6 @@ mod random_faults;
 mod replacement;
 mod requests;
 mod routes;
+mod sender;
 mod sessions;
 mod slow_receiver;

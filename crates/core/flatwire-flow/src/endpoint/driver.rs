@@ -102,6 +102,7 @@ impl EndpointCore {
             event => {
                 let Some(offset) = self.context.get_offset(home_index) else { return };
                 self.handle_flow_event(now_ns, home_index, offset, event);
+                self.release_closes(now_ns);
             }
         }
         if let Some(receiver) = &mut self.receiver {
@@ -126,6 +127,7 @@ impl EndpointCore {
                 self.sender.update_sessions(&mut self.context, now_ns);
             }
         }
+        self.release_closes(now_ns);
         self.operations.handle_timeout(&mut self.context, now_ns);
         self.finish_closes(now_ns);
         self.sender.handle_timeout(&mut self.context, now_ns);
@@ -228,7 +230,7 @@ impl EndpointCore {
                 if rejection == Rejection::Expired {
                     context.schedule_early_ping(now_ns, home_index);
                 }
-                sender.outcomes.handle_answer(context, home_index, (flow, sequence), Err(rejection))
+                sender.handle_rejection(context, home_index, (flow, sequence), rejection)
             }
             RelayEvent::Receipt { flow, sequence, leg_index, verdict } => sender
                 .outcomes

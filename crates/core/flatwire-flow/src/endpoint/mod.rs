@@ -98,7 +98,10 @@ impl EndpointCore {
 
     /// Starts a sender session on a flow that is already open. Needs no planner.
     pub fn attach_flow(&mut self, now_ns: u64, name: String) -> RequestId {
-        self.submit_operation(now_ns, FlowOperation::Find { name }, true)
+        let request =
+            self.submit_operation(now_ns, FlowOperation::Find { name: name.clone() }, true);
+        self.sender.record_attach(request, &name);
+        request
     }
 
     /// Ends the sender session. The flow stays open, and outstanding messages get their outcomes.
@@ -127,6 +130,7 @@ impl EndpointCore {
         if let Some(flow) = flow {
             self.sender.start_close(request, flow);
         }
+        self.release_closes(now_ns);
         self.finish_closes(now_ns);
         request
     }
@@ -230,6 +234,14 @@ impl EndpointCore {
     /// Returns the next notification for the application.
     pub fn poll_event(&mut self) -> Option<EndpointEvent> {
         self.context.events.pop_front()
+    }
+
+    /// Sends the closes that can no longer overtake a message on its way to the other home.
+    fn release_closes(&mut self, now_ns: u64) {
+        let find_hold_ns = |request| {
+            self.sender.find_close_hold_ns(request).filter(|&expiry_ns| expiry_ns > now_ns)
+        };
+        self.operations.release_closes(&mut self.context, find_hold_ns);
     }
 
     fn finish_closes(&mut self, now_ns: u64) {

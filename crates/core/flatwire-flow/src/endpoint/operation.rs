@@ -103,6 +103,8 @@ pub(super) struct Operations {
     preferred_home_index: usize,
     /// The closes that have just ended, and whether the planners have confirmed each.
     pub finished_closes: Vec<(RequestId, bool)>,
+    /// The closes that have not been sent, because messages of their flows await an answer.
+    held_closes: BTreeSet<RequestId>,
     /// The core's own list request, and the flows that it checks.
     flow_check: Option<(RequestId, BTreeSet<FlowId>)>,
     /// The checked flows that the planners have not listed.
@@ -120,6 +122,9 @@ impl Operations {
         let request = RequestId(self.request_count);
         self.request_count += 1;
         let verdict = check_names(&operation);
+        if matches!(operation, FlowOperation::Close { flow: Some(_), .. }) {
+            self.held_closes.insert(request);
+        }
         let operation = Operation {
             operation,
             starts_session,
@@ -140,6 +145,23 @@ impl Operations {
             Err(refusal) => self.fail(context, request, OperationError::Refused(refusal)),
         }
         request
+    }
+
+    /// Sends each held close, unless `find_hold_ns` returns a time until which it may have to wait.
+    pub(crate) fn release_closes(
+        &mut self,
+        context: &mut Context,
+        find_hold_ns: impl Fn(RequestId) -> Option<u64>,
+    ) {
+        // Only the first is checked, so the cost of an event does not grow with their number.
+        while let Some(&request) = self.held_closes.first() {
+            if let Some(hold_ns) = find_hold_ns(request) {
+                self.timeouts.insert((hold_ns, request));
+                return;
+            }
+            self.held_closes.remove(&request);
+            self.send_attempt(context, request);
+        }
     }
 
     /// Takes `flows` and asks the planners which of them are open, unless such a request is outstanding.
@@ -346,6 +368,7 @@ impl Operations {
         let attached_homes = context.iter_attached().map(|(index, _)| index);
         if let Some(operation) = self.operations.get_mut(&request)
             && operation.home_index.is_none()
+            && !self.held_closes.contains(&request)
             && let Some(home_index) = attached_homes.min_by_key(|&index| {
                 (!context.is_responsive(index), index != operation.preferred_home_index)
             })
@@ -399,6 +422,7 @@ impl Operations {
         let operation = self.operations.remove(&request)?;
         self.timeouts.remove(&(operation.deadline_ns, request));
         self.cancelled_requests.remove(&request);
+        self.held_closes.remove(&request);
         Some(operation)
     }
 }

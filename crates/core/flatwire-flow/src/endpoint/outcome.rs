@@ -57,6 +57,8 @@ struct Outstanding {
     trip_name: Option<String>,
     expiry_ns: u64,
     unresolved_leg_mask: u32,
+    /// Whether a home that has rejected the message may have policed it first.
+    was_policed: bool,
     attempts: [Attempt; MAX_HOME_COUNT],
 }
 
@@ -149,6 +151,7 @@ impl Outcomes {
             trip_name: (info.spec.class == FlowClass::Trip).then(|| info.name.clone()),
             expiry_ns: now_ns + info.bound_ns,
             unresolved_leg_mask: (1 << info.spec.destinations.len()) - 1,
+            was_policed: false,
             attempts: Default::default(),
         };
         for (home_index, offset) in context.iter_attached() {
@@ -177,6 +180,33 @@ impl Outcomes {
                 }
             }
         }
+    }
+
+    /// Returns whether this completes the rejection of a message that no home has taken a token for.
+    pub(crate) fn handle_rejection(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        key: MessageKey,
+        rejection: Rejection,
+    ) -> bool {
+        use Rejection::{AwaitingPlanner, Draining, Expired, NotOpen};
+        let Some(outstanding) = self.messages.get_mut(&key) else { return false };
+        outstanding.was_policed |=
+            !matches!(rejection, AwaitingPlanner | Draining | Expired | NotOpen);
+        let has_token = outstanding.was_policed || outstanding.is_accepted();
+        self.handle_answer(context, home_index, key, Err(rejection));
+        !has_token && !self.messages.contains_key(&key)
+    }
+
+    /// Returns the latest expiry of the messages of `flow` before `end_sequence` that no home has accepted yet.
+    pub(crate) fn find_unanswered_expiry_ns(
+        &self,
+        (flow, end_sequence): MessageKey,
+    ) -> Option<u64> {
+        let messages =
+            self.messages.range((flow, 0)..(flow, end_sequence)).map(|(_, message)| message);
+        messages.rev().find(|message| !message.is_accepted()).map(|message| message.expiry_ns)
     }
 
     pub(crate) fn handle_answer(

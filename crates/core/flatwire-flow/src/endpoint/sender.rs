@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flatwire_model::FlowHealth;
-use flatwire_model::{FlowClass, FlowId, NS_PER_S, NS_PER_US};
+use flatwire_model::{FlowClass, FlowId, FlowState, NS_PER_S, NS_PER_US};
 
 use super::home::Context;
-use super::outcome::Outcomes;
+use super::outcome::{MessageKey, Outcomes};
 use super::rank::{FenceResponse, LocalRank};
 use super::session::{Phase, Session};
 use super::{EndpointEvent, OperationError, SESSION_MARGIN_NS};
@@ -34,8 +34,8 @@ pub(super) struct Sender {
     next_update: Option<(u64, FlowId)>,
     /// The timeouts of the sessions in [`Phase::Starting`].
     timeouts: BTreeSet<(u64, FlowId)>,
-    /// The sessions that this core's unfinished closes concern.
-    closes: BTreeMap<RequestId, FlowId>,
+    /// The sessions that this core's unfinished closes concern, each with its next sequence number then.
+    closes: BTreeMap<RequestId, MessageKey>,
     /// The `next_retry_ns` of the sessions that have a fault.
     retries: BTreeSet<(u64, FlowId)>,
     /// The circuits that one home has removed. Only the planners know whether they are closed.
@@ -54,6 +54,17 @@ impl Sender {
         rank: LocalRank,
     ) {
         let flow = info.flow;
+        let mut owned_since_ns = now_ns;
+        for session in self.iter_named_flows(&info.name).map(|flow| &self.sessions[&flow]) {
+            match session.phase {
+                Phase::Fenced if session.resuming_request >= Some(request) => {
+                    let result = Err(OperationError::Fenced);
+                    return context.events.push_back(EndpointEvent::Opened { request, result });
+                }
+                Phase::Active => owned_since_ns = owned_since_ns.min(session.owned_since_ns),
+                _ => {}
+            }
+        }
         let is_other_flow = |known: &FlowInfo| known.name != info.name || known.spec != info.spec;
         if self.sessions.get(&flow).is_some_and(|session| is_other_flow(&session.info)) {
             self.end_closed_session(context, flow);
@@ -63,6 +74,7 @@ impl Sender {
         let mut session = existing.unwrap_or_else(|| {
             self.names.insert((info.name.clone(), flow));
             let mut session = Session::new(now_ns, info.clone(), rank);
+            session.owned_since_ns = owned_since_ns;
             context
                 .iter_attached()
                 .for_each(|(index, offset)| session.send_claim(context, index, offset));
@@ -93,8 +105,13 @@ impl Sender {
     pub(crate) fn start_close(&mut self, request: RequestId, flow: FlowId) {
         if let Some(session) = self.sessions.get_mut(&flow) {
             session.is_closing = true;
-            self.closes.insert(request, flow);
+            self.closes.insert(request, (flow, session.next_sequence));
         }
+    }
+
+    /// Returns the expiry of the last unanswered message that precedes the close `request`.
+    pub(crate) fn find_close_hold_ns(&self, request: RequestId) -> Option<u64> {
+        self.outcomes.find_unanswered_expiry_ns(*self.closes.get(&request)?)
     }
 
     pub(crate) fn finish_close(
@@ -104,7 +121,7 @@ impl Sender {
         request: RequestId,
         is_closed: bool,
     ) {
-        let Some(flow) = self.closes.remove(&request) else { return };
+        let Some((flow, _)) = self.closes.remove(&request) else { return };
         if is_closed {
             self.release_session(context, flow);
         } else if let Some(session) = self.sessions.get_mut(&flow) {
@@ -127,8 +144,40 @@ impl Sender {
     }
 
     pub(crate) fn find_flow(&self, name: &str) -> Option<FlowId> {
+        self.iter_named_flows(name).last()
+    }
+
+    fn iter_named_flows(&self, name: &str) -> impl Iterator<Item = FlowId> {
         let keys = (name.to_owned(), FlowId(0))..=(name.to_owned(), FlowId(u64::MAX));
-        self.names.range(keys).next_back().map(|(_, flow)| *flow)
+        self.names.range(keys).map(|(_, flow)| *flow)
+    }
+
+    /// Binds the attach `request` to the sessions on `name` that are down. They may have been replaced
+    /// without their knowledge, and the request must then not fence the successor.
+    pub(crate) fn record_attach(&mut self, request: RequestId, name: &str) {
+        for flow in Vec::from_iter(self.iter_named_flows(name)) {
+            if let Some(session) = self.sessions.get_mut(&flow)
+                && matches!(session.phase, Phase::Active)
+                && session.reported_health.state == FlowState::Down
+            {
+                session.resuming_request = Some(request);
+            }
+        }
+    }
+
+    /// Processes a home's rejection. One that precedes the relays' policing costs no token here either.
+    pub(crate) fn handle_rejection(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        key: MessageKey,
+        rejection: Rejection,
+    ) {
+        if self.outcomes.handle_rejection(context, home_index, key, rejection)
+            && let Some(session) = self.sessions.get_mut(&key.0)
+        {
+            session.refund_token(key.1);
+        }
     }
 
     pub(crate) fn send(
@@ -154,6 +203,7 @@ impl Sender {
             return Err(Rejection::Disconnected);
         }
         session.policer.take_token(now_ns);
+        session.last_origin_ns = session.last_origin_ns.max(now_ns);
         context.expect_replies(now_ns);
         let sequence = session.next_sequence;
         session.next_sequence += 1;

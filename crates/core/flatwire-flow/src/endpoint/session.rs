@@ -63,18 +63,46 @@ pub(super) struct Session {
     /// The time after which no message of an earlier session can be delivered.
     pub drained_ns: u64,
     started_ns: u64,
+    /// The time since which this core has been the sender of the flow's name.
+    pub owned_since_ns: u64,
+    /// The latest attach that was requested while the flow was down. It shares this session's fence.
+    pub resuming_request: Option<RequestId>,
+    /// The latest origin of a message.
+    pub last_origin_ns: u64,
     /// When the starting session first had a route to each destination.
     routed_ns: Option<u64>,
+}
+
+/// Returns the policer's interval. The application may pace itself by another clock than this one.
+fn compute_interval_ns(info: &FlowInfo) -> u64 {
+    let interval_ns = info.spec.message_interval_ns;
+    interval_ns - interval_ns / (1_000_000 / (2 * CLOCK_DRIFT_PPM))
+}
+
+fn create_policer(info: &FlowInfo) -> TokenBucket {
+    TokenBucket::new(info.spec.burst_messages, compute_interval_ns(info), POLICING_TOLERANCE_NS)
+}
+
+/// Combines the views of two homes that each have a route in service to some destination.
+fn combine_views(first: &RouteHealth, second: &RouteHealth) -> FlowHealth {
+    let (older, newer) =
+        if first.version <= second.version { (first, second) } else { (second, first) };
+    let mut route_counts = older.local_route_counts.iter().zip(&newer.local_route_counts);
+    // A home that is cut off has an outdated view of the other's routes, and misses repairs.
+    if route_counts.any(|counts| counts == (&0, &0)) {
+        FlowHealth::DOWN
+    } else if older.version < newer.version && older.flow_health.state == FlowState::Down {
+        newer.flow_health
+    } else {
+        older.flow_health.combine_worst(newer.flow_health)
+    }
 }
 
 impl Session {
     pub(crate) fn new(now_ns: u64, info: Arc<FlowInfo>, rank: LocalRank) -> Self {
         let first_sequence = rank.get_session();
-        // The application may pace itself by another clock than this one.
-        let drift_ns = info.spec.message_interval_ns / (1_000_000 / (2 * CLOCK_DRIFT_PPM));
-        let interval_ns = info.spec.message_interval_ns - drift_ns;
         Self {
-            policer: TokenBucket::new(info.spec.burst_messages, interval_ns, POLICING_TOLERANCE_NS),
+            policer: create_policer(&info),
             report_policer: TokenBucket::new(
                 MAX_REPORT_COUNT,
                 NS_PER_S / MAX_REPORT_COUNT as u64,
@@ -94,6 +122,9 @@ impl Session {
             is_closing: false,
             drained_ns: now_ns,
             started_ns: now_ns,
+            owned_since_ns: now_ns,
+            resuming_request: None,
+            last_origin_ns: 0,
             routed_ns: None,
         }
     }
@@ -114,6 +145,20 @@ impl Session {
         let request =
             ClientRequest::Claim { flow, rank, names: names.cloned().collect(), is_sole_home };
         context.send_flow_request(home_index, self.info.spec.class, request);
+    }
+
+    /// Returns the token of message `sequence`, as far as the later messages certainly leave room for it.
+    pub(crate) fn refund_token(&mut self, sequence: u64) {
+        if (self.first_sequence..self.next_sequence).contains(&sequence) {
+            let (later_count, interval_ns) =
+                (self.next_sequence - sequence - 1, compute_interval_ns(&self.info));
+            let min_full_ns =
+                self.last_origin_ns.saturating_add(interval_ns.saturating_mul(later_count));
+            let full_ns = self.policer.get_full_ns();
+            self.policer = create_policer(&self.info);
+            self.policer
+                .delay_refill(full_ns.saturating_sub(interval_ns).max(min_full_ns).min(full_ns));
+        }
     }
 
     /// Returns the time at which the session becomes active unless a home reports something new.
@@ -144,7 +189,7 @@ impl Session {
         } else {
             0
         };
-        self.drained_ns.max(self.started_ns + wait_ns.max(drain_ns))
+        self.drained_ns.max(self.started_ns + wait_ns).max(self.owned_since_ns + drain_ns)
     }
 
     /// Returns whether a home has reported a later grant version since the last call.
@@ -205,7 +250,7 @@ impl Session {
             .filter_map(|home_index| self.get_health(context, home_index))
             .filter(|health| health.local_route_counts.iter().any(|&count| count > 0));
         let health = match (views.next(), views.next()) {
-            (Some(first), Some(second)) => first.flow_health.combine_worst(second.flow_health),
+            (Some(first), Some(second)) => combine_views(first, second),
             (Some(only), None) => only.local_health,
             (None, _) => FlowHealth::DOWN,
         };

@@ -1,0 +1,117 @@
+//! A sender's state, tokens and order of requests while its homes disagree or fail.
+
+use std::sync::Arc;
+
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::{Instruction, Operation};
+use flatwire_flow::Outcome::Confirmed;
+use flatwire_flow::api::Rejection;
+use flatwire_model::{FlowId, FlowState, Grant, NS_PER_S, Protection};
+
+use crate::harness::*;
+
+const ISOLATING_LINKS: [(u16, u16); 4] = [(0, 1), (0, 2), (0, 3), (0, 4)];
+
+fn create_install(grant: Grant) -> EdgeInput {
+    EdgeInput::Instruction(Instruction::Install {
+        grant: Arc::new(grant),
+        is_ingress_enabled: true,
+    })
+}
+
+fn attach_flow(harness: &mut Harness) {
+    let client = &mut harness.clients[SENDER];
+    client.core.attach_flow(harness.now_ns - client.start_ns, "trip".into());
+}
+
+#[test]
+fn outdated_grant_of_an_isolated_home_does_not_make_a_repaired_flow_down() {
+    let legs =
+        vec![("local_sink", vec![build_route(&[&[0]])]), ("sink", vec![build_route(&[&[0, 2]])])];
+    let mut grant = build_grant("dual_source", legs);
+    grant.spec.protection = Protection::None;
+    let mut harness = Harness::start(grant.clone());
+    harness.set_down_links(&ISOLATING_LINKS[1..]);
+    (grant.version, grant.legs[1].routes[0]) = (2, build_route(&[&[1, 2]]));
+    harness.queue_input(1, 10, RelayInput::Control(create_install(grant)));
+    harness.run_ms(100);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Down, FlowState::Protected]);
+}
+
+#[test]
+fn flow_is_down_if_each_home_counts_only_on_the_route_of_the_other() {
+    let legs = vec![
+        ("local_sink", vec![build_route(&[&[0]]), build_route(&[&[1, 0]])]),
+        ("dual_sink", vec![build_route(&[&[0, 2]]), build_route(&[&[1, 3]])]),
+    ];
+    let mut harness = Harness::start(build_grant("dual_source", legs));
+    for (home, egress) in [(0, 2), (1, 3)] {
+        let down_links = [find_direction(home, egress).to_link()].into();
+        harness.queue_input(
+            home.into(),
+            0,
+            RelayInput::Control(EdgeInput::LinkState { down_links }),
+        );
+    }
+    harness.run_ms(10);
+    assert_eq!(harness.get_states(SENDER).last(), Some(&FlowState::Down));
+}
+
+#[test]
+fn attach_during_an_outage_does_not_fence_the_successor() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.disconnect(SENDER, 0);
+    attach_flow(&mut harness);
+    let successor = harness.start_sender();
+    harness.run_ms(500);
+    harness.reconnect(SENDER, 0);
+    harness.run_ms(500);
+    assert_eq!(harness.send(SENDER, "old"), Err(Rejection::Fenced));
+    harness.send(successor, "new").unwrap();
+    attach_flow(&mut harness);
+    harness.run_ms(500);
+    harness.send(SENDER, "attached again").unwrap();
+}
+
+#[test]
+fn sender_at_one_home_starts_at_once_on_the_next_flow_of_its_name() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_relay(1);
+    let flow = FlowId(3 << 51);
+    harness.broadcast_control(create_install(Grant { flow, ..build_dual_homed_grant() }));
+    attach_flow(&mut harness);
+    harness.run_ms(2);
+    assert!(harness.clients[SENDER].core.get_flow_state(flow).is_some());
+}
+
+#[test]
+fn messages_that_a_relay_rejects_before_its_policer_cost_no_tokens() {
+    let mut grant = build_single_homed_grant();
+    grant.spec.message_interval_ns = 60 * NS_PER_S;
+    let mut harness = Harness::start(grant);
+    harness.pause_relay(0, 2 * BOUND_MS);
+    for _ in 0..2 {
+        (0..4).for_each(|_| _ = harness.send(SENDER, "trip").unwrap());
+        harness.run_until_outcomes();
+    }
+    assert_eq!(harness.get_rejections(SENDER), [Rejection::Expired; 4]);
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 4]);
+    assert_eq!(harness.send(SENDER, "excess"), Err(Rejection::RateExceeded));
+}
+
+#[test]
+fn close_waits_for_a_message_on_its_way_to_the_other_home() {
+    for (pause_ms, expected_hold_ms) in [(20, 20), (300, BOUND_MS)] {
+        let grant = build_grant("dual_source", vec![("sink", vec![build_route(&[&[1, 2]])])]);
+        let mut harness = Harness::start(grant);
+        harness.operations.clear();
+        harness.pause_relay(1, pause_ms);
+        harness.send(SENDER, "last").unwrap();
+        let client = &mut harness.clients[SENDER];
+        client.core.close_flow(harness.now_ns - client.start_ns, "trip".into());
+        harness.run_ms(expected_hold_ms - 1);
+        assert_eq!(harness.operations, []);
+        harness.run_ms(2);
+        assert!(matches!(harness.operations[..], [(0, Operation::Close { .. })]));
+    }
+}
