@@ -12,6 +12,5 @@ A repair of such a flow keeps its ingress if any route from there fits, so the l
 
 **Cost.** The API field `is_sole_home`; clients of 0.5.0 keep the bug. A repair may take a longer route, and searches twice if the ingress has none.
 
-**Still open.** A flow does not follow a sender that loses its ingress later, or return after a repair has had to leave it. It then reports `down`, and a close and an open move it.
-A model tester showed that a stall of 0.5 s is enough (Q4). The ledger, or a report of the ingress to the leader, would have to name the home.
-`unprotected_flow_returns_to_the_sole_home_of_its_sender` is the expected failure.
+**After an outage (Q4).** A model tester showed that a stall of 0.5 s moved the flow to the other home for good. A sender that reaches one home, and has no route there, now repeats its claim each second.
+That home then requests [the move](M9-receiver-at-other-home.md), which has the tests and the cost. `unprotected_flow_returns_to_the_sole_home_of_its_sender` covers the search.

@@ -36,5 +36,22 @@ Messages that name a receiver before it is ready are lost, with a notice, althou
 | Each header names a home, and only a receiver with a lease there takes the message | It closes the remaining window, but a cut of one LAN then costs trips unless a control message reaches every sender within 600 ms |
 | A receiver that has not met both homes takes only messages that name it | After one home's crash, it loses the first trips of each new flow and restarted ingress |
 
-**Remaining.** Messages that are sent before an advertisement has arrived still reach both receivers: after a route returns, or a relay restarts, during the partition.
-`route_that_returns_during_a_partition_duplicates_no_trip` is the expected failure. A sender of release 0.5.0 names nobody, and is covered only if one ingress reaches both homes.
+## Messages that precede an advertisement
+
+**How it showed.** Both receivers took the trips that were sent just after a route returned, or a relay restarted, during the partition.
+
+**Cause.** Safety rested on an advertisement that arrived in time. A message that named nobody was anybody's.
+
+**Fix.** A message that names no home reaches only a *confirmed* session: one whose other home has had no other session since it subscribed. Two sessions cannot both have that evidence.
+For any other receiver the sender names its home, and no ingress sends that message elsewhere. A late or lost advertisement now loses messages with a notice, and duplicates none.
+An unconfirmed receiver's `not_delivered` counts only for its own home.
+
+This is the third rejected design. Its loss of first trips is avoided: if a route becomes usable while the destination's other home is down, the ingress proposes that route's egress by itself.
+
+**Tests.** `route_that_returns_during_a_partition_duplicates_no_trip` and the three tests after it. One loses and delays control messages at random.
+
+**Cost.** One bit of the nonce, so a key is replaced after 2²⁹ fragments. Two pings and two requests for each subscription. An unconfirmed receiver is served by one home.
+With a library of 0.6.0, a new receiver's first messages wait for the homes' exchange. A gRPC sender that states a `rank` must echo `receivers`.
+
+**Remaining.** A sender of release 0.5.0 names nobody, so each of its ingresses chooses, and two that see different receivers disagree. Refusing that choice would stop its trips
+whenever a receiver restarts while a home is down. `sender_without_a_rank_duplicates_no_trip_in_a_partition` is the expected failure.

@@ -1,11 +1,16 @@
-# M9: a flow without protection ends at the home that its receiver does not reach (open)
+# M9: a flow without protection ended at the home that its receiver did not reach
 
 **Found by** a model tester, on real processes.
 
 **How it showed.** The state was `protected`, and 49 of 49 trips were `not_delivered`.
 
-**Cause.** The planner selects the egress without knowing where the receiver is attached, and nothing moves the route. Spare copies go only to the egress of another route.
+**Cause.** The planner selects the egress without knowing where the receiver is attached, and nothing moved the route.
 
-**No fix was attempted.** Either the other home must hold every such flow and accept its copies, or the planner must learn of receivers and reroute.
+**Fix.** An egress of such a flow that has no live receiver asks the other home each second. If that has one, it submits `MoveFlow`, and the leader reroutes the flow there.
+The leader stores nothing, since the request is repeated while it applies. Each request also postpones a circuit's return to its own routes.
 
-**Test.** `unprotected_flow_to_a_receiver_at_the_other_home_delivers_or_is_not_protected`, which is expected to fail.
+**Tests.** `homes_request_the_move_of_an_unprotected_flow_until_it_serves_its_client` and `unprotected_circuit_stays_at_the_sole_home_of_its_client_while_a_relay_requests_that`.
+
+**Cost.** One control message a second between two homes while such a destination has no receiver. The move needs a leader and capacity, and takes up to 2 s.
+
+**Rejected.** Spare copies to the other home have no bound. A move after the first discarded message loses that trip.

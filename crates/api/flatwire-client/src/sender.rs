@@ -37,6 +37,7 @@ impl FlowSender {
     }
 
     /// Like [`Self::send_tracked`], for a message that has already used `age` of its bound.
+    /// The contract applies to the origins, so [`Self::wait_for_capacity`] covers only an `age` of zero.
     pub fn send_aged(
         &self,
         payload: impl Into<Bytes>,

@@ -76,6 +76,7 @@ fn attach_during_an_outage_does_not_fence_the_successor() {
 #[test]
 fn sender_at_one_home_starts_at_once_on_the_next_flow_of_its_name() {
     let mut harness = Harness::start(build_dual_homed_grant());
+    harness.run_ms(2 * BOUND_MS);
     harness.crash_relay(1);
     let flow = FlowId(3 << 51);
     harness.broadcast_control(create_install(Grant { flow, ..build_dual_homed_grant() }));
@@ -102,16 +103,17 @@ fn messages_that_a_relay_rejects_before_its_policer_cost_no_tokens() {
 #[test]
 fn close_waits_for_a_message_on_its_way_to_the_other_home() {
     for (pause_ms, expected_hold_ms) in [(20, 20), (300, BOUND_MS)] {
-        let grant = build_grant("dual_source", vec![("sink", vec![build_route(&[&[1, 2]])])]);
+        let grant = build_grant("dual_source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
+        // The open is answered by relay 1, which therefore gets the close.
         let mut harness = Harness::start(grant);
         harness.operations.clear();
-        harness.pause_relay(1, pause_ms);
+        harness.pause_relay(0, pause_ms);
         harness.send(SENDER, "last").unwrap();
         let client = &mut harness.clients[SENDER];
         client.core.close_flow(harness.now_ns - client.start_ns, "trip".into());
         harness.run_ms(expected_hold_ms - 1);
         assert_eq!(harness.operations, []);
         harness.run_ms(2);
-        assert!(matches!(harness.operations[..], [(0, Operation::Close { .. })]));
+        assert!(matches!(harness.operations[..], [(1, Operation::Close { .. })]));
     }
 }

@@ -99,6 +99,8 @@ pub(crate) struct Harness {
     pub unrouted_events: Vec<RelayEvent>,
     /// Whether the clients that start from now on have a correct wall clock.
     pub has_wall_clock: bool,
+    /// Whether senders state no rank and name no receiver, like those of release 0.5.0.
+    pub has_unranked_senders: bool,
     pub rng: ChaCha8Rng,
     network: Arc<Network>,
     key_id: u8,
@@ -128,6 +130,7 @@ impl Harness {
             is_planner_silent: false,
             unrouted_events: Vec::new(),
             has_wall_clock: false,
+            has_unranked_senders: false,
             rng: ChaCha8Rng::seed_from_u64(seed),
             network: Arc::new(build_network()),
             key_id: 0,

@@ -48,7 +48,13 @@ impl Harness {
         }
         while let Some(output) = self.clients[index].core.poll_output() {
             match output {
-                EndpointOutput::Request { home_index, request, priority } => {
+                EndpointOutput::Request { home_index, mut request, priority } => {
+                    match &mut request {
+                        _ if !self.has_unranked_senders => {}
+                        ClientRequest::Claim { rank, .. } => rank.generation = 0,
+                        ClientRequest::Send(message) => message.receivers = Box::default(),
+                        _ => {}
+                    }
                     let (relay, connection) = self.clients[index].homes[home_index];
                     self.queue_request(relay, connection.unwrap(), request, priority);
                 }
