@@ -10,6 +10,16 @@ allows_parallel_jobs() {
     (($(nproc) >= 16))
 }
 
+# Prints a command prefix that selects the cores from eighth $1 up to eighth $2, if jobs run side by side.
+select_cores() {
+    allows_parallel_jobs || return 0
+    python3 -c '
+import os, sys
+cores = sorted(os.sched_getaffinity(0))
+start, end = (int(eighth) * len(cores) // 8 for eighth in sys.argv[1:])
+print("taskset --cpu-list", ",".join(map(str, cores[start:end])))' "$1" "$2"
+}
+
 # Installs the Debian packages that are missing. Suites may call it at the same time.
 install_packages() {
     local package missing_packages=()

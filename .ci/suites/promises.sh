@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
-# Runs two short fault plans of tests/promises with the checks that hold under any host stall.
+# Runs fault plans of tests/promises, the longest first. Only checks that hold under host stalls fail it.
 source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
-    install_packages iproute2 nftables
+    install_packages iproute2 nftables e2fsprogs
     tests/promises/run.sh --prepare
 }
 
 run_suite() {
-    tests/promises/run.sh --run --plans short setup-storm --safety-only \
-        --jobs "$(allows_parallel_jobs && echo 2 || echo 1)"
+    tests/promises/run.sh --run --safety-only \
+        --plans power-loss setup-storm clock-pauses circuits repaired-restore late-restore short "$@"
 }
 
 dispatch_suite "$@"

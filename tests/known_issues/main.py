@@ -6,6 +6,7 @@ import queue
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,12 @@ from functools import partial
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
+sys.path.append(str(DIRECTORY.with_name("promises")))
+
+from core_sets import split_cores
+from record import Record
+from stalls import LONG_STALL_S, Stalls, probe_cores
+
 CORES_PER_CASE = 4
 # Most cases mainly wait, so several share a set of cores.
 CASES_PER_CORE_SET = 3
@@ -62,13 +69,25 @@ def evaluate_case(run_once, run_count=RUN_COUNT):
     )
 
 
-def evaluate_regression(run_once):
-    """Runs the case of a fixed bug once. Returns PASS or ERROR, and the relevant output."""
-    exit_code, output = run_once()
+def run_probed(run_once, cores):
+    """Returns the result of `run_once`, and the longest stall of `cores` meanwhile, in seconds."""
+    with tempfile.TemporaryDirectory() as directory:
+        with probe_cores(Path(directory), cores):
+            result = run_once()
+        events = Record(Path(directory)).read_events()
+    return *result, Stalls(events).find_longest_stall()
+
+
+def evaluate_regression(exit_code, output, stall_s):
+    """Returns PASS, STALLED or ERROR for the only run of a fixed bug's case, and the relevant output.
+
+    The scripts assume that no link fails by itself, so a failure beside a long stall is no verdict.
+    """
     last_line = output.strip().rpartition("\n")[2]
     if exit_code == 0 and last_line.startswith("PASS"):
         return "PASS", last_line[:300]
-    return "ERROR", output[-6000:]
+    verdict = "STALLED" if stall_s >= LONG_STALL_S else "ERROR"
+    return verdict, f"{stall_s=:.3f}\n{output[-6000:]}"
 
 
 def run_case(case, options, core_sets):
@@ -82,7 +101,7 @@ def run_case(case, options, core_sets):
         *ISOLATION_COMMAND,
         "taskset",
         "-c",
-        cores,
+        ",".join(map(str, cores)),
         sys.executable,
         "-B",
         script if script.exists() else shared_script,
@@ -92,7 +111,7 @@ def run_case(case, options, core_sets):
     start_s = time.monotonic()
     run_once = partial(run_script, command, environment)
     if case in options.regression_cases:
-        verdict, output = evaluate_regression(run_once)
+        verdict, output = evaluate_regression(*run_probed(run_once, cores))
     else:
         run_count = options.run_counts.get(name, RUN_COUNT)
         verdict, output = evaluate_case(run_once, run_count)
@@ -102,17 +121,14 @@ def run_case(case, options, core_sets):
         end="",
         flush=True,
     )
-    return verdict in ["XFAIL", "PASS"]
+    return verdict in ["XFAIL", "PASS", "STALLED"]
 
 
 def run_cases(cases, options, cases_per_core_set):
     """Returns how many of `cases` had an unexpected result."""
-    cores = sorted(os.sched_getaffinity(0))
     core_sets = queue.Queue()
-    for index in list(range(max(1, len(cores) // CORES_PER_CASE))) * cases_per_core_set:
-        core_sets.put(
-            ",".join(map(str, cores[index * CORES_PER_CASE :][:CORES_PER_CASE]))
-        )
+    for cores in split_cores(CORES_PER_CASE) * cases_per_core_set:
+        core_sets.put(cores[:CORES_PER_CASE])
     with ThreadPoolExecutor(core_sets.qsize()) as executor:
         return list(
             executor.map(lambda case: run_case(case, options, core_sets), cases)
@@ -126,7 +142,7 @@ def main():
         "flatwire", type=Path, help="the executable, with flatwired beside it"
     )
     bugs = list(manifest["bugs"] | manifest["fixed_bugs"])
-    parser.add_argument("--bugs", nargs="+", choices=bugs, default=manifest["bugs"])
+    parser.add_argument("--bugs", nargs="+", choices=bugs, default=bugs)
     parser.add_argument(
         "--repro-directory",
         type=Path,

@@ -25,9 +25,10 @@ def test_verdict(results, expected):
 
 
 @pytest.mark.parametrize("result", [PASS, FAIL, (2, "SET-UP FAILED"), (0, "")])
-def test_fixed_bug_must_pass_its_first_run(result):
-    verdict, _ = evaluate_regression(iter([result, PASS]).__next__)
-    assert verdict == ("PASS" if result == PASS else "ERROR")
+@pytest.mark.parametrize(("stall_s", "failure"), [(0.04, "ERROR"), (0.06, "STALLED")])
+def test_fixed_bug_must_pass_unless_its_cores_stalled(result, stall_s, failure):
+    verdict, _ = evaluate_regression(*result, stall_s)
+    assert verdict == ("PASS" if result == PASS else failure)
 
 
 def test_readme_lists_each_bug():

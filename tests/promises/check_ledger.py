@@ -9,6 +9,7 @@ from check_circuits import is_revoked
 from check_messages import TOLERANCE_S
 from grid import HOMES, SHARED_RISK_LINKS
 from record import Event, get_schedule_factor, list_route_relays, select_events
+from stalls import LONG_STALL_S, Stalls
 
 # The default operation timeout of the clients.
 ANSWER_TIMEOUT_S = 15
@@ -16,6 +17,10 @@ ANSWER_TIMEOUT_S = 15
 DETECTION_TIME_S = 0.5
 # A leader keeps the standby route of a flow other than a trip for 2 s. Its successor restarts that timer.
 MAX_STANDBY_TIME_S = 4
+# The same limit for any number of elections and repairs that stalls can cause, apart from the stalled time.
+MAX_STANDBY_LEAK_TIME_S = 15
+# The time for which a link can stay out of service after a stall.
+HOLD_DOWN_TIME_S = 5
 
 
 def format_flow_name(flow: Event) -> str:
@@ -159,8 +164,8 @@ def check_disjoint_routes(events: list[Event]) -> Iterator[str]:
                         yield f"{route} of {flow} is no standby route"
 
 
-def check_standby_expiry(events: list[Event]) -> Iterator[str]:
-    """Only a trip keeps a standby route for longer than MAX_STANDBY_TIME_S."""
+def iterate_standby_routes(events: list[Event]) -> Iterator[tuple[str, float, float]]:
+    """Yield (route, start, end) for each list with a standby route of a flow other than a trip."""
     start_times: dict[str, float] = {}
     for ledger in select_events(events, "ledger"):
         listed = [
@@ -172,8 +177,23 @@ def check_standby_expiry(events: list[Event]) -> Iterator[str]:
         ]
         start_times = {key: start_times.get(key, ledger["time"]) for key in listed}
         for key, start in start_times.items():
-            if ledger["start"] - start > MAX_STANDBY_TIME_S + TOLERANCE_S:
-                yield f"standby route {key} is listed from {start:.3f} to {ledger['start']:.3f}"
+            yield key, start, ledger["start"]
+
+
+def check_standby_expiry(events: list[Event]) -> Iterator[str]:
+    """Only a trip keeps a standby route for longer than MAX_STANDBY_TIME_S."""
+    for route, start, end in iterate_standby_routes(events):
+        if end - start > MAX_STANDBY_TIME_S + TOLERANCE_S:
+            yield f"standby route {route} is listed from {start:.3f} to {end:.3f}"
+
+
+def check_standby_leak(events: list[Event]) -> Iterator[str]:
+    """The part of `check_standby_expiry` that holds under stalls."""
+    stalls = Stalls(events)
+    for route, start, end in iterate_standby_routes(events):
+        excess_s = end - start - MAX_STANDBY_LEAK_TIME_S
+        if excess_s > 0 and excess_s > stalls.sum_stalled_time(start, end):
+            yield f"standby route {route} is listed from {start:.3f} to {end:.3f}"
 
 
 def check_booked_rate(events: list[Event]) -> Iterator[str]:
@@ -272,11 +292,22 @@ def check_failover_delay(events: list[Event]) -> Iterator[str]:
 
 
 def check_restored_routes(events: list[Event]) -> Iterator[str]:
-    """A restore returns no flow to a failed relay, from which a repair had moved it."""
+    """A restore returns no flow to a failed relay, from which a repair had moved it.
+
+    The ledger lists the backup's routes until the ingress reports, which only a long stall delays.
+    """
+    stalls = Stalls(events)
     for restore, ledger in product(
         select_events(events, "restore"), select_events(events, "ledger")
     ):
-        if restore["start"] < ledger["start"] and ledger["time"] < restore["time"]:
+        if (
+            restore["start"] < ledger["start"]
+            and ledger["time"] < restore["time"]
+            and stalls.find_longest_stall(
+                restore["start"] - HOLD_DOWN_TIME_S, ledger["time"]
+            )
+            < LONG_STALL_S
+        ):
             for flow in ledger["flows"]:
                 if restore["failed_relay"] in list_route_relays(flow):
                     yield f"the list at {ledger['time']:.3f} has {format_flow_name(flow)} on {restore['failed_relay']}"

@@ -98,8 +98,6 @@ class Cluster:
         self.binaries = dict.fromkeys(self.nodes, initial_binary)
         # Additional environment variables of each node's next start.
         self.environments: dict[str, dict[str, str]] = {}
-        # Whether a node that is started again may take real-time priority, which the lab denies.
-        self.allows_realtime = True
         self.pids = {name: node["pid"] for name, node in self.nodes.items()}
         self.pidfds = {name: os.pidfd_open(pid) for name, pid in self.pids.items()}
         self.namespaces = {
@@ -148,11 +146,10 @@ class Cluster:
                 str(self.seed),
                 *standby_sockets,
             ]
-        options = [] if self.allows_realtime else ["--bounding-set=-sys_nice"]
         self.record_action("start", node)
         with (self.directory / "logs" / f"started-{node}.log").open("a") as log:
             process = subprocess.Popen(
-                [*SUPERVISOR, *options, *command],
+                [*SUPERVISOR, *command],
                 stdout=log,
                 stderr=log,
                 env=os.environ | self.environments.get(node, {}),

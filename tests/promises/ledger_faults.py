@@ -85,8 +85,10 @@ MOVE_STATE_TO_IMAGE = (
     'mkfs.ext4 -q -b 4096 -d "$2" "$1" 256M >/dev/null; mount -o loop "$1" "$2"'
 )
 # A copy of a mounted image lacks the writes that are only in the file system's page cache.
+# It is the state of one instant only if no writeback changed the image meanwhile.
 DROP_UNSYNCED_WRITES = (
-    'cp "$1" "$1.copy"; umount "$2"; mv "$1.copy" "$1"; mount -o loop "$1" "$2"'
+    'until cmp -s "$1" "$1.copy"; do cp "$1" "$1.copy"; done; '
+    'umount "$2"; mv "$1.copy" "$1"; mount -o loop "$1" "$2"'
 )
 
 

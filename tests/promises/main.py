@@ -1,10 +1,12 @@
 """Records fault plans on real clusters and checks the promises. Exits 1 on a violation."""
 
 import argparse
+import multiprocessing
+import os
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -14,11 +16,16 @@ import check_ledger
 import check_messages
 import check_states
 from cluster import BINARY
+from core_sets import split_cores
 from plans import PLANS, UPGRADE_PLANS
 from record import Record, select_events
-from recorder import probe_cores, record_reference_capacity, record_run
+from recorder import record_reference_capacity, record_run
+from stalls import Stalls, probe_cores
 
-# These hold under any host stall.
+# A cluster takes about 2.7 cores. If two share four cores, their relays skip slots and never recover.
+CORES_PER_CLUSTER = 5
+
+# These hold under any host stall, or allow for the measured ones.
 SAFETY_CHECKS = [
     check_captures.check_cell_size,
     check_circuits.check_listed_circuits,
@@ -32,6 +39,8 @@ SAFETY_CHECKS = [
     check_ledger.check_booked_rate,
     check_ledger.check_minority,
     check_ledger.check_reservation_leak,
+    check_ledger.check_restored_routes,
+    check_ledger.check_standby_leak,
     check_messages.check_duplicates,
     check_messages.check_integrity,
     check_messages.check_order,
@@ -49,7 +58,6 @@ TIMING_CHECKS = [
     check_ledger.check_capacity_leak,
     check_ledger.check_failed_homes,
     check_ledger.check_failover_delay,
-    check_ledger.check_restored_routes,
     check_ledger.check_standby_expiry,
     check_messages.check_result_delay,
     check_messages.check_owed_delivery,
@@ -61,12 +69,13 @@ TIMING_CHECKS = [
 def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     """Record and check `plan_name`, print its report, and return whether every check passed."""
     directory = options.output_directory.resolve() / plan_name
+    start = time.monotonic()
     if not options.check_only:
         directory.mkdir(parents=True)
         binary = options.old_binary if plan_name in UPGRADE_PLANS else BINARY
         if plan_name in UPGRADE_PLANS:
             record_reference_capacity(directory, plan_name, options.seed)
-        with nullcontext() if options.safety_only else probe_cores(directory):
+        with probe_cores(directory, os.sched_getaffinity(0)):
             record_run(directory, plan_name, options.seed, binary)
     events = Record(directory).read_events()
     events += check_captures.read_link_events(
@@ -84,17 +93,19 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
         (event["delay_s"] for event in select_events(events, "stall")), default=0
     )
     lines = [
-        f"longest stall of the recorder: {stall_s:.2f} s",
+        f"longest stall of the recorder: {stall_s:.2f} s, of the cores: {Stalls(events).find_longest_stall():.3f} s",
         f"events: {dict(Counter(event['kind'] for event in events))}",
         f"outcomes: {dict(outcomes)}",
         f"recovery times in s: {recovery_times}",
     ]
     has_passed = True
-    for check in SAFETY_CHECKS + ([] if options.safety_only else TIMING_CHECKS):
+    for check in SAFETY_CHECKS + TIMING_CHECKS:
         if violations := list(check(events)):
-            has_passed = False
+            is_ignored = options.safety_only and check in TIMING_CHECKS
+            has_passed &= is_ignored
             lines += [
-                f"{check.__name__}: {len(violations)} violations",
+                f"{check.__name__}: {len(violations)} violations"
+                + ", ignored with --safety-only" * is_ignored,
                 *(f"  {line}" for line in violations[:5]),
             ]
             (directory / f"{check.__name__}.txt").write_text(
@@ -103,13 +114,29 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     print(
         "\n  ".join(
             [
-                f"{plan_name}, seed {options.seed}: {'passed' if has_passed else 'FAILED'}",
+                f"{plan_name}, seed {options.seed}: {'passed' if has_passed else 'FAILED'} in {time.monotonic() - start:.0f} s",
                 *lines,
             ]
         ),
         flush=True,
     )
     return has_passed
+
+
+def pin_worker(core_sets: "multiprocessing.Queue[list[int]]") -> None:
+    os.sched_setaffinity(0, core_sets.get())
+
+
+def create_executor(plan_count: int) -> ProcessPoolExecutor:
+    """Return a pool in which each worker has cores of its own."""
+    core_count = max(CORES_PER_CLUSTER, len(os.sched_getaffinity(0)) // plan_count)
+    core_sets = split_cores(core_count)
+    queue: multiprocessing.Queue[list[int]] = multiprocessing.Queue()
+    for cores in core_sets:
+        queue.put(cores)
+    return ProcessPoolExecutor(
+        len(core_sets), initializer=pin_worker, initargs=(queue,)
+    )
 
 
 if __name__ == "__main__":
@@ -123,11 +150,10 @@ if __name__ == "__main__":
     parser.add_argument(
         "--seed", type=int, default=1, help="seeds the load and the random plan"
     )
-    parser.add_argument("--jobs", type=int, default=3, help="clusters that run at once")
     parser.add_argument(
         "--safety-only",
         action="store_true",
-        help="omit checks that a host stall can fail",
+        help="print the violations that a host stall can cause, but do not fail for them",
     )
     parser.add_argument(
         "--check-only", action="store_true", help="check an existing output directory"
@@ -139,6 +165,6 @@ if __name__ == "__main__":
     arguments.plans = arguments.plans or available_plans
     if not set(arguments.plans) <= set(available_plans):
         parser.error("the upgrade plans, and only those, need --old-binary")
-    with ProcessPoolExecutor(arguments.jobs) as executor:
+    with create_executor(len(arguments.plans)) as executor:
         verdicts = list(executor.map(partial(check_plan, arguments), arguments.plans))
     sys.exit(0 if all(verdicts) else 1)

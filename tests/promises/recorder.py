@@ -1,15 +1,11 @@
 """Runs one fault plan under load, and records the ledger and the recovery from each fault."""
 
 import itertools
-import os
 import re
 import signal
 import subprocess
-import sys
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 from urllib.request import urlopen
@@ -74,22 +70,6 @@ def record_stalls(cluster: Cluster, stop: threading.Event) -> None:
         if (delay_s := time.monotonic() - start - 0.02) > 0.03:
             cluster.record.append_event("stall", delay_s=delay_s)
         start = time.monotonic()
-
-
-@contextmanager
-def probe_cores(directory: Path) -> Iterator[None]:
-    """Run stall_probe.py on each core that the cluster may use."""
-    script = Path(__file__).with_name("stall_probe.py")
-    probes = [
-        subprocess.Popen([*SUPERVISOR, sys.executable, script, directory, str(core)])
-        for core in os.sched_getaffinity(0)
-    ]
-    try:
-        yield
-    finally:
-        for probe in probes:
-            probe.kill()
-            probe.wait()
 
 
 def record_reservations(cluster: Cluster, url: str) -> dict[str, float]:

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Checks the promises on real clusters under faults. Run it as root from the repository root, after
 # `cargo build --release`. Needs cc, e2fsprogs, iproute2, nftables and util-linux. Arguments go to main.py.
-# The upgrade plans need the previous release's client: set CLIENT_SOURCE to its wheel or its crates/api/flatwire-python.
+# .ci/suites/upgrades.sh runs the plans that start on the previous release.
 source "$(dirname "$0")/../../.ci/suite.sh"
 suite_directory=$PWD/target/ci/promises
 
 prepare_suite() {
-    CARGO_TARGET_DIR=$PWD/target/python-client create_environment pytest==9.2.0 "${CLIENT_SOURCE:-./crates/api/flatwire-python}"
+    CARGO_TARGET_DIR=$PWD/target/python-client create_environment pytest==9.2.0 ./crates/api/flatwire-python
 }
 
 run_suite() {

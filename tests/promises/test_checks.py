@@ -188,6 +188,7 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("minority", "fault", {"applied": 0}),
     ("admission_delay", "fault", {"has_quorum": True, "time": 27}),
     ("failover_delay", "fault", {"max_answer_gap_s": 5}),
+    ("standby_leak", "ledger:5", {"flows": [create_standby_flow()], "start": 21}),
     ("restored_routes", "restore", {"failed_relay": "t1"}),
     ("capacity_excess", "capacity:5", {"flow_count": 21}),
     ("rate_rejections", "result:5", {"rejection": "over peak_messages_per_second"}),
@@ -270,3 +271,14 @@ def test_stall_excuses_only_its_own_slots(cell_count: int, is_excused: bool) -> 
     record = create_record() | {"core_stall": {"start": 5.2, "time": 5.3}}
     record["capture"]["counts"] = CELL_COUNTS | {5: cell_count}
     assert is_excused != any(CHECKS["cell_counts"](list_events(record)))
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "is_excused"), [(3, 3.06, True), (3, 3.04, False), (6, 7, False)]
+)
+def test_only_an_earlier_long_stall_excuses_outdated_routes(
+    start: float, end: float, is_excused: bool
+) -> None:
+    record = create_record() | {"core_stall": {"start": start, "time": end}}
+    record["restore"]["failed_relay"] = "t1"
+    assert is_excused != any(CHECKS["restored_routes"](list_events(record)))

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Builds the previous release from the history, and runs the upgrade plans of tests/promises with its
+# programs, data and client. PREVIOUS_RELEASE selects another commit. Arguments go to main.py.
+source "$(dirname "$0")/../suite.sh"
+
+# Release 0.6.0.
+previous_release=${PREVIOUS_RELEASE:-1f2b65d}
+source_directory=$suite_directory/$previous_release
+
+if ! git cat-file -e "$previous_release^{commit}"; then
+    echo "SKIPPED: this checkout lacks commit $previous_release"
+    exit 0
+fi
+
+prepare_suite() {
+    install_packages iproute2 nftables
+    mkdir -p "$source_directory"
+    git archive "$previous_release" | tar --extract --directory "$source_directory"
+    export CARGO_TARGET_DIR=$source_directory/target
+    cargo build --quiet --locked --release --manifest-path "$source_directory/Cargo.toml"
+    create_environment "$source_directory/crates/api/flatwire-python"
+}
+
+run_suite() {
+    rm -rf "$suite_directory/output"
+    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only \
+        --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
+}
+
+dispatch_suite "$@"
