@@ -183,7 +183,9 @@ impl Endpoint {
             // A planner that is busy before the replay must not lighten the scenario's load.
             let is_overloaded = matches!(result, Err(OperationError::Refused(Refusal::Overloaded)));
             if is_overloaded || (context.retries_initial_flows && result.is_err()) {
-                return self.request_flow(now_ns, flow_index, flow.spec.protection, context);
+                self.request_flow(now_ns, flow_index, flow.spec.protection, context);
+                context.progress.retried_open_count += usize::from(!is_overloaded);
+                return;
             }
             context.timeline.open_window.advance_end();
         }

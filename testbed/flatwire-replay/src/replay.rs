@@ -45,6 +45,8 @@ pub struct ReplayProgress {
     pub outstanding_count: usize,
     /// The requests for flows that have a final answer.
     pub decided_count: usize,
+    /// Failed opens that were repeated only because of [`Replay::retry_initial_flows`].
+    pub retried_open_count: usize,
     /// The messages that were offered.
     pub offered_count: usize,
     /// The deliveries to its receivers.

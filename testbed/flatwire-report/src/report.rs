@@ -105,7 +105,9 @@ pub fn write_report(
         probe.stalls.truncate(MAX_REPORTED_STALL_COUNT);
     }
     run.core_probes.iter_mut().for_each(|probe| probe.result.stalls.clear());
-    run.relay_timings.iter_mut().for_each(|timing| timing.run_queue_waits.clear());
+    for waits in run.relay_timings.iter_mut().map(|timing| &mut timing.run_queue_waits) {
+        *waits = Vec::from_iter(waits.drain(..).max_by_key(|wait| wait.duration_ns));
+    }
     let shares_cores =
         captures.keys().filter_map(|name| run.find_sender(name)).any(|relay| relay.shares_cores);
     let has_leak = leak_test.as_ref().is_some_and(LeakReport::has_leak);

@@ -72,6 +72,7 @@ pub struct RelayTiming {
     /// Slots that were over 1 ms late or skipped.
     pub late_slot_count: u64,
     /// Ordered by their end. Recorded only for a captured relay whose pacer lacks real-time priority.
+    /// `report.json` keeps the longest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub run_queue_waits: Vec<RunQueueWait>,
 }
@@ -117,6 +118,9 @@ pub struct RunInfo {
     pub relay_timings: Vec<RelayTiming>,
     /// The time from the launch until flows could be admitted, if it was measured.
     pub cold_start_ns: Option<u64>,
+    /// Failed opens of initial flows that the replay repeated, which only tests ask for.
+    #[serde(default)]
+    pub retried_open_count: usize,
     /// The resources of each relay and planner.
     pub processes: Vec<ProcessUsage>,
     /// Describes each host of which no journal was found.

@@ -118,6 +118,7 @@ impl<'a> Session<'a> {
             core_probes,
             relay_timings,
             processes,
+            retried_open_count: self.sum_progress(|shard| shard.retried_open_count),
             ..describe_run(cluster, &statuses)
         };
         observations.append(&mut self.load.finish()?);

@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use crate::concurrency::acquire_cluster_permit;
 use crate::load::write_loaded_scenario;
+use crate::stalls::StallWindow;
 
 pub(crate) fn create_lab_command(
     subcommand: &str,
@@ -25,12 +26,16 @@ fn read_json(path: &Path) -> Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
-/// Asserts that a run reached a verdict and has a safe history, and returns its report.
-pub(crate) fn read_safe_report(output: &Output, output_directory: &Path) -> Value {
+/// Asserts that a run reached a verdict and has a history that is valid for `stalls`, and returns its report.
+pub(crate) fn read_safe_report(
+    output: &Output,
+    output_directory: &Path,
+    stalls: &StallWindow,
+) -> Value {
     assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
     let report = read_json(&output_directory.join("report.json"));
     let history: HistoryReport = serde_json::from_value(report["history"].clone()).unwrap();
-    assert!(history.is_safe() && history.row_count > 0, "{history}");
+    stalls.assert_valid_history(&history);
     report
 }
 
@@ -49,10 +54,11 @@ fn netns_run_captures_only_cells_through_a_relay_crash() {
 fn check_run(network: &str) {
     let scenario = write_loaded_scenario("1.5,crash_relay,b1,");
     let output_directory = scenario.path().join("output");
+    let stalls = StallWindow::start();
     let output = create_lab_command("run", scenario.path(), &output_directory)
         .args(["--capture", "14", "--share-cores", "--network", network])
         .output();
-    let report = read_safe_report(&output.unwrap(), &output_directory);
+    let report = read_safe_report(&output.unwrap(), &output_directory, &stalls);
     let captures = report["captures"].as_object().unwrap();
     assert_eq!(captures.len(), 14);
     for (name, capture) in captures {
@@ -109,8 +115,12 @@ fn simulation_uses_the_rows_of_a_schedule_file() {
     let output = create_lab_command("simulate", scenario.path(), &output_directory)
         .arg("--schedule")
         .arg(schedule_file)
-        .output();
-    read_safe_report(&output.unwrap(), &output_directory);
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let history = &read_json(&output_directory.join("report.json"))["history"];
+    assert!(history["row_count"].as_u64() > Some(0));
+    assert_eq!(history["violations"], serde_json::json!({}));
     let schedule = std::fs::read_to_string(output_directory.join("schedule.csv")).unwrap();
     assert!(schedule.lines().any(|line| line == row), "{schedule}");
 }

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::concurrency::acquire_cluster_permit;
 use crate::load::{create_loaded_scenario, write_loaded_scenario};
+use crate::stalls::StallWindow;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -78,10 +79,17 @@ async fn check_faults(fault_rows: &str) -> anyhow::Result<()> {
     let directory = write_loaded_scenario(fault_rows);
     let scenario =
         Scenario { faults: Scenario::read(directory.path())?.faults, ..create_loaded_scenario() };
+    let stalls = StallWindow::start();
     let cluster = start_retrying_cluster(scenario).await?;
     let recording = replay_scenario(&cluster, directory.path(), &ProgressBar::hidden()).await?;
     let report = recording.write_report(cluster.get_scenario(), directory.path())?;
-    ensure!(report.history.is_safe(), "{}", report.history);
+    stalls.assert_valid_history(&report.history);
+    let retry_count = report.run.retried_open_count;
+    eprintln!("CALIBRATE retries={retry_count}");
+    ensure!(
+        retry_count == 0 || stalls.has_stall(),
+        "{retry_count} opens of permanent flows failed without a stall"
+    );
     ensure!(report.run.checks.iter().all(|check| check.has_passed), "{:?}", report.run.checks);
     check_recovery(&cluster).await?;
     cluster.check_processes()
@@ -118,12 +126,18 @@ async fn replay_repeats_the_refused_request_of_a_permanent_flow() -> anyhow::Res
         }
     })
     .await?;
+    let stalls = StallWindow::start();
     let restart = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
         cluster.inject_fault(&FaultAction::RestartRelay(relay))
     };
     let progress = ProgressBar::hidden();
-    tokio::try_join!(replay_scenario(&cluster, directory.path(), &progress), restart)?;
+    let (recording, _) =
+        tokio::try_join!(replay_scenario(&cluster, directory.path(), &progress), restart)?;
+    ensure!(
+        recording.run_info.retried_open_count > 0 || stalls.has_stall(),
+        "no retry was counted"
+    );
     let management = cluster.connect_management(cluster.find_relay("b0")?)?;
     retry_until_ok(async || {
         let flows = management.list_flows().await?;

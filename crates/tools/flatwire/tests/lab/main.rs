@@ -1,4 +1,4 @@
-//! The lab on real processes. Every assertion holds under any host stall.
+//! The lab on real processes. Every assertion holds under any host stall, or allows for a measured one.
 
 mod commands;
 mod concurrency;
@@ -6,3 +6,4 @@ mod faults;
 mod line_rate;
 mod load;
 mod multihost;
+mod stalls;

@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use crate::commands::{create_lab_command, read_safe_report};
 use crate::load::write_loaded_scenario;
+use crate::stalls::StallWindow;
 
 const PREPARATION_TIME: Duration = Duration::from_secs(15);
 
@@ -22,6 +23,7 @@ struct HostsRun {
     prefix: String,
     start_time: u64,
     children: Vec<Child>,
+    stalls: StallWindow,
 }
 
 impl HostsRun {
@@ -40,8 +42,16 @@ impl HostsRun {
             .unwrap();
         assert!(output.status.success(), "{output:?}");
         let start_time = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + PREPARATION_TIME).as_secs();
-        let mut run =
-            Self { scenario, bundle, results, merged, prefix, start_time, children: Vec::new() };
+        let mut run = Self {
+            scenario,
+            bundle,
+            results,
+            merged,
+            prefix,
+            start_time,
+            children: Vec::new(),
+            stalls: StallWindow::start(),
+        };
         run.children = (0..4).map(|index| run.start_host(index)).collect();
         run
     }
@@ -81,7 +91,7 @@ impl HostsRun {
         for output in self.children.drain(..).map(|child| child.wait_with_output().unwrap()) {
             assert!(output.status.success(), "{output:?}");
         }
-        let report = read_safe_report(&self.merge_results(), &self.merged);
+        let report = read_safe_report(&self.merge_results(), &self.merged, &self.stalls);
         (report, std::fs::read_to_string(self.merged.join("history.csv")).unwrap())
     }
 
@@ -106,7 +116,7 @@ fn merged_history_is_safe_and_shows_the_restart_of_a_host() {
     }
 
     run.remove_journal(3);
-    let report = read_safe_report(&run.merge_results(), &run.merged);
+    let report = read_safe_report(&run.merge_results(), &run.merged, &run.stalls);
     let prefix = &run.prefix;
     let expected = format!("{prefix}.4: it answered its neighbors, so no crash is assumed");
     assert_eq!(report["run"]["lost_hosts"], serde_json::json!([expected]));
