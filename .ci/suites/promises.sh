@@ -9,7 +9,7 @@ prepare_suite() {
 
 run_suite() {
     tests/promises/run.sh --run --safety-only \
-        --plans power-loss setup-storm clock-pauses circuits repaired-restore late-restore short "$@"
+        --plans short-power-loss setup-storm clock-pauses circuits repaired-restore late-restore short "$@"
 }
 
 dispatch_suite "$@"

@@ -16,14 +16,14 @@ prepare_suite() {
     install_packages iproute2 nftables
     mkdir -p "$source_directory"
     git archive "$previous_release" | tar --extract --directory "$source_directory"
-    export CARGO_TARGET_DIR=$source_directory/target
+    export CARGO_TARGET_DIR=$source_directory/target CARGO_PROFILE_RELEASE_LTO=false
     cargo build --quiet --locked --release --manifest-path "$source_directory/Cargo.toml"
     create_environment "$source_directory/crates/api/flatwire-python"
 }
 
 run_suite() {
     rm -rf "$suite_directory/output"
-    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only \
+    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans upgrade upgrade-restore \
         --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
 }
 

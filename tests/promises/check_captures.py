@@ -110,10 +110,21 @@ def list_running_seconds(events: list[Event], capture: Event) -> Iterator[int]:
 
 
 def check_cell_counts(events: list[Event]) -> Iterator[str]:
-    """Each second has the scheduled cell count within 1%, apart from the slots of measured stalls."""
-    stalls, enlargements = Stalls(events), select_events(events, "enlargement")
+    """Each second has the scheduled cell count within 1%, apart from the slots of measured stalls.
+
+    A relay has real-time priority from its first restart on, so only the host can stall it then.
+    """
+    core_stalls, host_stalls = Stalls(events), Stalls(events, "host_stall")
+    enlargements = select_events(events, "enlargement")
+    restart_times = {
+        event["node"]: event["time"]
+        for event in reversed(events)
+        if event.get("action") == "start"
+    }
     for capture in select_events(events, "capture"):
         for second in list_running_seconds(events, capture):
+            is_realtime = second > restart_times.get(capture["a"], float("inf"))
+            stalls = host_stalls if is_realtime else core_stalls
             count, expected = (
                 capture["counts"].get(second, 0),
                 capture["cells_per_second"],

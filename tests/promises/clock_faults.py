@@ -64,9 +64,6 @@ def plan_clock_pauses(cluster: Cluster) -> Plan:
     """Pause hosts in a storm. Every second pause is followed by a stall of the same length."""
     # The sender is first, because it needs its home to close its flows.
     restart_with_pausable_clocks(cluster, ["single-sender", "a1", "a2", "t2", "b1"])
-    # A restarted relay takes real-time priority, and would starve those that the lab started without it.
-    others = [relay for relay in cluster.relays if relay not in cluster.environments]
-    apply_fault(cluster, "terminate", others)()
     yield None
     for index, (duration_s, nodes) in enumerate(product([0.002, 0.03, 0.5, 1], HOSTS)):
         wait_for_storm()

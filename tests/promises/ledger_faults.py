@@ -87,12 +87,13 @@ MOVE_STATE_TO_IMAGE = (
 # A copy of a mounted image lacks the writes that are only in the file system's page cache.
 # It is the state of one instant only if no writeback changed the image meanwhile.
 DROP_UNSYNCED_WRITES = (
-    'until cmp -s "$1" "$1.copy"; do cp "$1" "$1.copy"; done; '
+    'while mtime=$(stat -c %y "$1"); [ "$mtime" != "$copied_mtime" ]; '
+    'do cp "$1" "$1.copy"; copied_mtime=$mtime; done; '
     'umount "$2"; mv "$1.copy" "$1"; mount -o loop "$1" "$2"'
 )
 
 
-def plan_power_losses(cluster: Cluster) -> Plan:
+def plan_power_losses(round_count: int, cluster: Cluster) -> Plan:
     """Stop nodes at one instant of a setup storm, and discard what they have not synced."""
     mounted_nodes = [*cluster.planners, "a1", "b1"]
     start_nodes = apply_fault(cluster, "terminate", mounted_nodes)
@@ -101,7 +102,8 @@ def plan_power_losses(cluster: Cluster) -> Plan:
     start_nodes()
     yield None
     yield from start_setup_storm(cluster)
-    for planner_count, relays in [(3, []), (1, []), (2, []), (3, ["a1", "b1"])] * 3:
+    outages = [(3, []), (1, []), (2, []), (3, ["a1", "b1"])]
+    for planner_count, relays in outages * round_count:
         nodes = sort_planners(cluster)[:planner_count] + relays
         apply_fault(cluster, "pause", nodes)
         start_nodes = apply_fault(cluster, "kill", nodes)

@@ -1,6 +1,7 @@
 """Records fault plans on real clusters and checks the promises. Exits 1 on a violation."""
 
 import argparse
+import gc
 import multiprocessing
 import os
 import sys
@@ -22,8 +23,8 @@ from record import Record, select_events
 from recorder import record_reference_capacity, record_run
 from stalls import Stalls, probe_cores
 
-# A cluster takes about 2.7 cores. If two share four cores, their relays skip slots and never recover.
-CORES_PER_CLUSTER = 5
+# A cluster takes 2.7 cores, and over 4 in a setup storm. Starved relays skip slots and never recover.
+CORES_PER_CLUSTER = 8
 
 # These hold under any host stall, or allow for the measured ones.
 SAFETY_CHECKS = [
@@ -75,7 +76,8 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
         binary = options.old_binary if plan_name in UPGRADE_PLANS else BINARY
         if plan_name in UPGRADE_PLANS:
             record_reference_capacity(directory, plan_name, options.seed)
-        with probe_cores(directory, os.sched_getaffinity(0)):
+        cores = os.sched_getaffinity(0)
+        with probe_cores(directory, cores), probe_cores(directory, cores, "host_stall"):
             record_run(directory, plan_name, options.seed, binary)
     events = Record(directory).read_events()
     events += check_captures.read_link_events(
@@ -94,6 +96,7 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     )
     lines = [
         f"longest stall of the recorder: {stall_s:.2f} s, of the cores: {Stalls(events).find_longest_stall():.3f} s",
+        f"longest stall at real-time priority: {Stalls(events, 'host_stall').find_longest_stall():.3f} s",
         f"events: {dict(Counter(event['kind'] for event in events))}",
         f"outcomes: {dict(outcomes)}",
         f"recovery times in s: {recovery_times}",
@@ -123,7 +126,9 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     return has_passed
 
 
-def pin_worker(core_sets: "multiprocessing.Queue[list[int]]") -> None:
+def configure_worker(core_sets: "multiprocessing.Queue[list[int]]") -> None:
+    # The events form no cycles, and a collection over all of them stops the recorder for seconds.
+    gc.disable()
     os.sched_setaffinity(0, core_sets.get())
 
 
@@ -135,7 +140,7 @@ def create_executor(plan_count: int) -> ProcessPoolExecutor:
     for cores in core_sets:
         queue.put(cores)
     return ProcessPoolExecutor(
-        len(core_sets), initializer=pin_worker, initargs=(queue,)
+        len(core_sets), initializer=configure_worker, initargs=(queue,)
     )
 
 

@@ -12,7 +12,7 @@ from urllib.request import urlopen
 
 import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
-from faults import Plan
+from faults import Plan, apply_fault
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
 from plans import PLANS
 from record import Record, get_flow_states, list_confirmed_flows, select_events
@@ -172,6 +172,8 @@ def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> Non
 
 
 def run_plan(cluster: Cluster, plan: Plan) -> None:
+    # The lab denies real-time priority, which a restarted relay takes. A mix starves the others.
+    apply_fault(cluster, "terminate", cluster.relays)()
     for name in [*RECEIVERS, *SENDERS]:
         cluster.start_node(name)
     wait_for_recovery(cluster)

@@ -15,11 +15,15 @@ LONG_STALL_S = 0.05
 
 
 @contextmanager
-def probe_cores(directory: Path, cores: Iterable[int]) -> Iterator[None]:
+def probe_cores(
+    directory: Path, cores: Iterable[int], kind: str = "core_stall"
+) -> Iterator[None]:
     """Run stall_probe.py on each of `cores`, with the record in `directory`."""
     script = Path(__file__).with_name("stall_probe.py")
     probes = [
-        subprocess.Popen([*SUPERVISOR, sys.executable, script, directory, str(core)])
+        subprocess.Popen(
+            [*SUPERVISOR, sys.executable, script, directory, str(core), kind]
+        )
         for core in cores
     ]
     try:
@@ -31,10 +35,10 @@ def probe_cores(directory: Path, cores: Iterable[int]) -> Iterator[None]:
 
 
 class Stalls:
-    def __init__(self, events: list[Event]) -> None:
+    def __init__(self, events: list[Event], kind: str = "core_stall") -> None:
         # The disjoint (start, end) intervals in which at least one core stalled, in order.
         self.intervals: list[tuple[float, float]] = []
-        stalls = select_events(events, "core_stall")
+        stalls = select_events(events, kind)
         for start, end in sorted((stall["start"], stall["time"]) for stall in stalls):
             if self.intervals and start <= self.intervals[-1][1]:
                 start, previous_end = self.intervals.pop()

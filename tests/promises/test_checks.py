@@ -282,3 +282,11 @@ def test_only_an_earlier_long_stall_excuses_outdated_routes(
     record = create_record() | {"core_stall": {"start": start, "time": end}}
     record["restore"]["failed_relay"] = "t1"
     assert is_excused != any(CHECKS["restored_routes"](list_events(record)))
+
+
+@pytest.mark.parametrize("kind", ["core_stall", "host_stall"])
+def test_only_the_host_excuses_a_realtime_relay(kind: str) -> None:
+    restart = {"action:restart": {"time": 1, "action": "start", "node": "a1"}}
+    record = restart | create_record() | {kind: {"start": 5.2, "time": 5.3}}
+    record["capture"]["counts"] = CELL_COUNTS | {5: 900}
+    assert any(CHECKS["cell_counts"](list_events(record))) == (kind == "core_stall")

@@ -85,7 +85,6 @@ async fn check_faults(fault_rows: &str) -> anyhow::Result<()> {
     let report = recording.write_report(cluster.get_scenario(), directory.path())?;
     stalls.assert_valid_history(&report.history);
     let retry_count = report.run.retried_open_count;
-    eprintln!("CALIBRATE retries={retry_count}");
     ensure!(
         retry_count == 0 || stalls.has_stall(),
         "{retry_count} opens of permanent flows failed without a stall"
