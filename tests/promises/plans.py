@@ -24,6 +24,7 @@ UPGRADE_PLANS: PlanTable = {
     "upgrade": (upgrades.plan_upgrade, 3),
     "upgrade-storm": (upgrades.plan_upgrade_after_storm, 3),
     "upgrade-restore": (upgrades.plan_backup_restore, 3),
+    "downgrade": (upgrades.plan_downgrade, 3),
 }
 
 PLANS: PlanTable = {

@@ -93,7 +93,7 @@ def close_all_flows(cluster: Cluster) -> None:
     """Close every flow, and record the reservations until none is left or the timeout expires."""
     command = [
         *SUPERVISOR,
-        BINARY,
+        cluster.binaries["c1"],
         "console",
         "--listen=127.0.0.1:0",
         "--max-rate-kbps=1000",

@@ -3,6 +3,7 @@
 import json
 import signal
 from itertools import product
+from pathlib import Path
 
 from cluster import BINARY, Cluster, run_command, wait_until_empty
 from faults import (
@@ -15,9 +16,11 @@ from faults import (
     run_without_fault,
     sort_planners,
 )
-from grid import SENDERS
+from grid import SENDERS, STEADY_SENDERS
 from ledger_faults import start_setup_storm
 from record import Event
+from route_faults import list_permanent_flows
+from versions import Version, publish_version
 
 # The rows of each relay and stream.
 EventLogs = dict[tuple[str, str], list[Event]]
@@ -158,3 +161,35 @@ def plan_backup_restore(cluster: Cluster) -> Plan:
     yield None
     yield from kill_leader(cluster)
     yield from inject_fault(cluster, "kill", ["t3"], Fault("transit", ALL_ENDPOINTS))
+
+
+def plan_downgrade(cluster: Cluster) -> Plan:
+    """Upgrade, publish a version, and return to the previous release as docs/operations.md describes."""
+    # A restore undoes the opens and closes after its backup, so there must be none.
+    start_senders = apply_fault(cluster, "terminate", list(SENDERS))
+    for name in STEADY_SENDERS:
+        cluster.start_node(name)
+    backup_file = cluster.directory / "ledger.backup"
+    config = f"--config={cluster.nodes['planner-c1']['config_file']}"
+    run_command(cluster.initial_binary, "planner", "backup", backup_file, config)
+    network_file = Path(cluster.summary["network_file"])
+    old_network = network_file.read_bytes()
+    cluster.binaries = dict.fromkeys(cluster.nodes, BINARY)
+    apply_fault(cluster, "terminate", list(cluster.nodes))()
+    yield Fault("upgrade", duration_s=0)
+    list_permanent_flows(cluster)
+    publish_version(cluster, Version(max_message_bytes=16000), may_be_refused=True)
+    yield Fault("new release", duration_s=3)
+    start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
+    cluster.binaries = dict.fromkeys(cluster.nodes, cluster.initial_binary)
+    network_file.write_bytes(old_network)
+    for node, name in product(cluster.nodes, ["network.toml", "ledger.redb"]):
+        (cluster.get_state_directory(node) / name).unlink(missing_ok=True)
+    run_command(cluster.initial_binary, "planner", "restore", backup_file, config)
+    start_nodes()
+    yield Fault("downgrade", duration_s=3)
+    for name in STEADY_SENDERS:
+        cluster.kill_node(name, signal.SIGTERM)
+    start_senders()
+    yield None
+    yield from kill_leader(cluster)
