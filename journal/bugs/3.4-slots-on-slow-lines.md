@@ -12,4 +12,8 @@
 
 **Cost.** Full lines have shorter periods, and spend a few percent more on headers. With `--min-period-us` or a low cap of the cell rate, a line carries less.
 
-**Still open.** A schedule that the operator writes, or that replanning keeps, is not checked. The lab's token bucket passes a whole slot at once, so the lab does not show the spacing.
+**The lab hid it.** Its token bucket passed 32 slots at once, and a loopback capture gave a slot one timestamp. The bucket now holds one cell and 125 µs of the line, and loopback captures get the same spacing.
+A bucket of one cell alone would lose the kernel timer's latency on every cell. The tests are `netns_link_spaces_cells_at_the_line_rate` and `loopback_capture_spaces_cells_at_the_line_rate`.
+A slot that exceeds the bucket now costs the lab its segmentation and a timer for each further cell.
+
+**Still open.** A schedule that the operator writes, or that replanning keeps, is not checked. The README lists that under K20.

@@ -14,10 +14,11 @@ Beyond those limits, a backlog that starts in a drained socket ends the hold whe
 `link_that_fails_after_its_backlog_holds_no_record_of_another` and `false_pause_in_an_endless_backlog_holds_another_link_for_a_bounded_time`. The K1 fix had deleted the only test of the hold's length.
 
 **Cost.** A burst within the limits is read at once, which can outlast the padded read. The leak test was not repeated. After a stall the saved budget is discarded, so those reads are as before.
-If one link has an endless backlog and another gets faster, records wait for up to 50 ms, in which the first may show the same fall.
+If one link has an endless backlog and another gets faster, records wait for as long as the fall, and then have it added to their ages.
 
 **Rejected.** A limit on the number of held reads is the cause of K1: a backlog that never ends can hide a pause of any length. If every live link has one, the relay still carries no message.
 
 **A test that changed.** The first form of the test of an endless backlog never passed, and its workload and its limit were both changed. It delivered 0 of 200 records, because its budget of one cell
-and its reads at slots gave the second link an endless backlog too, and a relay must then hold everything. With only one such link, the oldest record is 50.2 ms old, so the first limit of 32 ms still fails.
-That wait is `PAUSE_BACKLOG_NS`, in which the other link may show the same fall. A record that left earlier could lack a real pause in its age, so the limit is now that time plus the route's bound.
+and its reads at slots gave the second link an endless backlog too, and a relay must then hold everything. With only one such link, the oldest record was 50.2 ms old, and the limit of 32 ms was raised to that.
+That wait was needless: a current cell shows the whole of a pause, so assuming the pause is as safe as waiting for the other link. The forwarder now does so once it has waited for as long as the fall.
+The test allows 32 ms again, and also only the route's bound plus the fall. `real_pause_in_an_endless_backlog_hides_no_age_on_another_link` covers the other side.
