@@ -16,6 +16,22 @@ empties the ring; it has no masking then.
 
 **Rejected.** A limit in the pacer alone makes trips wait behind a burst. Holding records until their nominal start paces nothing if the spacing is 0.
 
-**Still open: the leak test's power.** `audit capture` reported this leak in 2 of 5 captures of release 0.5.0, of 60 blocks each. Two added features were tried on the same captures: the largest mean
-delay of 4 to 32 consecutive slots against the window's median, and of 4 to 16 against a running median. Each left the count at 2 of 5, with no report on two controls and two captures of 0.6.0, so neither was kept.
-The tester's single statistic reached p ≤ 0.015 in all five; the correction over hundreds of features probably takes that power.
+## The leak test missed it
+
+**Cause.** A burst delays about 14 of a block's 1,200 slots. That moves no quantile, and each extreme belongs to one of the host's stalls. Two features for the largest mean delay of a run had gained nothing.
+I had blamed only the correction over hundreds of features; the stalls mattered as much.
+
+**Fix.** The detector `delay_run` gives each block one score. It ignores late slots, ranks the others against their surroundings, and joins the same permutation test, so the level stays 1%.
+
+| Captures of 60 blocks, on a busy host | Reported before | Now |
+|---|---|---|
+| Release 0.5.0, on which I chose the constants | 2 of 12 | 12 of 12 |
+| Release 0.5.0, recorded afterwards | 1 of 6 | 6 of 6, p ≤ 0.005 |
+| The same load at another relay | 0 of 3 | 0 of 3 |
+| Release 0.6.0 | 0 of 2 | 0 of 2 |
+
+A first form, chosen on eight captures, missed two of the next four. It lacked the contrast with the surrounding slots.
+
+**Test.** `detects_one_short_run_of_delayed_slots_among_longer_host_stalls`.
+
+**Cost.** One more statistic for each link slightly raises the threshold of the others.
