@@ -2,8 +2,11 @@
 //!
 //! The relay at side 0 of a link initiates. The forwarder owns the timers and requests each
 //! (re)transmission, so this state machine only reacts to events.
+//!
+//! A relay accepts only the neighbor's key that its own network version lists. It authenticates itself
+//! with any of its keys, since the neighbor may run another version.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_crypto::{
@@ -29,8 +32,18 @@ pub struct KeyExchangeCommand {
 
 #[derive(Debug)]
 pub(crate) enum KeyAction {
+    SetStaticKeys { handshake_keys: Box<Session>, is_peer_key_replaced: bool },
     Install(KeyRole, Box<Session>),
-    Send { message: HandshakeMessage, nonce: u64 },
+    Send(OutgoingHandshake),
+}
+
+/// A handshake message, and the parameters that seal it if it needs a cell of its own.
+#[derive(Debug)]
+pub(crate) struct OutgoingHandshake {
+    pub message: HandshakeMessage,
+    pub nonce: u64,
+    /// The index of the local static key that the message uses.
+    pub key_index: usize,
 }
 
 /// An opaque notification from the forwarder to [`LinkKeyExchange`].
@@ -51,16 +64,19 @@ pub(crate) enum KeyRequest {
 #[derive(Debug)]
 struct PortState {
     direction: DirectedLinkId,
-    local_key: PrivateKey,
+    /// The listed key, then the alternate keys.
+    local_keys: Vec<PrivateKey>,
     peer_key: PublicKey,
     /// The forwarder discards the keys of a link that is removed.
     is_removed: bool,
     /// Changes when the link is listed again, because its cell indices then restart.
     boot_id: u64,
-    /// The handshake in progress and its first message.
-    initiation: Option<(Initiator, HandshakeMessage)>,
-    /// The latest initiation and the response to it, which answers retransmissions.
-    response: Option<(HandshakeMessage, HandshakeMessage)>,
+    /// By key index, the handshake in progress and its first message.
+    initiations: BTreeMap<usize, (Initiator, HandshakeMessage)>,
+    /// The initiations sent since the last response.
+    attempt_count: usize,
+    /// The latest initiation, its key index and the response to it, which answers retransmissions.
+    response: Option<(HandshakeMessage, usize, HandshakeMessage)>,
 }
 
 /// Runs the handshakes that the [`Forwarder`](crate::Forwarder) requests.
@@ -68,8 +84,8 @@ struct PortState {
 pub struct LinkKeyExchange {
     network: Arc<Network>,
     relay: RelayId,
-    /// The first key is in use; the others wait for a network description that names them.
-    private_keys: Vec<(PublicKey, PrivateKey)>,
+    private_key: PrivateKey,
+    alternate_keys: Vec<PrivateKey>,
     ports: Vec<PortState>,
     commands: VecDeque<ForwarderCommand>,
 }
@@ -80,20 +96,27 @@ impl LinkKeyExchange {
         let mut exchange = Self {
             network,
             relay,
-            private_keys: Vec::new(),
+            private_key,
+            alternate_keys: Vec::new(),
             ports: Vec::new(),
             commands: VecDeque::new(),
         };
-        exchange.add_private_key(private_key);
+        exchange.update_ports();
         exchange
     }
 
-    /// Adds a static key. It replaces the present one once the network description names it.
+    /// Adds an alternate key. It replaces the present one once the network description names it.
     pub fn add_private_key(&mut self, private_key: PrivateKey) {
-        if self.private_keys.iter().all(|(_, key)| *key != private_key) {
-            self.private_keys.push((private_key.to_public_key(), private_key));
-            self.update_ports();
+        if !self.alternate_keys.contains(&private_key) {
+            self.set_alternate_keys([&self.alternate_keys[..], &[private_key]].concat());
         }
+    }
+
+    /// Sets the static keys for neighbors whose network version lists another key for this relay.
+    pub fn set_alternate_keys(&mut self, private_keys: Vec<PrivateKey>) {
+        self.alternate_keys = private_keys;
+        self.alternate_keys.retain(|key| *key != self.private_key);
+        self.update_ports();
     }
 
     /// Applies a new network description and passes it on to the forwarder. Links whose static keys
@@ -128,40 +151,40 @@ impl LinkKeyExchange {
 
     fn update_ports(&mut self) {
         let relay = self.network.get_relay(self.relay);
-        if let Some(index) = self.private_keys.iter().position(|(key, _)| *key == relay.public_key)
-        {
-            self.private_keys.swap(0, index);
+        let is_listed = |key: &&mut PrivateKey| key.to_public_key() == relay.public_key;
+        if let Some(listed_key) = self.alternate_keys.iter_mut().find(is_listed) {
+            std::mem::swap(listed_key, &mut self.private_key);
         }
-        let local_key = &self.private_keys[0].1;
+        let local_keys = [std::slice::from_ref(&self.private_key), &self.alternate_keys].concat();
         for (index, &direction) in relay.ports.iter().enumerate() {
             let peer_key = self.network.get_relay(self.network.get_receiver(direction)).public_key;
-            let local_key = local_key.clone();
             let is_removed = LinkConfig::new(&self.network, direction).is_none();
             let old = self.ports.get(index).filter(|old| old.is_removed == is_removed);
             let boot_id = old.map_or_else(generate_u64, |old| old.boot_id);
+            let is_peer_key_replaced = old.is_none_or(|old| old.peer_key != peer_key);
             let state = PortState {
                 boot_id,
                 direction,
-                local_key,
+                local_keys: local_keys.clone(),
                 peer_key,
                 is_removed,
-                initiation: None,
+                initiations: BTreeMap::new(),
+                attempt_count: 0,
                 response: None,
             };
             match self.ports.get_mut(index) {
-                Some(old)
-                    if (old.peer_key, &old.local_key, old.is_removed)
-                        == (peer_key, &state.local_key, is_removed) =>
-                {
+                Some(old) if !is_peer_key_replaced && old.local_keys == local_keys => {
                     continue;
                 }
                 Some(old) => *old = state,
                 None => self.ports.push(state),
             }
-            let session = Session::new(&self.ports[index].derive_handshake_keys(), 0);
+            let keys = local_keys.iter().map(|key| self.ports[index].derive_handshake_keys(key));
+            let handshake_keys =
+                Session::from_handshake_keys(keys).expect("local_keys has the listed key");
             self.commands.push_back(ForwarderCommand::KeyExchange(KeyExchangeCommand {
                 port: PortIndex::from_index(index),
-                action: KeyAction::Install(KeyRole::Handshake, session),
+                action: KeyAction::SetStaticKeys { handshake_keys, is_peer_key_replaced },
             }));
         }
     }
@@ -173,48 +196,59 @@ impl PortState {
         format!("flatwire link v4 {}", self.direction.to_link()).into_bytes()
     }
 
-    fn derive_handshake_keys(&self) -> SessionKeys {
-        let shared = self.local_key.derive_shared_key(&self.peer_key, &self.format_prologue());
+    fn derive_handshake_keys(&self, local_key: &PrivateKey) -> SessionKeys {
+        let shared = local_key.derive_shared_key(&self.peer_key, &self.format_prologue());
         let side = self.direction.to_side() as u8;
         SessionKeys { send: shared.derive_key(&[side]), receive: shared.derive_key(&[1 - side]) }
     }
 
+    /// Every other attempt uses the listed key, and the others use the alternate keys in turn.
     fn write_initiation(&mut self) -> Option<Vec<KeyAction>> {
-        if self.initiation.is_none() {
+        let alternate_index = (self.attempt_count / 2).checked_rem(self.local_keys.len() - 1);
+        let key_index =
+            alternate_index.filter(|_| self.attempt_count % 2 == 1).map_or(0, |index| index + 1);
+        self.attempt_count = self.attempt_count.wrapping_add(1);
+        if !self.initiations.contains_key(&key_index) {
             let (prologue, payload) = (self.format_prologue(), self.boot_id.to_be_bytes());
+            let local_key = &self.local_keys[key_index];
             let (initiator, message) =
-                Initiator::start_handshake(&self.local_key, &self.peer_key, &prologue, &payload)
-                    .ok()?;
-            self.initiation = Some((initiator, message.try_into().ok()?));
+                Initiator::start_handshake(local_key, &self.peer_key, &prologue, &payload).ok()?;
+            self.initiations.insert(key_index, (initiator, message.try_into().ok()?));
         }
-        Some(vec![create_send_action(self.initiation.as_ref()?.1)])
+        Some(vec![create_send_action(self.initiations[&key_index].1, key_index)])
     }
 
     fn read_response(&mut self, message: &HandshakeMessage) -> Option<Vec<KeyAction>> {
-        let (keys, payload) = self.initiation.as_mut()?.0.read_response(message).ok()?;
-        self.initiation = None;
+        let mut initiations = self.initiations.values_mut();
+        let (keys, payload) =
+            initiations.find_map(|(initiator, _)| initiator.read_response(message).ok())?;
+        (self.initiations, self.attempt_count) = Default::default();
         Some(vec![create_install_action(KeyRole::Current, &keys, &payload)?])
     }
 
     fn read_initiation(&mut self, message: &HandshakeMessage) -> Option<Vec<KeyAction>> {
-        if let Some((_, response)) = self.response.filter(|(initiation, _)| initiation == message) {
-            return Some(vec![create_send_action(response)]);
+        if let Some((_, key_index, response)) =
+            self.response.filter(|(initiation, ..)| initiation == message)
+        {
+            return Some(vec![create_send_action(response, key_index)]);
         }
         let prologue = self.format_prologue();
-        let (responder, payload) =
-            Responder::read_initiation(&self.local_key, &self.peer_key, &prologue, message).ok()?;
+        let mut local_keys = self.local_keys.iter().enumerate();
+        let (key_index, (responder, payload)) = local_keys.find_map(|(index, key)| {
+            Some((index, Responder::read_initiation(key, &self.peer_key, &prologue, message).ok()?))
+        })?;
         let (keys, response) = responder.write_response(&self.boot_id.to_be_bytes()).ok()?;
         let response = response.try_into().ok()?;
-        self.response = Some((*message, response));
+        self.response = Some((*message, key_index, response));
         Some(vec![
             create_install_action(KeyRole::Next, &keys, &payload)?,
-            create_send_action(response),
+            create_send_action(response, key_index),
         ])
     }
 }
 
-fn create_send_action(message: HandshakeMessage) -> KeyAction {
-    KeyAction::Send { message, nonce: generate_u64() }
+fn create_send_action(message: HandshakeMessage, key_index: usize) -> KeyAction {
+    KeyAction::Send(OutgoingHandshake { message, nonce: generate_u64(), key_index })
 }
 
 fn create_install_action(role: KeyRole, keys: &SessionKeys, payload: &[u8]) -> Option<KeyAction> {

@@ -3,7 +3,7 @@
 use flatwire_crypto::{Cipher, SessionKeys, SymmetricKey, TAG_BYTES};
 use flatwire_model::{MAX_CELL_BYTES, MIN_CELL_BYTES};
 
-use crate::key_exchange::{HANDSHAKE_MESSAGE_BYTES, HandshakeMessage};
+use crate::key_exchange::{HANDSHAKE_MESSAGE_BYTES, HandshakeMessage, OutgoingHandshake};
 use crate::wire::cell::INDEX_BYTES;
 
 /// Size of the random nonce of a handshake cell. Its key outlives a reboot, and cell indices do not.
@@ -20,12 +20,28 @@ pub(crate) struct Session {
     /// Identifies the run of the neighbor, and thus its clock and cell indices.
     pub peer_boot_id: u64,
     expiry_ns: u64,
+    /// For [`KeyRole::Handshake`], the keys derived from the next local static key.
+    alternate: Option<Box<Self>>,
 }
 
 impl Session {
     pub(crate) fn new(keys: &SessionKeys, peer_boot_id: u64) -> Box<Self> {
         let (send, receive) = (Cipher::new(&keys.send), Cipher::new(&keys.receive));
-        Box::new(Self { send, receive, peer_boot_id, expiry_ns: u64::MAX })
+        Box::new(Self { send, receive, peer_boot_id, expiry_ns: u64::MAX, alternate: None })
+    }
+
+    /// Links the handshake keys of each local static key, in order. Returns `None` if `keys` is empty.
+    pub(crate) fn from_handshake_keys(
+        mut keys: impl Iterator<Item = SessionKeys>,
+    ) -> Option<Box<Self>> {
+        let mut session = Self::new(&keys.next()?, 0);
+        session.alternate = Self::from_handshake_keys(keys);
+        Some(session)
+    }
+
+    /// Returns whether the neighbor's static key was replaced after this session's handshake.
+    pub(crate) fn is_expiring(&self) -> bool {
+        self.expiry_ns < u64::MAX
     }
 }
 
@@ -104,21 +120,26 @@ impl SessionTable {
         cipher.seal_in_place(cell_index, &[], sealed);
     }
 
+    fn iter_handshake_keys(&self) -> impl Iterator<Item = &Session> {
+        std::iter::successors(self.get_session(KeyRole::Handshake), |keys| {
+            keys.alternate.as_deref()
+        })
+    }
+
     /// Makes `cell` a handshake cell. `nonce` must be random.
     pub(crate) fn seal_handshake_cell(
         &self,
         cell_index: u64,
-        nonce: u64,
-        message: &HandshakeMessage,
+        OutgoingHandshake { message, nonce, key_index }: OutgoingHandshake,
         cell: &mut [u8],
     ) {
-        let session = self.get_session(KeyRole::Handshake);
+        let session = self.iter_handshake_keys().nth(key_index);
         let cipher = session.map_or(&self.placeholder_cipher, |session| &session.send);
         let (header, sealed) = cell.split_at_mut(INDEX_BYTES + NONCE_BYTES);
         header[..INDEX_BYTES].copy_from_slice(&cell_index.to_be_bytes());
         header[INDEX_BYTES..].copy_from_slice(&nonce.to_be_bytes());
         sealed.fill(0);
-        sealed[..HANDSHAKE_MESSAGE_BYTES].copy_from_slice(message);
+        sealed[..HANDSHAKE_MESSAGE_BYTES].copy_from_slice(&message);
         cipher.seal_in_place(nonce, &header[..INDEX_BYTES], sealed);
     }
 
@@ -143,9 +164,10 @@ impl SessionTable {
             return Some(OpenedCell::Session { role, cell_index, plaintext: &buffer[..length] });
         }
         let (nonce, sealed) = sealed.split_first_chunk::<NONCE_BYTES>()?;
-        let cipher = &self.get_session(KeyRole::Handshake)?.receive;
+        let nonce = u64::from_be_bytes(*nonce);
         let plaintext = &mut buffer[..length - NONCE_BYTES];
-        cipher.open_into(u64::from_be_bytes(*nonce), index, sealed, plaintext).ok()?;
+        self.iter_handshake_keys()
+            .find(|keys| keys.receive.open_into(nonce, index, sealed, plaintext).is_ok())?;
         Some(OpenedCell::Handshake { cell_index, message: *plaintext.first_chunk()? })
     }
 }

@@ -4,7 +4,7 @@ use flatwire_model::{NS_PER_MS, NS_PER_S};
 
 use super::Link;
 use crate::event_queue::EventQueue;
-use crate::key_exchange::{HandshakeMessage, KeyAction, KeyRequest};
+use crate::key_exchange::{HandshakeMessage, KeyAction, KeyRequest, OutgoingHandshake};
 use crate::session::{KeyRole, Session};
 use crate::wire::link_message::LinkMessage;
 use crate::{ForwarderEvent, KeyExchangeEvent};
@@ -16,16 +16,16 @@ const CONNECT_RETRY_NS: u64 = 40 * NS_PER_MS;
 const CONFIRMATION_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 /// Caps the public-key work that replayed handshake cells can cause.
 const MIN_READ_INTERVAL_NS: u64 = 10 * NS_PER_MS;
-/// How long a session outlives a change of static keys, while the neighbor learns of the change.
+/// How long a session outlives the replacement of the neighbor's static key.
 const KEY_ROTATION_GRACE_NS: u64 = 60 * NS_PER_S;
 
 #[derive(Debug, Default)]
 pub(crate) struct HandshakeState {
-    rekey_ns: u64,
+    pub rekey_ns: u64,
     retry_ns: u64,
     next_read_ns: u64,
-    /// A message, and its nonce, that waits for a cell of its own.
-    pub pending_cell: Option<(HandshakeMessage, u64)>,
+    /// A message that waits for a cell of its own.
+    pub pending_cell: Option<OutgoingHandshake>,
     /// The previous message found no spare cell before this retry replaced it.
     pub is_urgent: bool,
 }
@@ -38,12 +38,11 @@ impl Link {
         events: &mut EventQueue,
     ) {
         match action {
-            KeyAction::Send { message, .. } if self.is_bidirectional() => {
-                self.queue.push_link_message(&LinkMessage::Handshake(message));
+            KeyAction::Send(handshake) if self.is_bidirectional() => {
+                self.queue.push_link_message(&LinkMessage::Handshake(handshake.message));
             }
-            KeyAction::Send { message, nonce } => {
-                self.handshake.is_urgent =
-                    self.handshake.pending_cell.replace((message, nonce)).is_some();
+            KeyAction::Send(handshake) => {
+                self.handshake.is_urgent = self.handshake.pending_cell.replace(handshake).is_some();
             }
             KeyAction::Install(KeyRole::Current, session) => {
                 self.handshake.rekey_ns = now_ns + REKEY_INTERVAL_NS;
@@ -51,12 +50,15 @@ impl Link {
                     now_ns + 3 * self.config.compute_reply_time_ns() + CONFIRMATION_TIMEOUT_NS;
                 self.activate_session(session, events);
             }
-            KeyAction::Install(role, session) => {
-                if role == KeyRole::Handshake {
+            KeyAction::Install(role, session) => self.set_session(role, Some(session), events),
+            KeyAction::SetStaticKeys { handshake_keys, is_peer_key_replaced } => {
+                // The neighbor may need the session to fetch the version, so only its own key ends it.
+                if is_peer_key_replaced {
                     self.sessions.limit_lifetime(now_ns + KEY_ROTATION_GRACE_NS);
                     self.handshake = HandshakeState::default();
                 }
-                self.set_session(role, Some(session), events);
+                self.handshake.pending_cell = None;
+                self.set_session(KeyRole::Handshake, Some(handshake_keys), events);
             }
         }
     }
@@ -66,7 +68,16 @@ impl Link {
         if let Some(session) = self.sessions.take_expired(now_ns) {
             self.push_key_request(KeyRequest::Free(session), events);
         }
-        if !self.config.is_initiator || now_ns < self.handshake.retry_ns {
+        if now_ns < self.handshake.retry_ns {
+            return;
+        }
+        if !self.config.is_initiator {
+            if self.sessions.get_session(KeyRole::Current).is_some_and(Session::is_expiring)
+                && self.is_bidirectional()
+            {
+                self.handshake.retry_ns = now_ns + REKEY_RETRY_NS;
+                self.queue.push_link_message(&LinkMessage::RekeyRequest);
+            }
             return;
         }
         let retry_interval_ns = match self.is_bidirectional() {

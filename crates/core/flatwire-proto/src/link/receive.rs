@@ -185,6 +185,7 @@ impl Link {
                     }
                     LinkMessage::Retransmit(cells) => self.queue.retransmit_cells(cells),
                     LinkMessage::Handshake(message) => handshake_message = Some(message),
+                    LinkMessage::RekeyRequest => self.handshake.rekey_ns = 0,
                 },
             }
             Ok(())

@@ -89,9 +89,9 @@ impl Link {
         let is_control_only = acknowledged_cell_index.is_none();
         // The outbound direction may still work, so a handshake first waits for a spare cell.
         if (is_control_only || self.handshake.is_urgent || self.queue.is_idle(Stream::Guaranteed))
-            && let Some((message, nonce)) = self.handshake.pending_cell.take()
+            && let Some(handshake) = self.handshake.pending_cell.take()
         {
-            return self.sessions.seal_handshake_cell(cell_index, nonce, &message, cell);
+            return self.sessions.seal_handshake_cell(cell_index, handshake, cell);
         }
         let mut writer = CellWriter::new(SessionTable::get_plaintext(cell), send_delay_ns);
         let timeline = self.clock.timeline();

@@ -11,6 +11,7 @@ use crate::route_source::KnownRevision;
 const TYPE_STATUS: u8 = 0;
 const TYPE_RETRANSMIT: u8 = 1;
 const TYPE_HANDSHAKE: u8 = 2;
+const TYPE_REKEY_REQUEST: u8 = 3;
 const FLAG_RECEIVING: u8 = 1;
 const FLAG_DELAYED: u8 = 2;
 const FLAG_INTERRUPTED: u8 = 4;
@@ -40,6 +41,8 @@ pub(crate) enum LinkMessage {
     /// Requests the records that these cell indices touched.
     Retransmit(Range<u64>),
     Handshake(HandshakeMessage),
+    /// The responder's network version has replaced the static key that the initiator used.
+    RekeyRequest,
 }
 
 impl LinkMessage {
@@ -67,6 +70,7 @@ impl LinkMessage {
                 output.push(TYPE_HANDSHAKE);
                 output.extend(*message);
             }
+            Self::RekeyRequest => output.push(TYPE_REKEY_REQUEST),
         }
         output
     }
@@ -102,6 +106,7 @@ impl LinkMessage {
                 Self::Retransmit(end.checked_sub(cell_count.into()).ok_or(Malformed)?..end)
             }
             [TYPE_HANDSHAKE] => Self::Handshake(read_array(input)?),
+            [TYPE_REKEY_REQUEST] => Self::RekeyRequest,
             _ => return Err(Malformed),
         };
         if input.is_empty() { Ok(message) } else { Err(Malformed) }

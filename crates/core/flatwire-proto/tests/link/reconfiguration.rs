@@ -54,6 +54,53 @@ fn a_static_key_rotates_without_loss() {
     }
 }
 
+/// Gives `relay` an unlisted key, and its new key in [`start_key_rollouts`].
+fn load_alternate_keys(harness: &mut Harness, relay: usize) {
+    for key_seed in [20 + relay, 10 + relay] {
+        harness.nodes[relay].exchange.add_private_key(create_private_key(key_seed));
+    }
+}
+
+/// Yields a pair for each set of rotated keys and each relay that alone has the version, with both
+/// relays' versions.
+fn start_key_rollouts() -> impl Iterator<Item = (Harness, [Arc<Network>; 2])> {
+    let cases = [&[0][..], &[1], &[0, 1]].into_iter().flat_map(|relays| [(relays, 0), (relays, 1)]);
+    cases.map(|(rotated_relays, updated_relay)| {
+        let mut harness = connect_slow_pair();
+        let mut versions = [harness.network.clone(), harness.network.clone()];
+        for &relay in rotated_relays {
+            load_alternate_keys(&mut harness, relay);
+            Arc::make_mut(&mut versions[updated_relay]).relays[relay].public_key =
+                create_private_key(10 + relay).to_public_key();
+        }
+        harness.run_for(1_000 * MS);
+        harness.nodes[updated_relay].exchange.handle_network(versions[updated_relay].clone());
+        (harness, versions)
+    })
+}
+
+#[test]
+fn a_key_rotation_loses_no_record_while_one_end_lacks_the_version() {
+    for (mut harness, _) in start_key_rollouts() {
+        let bound_ns = harness.send_stream(&[1, 0], 0..4_500, 30 * MS);
+        harness.assert_delivered(0, 4_500, bound_ns);
+        assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
+    }
+}
+
+#[test]
+fn a_restarted_relay_connects_while_one_end_lacks_a_key_rotation() {
+    for (mut harness, versions) in start_key_rollouts() {
+        for (relay, version) in versions.into_iter().enumerate() {
+            harness.restart_relay(relay);
+            load_alternate_keys(&mut harness, relay);
+            harness.nodes[relay].exchange.handle_network(version);
+            harness.run_for(10_000 * MS);
+            harness.assert_in_service(0, 1);
+        }
+    }
+}
+
 #[test]
 fn a_session_under_a_replaced_key_expires() {
     let mut harness = connect_slow_pair();
