@@ -19,6 +19,12 @@ use crate::{
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// Returns the time that a request of `request_bytes` may take to reach the leader, with all retries:
+/// 16 s for each full 20 kB. It suffices for a path of 20 kbit/s.
+pub fn compute_upload_timeout(request_bytes: usize) -> Duration {
+    Duration::from_secs(request_bytes as u64 / 20_000 * 16)
+}
+
 /// Queries one relay and, through it, the rest of the network.
 #[derive(Clone, Debug)]
 pub struct ManagementClient {
@@ -32,7 +38,7 @@ impl ManagementClient {
         Self { channel, timeout: DEFAULT_TIMEOUT }
     }
 
-    /// Sets the timeout of each call.
+    /// Sets the timeout of each call. One that sends a version also gets its [`compute_upload_timeout`].
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -159,10 +165,16 @@ impl ManagementClient {
             address: self.channel.get_address().to_owned(),
             cause,
         };
+        let timeout = match &request {
+            ManagementRequest::Publish { archive, .. }
+            | ManagementRequest::CheckNetwork { archive, .. } => {
+                self.timeout.saturating_add(compute_upload_timeout(archive.len()))
+            }
+            _ => self.timeout,
+        };
         let json = serde_json::to_string(&request).expect("a management request is serializable");
-        let reply = tokio::time::timeout(self.timeout, self.channel.call_management(json)).await;
-        let reply =
-            reply.map_err(|_| create_error(format!("no answer within {:?}", self.timeout)))??;
+        let reply = tokio::time::timeout(timeout, self.channel.call_management(json)).await;
+        let reply = reply.map_err(|_| create_error(format!("no answer within {timeout:?}")))??;
         serde_json::from_str(&reply)
             .map_err(|error| create_error(format!("unsupported reply: {error}")))
     }

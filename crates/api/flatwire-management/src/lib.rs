@@ -7,7 +7,7 @@ mod report;
 mod request;
 mod update;
 
-pub use client::ManagementClient;
+pub use client::{ManagementClient, compute_upload_timeout};
 pub use events::{EventCursor, EventKind, EventPage, EventQuery, EventRow, EventStream};
 pub use flatwire_edge::FlowLatency;
 pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};

@@ -125,9 +125,10 @@ impl RelayCore {
         self.control.set_private_key(private_key);
     }
 
-    /// Supplies a static key that other nodes may expect before this relay has the version that lists it.
-    pub fn set_next_key(&mut self, private_key: PrivateKey) {
-        self.control.set_alternate_key(private_key);
+    /// Sets the static keys that peers with another network version may expect of this relay.
+    pub fn set_alternate_keys(&mut self, private_keys: Vec<PrivateKey>) {
+        self.key_exchange.set_alternate_keys(private_keys.clone());
+        self.control.set_alternate_keys(private_keys);
     }
 
     /// Applies a later version of the network, which also reaches the forwarder as a command.

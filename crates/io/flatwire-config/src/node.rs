@@ -1,5 +1,6 @@
 //! The settings that relays and planners have in common, and the planner's configuration file.
 
+use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -165,7 +166,7 @@ impl NodeConfig {
         Err(FileError::new(&self.key_directory, message))
     }
 
-    /// Lists the valid node keys in `key_directory`.
+    /// Lists the valid node keys in `key_directory`, the most recently modified first.
     pub fn list_keys(&self) -> Vec<SecretKey> {
         self.read_keys().into_iter().flatten().flatten().collect()
     }
@@ -174,9 +175,13 @@ impl NodeConfig {
         let directory = &self.key_directory;
         let entries = fs::read_dir(directory).map_err(|error| FileError::new(directory, error))?;
         let paths = entries.flatten().map(|entry| entry.path());
-        let paths =
-            paths.filter(|path| path.extension().is_some_and(|extension| extension == "key"));
-        Ok(paths.map(|path| SecretKey::read(&path, KeyKind::Node)))
+        let mut paths: Vec<_> = paths
+            .filter(|path| path.extension().is_some_and(|extension| extension == "key"))
+            .collect();
+        paths.sort_by_cached_key(|path| {
+            Reverse(fs::metadata(path).and_then(|file| file.modified()).ok())
+        });
+        Ok(paths.into_iter().map(|path| SecretKey::read(&path, KeyKind::Node)))
     }
 
     fn is_listed(&self, network: &Network) -> bool {

@@ -4,9 +4,10 @@ mod ring;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork, write_deployment};
-use flatwire_model::{AdminState, DirectedLinkId, RelayId, Schedule};
+use flatwire_model::{AdminState, DirectedLinkId, Network, RelayId, Schedule};
 use ring::traffic::Traffic;
 use ring::updates::*;
 use ring::*;
@@ -189,6 +190,54 @@ async fn relay_and_planner_keys_rotate_under_traffic() {
     ring.restart_relay(1);
     ring.wait_until_ready(1).await;
     traffic.check_history().await;
+}
+
+/// Adds about 60 kB to the compressed size of `network`.
+fn add_random_endpoints(network: &mut Network) {
+    for _ in 0..3_000 {
+        let name = format!("device-{:x}", rand::random::<u128>());
+        network.add_endpoint(&name, &[RelayId(1)]).unwrap();
+    }
+}
+
+/// The paused planner delays the answer beyond the client's timeout, as a slow path does.
+#[tokio::test]
+async fn the_timeout_of_a_publication_grows_with_its_size() {
+    let ring = Ring::start().await;
+    let next = SignedNetwork::read(&write_next_version(&ring, add_random_endpoints).await).unwrap();
+    let client = ring.create_management_client(2).with_timeout(Duration::from_secs(5));
+    let planner = ring.planners[0].as_ref().unwrap();
+    planner.pause();
+    let (result, ()) = tokio::join!(client.publish_network(&next, false), async {
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        planner.send_signal(nix::sys::signal::Signal::SIGCONT);
+    });
+    // After a host stall, the answer may be a refusal.
+    assert!(
+        !matches!(result, Err(flatwire_client::ConnectError::Unreachable { .. })),
+        "{result:?}"
+    );
+}
+
+/// r3 knows only the old keys, which the restarted r0 and r2 must read from their key directories.
+#[tokio::test]
+async fn a_relay_fetches_a_large_version_that_replaces_its_own_and_all_neighbors_keys() {
+    let mut ring = Ring::start().await;
+    ring.relays[3] = None;
+    publish_change(&ring, |network| {
+        for (relay, files) in network.relays.iter_mut().zip(&ring.deployment.relays) {
+            relay.public_key = create_key(&files.config.node);
+        }
+        add_random_endpoints(network);
+    })
+    .await;
+    for relay in [2, 0] {
+        wait_for_version(&ring, relay, 2).await;
+        ring.restart_relay(relay);
+    }
+    ring.restart_relay(3);
+    wait_for_version(&ring, 3, 2).await;
+    ring.wait_until_ready(3).await;
 }
 
 #[tokio::test]

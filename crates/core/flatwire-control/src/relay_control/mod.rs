@@ -128,9 +128,9 @@ impl RelayControl {
         self.agent.transport.set_private_key(private_key);
     }
 
-    /// See [`Transport::set_alternate_key`].
-    pub fn set_alternate_key(&mut self, private_key: PrivateKey) {
-        self.agent.transport.set_alternate_key(private_key);
+    /// See [`Transport::set_alternate_keys`].
+    pub fn set_alternate_keys(&mut self, private_keys: Vec<PrivateKey>) {
+        self.agent.transport.set_alternate_keys(private_keys);
     }
 
     /// Adopts a new network description.

@@ -44,8 +44,8 @@ struct Context {
     local: NodeId,
     network: Arc<Network>,
     private_key: PrivateKey,
-    /// The previous or the next static key, for peers that run another network version.
-    alternate_key: Option<PrivateKey>,
+    /// Earlier or later static keys, for peers that run another network version.
+    alternate_keys: Vec<PrivateKey>,
     boot_id: u64,
     rng: ChaCha20Rng,
     initiation_limit: TokenBucket,
@@ -104,7 +104,7 @@ impl Transport {
                 local,
                 network,
                 private_key,
-                alternate_key: None,
+                alternate_keys: Vec::new(),
                 boot_id: rng.random(),
                 rng,
                 initiation_limit: TokenBucket::new(
@@ -227,15 +227,14 @@ impl Transport {
     /// publishes the matching public key.
     pub fn set_private_key(&mut self, private_key: PrivateKey) {
         let previous_key = std::mem::replace(&mut self.context.private_key, private_key);
-        self.set_alternate_key(previous_key);
+        self.set_alternate_keys([&[previous_key], &self.context.alternate_keys[..]].concat());
     }
 
-    /// Also authenticates this node with `private_key`, to peers whose network version lists it. A version
+    /// Also authenticates this node with `private_keys`, to peers whose network version lists one. A version
     /// can reach two nodes minutes apart. [`Self::set_private_key`] does this for the key that it replaces.
-    pub fn set_alternate_key(&mut self, private_key: PrivateKey) {
-        if private_key != self.context.private_key {
-            self.context.alternate_key = Some(private_key);
-        }
+    pub fn set_alternate_keys(&mut self, mut private_keys: Vec<PrivateKey>) {
+        private_keys.retain(|key| *key != self.context.private_key);
+        self.context.alternate_keys = private_keys;
     }
 
     /// Adopts a new network description. Sessions with a removed node end at once. Sessions made

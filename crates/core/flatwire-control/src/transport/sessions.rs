@@ -20,13 +20,14 @@ const MAX_SESSION_COUNT: usize = 3;
 const MAX_RECENT_SESSION_COUNT: usize = 32;
 const RESPONSE_INTERVAL_NS: u64 = 25 * NS_PER_MS;
 const RESPONSE_BURST_COUNT: u32 = 4;
-/// After this many unanswered initiations, one for each route, each is followed by one with the alternate key.
+/// After this many unanswered initiations, one for each route, each is followed by one with the next alternate key.
 const MAX_SOLE_ATTEMPT_COUNT: u32 = 3;
 const REPLACED_KEY_LIFETIME_NS: u64 = 30 * NS_PER_S;
 /// Once the new static key has a session, the old sessions only open messages that are in flight.
 const SUPERSEDED_KEY_LIFETIME_NS: u64 = MAX_BOUND_NS + NS_PER_S;
 
 struct Initiation {
+    private_key: PrivateKey,
     initiator: Initiator,
     key_id: u8,
     payload: Vec<u8>,
@@ -45,7 +46,7 @@ pub(crate) struct Sessions {
     /// In order of establishment; the last one sends. All belong to one boot of the peer.
     established: Vec<Session>,
     unconfirmed: Vec<UnconfirmedSession>,
-    /// The handshakes in progress: with this node's static key, and then with its alternate key.
+    /// The handshakes in progress, at most one for each of this node's static keys.
     initiations: Vec<Initiation>,
     is_alternate_due: bool,
     is_initiation_reserved: bool,
@@ -115,36 +116,38 @@ impl Sessions {
         now_ns: u64,
         context: &mut Context,
     ) -> Option<Vec<u8>> {
-        if std::mem::take(&mut self.is_alternate_due)
-            && let Some(private_key) = &context.alternate_key
-        {
-            if self.initiations.len() == 1 {
-                self.add_initiation(private_key, context);
-            }
-            if let Some(initiation) = self.initiations.get(1) {
-                return Some(initiation.payload.clone());
-            }
+        if std::mem::take(&mut self.is_alternate_due) && !context.alternate_keys.is_empty() {
+            let attempt_index =
+                (self.timer.get_attempt_count()).saturating_sub(MAX_SOLE_ATTEMPT_COUNT + 1);
+            let key_index = attempt_index as usize % context.alternate_keys.len();
+            return self.write_initiation(&context.alternate_keys[key_index], context);
         }
         self.timer.get_due_ns().filter(|&due_ns| due_ns <= now_ns)?;
-        if self.initiations.is_empty() {
-            if matches!(self.peer, NodeId::Relay(_))
-                && !std::mem::take(&mut self.is_initiation_reserved)
-            {
-                let reserved_ns = context.initiation_limit.take_token(now_ns);
-                if reserved_ns > now_ns {
-                    self.is_initiation_reserved = true;
-                    self.timer.defer_initiation(reserved_ns);
-                    return None;
-                }
+        if self.initiations.is_empty()
+            && matches!(self.peer, NodeId::Relay(_))
+            && !std::mem::take(&mut self.is_initiation_reserved)
+        {
+            let reserved_ns = context.initiation_limit.take_token(now_ns);
+            if reserved_ns > now_ns {
+                self.is_initiation_reserved = true;
+                self.timer.defer_initiation(reserved_ns);
+                return None;
             }
-            self.add_initiation(&context.private_key, context);
         }
         self.timer.record_initiation(now_ns);
         self.is_alternate_due = self.timer.get_attempt_count() > MAX_SOLE_ATTEMPT_COUNT;
-        self.initiations.first().map(|initiation| initiation.payload.clone())
+        self.write_initiation(&context.private_key, context)
     }
 
-    fn add_initiation(&mut self, private_key: &PrivateKey, context: &Context) -> Option<()> {
+    /// Returns the payload of the handshake with `private_key`, which starts unless it is in progress.
+    fn write_initiation(&mut self, private_key: &PrivateKey, context: &Context) -> Option<Vec<u8>> {
+        if let Some(own) = self.initiations.iter().find(|own| own.private_key == *private_key) {
+            return Some(own.payload.clone());
+        }
+        self.initiations.retain(|own| {
+            own.private_key == context.private_key
+                || context.alternate_keys.contains(&own.private_key)
+        });
         let key_id = self.allocate_key_id();
         let (initiator, message) = Initiator::start_handshake(
             private_key,
@@ -154,8 +157,14 @@ impl Sessions {
         )
         .ok()?;
         let payload = [encode(&Header::Initiation), message].concat();
-        self.initiations.push(Initiation { initiator, key_id, payload });
-        Some(())
+        let private_key = private_key.clone();
+        self.initiations.push(Initiation {
+            private_key,
+            initiator,
+            key_id,
+            payload: payload.clone(),
+        });
+        Some(payload)
     }
 
     /// Returns the route variant and payload of a response if one is due.
@@ -177,7 +186,7 @@ impl Sessions {
         }
         let public_key = find_public_key(&context.network, self.peer)?;
         let prologue = build_prologue(self.peer, context.local);
-        let mut private_keys = std::iter::once(&context.private_key).chain(&context.alternate_key);
+        let mut private_keys = std::iter::once(&context.private_key).chain(&context.alternate_keys);
         let (responder, hello) = private_keys.find_map(|private_key| {
             Responder::read_initiation(private_key, &public_key, &prologue, message).ok()
         })?;

@@ -153,7 +153,8 @@ fn key_rotation_keeps_a_session_while_one_end_lacks_the_version() {
             let mut network = Network::clone(&grid.network);
             for &relay in rotated_relays {
                 network.relays[relay].public_key = create_private_key(90 + relay).to_public_key();
-                grid.get_relay(relay).set_alternate_key(create_private_key(90 + relay));
+                grid.get_relay(relay)
+                    .set_alternate_keys([80, 90 + relay, 81].map(create_private_key).into());
             }
             for relay in [0, 5] {
                 if rotated_relays.contains(&relay) {

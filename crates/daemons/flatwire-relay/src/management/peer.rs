@@ -2,7 +2,7 @@
 
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{decode, encode};
-use flatwire_model::{FlowId, PublicKey, RelayId};
+use flatwire_model::{FlowId, NodeId, PublicKey, RelayId};
 use flatwire_node::{Query, QueryReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use crate::LogCursor;
 use crate::RelayReport;
 use crate::driver::SharedDriver;
 use crate::event_log::EventQuery;
+use crate::operations::PageRequest;
 use crate::recent_log::read_log_page;
 
 /// Most requests that wait for an answer. Further ones are dropped, and time out at their sender.
@@ -21,21 +22,18 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 /// A page must cross a line of 64 kbit/s within the timeout of its query.
 const MAX_EVENT_ROW_COUNT: usize = 32;
 
-/// Any node of the network may send these, so none of them changes stored state or whom the relay trusts.
+/// Any node of the network may send these, so none of them changes state.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     Status,
     Logs(LogCursor),
     /// Answered with the `NetworkId` in effect, if that version is known to be committed.
     CommittedNetwork,
-    /// Answered with that version, compressed, without the circuits that the sender has.
-    NetworkArchive {
-        known_revision: u64,
-    },
+    /// Answered with a page of that version, compressed, without the circuits that the sender has.
+    NetworkArchive(PageRequest),
     /// Prompts the relay to poll its neighbors for a later version.
     AnnounceNetwork,
-    /// Queries whether the key directory holds the private half of this key. If so, the relay
-    /// accepts handshakes for that key too.
+    /// Queries whether the key directory holds the private half of this key.
     HasKey(PublicKey),
     Events(EventQuery),
     Report,
@@ -74,7 +72,7 @@ pub(crate) async fn serve_peer_requests(driver: SharedDriver) -> anyhow::Result<
     let (sender, mut requests) = mpsc::channel::<(ReplyHandle, _)>(MAX_QUEUED_REQUEST_COUNT);
     driver.lock().peer_requests = Some(sender);
     while let Some((handle, request)) = requests.recv().await {
-        let reply = answer_peer_request(&driver, request).await;
+        let reply = answer_peer_request(&driver, handle.peer, request).await;
         driver.update(|driver| {
             driver.core.send_management_reply(driver.clock.now_ns(), handle, reply)
         });
@@ -83,27 +81,28 @@ pub(crate) async fn serve_peer_requests(driver: SharedDriver) -> anyhow::Result<
 }
 
 /// Returns the reply to `request`; it is empty for an unknown request.
-async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>) -> Vec<u8> {
+async fn answer_peer_request(
+    driver: &SharedDriver,
+    peer: NodeId,
+    request: Option<PeerRequest>,
+) -> Vec<u8> {
     let updates = driver.lock().updates.clone();
     match request {
         Some(PeerRequest::Status) => encode(&driver.lock().get_status()),
         Some(PeerRequest::Logs(cursor)) => encode(&read_log_page(cursor)),
         Some(PeerRequest::CommittedNetwork) => encode(&updates.get_committed()),
-        Some(PeerRequest::NetworkArchive { known_revision }) => {
-            let archive = run_blocking(move || Ok(updates.create_archive(known_revision))).await;
-            archive.ok().flatten().map_or(Vec::new(), |archive| encode(&*archive))
+        Some(PeerRequest::NetworkArchive(request)) => {
+            let page = run_blocking(move || Ok(updates.read_archive_page(peer, request))).await;
+            page.ok().flatten().map_or(Vec::new(), |page| encode(&page))
         }
         Some(PeerRequest::AnnounceNetwork) => {
             updates.poll_request.notify_one();
             Vec::new()
         }
         Some(PeerRequest::HasKey(public_key)) => {
-            let key = run_blocking(move || Ok(updates.config.node.load_key(public_key).ok()));
-            let key = key.await.ok().flatten();
-            if let Some(key) = &key {
-                driver.update(|driver| driver.core.set_next_key(key.to_private_key()));
-            }
-            encode(&key.is_some())
+            let has_key =
+                run_blocking(move || Ok(updates.config.node.load_key(public_key).is_ok()));
+            encode(&has_key.await.unwrap_or(false))
         }
         Some(PeerRequest::Events(query)) => {
             encode(&read_local_events(driver, query, MAX_EVENT_ROW_COUNT).await)

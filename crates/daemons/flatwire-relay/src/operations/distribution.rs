@@ -9,11 +9,12 @@ use flatwire_config::{Adoption, CommitOrder, SignedNetwork};
 use flatwire_model::{AdminState, CircuitTable, NS_PER_S, RelayId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::install::{install_network, store_network};
-use super::key_probe::KeyProbe;
-use super::{NetworkArchive, NetworkId, RestartRequest, UpdateState};
+use super::transfer::Download;
+use super::{NODE_KEY_RESOURCE, NetworkId, RestartRequest, UpdateState};
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
 use crate::management::peer::{PeerRequest, query_relay};
@@ -22,8 +23,7 @@ use crate::management::run_blocking;
 /// Neighbors announce a new version at once; polling covers announcements lost in an outage.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-/// Doubles with each failure up to 16 minutes, so that it exceeds a large version's transfer time on any link.
-const FIRST_DOWNLOAD_TIMEOUT_NS: u64 = 30 * NS_PER_S;
+const PAGE_TIMEOUT_NS: u64 = 30 * NS_PER_S;
 
 struct Follower {
     driver: SharedDriver,
@@ -35,8 +35,7 @@ struct Follower {
     ignored_version: Option<CommitOrder>,
     /// The versions that cannot replace `current`, each with the cause.
     rejected_versions: BTreeMap<Option<CommitOrder>, String>,
-    failed_download_count: u32,
-    key_probe: KeyProbe,
+    download: Download,
 }
 
 /// Keeps the relay at the latest committed version. Ends only with a [`RestartRequest`].
@@ -45,7 +44,6 @@ pub(crate) async fn follow_versions(
     current: SignedNetwork,
 ) -> anyhow::Result<()> {
     let state = driver.lock().updates.clone();
-    let key_probe = KeyProbe::new(driver.clone(), current.get_network().clone());
     state.offer_network(current.clone());
     let mut follower = Follower {
         driver,
@@ -54,8 +52,7 @@ pub(crate) async fn follow_versions(
         pending: None,
         ignored_version: None,
         rejected_versions: BTreeMap::new(),
-        failed_download_count: 0,
-        key_probe,
+        download: Download::new(0),
     };
     loop {
         let result = follower.synchronize_version().await;
@@ -96,7 +93,7 @@ impl Follower {
             return Ok(None);
         }
         if adoption == Adoption::Apply {
-            self.key_probe.handle_network(next.get_network().clone());
+            set_fault(NODE_KEY_RESOURCE, None::<&str>);
         }
         self.current = next;
         self.rejected_versions.clear();
@@ -139,17 +136,6 @@ impl Follower {
         };
         let latest = answers.iter().filter_map(|&(neighbor, id)| Some((neighbor, id?)));
         let latest = latest.max_by_key(|(_, id)| id.order);
-        match latest {
-            Some((_, id)) => {
-                let is_later = match self.current.get_commit_order() {
-                    Some(order) => id.order > order,
-                    None => id.order.version > self.current.get_network().version,
-                };
-                self.key_probe.handle_answer(is_later).await
-            }
-            None if answers.is_empty() => self.key_probe.try_next_key().await,
-            None => {}
-        }
         let Some((neighbor, id)) = latest.filter(|(_, id)| Some(id.order) > known_version) else {
             return Ok(None);
         };
@@ -171,12 +157,14 @@ impl Follower {
         neighbor: RelayId,
         known: CircuitTable,
     ) -> Result<Result<SignedNetwork, Status>, Status> {
-        let request = PeerRequest::NetworkArchive { known_revision: known.get_revision().number };
-        let timeout_ns = FIRST_DOWNLOAD_TIMEOUT_NS << self.failed_download_count.min(5);
-        self.failed_download_count += 1;
-        let archive: NetworkArchive =
-            query_relay(&self.driver, neighbor, &request, timeout_ns).await?;
-        self.failed_download_count = 0;
+        let archive = loop {
+            let request = self.download.create_request(known.get_revision().number);
+            let (request, start) = (PeerRequest::NetworkArchive(request), Instant::now());
+            let page = query_relay(&self.driver, neighbor, &request, PAGE_TIMEOUT_NS).await?;
+            if let Some(archive) = self.download.handle_page(page, start.elapsed())? {
+                break archive;
+            }
+        };
         run_blocking(move || Ok(archive.to_network(&known))).await
     }
 

@@ -1,12 +1,13 @@
 //! Network updates. The leader commits a version, each planner passes it to its relay with a proof of
 //! the commit, and every other relay fetches it from a neighbor, so it crosses each link at most once.
 
+mod alternate_keys;
 mod distribution;
 mod install;
-mod key_probe;
 mod planner;
 mod publish;
 mod rollout;
+mod transfer;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
@@ -14,13 +15,19 @@ use std::sync::{Arc, Mutex};
 use flatwire_config::{RelayConfig, SignedNetwork};
 use flatwire_control::operator::compress_network;
 use flatwire_management::{NetworkArchive, NetworkId, create_refusal};
+use flatwire_model::NodeId;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
-pub(crate) use self::key_probe::NODE_KEY_RESOURCE;
+pub(crate) use self::alternate_keys::read_alternate_keys;
 pub(crate) use self::planner::call_leader;
 pub(crate) use self::publish::{check_network, get_update_progress, publish_network};
+pub(crate) use self::transfer::PageRequest;
+use self::transfer::{ArchivePage, Uploads};
 use crate::driver::SharedDriver;
+
+/// The resource that fails while the key directory lacks the key that the network lists.
+pub(crate) const NODE_KEY_RESOURCE: &str = "node key";
 
 /// The relay runs a version that the committed one does not follow, and must start again with this one.
 #[derive(Debug)]
@@ -45,6 +52,7 @@ pub(crate) struct UpdateState {
     committed: watch::Sender<Option<SignedNetwork>>,
     /// The latest archive that was requested, and the circuit revision that it builds on.
     archive: Mutex<Option<(u64, Arc<NetworkArchive>)>>,
+    uploads: Mutex<Uploads>,
     /// The latest version that a local planner has sent.
     offer: Mutex<Option<SignedNetwork>>,
     is_store_due: AtomicBool,
@@ -58,6 +66,7 @@ impl UpdateState {
             config,
             committed: watch::Sender::new(None),
             archive: Mutex::default(),
+            uploads: Mutex::default(),
             offer: Mutex::default(),
             is_store_due: AtomicBool::new(false),
             poll_request: Notify::new(),
@@ -66,6 +75,16 @@ impl UpdateState {
 
     pub(crate) fn get_committed(&self) -> Option<NetworkId> {
         NetworkId::from_committed(self.committed.borrow().as_ref()?)
+    }
+
+    /// Returns a page of the committed version for `peer`. It blocks while it compresses.
+    pub(crate) fn read_archive_page(
+        &self,
+        peer: NodeId,
+        request: PageRequest,
+    ) -> Option<ArchivePage> {
+        let mut uploads = self.uploads.lock().expect("no holder panics");
+        uploads.read_page(peer, request, |known_revision| self.create_archive(known_revision))
     }
 
     /// Returns the committed version without the circuits that are unchanged since `known_revision`.
@@ -113,5 +132,6 @@ pub(crate) fn start_updates(
     tasks: &mut JoinSet<anyhow::Result<()>>,
 ) {
     tasks.spawn(distribution::follow_versions(driver.clone(), network));
+    tasks.spawn(alternate_keys::poll_key_directory(driver.clone()));
     tasks.spawn(rollout::complete_transitions(driver.clone()));
 }

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use flatwire_control::messages::{PlannerReply, PlannerRequest, decode, encode};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_model::{AdminState, NS_PER_S, PlannerId};
+use flatwire_management::compute_upload_timeout;
+use flatwire_model::{AdminState, PlannerId};
 use flatwire_node::{Query, QueryReply};
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::create_refusal;
@@ -13,8 +15,9 @@ use crate::driver::SharedDriver;
 
 const MAX_ATTEMPT_COUNT: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A request times out after 2 s, plus its transfer time at this rate.
-const MIN_BYTES_PER_SECOND: u64 = 20_000;
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The first attempt of an upload gets this fraction of its timeout, and each later one twice as much.
+const FIRST_UPLOAD_DIVISOR: u32 = 16;
 
 /// Lists the planners that reach the network through this relay.
 pub(crate) fn list_local_planners(driver: &SharedDriver) -> Vec<PlannerId> {
@@ -34,8 +37,16 @@ pub(crate) async fn call_planner(
     planner: Option<PlannerId>,
     request: &OperatorRequest,
 ) -> Result<OperatorReply, Option<PlannerId>> {
-    let body = encode(request);
-    let timeout_ns = (2 + body.len() as u64 / MIN_BYTES_PER_SECOND) * NS_PER_S;
+    send_request(driver, planner, encode(request), REPLY_TIMEOUT).await
+}
+
+async fn send_request(
+    driver: &SharedDriver,
+    planner: Option<PlannerId>,
+    body: Vec<u8>,
+    timeout: Duration,
+) -> Result<OperatorReply, Option<PlannerId>> {
+    let timeout_ns = timeout.as_nanos() as u64;
     let query = Query::Planner { planner, request: PlannerRequest::Operator(body), timeout_ns };
     match driver.run_query(query).await {
         Ok(QueryReply::Planner(PlannerReply::Operator(body))) => decode(&body).ok_or(None),
@@ -44,14 +55,30 @@ pub(crate) async fn call_planner(
     }
 }
 
+/// Like [`call_leader`], but a large `request` fails as soon as a small one if there is no leader.
+pub(crate) async fn upload_to_leader(
+    driver: &SharedDriver,
+    request: &OperatorRequest,
+) -> Result<OperatorReply, Status> {
+    if !compute_upload_timeout(encode(request).len()).is_zero() {
+        call_leader(driver, &OperatorRequest::GetCurrentNetwork).await?;
+    }
+    call_leader(driver, request).await
+}
+
 /// Sends the idempotent `request` to the leader, with retries. A refusal is an error.
 pub(crate) async fn call_leader(
     driver: &SharedDriver,
     request: &OperatorRequest,
 ) -> Result<OperatorReply, Status> {
-    let mut planner = None;
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        planner = match call_planner(driver, planner, request).await {
+    let (mut planner, body) = (None, encode(request));
+    let upload_timeout = compute_upload_timeout(body.len());
+    let upload_deadline = Instant::now() + upload_timeout;
+    for attempt_index in 0..MAX_ATTEMPT_COUNT {
+        let transfer_timeout = (upload_timeout / FIRST_UPLOAD_DIVISOR * (1 << attempt_index))
+            .min(upload_deadline - Instant::now());
+        let timeout = REPLY_TIMEOUT + transfer_timeout;
+        planner = match send_request(driver, planner, body.clone(), timeout).await {
             Ok(OperatorReply::Refused(reason)) => return Err(create_refusal(reason)),
             Ok(reply) => return Ok(reply),
             Err(redirect) => redirect,

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::planner::{call_leader, call_planner};
+use super::planner::{call_leader, call_planner, upload_to_leader};
 use super::rollout::survey_relays;
 use super::{NetworkArchive, NetworkId, create_refusal};
 use crate::driver::SharedDriver;
@@ -47,9 +47,6 @@ pub(crate) async fn publish_network(
             network.clone(),
             operator.clone(),
         ));
-        // The answers do not matter, but a relay that has its next key loads it.
-        let (driver, network) = (driver.clone(), network.clone());
-        tokio::spawn(async move { check_replaced_keys(&driver, &network).await });
     }
     let result = submit_network(driver, &network, is_forced, &request).await;
     let outcome = result.as_ref().map_or_else(Status::message, |()| "committed");
@@ -96,7 +93,7 @@ async fn submit_network(
         check_update_paths(driver, network).await?;
     }
     check_planner_keys(driver, network).await?;
-    call_leader(driver, request).await.map(drop)
+    upload_to_leader(driver, request).await.map(drop)
 }
 
 /// Refuses a version that ends every working path between the planners and a running relay.
