@@ -14,4 +14,4 @@ session invalidates the send key, which makes the flow `down`.
 
 **Cost.** The previous private key stays in memory until a restart. After a rotation, retries to an unreachable peer are two datagrams.
 
-**Limits, by reading.** A link's session still ends 60 s after one of its ends has the version, which matters if a single hop takes that long. A relay that `publish` could not ask has no next key.
+**Later.** V6 extends this to links and restarts: a relay's alternate keys now come from its key directory.
