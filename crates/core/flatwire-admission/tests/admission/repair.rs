@@ -156,6 +156,29 @@ fn survivor_is_tightened_before_a_partner_that_overstates_ages() {
 }
 
 #[test]
+fn split_survivor_is_tightened_like_any_other() {
+    let mut network = create_parallel_paths(3);
+    network.links[5].latency_ns = 30 * NS_PER_MS;
+    network.links[4..].iter_mut().for_each(|link| link.schedules[0].cells_per_slot = 4);
+    let spec = FlowSpec {
+        class: FlowClass::Telemetry,
+        deadline_ns: 120 * NS_PER_MS,
+        message_interval_ns: 300 * NS_PER_US,
+        ..create_spec(0, 1, Protection::None)
+    };
+    let placement =
+        flatwire_admission::find_placement(&create_ledger(&network), &fail_relays(&[4]), &spec);
+    let spec = FlowSpec { protection: Protection::Full, ..spec };
+    let mut grant = placement.unwrap().into_grant(FlowId(1), "flow".into(), spec);
+    assert_eq!(grant.legs[0].routes[0].paths.len(), 2);
+    // A flow without a repair on idle links gets no further search, and no release of its routes.
+    for _ in 0..2 {
+        apply_repair(&mut create_ledger(&network), &[], &mut grant).unwrap();
+    }
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2, 1], [0, 3, 1], [0, 4, 1]]);
+}
+
+#[test]
 fn second_homes_leave_a_route_between_the_first_homes() {
     let mut network = create_network(&[(0, 1, 0), (1, 2, 0), (0, 2, 0), (0, 3, 0)]);
     let spec = create_spec(0, 2, Protection::Full);

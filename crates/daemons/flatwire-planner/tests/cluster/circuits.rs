@@ -244,6 +244,50 @@ async fn predecessor_of_a_circuit_runs_until_a_client_attaches() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn added_home_gets_the_circuits_of_its_source_and_their_predecessors() {
+    let create_unprotected = |spec| {
+        vec![create_circuit(
+            "a",
+            FlowSpec { protection: flatwire_model::Protection::None, ..spec },
+            3,
+        )]
+    };
+    let (mut grid, home) =
+        (Grid::start(create_unprotected(create_spec(FlowClass::Trip)), 1).await, RelayId(7));
+    grid.publish_circuits(create_unprotected(create_larger_spec())).await;
+    let next = create_next_version(&grid.cluster, &grid.key, |network| {
+        network.endpoints[INGRESS.to_index()].home_relays.push(home)
+    });
+    grid.run_command(create_stage(&next, false)).await;
+    update_relays(&mut grid.cluster, &next);
+    grid.complete_version().await;
+    grid.cluster.advance_time(3_000).await;
+    assert_eq!(grid.list_sending_routes().len(), 2);
+    assert_eq!(grid.cluster.relays[&home].flows, grid.cluster.relays[&INGRESS].flows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_circuit_names_the_replaced_circuits_that_are_still_open() {
+    let create_version = |burst_messages| {
+        let spec = FlowSpec {
+            burst_messages,
+            max_message_bytes: 500,
+            message_interval_ns: 400_000,
+            ..create_spec(FlowClass::Trip)
+        };
+        vec![create_circuit("a", spec, 3)]
+    };
+    let mut grid = Grid::start(create_version(1), 1).await;
+    for burst_messages in 2.. {
+        let request = create_stage(&grid.sign_circuits(create_version(burst_messages)), false);
+        if let OperatorReply::Refused(cause) = call_leader(&mut grid.cluster, request).await {
+            return assert!(cause.contains("replaced circuits"), "{cause}");
+        }
+        grid.publish_circuits(create_version(burst_messages)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restored_ledger_adopts_the_circuits_of_the_relays() {
     let mut grid = Grid::start(vec![create_trip("moved", 3), create_trip("removed", 3)], 1).await;
     grid.stage_circuits(vec![create_trip("moved", 2), create_trip("staged", 3)]).await;
