@@ -5,3 +5,5 @@
 - **Fix.** `CompleteNetwork` adds the source's new homes to each flow's holders, and the leader instructs them. A migrated entry keeps its earlier result.
 - **Test.** `added_home_gets_the_flows_of_its_source_that_keep_their_routes`.
 - **Cost.** One pass over the open flows for each version.
+- **Circuits** were left out, so the new home denied a replaced one. `CompleteTransition`, of ledger format 4, includes them. The test is
+  `added_home_gets_the_circuits_of_its_source_and_their_predecessors`.

@@ -138,21 +138,36 @@ impl RouteRequest {
         })
     }
 
-    /// Fits new spacing and budgets to the first path of each of `routes`.
+    /// Fits new spacing and budgets to the paths of `routes`.
     pub(crate) fn refit_routes<'a>(
         &self,
         view: &View,
         routes: impl IntoIterator<Item = &'a Route>,
     ) -> Option<Vec<Route>> {
-        let to_candidate = |route: &Route| Candidate {
-            ingress: route.ingress,
-            egress: route.egress,
-            directions: route.paths[0].hops.iter().map(|hop| hop.direction).collect(),
-            uncertainty_ns: compute_route_uncertainty_ns(&view.topology.network, route),
-            cost: 0,
+        let routes = Vec::from_iter(routes);
+        let compute_uncertainty_ns =
+            |route: &&Route| compute_route_uncertainty_ns(&view.topology.network, route);
+        let uncertainty_ns = routes.iter().map(compute_uncertainty_ns).fold(0, u64::max);
+        if uncertainty_ns > self.max_uncertainty_ns {
+            return None;
+        }
+        let uncertainty_ns = uncertainty_ns.max(self.other_uncertainty_ns);
+        let refit_route = |route: &Route| {
+            let traffic = Traffic { path_count: route.paths.len() as u64, ..self.traffic };
+            let (mut view, mut paths) = (view.clone(), Vec::new());
+            for path in &route.paths {
+                // The paths of a split route may share a link.
+                if let Some(previous) = paths.last() {
+                    view.add_path(traffic, previous);
+                }
+                let directions = Vec::from_iter(path.hops.iter().map(|hop| hop.direction));
+                let problem =
+                    BudgetProblem { view: &view, traffic, directions: &directions, uncertainty_ns };
+                paths.push(problem.fit_path()?.path);
+            }
+            Some(Route { paths, ..*route })
         };
-        let paths: Vec<_> = routes.into_iter().map(to_candidate).collect();
-        Some(self.fit_routes(view, &paths).ok()?.routes)
+        routes.into_iter().map(refit_route).collect()
     }
 
     fn fit_routes(&self, view: &View, paths: &[Candidate]) -> Result<PricedRoutes, Rejection> {

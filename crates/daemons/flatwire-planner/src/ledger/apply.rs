@@ -80,8 +80,13 @@ impl LedgerState {
             Command::CompleteNetwork { version } => {
                 self.complete_network(*version, &mut released)?;
                 if !batch.is_migrated {
-                    self.add_new_homes();
+                    self.add_new_homes(|flow| !flow.is_circuit());
                 }
+                Ok(())
+            }
+            Command::CompleteTransition { version } => {
+                self.complete_network(*version, &mut released)?;
+                self.add_new_homes(|_| true);
                 Ok(())
             }
             Command::HoldCircuits(flows) => self.hold_circuits(flows),
@@ -178,10 +183,10 @@ impl LedgerState {
         collect_relays(iter_source_relays(self.get_network(), grant).chain(iter_egresses(grant)))
     }
 
-    /// Makes each home that a version has given a source hold that source's online flows.
-    fn add_new_homes(&mut self) {
+    /// Makes each home that a version has given a source hold that source's flows that are `is_included`.
+    fn add_new_homes(&mut self, is_included: impl Fn(FlowId) -> bool) {
         let mut additions = Vec::new();
-        for &(source, flow) in self.source_flows.iter().filter(|(_, flow)| !flow.is_circuit()) {
+        for &(source, flow) in self.source_flows.iter().filter(|(_, flow)| is_included(*flow)) {
             let homes = self.get_network().get_endpoint(source).home_relays.iter();
             additions.extend(
                 homes.map(|&home| (home, flow)).filter(|key| !self.relay_flows.contains(key)),

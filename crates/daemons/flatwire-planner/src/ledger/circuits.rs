@@ -16,6 +16,8 @@ use super::record::{collect_relays, subtract_multiset};
 use super::standing::Standing;
 use super::{FlowKey, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation, create_flow_key};
 
+const MAX_NAMED_CIRCUIT_COUNT: usize = 10;
+
 /// An added or changed circuit of a version that is about to be staged.
 pub(super) struct CircuitChange {
     circuit: Circuit,
@@ -82,6 +84,25 @@ impl LedgerState {
             state.insert_record(record);
         }
         Ok(state)
+    }
+
+    /// Adds to `refusal` the replaced circuits, for which `configure` plans capacity in only one version.
+    pub(super) fn append_replaced_circuits(&self, refusal: Refusal) -> Refusal {
+        let records =
+            self.replaced_circuits.values().flatten().filter_map(|&flow| self.get_flow(flow));
+        let names = BTreeSet::from_iter(
+            records.map(|record| format_flow(self.get_network(), &record.grant)),
+        );
+        match refusal {
+            Refusal::InvalidRequest(cause) if !names.is_empty() => {
+                let names =
+                    Vec::from_iter(names.into_iter().take(MAX_NAMED_CIRCUIT_COUNT)).join(", ");
+                Refusal::InvalidRequest(format!(
+                    "{cause}; replaced circuits, such as {names}, hold capacity until a client opens their successors or `flatwire flow close` closes them"
+                ))
+            }
+            refusal => refusal,
+        }
     }
 
     /// Returns the circuit in effect with this source and name.

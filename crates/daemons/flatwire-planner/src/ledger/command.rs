@@ -31,7 +31,7 @@ pub(crate) enum Command {
     UploadNetwork { offset: usize, bytes: Vec<u8> },
     /// Format version 3's form of `StageNetworkWithQuotas`. It keeps flows past a lowered `max_flows`.
     StageNetwork { version: u64, operator: String, is_forced: bool },
-    /// Ends the transition to `version`.
+    /// Format version 3's form of `CompleteTransition`, in which added homes get no circuit.
     CompleteNetwork { version: u64 },
     /// Raises the request epoch below which the opens and closes of `source` are ignored.
     AdvanceRequestEpoch { source: EndpointId, epoch: u64 },
@@ -66,6 +66,8 @@ pub(crate) enum Command {
     MarkVerified(RelayId),
     /// Commits the uploaded network, and switches the ledger to its transitional form.
     StageNetworkWithQuotas { version: u64, operator: String, is_forced: bool },
+    /// Ends the transition to `version`, and gives added homes the flows of their sources.
+    CompleteTransition { version: u64 },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -134,7 +134,8 @@ impl LedgerState {
         }
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
         check_protection(&network, &circuits)?;
-        admit_circuits(&mut links, &circuits)?;
+        admit_circuits(&mut links, &circuits)
+            .map_err(|refusal| self.append_replaced_circuits(refusal))?;
         Ok(StagedNetwork { network, links, denied_flows, circuits })
     }
 

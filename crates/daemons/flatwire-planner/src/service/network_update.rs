@@ -81,7 +81,7 @@ impl PendingUpdate {
                 | Command::AdoptCommittedNetwork { .. }
                 | Command::RaiseNetworkRank(_)
                 | Command::OpenLinks { .. }
-                | Command::CompleteNetwork { .. } => {
+                | Command::CompleteTransition { .. } => {
                     self.reply = PlannerReply::from(match result {
                         Ok(()) | Err(Rejection::Obsolete) => OperatorReply::Done,
                         Err(Rejection::Refused(refusal)) => describe_refusal(refusal),

@@ -45,7 +45,7 @@ impl Service {
                 Err(OperatorReply::Monitor(reply))
             }
             OperatorRequest::CompleteNetwork { version } => {
-                let command = Command::CompleteNetwork { version };
+                let command = Command::CompleteTransition { version };
                 Ok(build_switch_commands(state, outages, (version, &[]), command))
             }
             OperatorRequest::StageNetwork { signed_network, operator, is_forced } => {
