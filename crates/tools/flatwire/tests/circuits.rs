@@ -121,10 +121,12 @@ async fn released_circuit_takes_only_spare_capacity_if_all_its_relays_lose_the_v
     assert_eq!([route.ingress.0, route.egress.0], [1, 2]);
     network.circuits.set_circuits([released]);
     let mut ring = Ring::start_with(network, |_, _| {}).await;
-    // A relay with an empty disk cannot verify a version of the next authority, and stays outdated.
+    // Without the delegation in `next.toml`, a relay with an empty disk cannot verify a version of the
+    // next authority, and stays outdated.
     let key_file = ring.directory.path().join("next-authority.key");
     let key = SecretKey::create(&key_file, KeyKind::Authority).unwrap().to_public_key();
     publish_change(&ring, |network| network.authority_keys.push(key)).await;
+    std::fs::remove_file(ring.directory.path().join("next.toml")).unwrap();
     ring.deployment.authority_key_file = key_file;
     publish_change(&ring, |network| {
         network.authority_keys = vec![key];
