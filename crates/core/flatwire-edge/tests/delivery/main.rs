@@ -7,6 +7,7 @@ mod copies;
 mod damaged_route;
 mod harness;
 mod identity;
+mod outcome_reports;
 mod priority;
 mod protocol;
 mod random_faults;

@@ -9,6 +9,7 @@ mod inbox;
 mod lease;
 mod operation;
 mod outcome;
+mod outcome_reports;
 mod rank;
 mod receiver;
 mod sender;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS};
 
 use super::home::Context;
+use super::outcome_reports::OutcomeReports;
 use super::{EndpointEvent, MAX_HOME_COUNT, Outcome};
 use crate::api::{
     AdvertisedReceiver, ClientRequest, FlowInfo, Message, OutcomeReport, Rejection, Verdict,
@@ -82,13 +83,19 @@ impl Outstanding {
     }
 
     /// Reports `outcome` for each leg in `leg_mask` that has none yet.
-    fn resolve_legs(&mut self, context: &mut Context, leg_mask: u32, outcome: Outcome) {
+    fn resolve_legs(
+        &mut self,
+        context: &mut Context,
+        reports: &mut OutcomeReports,
+        leg_mask: u32,
+        outcome: Outcome,
+    ) {
         let Message { flow, sequence, .. } = self.message;
         while self.unresolved_leg_mask & leg_mask != 0 {
             let leg_index = (self.unresolved_leg_mask & leg_mask).trailing_zeros() as usize;
             self.unresolved_leg_mask &= !(1 << leg_index);
             context.events.push_back(EndpointEvent::Outcome { flow, sequence, leg_index, outcome });
-            self.report_result(context, leg_index as u8, Ok(outcome));
+            self.report_result(context, reports, leg_index as u8, Ok(outcome));
         }
     }
 
@@ -96,16 +103,20 @@ impl Outstanding {
     fn report_result(
         &self,
         context: &mut Context,
+        reports: &mut OutcomeReports,
         leg_index: u8,
         result: Result<Outcome, Rejection>,
     ) {
         let (Some(name), Message { flow, sequence, .. }) = (&self.trip_name, &self.message) else {
             return;
         };
-        for (home_index, _) in context.iter_attached() {
+        for (home_index, attempt) in self.attempts.iter().enumerate() {
+            if attempt.answer == Answer::Unsent && context.get_offset(home_index).is_none() {
+                continue;
+            }
             let (flow, sequence, name) = (*flow, *sequence, name.clone());
             let report = OutcomeReport { flow, name, sequence, leg_index, result };
-            context.send_request(home_index, ClientRequest::ReportOutcome(report));
+            reports.send_report(context, home_index, report);
         }
     }
 }
@@ -115,6 +126,7 @@ impl Outstanding {
 pub(super) struct Outcomes {
     messages: BTreeMap<MessageKey, Outstanding>,
     expiries: BTreeSet<(u64, MessageKey)>,
+    reports: OutcomeReports,
 }
 
 impl Outcomes {
@@ -171,6 +183,7 @@ impl Outcomes {
         offset: ClockOffset,
         is_current: impl Fn(MessageKey) -> bool,
     ) {
+        self.reports.handle_attached(context, now_ns, home_index);
         for (&key, outstanding) in &mut self.messages {
             let attempt = &mut outstanding.attempts[home_index];
             if attempt.answer == Answer::Awaited {
@@ -230,7 +243,7 @@ impl Outcomes {
             Err(rejection) if outstanding.get_excluded_leg_mask() == u32::MAX => {
                 outstanding.unresolved_leg_mask = 0;
                 context.events.push_back(EndpointEvent::Rejected { flow, sequence, rejection });
-                outstanding.report_result(context, 0, Err(rejection));
+                outstanding.report_result(context, &mut self.reports, 0, Err(rejection));
             }
             Err(_) => {}
         }
@@ -250,21 +263,27 @@ impl Outcomes {
         let Some(outstanding) = self.messages.get_mut(&key) else { return };
         let leg_mask = 1u32.unbounded_shl(leg_index.into());
         match verdict {
-            Verdict::Delivered => outstanding.resolve_legs(context, leg_mask, Outcome::Confirmed),
-            Verdict::NotDelivered => {
-                outstanding.resolve_legs(context, leg_mask, Outcome::NotDelivered)
+            Verdict::Delivered => {
+                outstanding.resolve_legs(context, &mut self.reports, leg_mask, Outcome::Confirmed)
             }
+            Verdict::NotDelivered => outstanding.resolve_legs(
+                context,
+                &mut self.reports,
+                leg_mask,
+                Outcome::NotDelivered,
+            ),
             Verdict::Discarded => outstanding.attempts[home_index].discarded_leg_mask |= leg_mask,
         }
         self.resolve_excluded_legs(context, key);
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+        self.reports.handle_timeout(context, now_ns);
         while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
             && let Some((_, key)) = self.expiries.pop_first()
             && let Some(mut outstanding) = self.messages.remove(&key)
         {
-            outstanding.resolve_legs(context, u32::MAX, Outcome::Unconfirmed);
+            outstanding.resolve_legs(context, &mut self.reports, u32::MAX, Outcome::Unconfirmed);
         }
     }
 
@@ -277,6 +296,7 @@ impl Outcomes {
         let Some(outstanding) = self.messages.get_mut(&key) else { return };
         outstanding.resolve_legs(
             context,
+            &mut self.reports,
             outstanding.get_excluded_leg_mask(),
             Outcome::NotDelivered,
         );

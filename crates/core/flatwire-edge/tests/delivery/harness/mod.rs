@@ -55,6 +55,8 @@ pub(crate) struct Client {
     pub unread_home_index: Option<usize>,
     pub events: Vec<(u64, EndpointEvent)>,
     pub deliveries: Vec<(u64, Delivery)>,
+    /// The result in each `ReportOutcome` that the client has sent.
+    pub reported_results: Vec<Result<Outcome, Rejection>>,
     pub start_ns: u64,
     pub homes: Vec<(usize, Option<ConnectionId>)>,
     inbox: Vec<(usize, RelayEvent, Priority)>,
@@ -165,6 +167,7 @@ impl Harness {
         let core = EndpointCore::new(0, config, self.rng.random());
         let (events, deliveries, inbox) = Default::default();
         self.clients.push(Client {
+            reported_results: Vec::new(),
             core,
             resume_ns: 0,
             is_taking: true,

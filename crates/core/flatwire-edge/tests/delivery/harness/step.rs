@@ -55,6 +55,9 @@ impl Harness {
                         ClientRequest::Send(message) => message.receivers = Box::default(),
                         _ => {}
                     }
+                    if let ClientRequest::ReportOutcome(report) = &request {
+                        self.clients[index].reported_results.push(report.result);
+                    }
                     let (relay, connection) = self.clients[index].homes[home_index];
                     self.queue_request(relay, connection.unwrap(), request, priority);
                 }
