@@ -10,3 +10,12 @@
 | A version with a `max_flows` below the open flows was accepted, and `--force` closed none | Each flow was checked with a count of 0 | The ledger counts circuits first and then the oldest flows, and refuses or closes the rest. A quota that the version leaves unchanged is not applied again | `lowered_max_flows_is_refused_or_closes_the_newest_flows` |
 
 **Cost.** Format 4 has the further command `StageNetworkWithQuotas`, since stored entries must keep their results. It parses a version once more.
+
+## Open: two drained homes
+
+With the routes d>f and e>g, draining d and g exits 1 although e>f fits. A protected flow keeps its route at a draining home, so no repair starts.
+
+**Failed attempt.** A repair added e>f as a third route, since the crossed pair is not disjoint. On real processes three of four flows got it, and no message was lost.
+The route stayed after `--undo`, held its capacity, and kept the later drain of e and f from adding d>g. A fix must tell such a route from the third route of O2, and release it.
+
+**Expected failure.** `drained_homes_on_both_routes_add_a_route_between_the_active_homes`.

@@ -1,6 +1,6 @@
 //! Repairs of flows whose endpoints share or change a home relay.
 
-use flatwire_admission::{Outages, Purpose, needs_repair};
+use flatwire_admission::{Outages, Purpose, find_repair, needs_repair};
 use flatwire_model::*;
 
 use crate::repair::apply_repair;
@@ -63,4 +63,20 @@ fn second_homes_on_a_ring_give_protection_and_keep_a_route_between_the_first_hom
         assert!(!needs_repair(&network, &Outages::default(), &grant));
         assert_eq!(assess_flow(&network, &grant, |_| true).state, FlowState::Protected);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue V7")]
+fn drained_homes_on_both_routes_add_a_route_between_the_active_homes() {
+    let mut network = create_network(&[(0, 2, 0), (1, 3, 0), (1, 4, 500), (4, 2, 500)]);
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[2].home_relays.push(RelayId(3));
+    let grant =
+        admit_flow(&mut create_ledger(&network), &create_spec(0, 2, Protection::Full)).unwrap();
+    for index in [0, 3] {
+        network.relays[index].state = AdminState::Draining;
+    }
+    let repair = find_repair(&create_ledger(&network), &Outages::default(), &grant);
+    let added = repair.map(|repair| repair.added).unwrap_or_default();
+    assert_eq!(list_paths(&network, &added), [[1, 4, 2]], "known issue V7");
 }
