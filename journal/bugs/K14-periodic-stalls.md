@@ -10,3 +10,5 @@
   That is a grant with weaker guarantees, so it was undone. Unchanged, 65 of 67 opens were refused with the home's name.
 - **The slow return.** The relays that stayed out of service for 40 s were starved for all of those 40 s (see `independent-check.md`). The script starves
   every relay for 15 s, and all links were in service 0.1 s later.
+- **Rejected, not built.** A hold-down that does not double after a neighbor's stall, which a gapless cell count could identify. For a home that is the attempt
+  above. For a transit relay it is worse: new unprotected flows would be routed through it and lose messages, where today they avoid it.

@@ -14,5 +14,37 @@ beyond it, and the leader refuses such a version without `--force`. A repair may
 
 **Cost.** A relay with the default speed is planned for at most 100,000 cells a second.
 
-**Still open.** The small hosts failed at their hypervisor's quota, which `flatwire doctor` does not measure, so their declared speed permits far
-more cells than they sustain. TLS connections and lone requests are still charged like any other. Nothing was measured again on such hosts.
+## CPU limits
+
+**Cause.** `doctor` took the fastest tenth of a 20 ms test, which no quota touches. Stopped for 75 ms of every 100, it printed a `speed_percent` of 128, and 95 without.
+
+**Fix.** It also measures the median of five intervals of 300 ms beside its pacer, and prints the lower speed: 20 and 83 in the same two cases.
+
+**Tests.** `sustained_speed_shows_a_quota_that_spares_most_rounds`, and on real processes `relay_with_a_cpu_quota_delivers_what_its_speed_admits_and_refuses_the_rest`.
+The latter passes without the fix, and repeats a round that has a miss, since a host stall can cause one.
+
+**Cost.** `doctor` takes 1.5 s longer, and reads lower on a busy host.
+
+## Measurements at the admission limit
+
+One relay admitted local alarm flows until it refused one, each from its own connection. Each then sent lone messages at its peak rate for 4 s. Three busy loops on
+the event loop's core made the CPU limit. These are single runs of a debug build, without real-time priority, on cores that compilers shared.
+
+| Core's share | Stated speed | TLS | Bound, ms | Flows × rate | Missed | Event loop, µs a message |
+|---|---|---|---|---|---|---|
+| All | 50 | no | 1,000 | 79 × 500 | 0 of 158,000 | 16 |
+| All | 50 | yes | 1,000 | 79 × 500 | 0 of 154,490 | 14 |
+| All | 50 | no | 40 | 47 × 500 | 324 of 88,629 | 17 |
+| All | 50 | yes | 40 | 47 × 500 | 952 of 90,922 | 21 |
+| All | 50 | yes | 40 | 58 × 20 | 0 of 4,640 | 117 |
+| A quarter | 12 | yes | 1,000 | 17 × 500 | 0 of 34,000 | 23 |
+| A quarter | 12 | yes | 40 | 10 × 500 | 0 of 20,000 | 27 |
+| A quarter | 50 | yes | 1,000 | 79 × 500 | 88,243 of 90,923 | 14 |
+| A quarter | 50 | yes | 40 | 47 × 500 | 5,916 of 32,871 | 30 |
+
+A lone request costs far more than its charge of 5 µs, but requests merge as the load grows, and the loop never passed 66% of its core. The two small miss counts
+were not traced. So the charges stay: 50 µs for each message would cut the documented 155,000 messages a second to 8,000.
+
+**Still open.** Admission trusts the stated speed, as in the last two rows. A relay that refused opens by its own measurement would refuse trips whenever
+its host is briefly busy, so it only reports the fault, and its short test misses a quota. The expected failure is
+`relay_that_is_slower_than_stated_refuses_what_it_cannot_carry`.

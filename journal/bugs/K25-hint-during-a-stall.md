@@ -8,3 +8,5 @@
 - **Rejected.** A check by the relay that the planner's process has ended. A planner closes its socket only to exit or to restart in the same process,
   and it no longer leads after either.
 - **Test.** `wrong_hint_during_a_stall_does_not_replace_the_leader`, an expected failure. It also shows that admission continues.
+- **Why no fix exists.** Until the stall ends, every follower has the same inputs as after a crash. So the 150 ms limit requires the election.
+  `stalled_leader_that_a_hint_has_deposed_delays_no_open_and_causes_no_second_election` bounds its effect.

@@ -156,3 +156,18 @@ async fn wrong_hint_during_a_stall_does_not_replace_the_leader() {
     cluster.assert_converged([flow]).await;
     assert_eq!(cluster.find_leader(), Some(leader), "known issue K25");
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalled_leader_that_a_hint_has_deposed_delays_no_open_and_causes_no_second_election() {
+    let (mut cluster, leader) = start_stable_cluster(3, 2).await;
+    let token = cluster.submit_operation(INGRESS, create_open("a"));
+    cluster.advance_time(4).await;
+    cluster.partitioned.insert(NodeId::Planner(leader));
+    report_disconnect(&mut cluster, leader);
+    cluster.wait_until(100, |cluster| cluster.results.contains_key(&token)).await;
+    let successor = cluster.find_leader();
+    cluster.advance_time(100).await;
+    cluster.partitioned.clear();
+    cluster.assert_converged([expect_grant(cluster.results[&token].clone())]).await;
+    assert_eq!(cluster.find_leader(), successor);
+}
