@@ -1,13 +1,16 @@
 //! Translates clients' flow operations for the planner, and its results for the clients.
 
 mod installed_grant;
+mod repair_wait;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use flatwire_control::messages::{Operation, OperationResult, OperationToken, derive_close_id};
 use flatwire_flow::api::{FlowInfo, FlowOperation, OperationReply, RelayEvent, RequestId};
-use flatwire_model::{EndpointId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name};
+use flatwire_model::{
+    EndpointId, FlowId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name,
+};
 use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::installed_grant::handle_flow_query;
@@ -30,6 +33,10 @@ struct PendingOperation {
     submitted_ns: u64,
     /// Whether no planner will answer, so that the operation awaits only the other home.
     has_expired: bool,
+    /// Whether the operation opens a flow that this relay had before.
+    was_installed: bool,
+    /// Set while the grant waits for a repair.
+    granted_flow: Option<FlowId>,
 }
 
 #[derive(Default)]
@@ -37,7 +44,7 @@ pub(crate) struct Operations {
     pending: BTreeMap<OperationToken, PendingOperation>,
     pending_counts: BTreeMap<EndpointId, usize>,
     pending_list_counts: BTreeMap<EndpointId, usize>,
-    /// The times at which opens of installed flows stop waiting, for a planner or the other home.
+    /// The times at which opens stop waiting for a planner, the other home or a repair.
     timeouts: BTreeSet<(u64, OperationToken)>,
     /// The time of the latest result from a planner.
     last_result_ns: u64,
@@ -136,6 +143,8 @@ impl Operations {
                     local_refusal,
                     submitted_ns: now_ns,
                     has_expired: false,
+                    was_installed: false,
+                    granted_flow: None,
                 },
             )
         }) {
@@ -194,11 +203,9 @@ impl Operations {
         let Some(pending) = self.pending.get_mut(&token) else { return };
         let local_refusal = pending.local_refusal.clone();
         let reply = match (result, &pending.operation) {
-            // After the reuse of an identifier, this relay may still hold the earlier flow.
-            (OperationResult::Granted(flow), operation) => ingress
-                .get_grant(flow)
-                .filter(|grant| matches_open(grant, operation))
-                .map_or(OperationReply::Pending, |grant| build_granted_reply(context, grant)),
+            (OperationResult::Granted(flow), _) => {
+                return self.send_grant(context, ingress, now_ns, token, flow);
+            }
             (OperationResult::Closed { .. }, Operation::Open { .. }) => OperationReply::NotFound,
             // The abandoned attempt may have opened the flow, which a later network version shows.
             (OperationResult::Refused(Refusal::Conflict), _) if local_refusal.is_some() => {

@@ -5,7 +5,8 @@ mod ring;
 use std::time::Duration;
 
 use flatwire_client::{
-    ConnectOptions, FlowClass, FlowOptions, FlowSender, OperationError, Outcome, Protection, Refusal,
+    ConnectOptions, FlowClass, FlowOptions, FlowSender, OperationError, Outcome, Protection,
+    Refusal,
 };
 use flatwire_model::MAX_SPEED_PERCENT;
 use nix::sys::signal::Signal;

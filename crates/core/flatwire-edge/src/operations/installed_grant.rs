@@ -78,7 +78,9 @@ impl Operations {
         for (_, token) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
             let Some(pending) = self.pending.get(&token) else { continue };
             let oldest_ns = self.pending.values().next().map_or(now_ns, |first| first.submitted_ns);
-            if pending.has_expired {
+            if let Some(flow) = pending.granted_flow {
+                self.send_grant(context, ingress, now_ns, token, flow);
+            } else if pending.has_expired {
                 self.send_reply(context, token, OperationReply::Pending);
             } else if oldest_ns.max(self.last_result_ns) + PLANNER_TIMEOUT_NS <= now_ns {
                 self.answer_without_planner(context, ingress, now_ns, token);
@@ -101,6 +103,7 @@ impl Operations {
         operation: &Operation,
     ) {
         if find_installed_grant(ingress, operation).is_some() {
+            self.pending.entry(token).and_modify(|pending| pending.was_installed = true);
             self.timeouts.insert((now_ns + CHECK_INTERVAL_NS, token));
         }
     }

@@ -269,3 +269,60 @@ fn home_grants_a_flow_without_the_other_only_if_it_was_never_cut_off() {
         assert_eq!(harness.send(sender, "trip").is_ok(), !was_cut_off);
     }
 }
+
+/// Starts an open of a new flow, and returns its client. `inject_fault` precedes the leader's answer.
+fn open_new_flow(harness: &mut Harness, inject_fault: fn(&mut Harness)) -> usize {
+    harness.crash_client(SENDER);
+    harness.broadcast_control(REMOVAL);
+    harness.operations.clear();
+    let sender = harness.start_sender();
+    while !matches!(harness.operations.last(), Some((_, Operation::Open { .. }))) {
+        harness.run_ms(1);
+    }
+    install_grant(harness, harness.grant.clone());
+    inject_fault(harness);
+    sender
+}
+
+fn install_grant(harness: &mut Harness, grant: Arc<Grant>) {
+    let install = Instruction::Install { grant, is_ingress_enabled: true };
+    harness.broadcast_control(EdgeInput::Instruction(install));
+}
+
+#[test]
+fn new_flow_whose_route_fails_before_the_answer_is_granted_after_its_repair() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let sender = open_new_flow(&mut harness, |harness| harness.set_down_links(&[(0, 2)]));
+    harness.run_ms(500);
+    assert_eq!(harness.send(sender, "trip"), Err(Rejection::NotOpen));
+    let mut grant = Grant { version: 2, ..build_single_homed_grant() };
+    grant.legs[0].routes[0] = build_route(&[&[0, 3, 2]]);
+    install_grant(&mut harness, grant.into());
+    harness.run_ms(100);
+    assert!(harness.send(sender, "trip").is_ok());
+    assert_eq!(harness.get_states(sender), []);
+}
+
+#[test]
+fn restarted_sender_regains_a_degraded_flow_without_a_repair() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.set_down_links(&[(0, 2)]);
+    let sender = harness.start_sender();
+    harness.run_ms(100);
+    assert!(harness.send(sender, "trip").is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue K9")]
+fn open_is_refused_if_a_home_crashes_before_the_answer() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let sender = open_new_flow(&mut harness, |harness| {
+        let other_home = 1 - harness.operations.last().unwrap().0;
+        harness.crash_relay(other_home);
+    });
+    harness.run_ms(5_000);
+    if find_open_error(&harness, sender).is_none() {
+        assert!(harness.send(sender, "trip").is_ok());
+        assert_eq!(harness.get_states(sender), [], "known issue K9");
+    }
+}

@@ -1,0 +1,42 @@
+//! Holds back the grant of a new flow whose route has failed since the leader's answer.
+//!
+//! The flow cannot be refused any more, since another process may already send on it.
+
+use flatwire_control::messages::OperationToken;
+use flatwire_flow::api::OperationReply;
+use flatwire_model::{FlowId, FlowState, NS_PER_MS, NS_PER_S};
+
+use super::{Operations, build_granted_reply, matches_open};
+use crate::context::Context;
+use crate::ingress::Ingress;
+
+/// The time after its submission until which an open waits for a repair.
+const REPAIR_TIMEOUT_NS: u64 = 3 * NS_PER_S;
+const CHECK_INTERVAL_NS: u64 = 10 * NS_PER_MS;
+
+impl Operations {
+    /// Answers the open `token` with `flow`, or sets a timeout that calls this again.
+    pub(super) fn send_grant(
+        &mut self,
+        context: &mut Context,
+        ingress: &Ingress,
+        now_ns: u64,
+        token: OperationToken,
+        flow: FlowId,
+    ) {
+        let Some(pending) = self.pending.get_mut(&token) else { return };
+        // After the reuse of an identifier, this relay may still hold the earlier flow.
+        let grant = ingress.get_grant(flow).filter(|grant| matches_open(grant, &pending.operation));
+        let reply =
+            grant.map_or(OperationReply::Pending, |grant| build_granted_reply(context, grant));
+        if matches!(&reply, OperationReply::Granted(info) if info.health.state != FlowState::Protected)
+            && !pending.was_installed
+            && now_ns < pending.submitted_ns + REPAIR_TIMEOUT_NS
+        {
+            pending.granted_flow = Some(flow);
+            self.timeouts.insert((now_ns + CHECK_INTERVAL_NS, token));
+        } else {
+            self.send_reply(context, token, reply);
+        }
+    }
+}
