@@ -15,6 +15,13 @@ leader's link state once they have answered, it is aborted and the open is repea
 
 **Cost.** One more instruction for each setup of a dual-homed source. A home that is silent but in service gets the open refused after 3 s.
 
+**Two more cases**, found by a model that read the code:
+
+| Case | Fix | Test | Cost |
+|---|---|---|---|
+| A new leader granted an inherited open although its egress was out of service | It asks the source's homes, and aborts the flow if none has it enabled | `new_leader_grants_no_inherited_flow_whose_egress_has_failed` | A round trip, or 1 s if a home is silent |
+| The answering relay knew of a failed route, and passed the grant on | It waits for the repair, up to 3 s from the request. A flow that it already had does not wait | `new_flow_whose_route_fails_before_the_answer_is_granted_after_its_repair` | Without a repair, the sender starts 3 s later |
+
 **Still open.** In four runs, 1 or 2 of the opens still returned `degraded`. Three later runs timed each open. An open took 22 to 43 ms, and the two
 degraded ones had started 22 and 31 ms before the crash. They returned 250 ms later, after the wait for the dead home. Every later open was refused.
 So the home crashes between its answers to the leader and to the client, and the flow had its protection when it was granted.
@@ -24,4 +31,7 @@ close that arrives late would end a running flow.
 An open's identifier could now tell the two apart, but another process may have been granted the same flow meanwhile, and closing it would drop an admitted flow.
 A further round of confirmations only moves the window: some message is the last that the home sends.
 
-The expected failure has up to 60 runs, and stops at the first that shows the race. With 12, it missed the race in 1 of 7 tries.
+A withdrawal that the leader permits only while it has granted the flow to nobody else was designed too. But homes hand out a flow without the leader, to `attach_flow`
+and while the planners are silent, so it could still end another process's flow. Answering `pending` would pass the script and leave the same flow reserved.
+
+The expected failure is `open_is_refused_if_a_home_crashes_before_the_answer`, in virtual time. It replaces the script, which needed up to 60 runs to meet the race.

@@ -54,9 +54,9 @@ def run_script(command, environment):
     return process.returncode, output
 
 
-def evaluate_case(run_once, run_count=RUN_COUNT):
+def evaluate_case(run_once):
     """Returns XFAIL, XPASS or ERROR, and the relevant output. `run_once` returns what `run_script` does."""
-    for _ in range(run_count):
+    for _ in range(RUN_COUNT):
         exit_code, output = run_once()
         last_line = output.strip().rpartition("\n")[2]
         if exit_code == 1 and last_line.startswith("FAIL"):
@@ -113,8 +113,7 @@ def run_case(case, options, core_sets):
     if case in options.regression_cases:
         verdict, output = evaluate_regression(*run_probed(run_once, cores))
     else:
-        run_count = options.run_counts.get(name, RUN_COUNT)
-        verdict, output = evaluate_case(run_once, run_count)
+        verdict, output = evaluate_case(run_once)
     core_sets.put(cores)
     print(
         f"{verdict} {case} ({time.monotonic() - start_s:.0f} s) {output}\n",
@@ -149,7 +148,6 @@ def main():
         default="../shared/repro",
         help="holds the harnesses, and the scripts that this directory lacks",
     )
-    parser.set_defaults(run_counts=manifest["run_counts"])
     options = parser.parse_args()
     cases, options.regression_cases = (
         [case for bug in options.bugs for case in manifest[table].get(bug, [])]
