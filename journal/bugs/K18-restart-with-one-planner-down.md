@@ -23,7 +23,7 @@ its synced log or its floor. That needs no round trip. A restarted planner whose
 |---|---|
 | It first polls for 500 ms, and needs reports with a log from half of the voters | Those reports reveal a foreign ledger after a restore |
 | A sole voter beside listed planners that its log lacks never uses it | It may have run on an old disk (G5), and the watermark would vouch for that |
-| The relay forgets it with each network version | The planner may have moved away and back |
+| The relay forgets it if it skips a network version, or the planner moves | The planner may have moved away and back |
 
 - **Tests.** `admission_resumes_after_restarts_while_another_planner_is_down` (three and five planners, during opens),
   `second_restart_on_an_old_disk_does_not_erase_a_grant`, and on real processes `a_version_that_would_end_the_quorum_is_refused_and_a_stop_names_its_remedy`.

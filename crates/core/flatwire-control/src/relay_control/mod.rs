@@ -137,9 +137,11 @@ impl RelayControl {
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.router.handle_network(network.clone());
         self.agent.handle_network(now_ns, network.clone());
-        self.network = network;
         // A planner may have run at another relay under a version that this one has skipped.
-        self.watermarks.clear();
+        let is_consecutive = network.version <= self.network.version + 1;
+        self.watermarks
+            .retain(|&planner, _| is_consecutive && network.get_host_relay(planner) == self.relay);
+        self.network = network;
     }
 
     /// Reports that a key for `peer` is missing or did not open a message. Starts a handshake, at a

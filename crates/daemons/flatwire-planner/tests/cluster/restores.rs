@@ -392,3 +392,19 @@ async fn restored_flow_of_a_dead_ingress_blocks_no_version() {
     cluster.advance_time(10_000).await;
     publish_change(&mut cluster, &key, |_| {}).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn watermark_of_a_stopped_planner_outlasts_a_version_unless_its_relay_skips_one() {
+    for skipped_count in 0..2 {
+        let (mut cluster, key) = start_signed_cluster().await;
+        cluster.open_flow("a").await;
+        let followers = cluster.list_followers();
+        cluster.crash_planner(followers[0]);
+        publish_change(&mut cluster, &key, |network| network.version += skipped_count).await;
+        cluster.crash_planner(followers[1]);
+        cluster.start_planner(followers[0]);
+        cluster.advance_time(2_000).await;
+        let status = cluster.planners[&followers[0]].handle.get_status();
+        assert_eq!(status.is_trusted, skipped_count == 0);
+    }
+}
