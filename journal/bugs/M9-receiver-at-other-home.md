@@ -14,3 +14,8 @@ The leader stores nothing, since the request is repeated while it applies. Each 
 **Cost.** One control message a second between two homes while such a destination has no receiver. The move needs a leader and capacity, and takes up to 2 s.
 
 **Rejected.** Spare copies to the other home have no bound. A move after the first discarded message loses that trip.
+
+**A first version** asked only once a second, and the tester's script still lost 10 trips after the open. A new flow now causes a query at once.
+
+**Remaining.** Until the move, the state is `protected` and messages fail with a notice. Placing the flow correctly would need that query before each open's route search.
+`flow_that_awaits_its_move_to_the_home_of_its_receiver_is_not_protected` is the expected failure.

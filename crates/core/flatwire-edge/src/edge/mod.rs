@@ -183,7 +183,8 @@ impl Edge {
                     egress.handle_presence_query(context, now_ns, peer, endpoints)
                 }
                 Some(PeerMessage::PresenceReport(endpoints)) => {
-                    for operation in egress.list_moves(context, now_ns, peer, endpoints) {
+                    for operation in egress.handle_presence_report(context, now_ns, peer, endpoints)
+                    {
                         self.operations.submit_unawaited(context, operation);
                     }
                 }

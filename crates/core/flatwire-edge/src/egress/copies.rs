@@ -4,6 +4,7 @@ use flatwire_flow::api::Verdict;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{EndpointId, Grant, NS_PER_MS};
 
+use super::inline_map::InlineMap;
 use super::table::{EgressFlow, MessageKey};
 use super::{Egress, Timer};
 use crate::context::Context;
@@ -15,7 +16,7 @@ const SESSION_START_NS: u64 = 900 * NS_PER_MS;
 /// How long after an acknowledgement the booked copy may arrive and make a further receipt unnecessary.
 const BOOKED_WAIT_NS: u64 = 50 * NS_PER_MS;
 
-/// Which kinds of records have supplied one flow's messages.
+/// Which kinds of records have supplied one flow's messages to one destination.
 #[derive(Default)]
 pub(super) struct CopyState {
     /// Whether a spare copy has ever arrived.
@@ -31,6 +32,15 @@ pub(super) struct CopyState {
     transition_sequence: Option<u64>,
 }
 
+#[derive(Default)]
+pub(super) struct CopyStates(InlineMap<EndpointId, CopyState>);
+
+impl CopyStates {
+    pub(super) fn get_state_mut(&mut self, destination: EndpointId) -> &mut CopyState {
+        self.0.get_or_insert_with(destination, CopyState::default)
+    }
+}
+
 /// Returns whether `sequence` is `reference` or an earlier message of the same session.
 fn is_at_or_before(sequence: u64, reference: u64) -> bool {
     reference.wrapping_sub(sequence) < SESSION_RADIUS
@@ -38,11 +48,14 @@ fn is_at_or_before(sequence: u64, reference: u64) -> bool {
 
 impl EgressFlow {
     /// Sets `transition_sequence` if a repair has given a booked route to a source since the last call.
-    fn update_booked_sources(&mut self) {
-        let count = self.sources.iter().filter(|source| source.is_booked).count();
-        if std::mem::replace(&mut self.copy_state.booked_source_count, count) < count {
-            self.copy_state.transition_sequence = self.copy_state.early_sequence;
+    fn update_booked_sources(&mut self, destination: EndpointId) -> &mut CopyState {
+        let sources = self.sources.iter().filter(|source| source.destination == destination);
+        let count = sources.filter(|source| source.is_booked).count();
+        let state = self.copy_states.get_state_mut(destination);
+        if std::mem::replace(&mut state.booked_source_count, count) < count {
+            state.transition_sequence = state.early_sequence;
         }
+        state
     }
 
     /// Returns whether a copy with this origin leaves the receiver as much time as a booked record.
@@ -61,9 +74,10 @@ impl EgressFlow {
     ) -> bool {
         let Some(message) = self.messages.get_mut(&(destination, sequence)) else { return false };
         let (origin_ns, distance) = (message.origin_ns, message.predecessor.get_distance());
-        if !self.copy_state.has_copies
+        let state = self.copy_states.get_state_mut(destination);
+        if !state.has_copies
             || message.is_booked
-            || is_at_or_before(sequence, self.copy_state.booked_sequence)
+            || is_at_or_before(sequence, state.booked_sequence)
         {
             return false;
         }
@@ -110,14 +124,12 @@ impl Egress {
         count: u32,
         verdict: Verdict,
     ) {
-        let (_, id, first_sequence) = first_key;
+        let (destination, id, first_sequence) = first_key;
         let Some(flow) = self.flows.get_flow_mut(id).filter(|_| count > 0) else { return };
         let last_sequence = first_sequence.saturating_add(u64::from(count) - 1);
-        if flow.copy_state.has_copies
-            && !is_at_or_before(last_sequence, flow.copy_state.booked_sequence)
-        {
-            flow.update_booked_sources();
-            flow.copy_state.early_sequence = Some(last_sequence);
+        let state = flow.copy_states.get_state_mut(destination);
+        if state.has_copies && !is_at_or_before(last_sequence, state.booked_sequence) {
+            flow.update_booked_sources(destination).early_sequence = Some(last_sequence);
             let timer = Timer::ConfirmCopies { first_key, count, verdict };
             self.timers.set_timer(now_ns + BOOKED_WAIT_NS, timer);
         }
@@ -136,10 +148,10 @@ impl Egress {
         let last_sequence = sequence.saturating_add(u64::from(count) - 1);
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
         let key = (destination, id, sequence);
-        flow.update_booked_sources();
-        if flow.copy_state.transition_sequence.is_some_and(|last| is_at_or_before(sequence, last)) {
+        let state = flow.update_booked_sources(destination);
+        if state.transition_sequence.is_some_and(|last| is_at_or_before(sequence, last)) {
             self.send_receipt(context, now_ns, key, count, verdict, |_| true);
-        } else if !is_at_or_before(last_sequence, flow.copy_state.booked_sequence) {
+        } else if !is_at_or_before(last_sequence, state.booked_sequence) {
             self.send_receipt(context, now_ns, key, count, verdict, |source| !source.is_booked);
         }
     }

@@ -187,9 +187,10 @@ impl Egress {
         let (key, bound_ns, origin_ns) =
             ((destination, id, fragment.sequence), flow.bound_ns, origin_ns.min(now_ns));
         context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
+        let copy_state = flow.copy_states.get_state_mut(destination);
         match kind {
-            RecordKind::Booked => flow.copy_state.booked_sequence = fragment.sequence,
-            RecordKind::Copy => flow.copy_state.has_copies = true,
+            RecordKind::Booked => copy_state.booked_sequence = fragment.sequence,
+            RecordKind::Copy => copy_state.has_copies = true,
         }
         if flow.finished.get_arrival_ns((destination, fragment.sequence)).is_some() {
             context.counters.duplicate_fragment_count += 1;

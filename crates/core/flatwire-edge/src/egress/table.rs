@@ -12,7 +12,7 @@ use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, Network, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::copies::CopyState;
+use super::copies::CopyStates;
 use super::finished::FinishedMessages;
 use super::inline_map::InlineMap;
 use super::message::EgressMessage;
@@ -50,7 +50,7 @@ pub(super) struct EgressFlow {
     /// By destination and sequence number. Ingress policing and the bound limit their count.
     pub messages: InlineMap<(EndpointId, u64), EgressMessage>,
     pub finished: FinishedMessages,
-    pub copy_state: CopyState,
+    pub copy_states: CopyStates,
     pub latency: FlowLatency,
     pub last_delivery_ns: u64,
     /// Set once the flow is removed: the time until which it is kept for messages in flight.
@@ -71,7 +71,7 @@ impl EgressFlow {
             announcements: SmallVec::new(),
             messages: InlineMap::default(),
             finished: FinishedMessages::default(),
-            copy_state: CopyState::default(),
+            copy_states: CopyStates::default(),
             latency: FlowLatency::default(),
             last_delivery_ns: 0,
             deletion_ns: None,

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_control::messages::Operation;
-use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_S, Protection, RelayId};
+use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, NS_PER_S, Protection, RelayId};
 
 use super::Egress;
 use crate::context::Context;
 use crate::peer::{MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 
 const QUERY_INTERVAL_NS: u64 = NS_PER_S;
+/// Least time from one query to the one that a new flow causes.
+const MIN_QUERY_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+/// The leader ignores the move of a flow that it has not activated yet, so it is soon requested again.
+const FIRST_RETRY_DELAY_NS: u64 = 20 * NS_PER_MS;
 /// Most moves that one answer requests.
 const MAX_MOVE_COUNT: usize = 1_024;
 
@@ -18,13 +22,13 @@ pub(super) struct UnprotectedFlows {
     /// For each destination, the flows that end here, and the circuits that may return here.
     flows: BTreeMap<EndpointId, BTreeSet<FlowId>>,
     query_ns: u64,
+    last_query_ns: u64,
+    /// The time from a request for moves to the next query. It doubles until the next new flow.
+    retry_delay_ns: u64,
 }
 
 impl UnprotectedFlows {
     pub(super) fn install_flow(&mut self, context: &Context, now_ns: u64, grant: &Grant) {
-        if self.flows.is_empty() {
-            self.query_ns = now_ns + QUERY_INTERVAL_NS;
-        }
         self.remove_flow(grant);
         let may_return = grant.version > 1 && context.is_listed_circuit(grant.flow);
         for leg in grant.legs.iter().filter(|_| grant.spec.protection == Protection::None) {
@@ -32,6 +36,9 @@ impl UnprotectedFlows {
                 || may_return && context.is_home(leg.destination, context.relay)
             {
                 self.flows.entry(leg.destination).or_default().insert(grant.flow);
+                self.query_ns =
+                    self.query_ns.min(now_ns.max(self.last_query_ns + MIN_QUERY_INTERVAL_NS));
+                self.retry_delay_ns = FIRST_RETRY_DELAY_NS;
             }
         }
     }
@@ -60,6 +67,7 @@ impl Egress {
             return;
         }
         self.unprotected_flows.query_ns = now_ns + QUERY_INTERVAL_NS;
+        self.unprotected_flows.last_query_ns = now_ns;
         let mut queries = BTreeMap::<_, Vec<_>>::new();
         for &endpoint in self.unprotected_flows.flows.keys() {
             if let Some(peer) = context.find_other_home(endpoint)
@@ -89,15 +97,18 @@ impl Egress {
         }
     }
 
-    /// Returns the operations that move flows to `home`, which has the receivers of `endpoints`.
-    pub(crate) fn list_moves(
-        &self,
+    /// Schedules the next query, and returns the operations that move flows to `home`, which has the receivers of `endpoints`.
+    pub(crate) fn handle_presence_report(
+        &mut self,
         context: &Context,
         now_ns: u64,
         home: RelayId,
         mut endpoints: Vec<EndpointId>,
     ) -> Vec<Operation> {
         endpoints.retain(|&id| context.is_home(id, home) && !self.has_receiver(now_ns, id));
+        let UnprotectedFlows { query_ns, retry_delay_ns, .. } = &mut self.unprotected_flows;
+        *query_ns = (now_ns + *retry_delay_ns).min(*query_ns);
+        *retry_delay_ns = QUERY_INTERVAL_NS.min(2 * *retry_delay_ns);
         let moves = endpoints.into_iter().flat_map(|endpoint| {
             let flows = self.unprotected_flows.flows.get(&endpoint).into_iter().flatten();
             flows.map(move |&flow| Operation::MoveFlow { flow, endpoint, home })

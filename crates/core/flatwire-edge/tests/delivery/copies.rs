@@ -249,3 +249,18 @@ fn copy_that_precedes_the_first_record_of_an_unknown_route_is_confirmed() {
     harness.run_until_outcomes();
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
 }
+
+#[test]
+fn booked_route_to_one_destination_withholds_no_receipt_for_a_copy_to_another() {
+    let legs = vec![
+        ("sink", vec![build_route(&[&[0, 2]]), build_route(&[&[1, 2]])]),
+        ("dual_sink", vec![build_route(&[&[0, 3]]), build_route(&[&[1, 2]])]),
+    ];
+    let mut harness = Harness::start(build_grant("dual_source", legs));
+    harness.copy_condition = Condition { delay_ms: 3, ..Condition::default() };
+    [1, 3].into_iter().for_each(|relay| harness.crash_relay(relay));
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER + 1), ["trip"]);
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 2]);
+}

@@ -10,7 +10,7 @@
 use std::collections::HashMap;
 
 use flatwire_control::messages::OperationResult;
-use flatwire_model::EndpointId;
+use flatwire_model::{EndpointId, Refusal};
 
 use super::proposals::Continuation;
 use super::{Context, Leader, Requester, Submission};
@@ -18,6 +18,9 @@ use crate::ledger::{Command, FlowKey};
 
 /// Exceeds the increments that a client can make without reaching a planner.
 const EPOCH_INCREMENT: u64 = 1 << 32;
+/// Above this, an epoch may exceed the ledger's only by a client's own increments. That leaves
+/// 2^31 cancellations.
+const MAX_CHOSEN_EPOCH: u64 = 1 << 63;
 const MAX_NAME_COUNT: usize = 65_536;
 
 /// Returns whether a client with `epoch` has yet to learn an epoch from a planner.
@@ -83,6 +86,12 @@ impl Leader {
     ) -> Option<Submission> {
         let (requester, source) = (submission.requester, key.0);
         let ledger_epoch = context.state.get_request_epoch(source);
+        if epoch > MAX_CHOSEN_EPOCH.max(ledger_epoch.saturating_add(EPOCH_INCREMENT)) {
+            let refusal =
+                Refusal::InvalidRequest(format!("epoch {epoch} exceeds {MAX_CHOSEN_EPOCH}"));
+            self.send_refusal(context, requester, refusal);
+            return None;
+        }
         if !epoch.is_multiple_of(EPOCH_INCREMENT) && is_known_source(context, key) {
             self.cancel_opens_in_progress(context, source, epoch);
         }

@@ -160,3 +160,16 @@ async fn close_that_races_an_abort_reports_no_flow_that_the_open_never_got() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn request_with_the_highest_epoch_does_not_disable_cancellation() {
+    let mut cluster = Cluster::start(create_network(3, 16), 1).await;
+    let token = cluster.submit_attempt(INGRESS, set_epoch(create_close("other"), u64::MAX));
+    cluster.wait_for_result(token).await;
+    let epoch = learn_epoch(&mut cluster).await;
+    cluster.run_operation(INGRESS, create_close("a")).await;
+    let open = create_open_with_spec("a", create_spec(FlowClass::Trip));
+    let token = cluster.submit_attempt(INGRESS, set_epoch(open, epoch));
+    let result = cluster.wait_for_result(token).await;
+    assert!(matches!(result, OperationResult::StaleEpoch { .. }), "{result:?}");
+}
