@@ -14,3 +14,5 @@ A repair of such a flow keeps its ingress if any route from there fits, so the l
 
 **After an outage (Q4).** A model tester showed that a stall of 0.5 s moved the flow to the other home for good. A sender that reaches one home, and has no route there, now repeats its claim each second.
 That home then requests [the move](M9-receiver-at-other-home.md), which has the tests and the cost. `unprotected_flow_returns_to_the_sole_home_of_its_sender` covers the search.
+
+**A regression.** The first request left at once, and reached the leader before it knew of the other home's crash. That cost a needless reroute, which `egress_that_missed_a_repair_delivers_for_the_new_ingress` showed. It now waits 500 ms.

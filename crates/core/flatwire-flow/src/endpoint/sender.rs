@@ -22,6 +22,8 @@ const MAX_STEP_SESSION_COUNT: usize = 128;
 const STEP_INTERVAL_NS: u64 = 200 * NS_PER_US;
 /// The interval of the requests that a lasting fault of a session calls for.
 const RETRY_INTERVAL_NS: u64 = NS_PER_S;
+/// The delay of the first, so that it does not compete with the repairs after the crash of a home.
+const FIRST_RETRY_DELAY_NS: u64 = NS_PER_S / 2;
 /// Most bytes of a rejected trip in its report: an Ethernet frame with tags.
 const MAX_REPORTED_PAYLOAD_BYTES: usize = 1_536;
 
@@ -400,14 +402,18 @@ impl Sender {
         session.repeat_unanswered_claim(context);
         let (is_removed, required_home) =
             (session.is_removed(context), session.find_required_home(context));
-        if session.next_retry_ns <= now_ns && (is_removed || required_home.is_some()) {
+        if !is_removed && required_home.is_none() {
+            session.next_retry_ns = None;
+        } else if session.next_retry_ns.is_none() {
+            session.next_retry_ns = Some(now_ns + FIRST_RETRY_DELAY_NS);
+        } else if session.next_retry_ns <= Some(now_ns) {
             self.removed_circuits.extend(is_removed.then_some(flow));
             if let Some((home_index, offset)) = required_home {
                 session.send_claim(context, home_index, offset);
             }
-            session.next_retry_ns = now_ns + RETRY_INTERVAL_NS;
-            self.retries.insert((session.next_retry_ns, flow));
+            session.next_retry_ns = Some(now_ns + RETRY_INTERVAL_NS);
         }
+        self.retries.extend(session.next_retry_ns.map(|retry_ns| (retry_ns, flow)));
         let is_starting = matches!(session.phase, Phase::Starting { .. });
         let start_ns = if is_starting { session.compute_start_ns(context, now_ns) } else { 0 };
         match &mut session.phase {

@@ -56,8 +56,8 @@ pub(super) struct Session {
     pub was_installed: [bool; MAX_HOME_COUNT],
     /// Whether each home has answered the claim with the present rank, or the other one was asked to tell it.
     pub knows_claim: [bool; MAX_HOME_COUNT],
-    /// The earliest time of the next request that a lasting fault calls for.
-    pub next_retry_ns: u64,
+    /// Set during a fault: the time of the next request that it calls for.
+    pub next_retry_ns: Option<u64>,
     /// Whether this core's close of the flow awaits its answer.
     pub is_closing: bool,
     /// The time after which no message of an earlier session can be delivered.
@@ -118,7 +118,7 @@ impl Session {
             statuses: Default::default(),
             was_installed: Default::default(),
             knows_claim: Default::default(),
-            next_retry_ns: 0,
+            next_retry_ns: None,
             is_closing: false,
             drained_ns: now_ns,
             started_ns: now_ns,
