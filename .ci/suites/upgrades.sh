@@ -23,7 +23,7 @@ prepare_suite() {
 
 run_suite() {
     rm -rf "$suite_directory/output"
-    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans upgrade upgrade-restore \
+    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans upgrade upgrade-restore downgrade \
         --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
 }
 

@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::concurrency::acquire_cluster_permit;
 use crate::load::write_loaded_scenario;
-use crate::stalls::StallWindow;
+use crate::stalls::StallProbe;
 
 pub(crate) fn create_lab_command(
     subcommand: &str,
@@ -30,7 +30,7 @@ fn read_json(path: &Path) -> Value {
 pub(crate) fn read_safe_report(
     output: &Output,
     output_directory: &Path,
-    stalls: &StallWindow,
+    stalls: &StallProbe,
 ) -> Value {
     assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
     let report = read_json(&output_directory.join("report.json"));
@@ -54,7 +54,7 @@ fn netns_run_captures_only_cells_through_a_relay_crash() {
 fn check_run(network: &str) {
     let scenario = write_loaded_scenario("1.5,crash_relay,b1,");
     let output_directory = scenario.path().join("output");
-    let stalls = StallWindow::start();
+    let stalls = StallProbe::start();
     let output = create_lab_command("run", scenario.path(), &output_directory)
         .args(["--capture", "14", "--share-cores", "--network", network])
         .output();

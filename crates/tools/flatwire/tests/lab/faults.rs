@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use flatwire_client::{
     FlowClass, FlowOptions, FlowState, OperationError, Outcome, Protection, Refusal,
 };
-use flatwire_lab::{Cluster, ClusterOptions, replay_scenario};
+use flatwire_lab::{Cluster, ClusterOptions, read_clock_ns, replay_scenario};
 use flatwire_model::NodeId;
 use flatwire_scenario::{FaultAction, Flow, Scenario};
 use indicatif::ProgressBar;
@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::concurrency::acquire_cluster_permit;
 use crate::load::{create_loaded_scenario, write_loaded_scenario};
-use crate::stalls::StallWindow;
+use crate::stalls::StallProbe;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -79,14 +79,16 @@ async fn check_faults(fault_rows: &str) -> anyhow::Result<()> {
     let directory = write_loaded_scenario(fault_rows);
     let scenario =
         Scenario { faults: Scenario::read(directory.path())?.faults, ..create_loaded_scenario() };
-    let stalls = StallWindow::start();
+    let stalls = StallProbe::start();
     let cluster = start_retrying_cluster(scenario).await?;
+    let ready_ns = read_clock_ns();
     let recording = replay_scenario(&cluster, directory.path(), &ProgressBar::hidden()).await?;
     let report = recording.write_report(cluster.get_scenario(), directory.path())?;
     stalls.assert_valid_history(&report.history);
     let retry_count = report.run.retried_open_count;
     ensure!(
-        retry_count == 0 || stalls.has_stall(),
+        retry_count == 0
+            || stalls.find_longest_stall_ns(ready_ns..report.history.replay_start_ns).is_some(),
         "{retry_count} opens of permanent flows failed without a stall"
     );
     ensure!(report.run.checks.iter().all(|check| check.has_passed), "{:?}", report.run.checks);
@@ -125,7 +127,7 @@ async fn replay_repeats_the_refused_request_of_a_permanent_flow() -> anyhow::Res
         }
     })
     .await?;
-    let stalls = StallWindow::start();
+    let (stalls, start_ns) = (StallProbe::start(), read_clock_ns());
     let restart = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
         cluster.inject_fault(&FaultAction::RestartRelay(relay))
@@ -134,7 +136,8 @@ async fn replay_repeats_the_refused_request_of_a_permanent_flow() -> anyhow::Res
     let (recording, _) =
         tokio::try_join!(replay_scenario(&cluster, directory.path(), &progress), restart)?;
     ensure!(
-        recording.run_info.retried_open_count > 0 || stalls.has_stall(),
+        recording.run_info.retried_open_count > 0
+            || stalls.find_longest_stall_ns(start_ns..recording.start_ns).is_some(),
         "no retry was counted"
     );
     let management = cluster.connect_management(cluster.find_relay("b0")?)?;

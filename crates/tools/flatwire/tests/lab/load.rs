@@ -4,7 +4,7 @@ use flatwire_lab::create_ladder_scenario;
 use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS, Protection};
 use flatwire_scenario::{Flow, Manifest, Message, Scenario};
 
-const DURATION_MS: u64 = 3_000;
+pub(crate) const DURATION_MS: u64 = 3_000;
 const MESSAGE_INTERVAL_MS: u64 = 20;
 const SETUP_INTERVAL_MS: usize = 50;
 

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::commands::{create_lab_command, read_safe_report};
 use crate::load::write_loaded_scenario;
-use crate::stalls::StallWindow;
+use crate::stalls::StallProbe;
 
 const PREPARATION_TIME: Duration = Duration::from_secs(15);
 
@@ -23,7 +23,7 @@ struct HostsRun {
     prefix: String,
     start_time: u64,
     children: Vec<Child>,
-    stalls: StallWindow,
+    stalls: StallProbe,
 }
 
 impl HostsRun {
@@ -50,7 +50,7 @@ impl HostsRun {
             prefix,
             start_time,
             children: Vec::new(),
-            stalls: StallWindow::start(),
+            stalls: StallProbe::start(),
         };
         run.children = (0..4).map(|index| run.start_host(index)).collect();
         run
