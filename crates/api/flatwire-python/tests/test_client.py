@@ -92,6 +92,20 @@ def test_stale_message_is_not_delivered(sender, receiver):
     assert pending.wait_for_outcomes() in (["not_delivered"], ["unconfirmed"])
 
 
+def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver):
+    flow = open_trip_flow(sender, "cancelled-wait", deadline_ms=4000)
+
+    async def send_after_cancelled_wait():
+        waiter = asyncio.to_thread(receiver.wait_for_message, timeout_s=60)
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(waiter, 0.1)
+        flow.send(b"OPEN")
+
+    # This joins the thread, which returns when the message arrives.
+    asyncio.run(send_after_cancelled_wait())
+    assert receiver.receive(timeout_s=5).payload == b"OPEN"
+
+
 def test_errors_name_their_cause(sender, tmp_path):
     with pytest.raises(flatwire.RefusedError, match="least feasible deadline"):
         open_trip_flow(sender, "too-fast", deadline_ms=1)
@@ -136,17 +150,3 @@ def test_dual_homed_flow_survives_an_ingress_crash(cluster, sender, receiver):
     os.kill(cluster["relays"]["cc00-r1"]["pid"], signal.SIGKILL)
     for index in range(10):
         assert_delivery(flow, receiver, bytes([index]))
-
-
-def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver):
-    flow = open_trip_flow(sender, "cancelled-wait", deadline_ms=4000)
-
-    async def send_after_cancelled_wait():
-        waiter = asyncio.to_thread(receiver.wait_for_message, timeout_s=60)
-        with pytest.raises(asyncio.TimeoutError):
-            await asyncio.wait_for(waiter, 0.1)
-        flow.send(b"OPEN")
-
-    # This joins the thread, which returns when the message arrives.
-    asyncio.run(send_after_cancelled_wait())
-    assert receiver.receive(timeout_s=5).payload == b"OPEN"
