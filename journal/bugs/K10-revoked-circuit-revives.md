@@ -5,8 +5,18 @@
 
 ## No fix exists
 
-Compare two starts of the same relays, with the same files and no planner. Before the first, nothing was published. Before the second, a version removed the
-circuit, and the relays lost it with their disks. Their inputs are identical. Circuits must run after a cold start without planners, so they run in both.
+**Claim.** No protocol keeps both of these for a set R of relays that includes a whole route and reaches no other node:
+
+1. After a cold start without planners, a circuit of the version in effect delivers within 1 s, however long R was stopped.
+2. A deleted circuit delivers nothing, even if the disks of R return to an earlier state.
+
+**Proof.** A relay's behavior depends only on its files, its clocks, its random numbers and the messages that it receives. Let D be the files of R at a
+time when the circuit is in effect. In run A, R stops then, and starts at time t. In run B, R runs on, a version deletes the circuit, the files return to D, and R starts
+at t. Give both runs the same random numbers, delays and client requests from t on. The states of R at t are equal, and every later input comes from R or those clients, so by induction
+on the events both runs are equal from t on. By 1, A delivers. So B delivers, against 2. Empty disks are the case in which D is the installation.
+
+Nothing here depends on flatwire. An escape needs an input that differs between the runs: a counter that cannot be rolled back, as in a TPM, or a node or client that
+remembers the deletion.
 
 | Rejected | Why |
 |---|---|

@@ -12,4 +12,4 @@
 
 **Cost.** Such an egress advertises its receivers to both homes.
 
-**Limit, by reading.** A reroute that also restores another leg or route does not wait, since that would cost messages. Its ingress can then count on a route whose egress lacks the flow, until a leader returns.
+**Still open** (`flow_is_down_while_the_new_egress_of_one_destination_lacks_it`). A reroute that also restores another leg or route does not wait, since that would cost messages. Its ingress can then count on a route whose egress lacks the flow, until a leader returns.

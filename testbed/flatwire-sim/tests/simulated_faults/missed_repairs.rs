@@ -4,7 +4,7 @@ use flatwire_model::FlowState::{Down, Protected};
 use flatwire_model::Protection;
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::PlannerTarget;
-use flatwire_sim::SimulationResult;
+use flatwire_sim::Simulation;
 
 use crate::circuits::find_grant;
 use crate::grid::{Grid, MEDIUM, MS, finish_checked};
@@ -53,12 +53,15 @@ fn restarted_egress_delivers_for_an_ingress_that_missed_a_repair() {
 /// `crashed` fails, and the leader moves an unprotected flow to `ends`, whose egress is cut off meanwhile.
 /// That egress returns after the crash of the planners.
 fn simulate_missed_repair(
-    [source, destination]: [&str; 2],
+    source: &str,
+    destinations: &[&str],
     crashed: &str,
     ends: [&str; 2],
-) -> SimulationResult {
+) -> Simulation {
     let mut grid = Grid::create_ring(MEDIUM, 6.0);
-    grid.add_flow(source, destination, 20).spec.protection = Protection::None;
+    let endpoints = Vec::from_iter(destinations.iter().map(|name| grid.get_endpoint(name)));
+    let spec = &mut grid.add_flow(source, destinations[0], 20).spec;
+    (spec.destinations, spec.protection) = (endpoints, Protection::None);
     let ends = ends.map(|name| grid.get_relay(name));
     grid.add_fault(100, CrashRelay(grid.get_relay(crashed)));
     for port in grid.scenario.network.get_relay(ends[1]).ports.clone() {
@@ -73,18 +76,26 @@ fn simulate_missed_repair(
     let grant = find_grant(&simulation, "flow0");
     let route = &grant.legs[0].routes[0];
     assert_eq!((grant.version, [route.ingress, route.egress]), (2, ends));
-    finish_checked(simulation)
+    simulation
 }
 
 #[test]
 fn egress_that_missed_a_repair_delivers_for_the_new_ingress() {
-    let result = simulate_missed_repair(["d", "f0"], "d0", ["d1", "f0"]);
+    let result = finish_checked(simulate_missed_repair("d", &["f0"], "d0", ["d1", "f0"]));
     assert_eq!(get_states(&result, 0, [5_000]), [Protected]);
     assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&5_000));
 }
 
 #[test]
 fn flow_is_down_while_its_new_egress_lacks_it() {
-    let result = simulate_missed_repair(["d0", "f"], "f0", ["d0", "f1"]);
+    let result = finish_checked(simulate_missed_repair("d0", &["f"], "f0", ["d0", "f1"]));
     assert_eq!(get_states(&result, 0, [5_000]), [Down]);
+}
+
+#[test]
+#[should_panic(expected = "known issue T4")]
+fn flow_is_down_while_the_new_egress_of_one_destination_lacks_it() {
+    let result = simulate_missed_repair("d0", &["e", "f0"], "e0", ["d0", "e1"]).finish_replay();
+    let is_down = get_states(&result, 0, [5_000]) == [Down];
+    assert!(is_down || result.list_failures().is_empty(), "known issue T4");
 }
