@@ -19,4 +19,5 @@ route's ends, so an ordinary crash leaves no third route. Of two working routes 
 `second_homes_leave_a_route_between_the_first_homes`, which expected no repair before.
 
 **Cost.** Such a flow holds three routes until it closes. A circuit's pair is not planned, so it needs free capacity, and a leader after a restart of its ingress.
-The third route is lost if a later repair replaces it.
+
+**Still open.** A third route that a drain or repair has removed does not return, since the ledger does not record its ends: `route_between_the_first_homes_returns_after_a_drain`.

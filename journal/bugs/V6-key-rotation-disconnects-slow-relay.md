@@ -19,3 +19,5 @@
   version, since a link that returns to an outdated relay is advertised as down.
 - **Cost.** A new link message and peer request. A round trip for each page. The key directory is read every 2 s. While it holds further keys,
   each costs one decryption for each rejected cell, and a link can connect one retry (40 ms or 4 slots) later.
+- **Still open:** that `down`, in `flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down`. The link state has one bit for a link, which
+  must also keep new routes off a relay that cannot install them.

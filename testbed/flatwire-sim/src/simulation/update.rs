@@ -13,10 +13,15 @@ impl Simulation {
         &self.shards[0].environment.network
     }
 
-    /// Gives the running `relay` a later `network` with the same links, and its key in that network.
-    pub fn update_relay(&mut self, relay: RelayId, network: Arc<Network>, private_key: PrivateKey) {
+    /// Gives the running `relay` a later `network` with the same links, and its key if that has changed.
+    pub fn update_relay(
+        &mut self,
+        relay: RelayId,
+        network: Arc<Network>,
+        private_key: Option<PrivateKey>,
+    ) {
         let now_ns = self.now_ns;
         self.get_relay_mut(relay).stored_network = network.clone();
-        self.get_relay_mut(relay).apply_network(now_ns, network, Some(private_key));
+        self.get_relay_mut(relay).apply_network(now_ns, network, private_key);
     }
 }

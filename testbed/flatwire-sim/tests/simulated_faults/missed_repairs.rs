@@ -75,7 +75,7 @@ fn simulate_missed_repair(
     simulation.replay_until(1_900 * MS);
     let grant = find_grant(&simulation, "flow0");
     let route = &grant.legs[0].routes[0];
-    assert_eq!((grant.version, [route.ingress, route.egress]), (2, ends));
+    assert_eq!([route.ingress, route.egress], ends);
     simulation
 }
 

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
-use flatwire_model::{Protection, RelayId, Schedule};
+use flatwire_model::{FlowState, Protection, RelayId, Schedule};
+use flatwire_scenario::FaultAction::SetLossRate;
 
 use crate::grid::{Grid, MEDIUM, MS, finish_checked};
-use crate::results::assert_no_missed_trip;
+use crate::results::{assert_no_missed_trip, get_states, list_unconfirmed_times_ms};
 
 #[test]
 fn replacing_every_key_and_schedule_costs_no_trip_even_without_protection() {
@@ -29,8 +30,34 @@ fn replacing_every_key_and_schedule_costs_no_trip_even_without_protection() {
         let network = Arc::new(network);
         for index in 0..network.relays.len() {
             simulation.replay_until((500 + index as u64 * relay_interval_ms) * MS);
-            simulation.update_relay(RelayId::from_index(index), network.clone(), create_key(index));
+            simulation.update_relay(
+                RelayId::from_index(index),
+                network.clone(),
+                Some(create_key(index)),
+            );
         }
         assert_no_missed_trip(&finish_checked(simulation));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue V6")]
+fn flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down() {
+    let mut grid = Grid::create_ring(MEDIUM, 3.0);
+    grid.add_flow("d0", "f1", 20).spec.protection = Protection::None;
+    let egress = grid.get_relay("f1");
+    for port in grid.scenario.network.get_relay(egress).ports.clone() {
+        grid.add_fault(100, SetLossRate(port, 1.0));
+        grid.add_fault(600, SetLossRate(port, 0.0));
+    }
+    let mut simulation = grid.start_simulation();
+    let mut network = simulation.get_network().clone();
+    network.version += 1;
+    let network = Arc::new(network);
+    for &port in &network.get_relay(egress).ports {
+        simulation.update_relay(network.get_receiver(port), network.clone(), None);
+    }
+    let result = simulation.finish_replay();
+    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&2_000));
+    assert_ne!(get_states(&result, 0, [2_900]), [FlowState::Down], "known issue V6");
 }

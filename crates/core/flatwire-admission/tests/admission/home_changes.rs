@@ -80,3 +80,21 @@ fn drained_homes_on_both_routes_add_a_route_between_the_active_homes() {
     let added = repair.map(|repair| repair.added).unwrap_or_default();
     assert_eq!(list_paths(&network, &added), [[1, 4, 2]], "known issue V7");
 }
+
+#[test]
+#[should_panic(expected = "known issue O2")]
+fn route_between_the_first_homes_returns_after_a_drain() {
+    let mut network = create_ring();
+    let mut grant =
+        admit_flow(&mut create_ledger(&network), &create_spec(0, 3, Protection::Full)).unwrap();
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[3].home_relays.push(RelayId(4));
+    apply_repair(&mut create_ledger(&network), &[], &mut grant).unwrap();
+    assert_eq!(grant.legs[0].routes.len(), 3);
+    for state in [AdminState::Draining, AdminState::Active] {
+        [0, 3].into_iter().for_each(|index| network.links[index].state = state);
+        apply_repair(&mut create_ledger(&network), &[], &mut grant);
+    }
+    let mut ends = grant.iter_routes().map(|route| (route.ingress.0, route.egress.0));
+    assert!(ends.any(|ends| ends == (0, 3)), "known issue O2");
+}
