@@ -6,14 +6,14 @@ wrote none of the product. It uses only `flatwire lab up`, the Python client, th
 console's metrics.
 
 ```sh
-cargo build --release && tests/promises/run.sh    # as root; --plans, --seed and --jobs are optional
-CLIENT_SOURCE=OLD_WHEEL tests/promises/run.sh --old-binary PATH    # the upgrade plans, which start on that release
+cargo build --release && tests/promises/run.sh    # as root; --plans and --seed are optional
+.ci/suites/upgrades.sh    # the upgrade plans; PREVIOUS_RELEASE names the commit on which they start
 ```
 
 ## Promises and checks
 
 *Safety* checks hold under any host stall, given 40 s to recover. `.ci/suites/promises.sh` runs them
-on the `short` and `setup-storm` plans. *Timing* checks need a host that runs every process within about 250 ms.
+on seven plans, and `upgrades.sh` on three. *Timing* checks need a host that runs every process within about 250 ms.
 
 | | Promise | `check_…` | Kind |
 |---|---|---|---|
@@ -38,7 +38,8 @@ on the `short` and `setup-storm` plans. *Timing* checks need a host that runs ev
 | P4 | A minority grants nothing, nor does a majority that needs an old or empty disk | `minority` | safety |
 | P4 | Admission continues with a majority | `admission_delay` | timing |
 | P4 | It resumes 150 ms after the leader's exit, and 1 s after its pause | `failover_delay` | timing |
-| P4 | A restore returns no repaired flow to a failed relay, if its ingress answers | `restored_routes` | timing |
+| P4 | A restore returns no repaired flow to a failed relay, unless a core stalled for 50 ms | `restored_routes` | safety |
+| P4 | Only trips keep a standby route for over 4 s; with any stalls, for over 15 s | `standby_expiry`; `standby_leak` | timing; safety |
 | P4 | Closed flows free their reservations | `reservation_leak` | safety |
 | P4 | The emptied grid admits as many flows as at first | `capacity_leak` | timing |
 | | Traffic, protection, admission and every planner recover; no process exits | `recovery` | safety |
@@ -79,7 +80,7 @@ every relay in turn.
 | `lost-fence` | The same, and every home restarts before the predecessor reads its fence |
 | `abandoned-close` | A paused home holds a close while a new client is granted that flow |
 | `setup-storm` | 32 more threads open and close flows until every log is cut; the leader then fails, also while a follower needs a snapshot |
-| `power-loss` | In that storm one, two or all planners, and two homes, lose what they have not synced to their ext4 images |
+| `power-loss`, `short-power-loss` | In that storm one, two or all planners, and two homes, lose what they have not synced to their ext4 images |
 | `full-links` | A relay and then the leader fail while idle flows take all capacity that becomes free |
 | `slower-network` | In a setup storm, four versions lengthen the planners' round trips, so each restarts Raft; the leader fails after three of them |
 | `frozen-routes` | With no planner, up to two relays and three links fail. All twelve flows must report exactly what trying each single failure on their listed routes gives |
@@ -96,6 +97,7 @@ every relay in turn.
 | `upgrade` | All nodes at once, with a forgotten relay and planner that `status` must name. Configurations must pass `check`, and event logs must keep every old row |
 | `upgrade-storm` | The same in a setup storm, with a snapshot and a cut log. Paused homes then make the old client repeat its closes |
 | `upgrade-restore` | New planners restore an old backup |
+| `downgrade` | An upgrade and a new version, and then the documented way back |
 
 ## Findings before 0.1.0
 

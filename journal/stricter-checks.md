@@ -42,13 +42,31 @@ The classifier has stall counts among its features, but corrects for hundreds of
 larger of two statistics per link. The sum of late cells alone is dominated by one long stall in a calm block (a test plants
 that), and ranks alone ignore how long stalls are. Without any late cell, one late slot in about 7 storm blocks is detected.
 
-## What CI does not run yet
+## Checks that had been weakened
 
-| Check | Runs |
+| Check | Now |
 |---|---|
-| `tests/promises/run.sh --safety-only --plans late-restore circuits clock-pauses power-loss`, about 2 minutes side by side | One at a time, the safety checks passed twice each, and four times for `clock-pauses` in its present form |
-| The upgrade plans, which need a build of the previous release | `upgrade` and `upgrade-restore` passed once from 0.5.0. `upgrade-storm` has not run with its restored input |
-| `.ci/suites/known-issues.sh --bugs 1.1 1.2 1.3 1.5 1.13 1.16` | Seven of seven rounds passed, but a stall can fail a set-up |
+| Plans in CI | Ten: restores, upgrades from 0.6.0 and the way back, circuits, clock pauses, power loss, and the two earlier ones. The upgrade plan found [Z1](bugs/Z1-stale-relay-links.md) at its first run |
+| Scripts of fixed bugs | CI runs those of `cases.toml` once each. One that fails while its cores stalled for 50 ms is printed as `STALLED`; any other failure fails CI |
+| Lab tests | A simulated run may have no violation. On real processes, a timing violation or a repeated open needs a stall of 10 ms within 0.5 s of the replay or the opens |
+| `.ci/check_report.py` | Needs a probe on every core, and a stall or run-queue wait of 1 ms, or 10 ms for a late outcome or a dropped flow. `report.json` now keeps each relay's longest wait |
+| `restored_routes` | Fails CI again, unless a core stalled for 50 ms in the 5 s before the restore or during it |
+| `standby_expiry` | An election restarts its timer, so CI enforces it with a limit of 15 s plus the stalled time (`standby_leak`) |
+| Short trips, rate rejections, each second's cells, capacity, local flows, deleted tests, relay speeds, the IEC 104 command, fuzzer seeds, tool versions | Restored in 0.6.0 |
 
-`.ci/check_report.py` and the lab tests still excuse timing-dependent violations without a stall. A rule that required one was withdrawn:
-on shared cores the lab probes only one core, and `report.json` omits the run-queue waits, so it could fail by chance.
+### What is still weak
+
+- CI prints the plans' timing checks, owed deliveries among them, but does not fail for them.
+- The lab's rules apply to a whole replay, not to each message. With a cluster on four cores of a busy host, 13 of 14 replays had a stall of 10 ms, and none had a violation.
+  A demo beside other tests will nearly always have its 1 ms.
+- Scripts that measure time, or need a virtual machine or a release before 0.6.0, are not in CI. Nor is `upgrade-storm`.
+
+### Attempts
+
+| Attempt | Outcome |
+|---|---|
+| Two clusters on four cores | Nine of ten plans failed, six of them `recovery`. One cluster takes 2.7 cores and more in a storm, so each gets eight |
+| No real-time priority for restarted relays | It avoided starvation by other relays, but tested no deployed configuration, and `cell_rate` still failed. Every relay of a plan is now restarted with that priority before the load begins |
+| One probe at normal priority | It counts the real-time relays' own work as stalls. A second probe above their priority now judges their cells |
+| A lab probe from the cluster's launch on | The launch itself delayed it by over 100 ms in 14 of 14 tests, which excused everything |
+| `cmp` to detect writeback during the copy of a disk image | Each power loss took 3 to 9 s. The image's modification time shows the same |
