@@ -168,6 +168,13 @@ fn catch_up_belongs_to_the_pause_that_caused_it() {
     let delay_later_cell =
         |index| if (700..703).contains(&index) { Some(703) } else { get_time_ms(index) };
     assert_eq!(audit_link(delay_later_cell, &[], &outages).get_verdict(), Verdict::Violated);
+    // A lateness of 3 ms takes at most 60 ms to catch up, not 150 ms.
+    let delay_catch_up = |index: u64| match index {
+        100..597 => None,
+        597..750 => Some((index + 3).min(750)),
+        _ => Some(index),
+    };
+    assert_eq!(audit_link(delay_catch_up, &[], &outages).get_verdict(), Verdict::Violated);
 }
 
 #[test]

@@ -10,6 +10,8 @@ const MAX_INJECTION_DELAY_NS: u64 = 100_000_000;
 const MAX_START_DELAY_NS: u64 = 5_000_000_000;
 /// Longest time in which a resumed sender catches up: 50 ms of slots on a line that is 95% full.
 const MAX_CATCH_UP_NS: u64 = 1_000_000_000;
+/// The time that a sender on such a line needs for each unit of lateness.
+const CATCH_UP_FACTOR: u64 = 20;
 /// Random loss before the capture point can remove this many consecutive slots.
 const MAX_LOST_SLOT_COUNT: u64 = 2;
 /// Limits the allowance for lost slots on a link with a long period.
@@ -111,8 +113,11 @@ fn find_catch_up_end_ns(segments: &[Segment<'_>], resume_ns: u64) -> u64 {
         let index = cells.partition_point(|cell| cell.time_ns < resume_ns);
         cells[index..].iter().zip(&residuals_ns[index..])
     });
+    let mut limit_ns = 0;
     let late_cells = later_cells.take_while(|(cell, residual_ns)| {
-        **residual_ns > MAX_SCHEDULE_ERROR_NS as f64 && cell.time_ns - resume_ns < MAX_CATCH_UP_NS
+        limit_ns =
+            (**residual_ns as u64).saturating_mul(CATCH_UP_FACTOR).clamp(limit_ns, MAX_CATCH_UP_NS);
+        **residual_ns > MAX_SCHEDULE_ERROR_NS as f64 && cell.time_ns - resume_ns < limit_ns
     });
     late_cells.last().map_or(resume_ns, |(cell, _)| cell.time_ns + 1)
 }
