@@ -47,7 +47,7 @@ that), and ranks alone ignore how long stalls are. Without any late cell, one la
 | Check | Now |
 |---|---|
 | Plans in CI | Ten: restores, upgrades from 0.6.0 and the way back, circuits, clock pauses, power loss, and the two earlier ones. The upgrade plan found [Z1](bugs/Z1-stale-relay-links.md) at its first run |
-| Scripts of fixed bugs | CI runs those of `cases.toml` once each. One that fails while its cores stalled for 50 ms is printed as `STALLED`; any other failure fails CI |
+| Scripts of fixed bugs | CI runs those of `cases.toml` once each. A stall of 50 ms excuses a failed set-up, and the verdict of the eight `timed_cases`; any other failure fails CI |
 | Lab tests | A simulated run may have no violation. On real processes, a timing violation or a repeated open needs a stall of 10 ms within 0.5 s of the replay or the opens |
 | `.ci/check_report.py` | Needs a probe on every core, and a stall or run-queue wait of 1 ms, or 10 ms for a late outcome or a dropped flow. `report.json` now keeps each relay's longest wait |
 | `restored_routes` | Fails CI again, unless a core stalled for 50 ms in the 5 s before the restore or during it |

@@ -78,15 +78,16 @@ def run_probed(run_once, cores):
     return *result, Stalls(events).find_longest_stall()
 
 
-def evaluate_regression(exit_code, output, stall_s):
+def evaluate_regression(exit_code, output, stall_s, is_timed):
     """Returns PASS, STALLED or ERROR for the only run of a fixed bug's case, and the relevant output.
 
-    The scripts assume that no link fails by itself, so a failure beside a long stall is no verdict.
+    A long stall excuses a failed set-up, and the verdict FAIL only if the case `is_timed`.
     """
     last_line = output.strip().rpartition("\n")[2]
     if exit_code == 0 and last_line.startswith("PASS"):
         return "PASS", last_line[:300]
-    verdict = "STALLED" if stall_s >= LONG_STALL_S else "ERROR"
+    is_excusable = exit_code == 2 or (is_timed and last_line.startswith("FAIL"))
+    verdict = "STALLED" if is_excusable and stall_s >= LONG_STALL_S else "ERROR"
     return verdict, f"{stall_s=:.3f}\n{output[-6000:]}"
 
 
@@ -111,7 +112,9 @@ def run_case(case, options, core_sets):
     start_s = time.monotonic()
     run_once = partial(run_script, command, environment)
     if case in options.regression_cases:
-        verdict, output = evaluate_regression(*run_probed(run_once, cores))
+        verdict, output = evaluate_regression(
+            *run_probed(run_once, cores), case in options.timed_cases
+        )
     else:
         verdict, output = evaluate_case(run_once)
     core_sets.put(cores)
@@ -149,6 +152,7 @@ def main():
         help="holds the harnesses, and the scripts that this directory lacks",
     )
     options = parser.parse_args()
+    options.timed_cases = manifest["timed_cases"]
     cases, options.regression_cases = (
         [case for bug in options.bugs for case in manifest[table].get(bug, [])]
         for table in ["bugs", "fixed_bugs"]

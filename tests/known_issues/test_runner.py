@@ -24,11 +24,21 @@ def test_verdict(results, expected):
     assert evaluate_case(iter(results).__next__)[0] == expected
 
 
-@pytest.mark.parametrize("result", [PASS, FAIL, (2, "SET-UP FAILED"), (0, "")])
-@pytest.mark.parametrize(("stall_s", "failure"), [(0.04, "ERROR"), (0.06, "STALLED")])
-def test_fixed_bug_must_pass_unless_its_cores_stalled(result, stall_s, failure):
-    verdict, _ = evaluate_regression(*result, stall_s)
-    assert verdict == ("PASS" if result == PASS else failure)
+@pytest.mark.parametrize(
+    ("result", "stall_s", "is_timed", "expected"),
+    [
+        (PASS, 0.06, True, "PASS"),
+        (FAIL, 0.04, True, "ERROR"),
+        (FAIL, 0.06, True, "STALLED"),
+        (FAIL, 0.06, False, "ERROR"),
+        ((2, "SET-UP FAILED"), 0.04, False, "ERROR"),
+        ((2, "SET-UP FAILED"), 0.06, False, "STALLED"),
+        ((1, "Traceback\nImportError"), 0.06, True, "ERROR"),
+        ((0, ""), 0.06, True, "ERROR"),
+    ],
+)
+def test_verdict_of_a_fixed_bug(result, stall_s, is_timed, expected):
+    assert evaluate_regression(*result, stall_s, is_timed)[0] == expected
 
 
 def test_readme_lists_each_bug():

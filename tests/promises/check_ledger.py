@@ -300,17 +300,16 @@ def check_restored_routes(events: list[Event]) -> Iterator[str]:
     for restore, ledger in product(
         select_events(events, "restore"), select_events(events, "ledger")
     ):
-        if (
-            restore["start"] < ledger["start"]
-            and ledger["time"] < restore["time"]
-            and stalls.find_longest_stall(
-                restore["start"] - HOLD_DOWN_TIME_S, ledger["time"]
-            )
-            < LONG_STALL_S
-        ):
+        if restore["start"] < ledger["start"] and ledger["time"] < restore["time"]:
+            start = restore["start"] - HOLD_DOWN_TIME_S
+            stall_s = stalls.find_longest_stall(start, ledger["time"])
             for flow in ledger["flows"]:
                 if restore["failed_relay"] in list_route_relays(flow):
-                    yield f"the list at {ledger['time']:.3f} has {format_flow_name(flow)} on {restore['failed_relay']}"
+                    line = f"the list at {ledger['time']:.3f} has {format_flow_name(flow)} on {restore['failed_relay']}"
+                    if stall_s < LONG_STALL_S:
+                        yield line
+                    else:
+                        print(f"excused by {stall_s=:.3f}: {line}")
 
 
 def check_reservation_leak(events: list[Event]) -> Iterator[str]:
