@@ -15,4 +15,8 @@ The shaper gets only the part that a negative round trip proves, so a false paus
 **Cost.** 24 bytes for each flow at its ingress.
 
 **Rejected.** Filling both buckets by the notice gives every flow a fresh burst after a false pause. Filling only the policer postpones nominal arrivals without limit.
-Taking the pause from the client's pings lets a client exceed its contract, so a pause that no link shows fills nothing.
+Taking the pause from the client's pings lets a client exceed its contract.
+
+**Still open.** A pause that no link has shown therefore fills nothing. `clock_pause_that_no_link_shows_rejects_no_message_within_the_rate` is the expected failure.
+
+**Rerun.** With seed 7103, `clock-pauses` had no such rejection in 24 pauses. It failed `check_cell_rate`, on a busy host with stalls of up to 0.26 s.

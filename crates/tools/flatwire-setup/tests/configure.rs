@@ -254,6 +254,21 @@ fn refused_version_leaves_no_trace_in_the_next_one() {
     assert!(!workspace.configure_network().unwrap().is_changed);
 }
 
+#[test]
+#[should_panic(expected = "known issue K20")]
+fn written_schedule_gives_no_slot_over_one_millisecond_of_its_line() {
+    let workspace = Workspace::create();
+    let row = "a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,1472,20000,16\n";
+    fs::write(workspace.directory.path().join("schedule.csv"), row).unwrap();
+    let signed = workspace.configure_network().unwrap().network;
+    let network = signed.get_network();
+    for direction in network.iter_directions() {
+        let slot_ns = flatwire_model::timing::HopTiming::new(network, direction).serialization_ns;
+        let is_single_cell = network.get_schedule(direction).cells_per_slot == 1;
+        assert!(is_single_cell || slot_ns <= flatwire_model::NS_PER_MS, "known issue K20");
+    }
+}
+
 const FLOW_COLUMNS: &str = "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing";
 
 impl Workspace {

@@ -167,37 +167,41 @@ fn later_message_exposes_the_pause_of_a_remote_receiver_for_all_that_wait() {
     assert_eq!(send_fresh_message(&mut harness), ["fresh"]);
 }
 
+fn count_rate_rejections(pause_ms: u64, is_reported: bool) -> usize {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.run_ms(1_000);
+    // Each burst finds the contract's bucket full.
+    for burst_index in 0..20 {
+        for _ in 0..4 {
+            harness.send(SENDER, "trip").unwrap();
+        }
+        harness.run_ms(5);
+        let is_paused = burst_index == 5 && pause_ms > 0;
+        if is_paused {
+            pause_relay_and_clock(&mut harness, 0, pause_ms);
+        }
+        harness.run_ms(45);
+        if is_paused && is_reported {
+            report_pause(&mut harness, 0, pause_ms);
+        }
+        harness.run_ms(5);
+    }
+    harness.run_until_outcomes();
+    harness.get_rejections(SENDER).iter().filter(|cause| **cause == Rejection::RateExceeded).count()
+}
+
 #[test]
 fn clock_pause_of_the_ingress_rejects_no_message_within_the_rate() {
-    let count_rate_rejections = |pause_ms: u64| {
-        let mut harness = Harness::start(build_single_homed_grant());
-        harness.run_ms(1_000);
-        // Each burst finds the contract's bucket full.
-        for burst_index in 0..20 {
-            for _ in 0..4 {
-                harness.send(SENDER, "trip").unwrap();
-            }
-            harness.run_ms(5);
-            let is_paused = burst_index == 5 && pause_ms > 0;
-            if is_paused {
-                pause_relay_and_clock(&mut harness, 0, pause_ms);
-            }
-            harness.run_ms(45);
-            if is_paused {
-                report_pause(&mut harness, 0, pause_ms);
-            }
-            harness.run_ms(5);
-        }
-        harness.run_until_outcomes();
-        harness
-            .get_rejections(SENDER)
-            .iter()
-            .filter(|cause| **cause == Rejection::RateExceeded)
-            .count()
-    };
     for pause_ms in [0, 4, 20, 30, 45] {
-        assert_eq!(count_rate_rejections(pause_ms), 0, "pause_ms = {pause_ms}");
+        assert_eq!(count_rate_rejections(pause_ms, true), 0, "pause_ms = {pause_ms}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue P1")]
+fn clock_pause_that_no_link_shows_rejects_no_message_within_the_rate() {
+    assert_eq!(count_rate_rejections(0, false), 0);
+    assert_eq!(count_rate_rejections(45, false), 0, "known issue P1");
 }
 
 #[test]
