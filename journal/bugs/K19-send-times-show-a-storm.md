@@ -7,7 +7,21 @@
 **Likely causes.** With short periods, the send calls leave no time for a guard that covers full cells. A pacer that shares its core waits for the storm's other work. The kernel
 times the cells within one call.
 
-**What was done.** The pacer's work no longer depends on the size of a client's burst ([3.2](3.2-client-bursts-shift-cells.md)). No other cause was removed, and the leak runs
-were not repeated, since they need an idle host.
+**Causes removed.** The pacer's work no longer depends on the size of a client's burst ([3.2](3.2-client-bursts-shift-cells.md)). With 250 µs periods, the guard was shorter than the fill of full cells at the
+usual speed. It now gets its share of the time that the lead had, so `send_times_after_stalls_are_the_same_for_empty_and_full_cells` uses full cells for every schedule. Such a relay's lead is shorter by as much.
 
-**Test.** `send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard` is an expected failure. It shows the first cause in virtual time.
+**Runs.** These were chosen in advance, on four cores of a busy host, with a development build. The relay has two links of 1,000 cells a second. Each run has 110 blocks, and a storm raises 100 messages a second to 2,000.
+The control carries that storm on the other two relays. The figures are the p-values of the classifier and of the late-cell test.
+
+| Relay's cores | With clients | Idle control |
+|---|---|---|
+| 4 | 0.10; 0.33 | 0.15; 0.045 |
+| 2 | 0.66; 0.039 | 0.65; 0.73 |
+| 1 | 0.26; 0.28 | 0.91; 0.37 |
+
+Four earlier runs of 120 blocks, before the change of the guard, had p ≥ 0.18. The published leaks took 1,500 blocks, so these runs do not show that they are gone. The full-rate run needs more cores.
+
+**Not built.** On two cores, the pacer's call that wakes the event loop [causes stalls](../pacer-stalls.md) in a storm. The waker thread would avoid it, but keeps the second core awake, which
+[made small hosts worse](../pacer-core.md) when the pacer's core did that. No run here could have shown a gain.
+
+**Test.** `send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard` is the expected failure. It now has a host at half its speed.

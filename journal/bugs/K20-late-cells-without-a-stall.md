@@ -13,4 +13,26 @@ start, whether or not it would use it.
 
 **Cost.** Two parked threads in each further relay of a host.
 
-**Still open.** The demo and the storms were not measured again on an idle host, so it is unknown how many late cells these causes explain.
+## The guard of large slots
+
+**Cause.** The guard never shrank for the 900 µs limit of the last call. In virtual time, eight links of 40 full-size cells every 4 ms were late without a stall.
+
+**Fix.** The guard leaves the time of the send calls. The test is `guard_of_large_slots_makes_no_cell_late`. Such a relay has less margin for a slow fill.
+
+## The probe
+
+It misses up to 997 µs of a stall, and the masking delay adds to a cell's lateness. Two relays with pinned pacers and 1 ms periods ran on four cores of a busy host. All runs:
+
+| Lab's probe | Length, s | Late cells | Without a matching stall | Largest error, ms |
+|---|---|---|---|---|
+| 997 µs | 30; 150; 60; 60 | 137; 1,037; 386; 314 | 0; 9; 1; 2 | 10; 15; 10; 10 |
+| 997 µs, beside a separate one of 331 µs | 150 | 301 | 4; **0 by the separate probe** | Not recorded |
+| 331 µs | 150; 60; 60 | 665; 253; 426 | 7; 5; 5 | **32; 36; 39** |
+
+The second row is the control: those four cells were the host's. I then gave the lab the faster probe, and reverted that. Each of its runs had silences of over 20 ms. In the run that I traced,
+every wake-up on all cores was about 1 ms late meanwhile, so I infer that the probe, which preempts the pacer, then took nearly all of the core.
+
+Five demos on four cores, where pacers are not pinned, exited 0. They missed no trip, and had a matching stall for every late cell.
+
+**Still open.** The demo and the storms were not measured again on 32 idle cores. If the slots of all links take over 1 ms to fill and send, the last are late; the expected failure is
+`no_cell_is_late_if_the_slots_of_all_links_take_over_one_millisecond`. The 400-relay plan needs about half of that time. Separate phases would fix it, but need a window for each phase and must not move a running link. That was not built.
