@@ -10,6 +10,8 @@ Two model testers found both forms independently, by reading the fixes.
 Cost: a quoted note of several lines is refused sooner if those lines contain delimiters. Both are cases in `flatwire-inventory/tests/table.rs`.
 
 That fix also refused a line break in a middle field of a wide table, since each line then has enough fields; the case `shared_risk_list_misread` showed it
-in 0.6.0. Stray marks in one column enclose a whole row's delimiters, and marks in different columns change the number of fields. A record is therefore read
-if it has the header's width, and no field of several lines is blank or has the delimiters of a row. `line_break_in_a_middle_field_of_a_wide_table_is_read`
-was the expected failure, and now passes. A field of several lines with as many delimiters as a row is still refused, with the cause.
+in 0.6.0. A record is now read if it has the header's width, and no field of several lines is blank or has a delimiter after its first line.
+`line_break_in_a_middle_field_of_a_wide_table_is_read` was the expected failure, and now passes. Other such fields are still refused, with the cause.
+
+Wrong guess (W4): that marks in different columns always change the number of fields. A model tester closed a circuit with rows that omit their last columns;
+that is now a case of `stray_quotation_marks_merge_no_rows_or_fields`.

@@ -3,6 +3,6 @@
 Found by a model tester on 0.6.0. A second takeover lost about six trips.
 
 - **Cause.** Its resignation ended after 2 s although no relay answered, so it returned with the later session.
-- **Fix.** A gateway that resigns without a relay waits like a standby that has lost its LAN.
-- **Test.** The tester's script, with TLS relays on the station LAN; `isolated_standby_waits_unless_it_resigned_for_a_dead_partner` covers the wait.
-- **Cost.** With a dead partner, it resumes up to 2 s after the cable returns.
+- **Fix.** A resignation lasts until a relay has answered.
+- **Test.** The tester's script, with TLS relays on the station LAN; `resignation_without_a_relay_ends_soon_after_one_answers` covers the wait.
+- **Cost.** With a dead partner, it resumes up to 360 ms after its relays return.

@@ -28,6 +28,8 @@ const FENCED_INTERVAL_COUNT: u32 = 1_500;
 const PARTNER_LOST_INTERVAL_COUNT: u32 = 50;
 /// The same after a resignation, which gives the partner time to learn of it from the relays.
 const RESIGNED_INTERVAL_COUNT: u32 = 100;
+/// Intervals within which a relay that has just connected reports the endpoint's receiver.
+const QUERY_INTERVAL_COUNT: u32 = 18;
 /// Intervals for which a partner claims to be active before a gateway without relays yields. That
 /// is longer than a partner claims it without having attached.
 const REPLACED_INTERVAL_COUNT: u32 = 75;
@@ -71,8 +73,6 @@ pub(crate) enum StandbyCause {
     Replaced,
     #[strum(to_string = "most of the LAN is down, and no heartbeat can tell the partner")]
     Resigned,
-    #[strum(to_string = "most of the LAN is down, and no relay answers")]
-    Disconnected,
 }
 
 /// What a standby knows after one heartbeat interval.
@@ -90,12 +90,14 @@ struct Observation {
     is_one_way: bool,
     /// Whether the services with a fault outweigh the others, or every GOOSE publisher is silent.
     has_lost_majority: bool,
-    /// See [`LanMonitor::may_be_isolated`].
+    /// Whether this gateway may have lost its LAN, but cannot tell.
     may_be_isolated: bool,
     /// Whether the partner goes first.
     defers: bool,
     /// Whether the relays serve a receiver of the endpoint, if they can tell.
     has_receiver: Option<bool>,
+    /// Whether a relay answers, once this gateway has begun to ask them.
+    has_relay: Option<bool>,
 }
 
 /// Why the absence of heartbeats does not show that the partner has failed.
@@ -105,6 +107,7 @@ enum Silence {
     PathFailure,
     /// This gateway's LAN was down, and its switch port may not forward yet.
     LanRecovery,
+    /// This gateway doubts its LAN, and leaves the role to the partner if that takes it.
     Resignation,
 }
 
@@ -124,7 +127,8 @@ impl TakeoverTimer {
             Some(Silence::Resignation) if has_receiver != Some(true) => self.silence,
             _ if is_isolated => Some(Silence::LanRecovery),
             Some(Silence::Resignation) => Some(Silence::PathFailure),
-            None if observation.is_one_way || may_be_isolated => Some(Silence::PathFailure),
+            None if observation.is_one_way => Some(Silence::PathFailure),
+            None if may_be_isolated => Some(Silence::Resignation),
             silence => silence,
         };
         let silence = self.silence.or(observation.is_unbound.then_some(Silence::PathFailure));
@@ -146,11 +150,21 @@ impl TakeoverTimer {
             Some(Silence::Resignation) if observation.has_lost_majority || may_be_isolated => {
                 RESIGNED_INTERVAL_COUNT
             }
+            Some(Silence::Resignation)
+                if observation.has_relay.is_some() && has_receiver.is_none() =>
+            {
+                QUERY_INTERVAL_COUNT
+            }
             Some(Silence::Resignation) => 1,
             Some(_) if has_receiver != Some(false) => FENCED_INTERVAL_COUNT,
             _ if observation.defers => 3 * TAKEOVER_INTERVAL_COUNT,
             _ => TAKEOVER_INTERVAL_COUNT,
         };
+        if silence == Some(Silence::Resignation) && observation.has_relay == Some(false) {
+            // A session that began now would displace the partner when the relays return.
+            self.inactive_count =
+                self.inactive_count.min(limit.saturating_sub(QUERY_INTERVAL_COUNT));
+        }
         self.inactive_count >= limit
     }
 }
@@ -217,7 +231,6 @@ impl Partner {
             // The partner has just shown that it runs. Its next heartbeat ends this silence.
             StandbyCause::Replaced => Some(Silence::PathFailure),
             StandbyCause::Resigned => Some(Silence::Resignation),
-            StandbyCause::Disconnected => Some(Silence::LanRecovery),
         };
         let (mut timer, mut serving_time) =
             (TakeoverTimer { silence, ..TakeoverTimer::default() }, Instant::now());
@@ -251,7 +264,8 @@ impl Partner {
                 is_one_way,
                 has_lost_majority: self.lan.has_lost_majority()
                     || self.lan.get_expired_frame_window().is_some(),
-                may_be_isolated: self.lan.may_be_isolated(),
+                may_be_isolated: self.lan.may_be_isolated() && !self.lan.is_isolated(),
+                has_relay: observer.as_ref().map(Client::is_responsive),
                 has_receiver: observer.as_ref().and_then(Client::has_receiver),
             };
             if timer.advance_interval(observation) {
@@ -290,11 +304,7 @@ impl Partner {
             if !has_lost_lan {
                 self.has_resigned = false;
             } else if self.is_partner_lost() && !std::mem::replace(&mut self.has_resigned, true) {
-                return if client.is_responsive() {
-                    StandbyCause::Resigned
-                } else {
-                    StandbyCause::Disconnected
-                };
+                return StandbyCause::Resigned;
             }
         }
     }
@@ -406,6 +416,35 @@ mod tests {
                 TakeoverTimer { silence: Some(Silence::Resignation), ..TakeoverTimer::default() };
             let observation = Observation { has_receiver, ..Observation::default() };
             assert_eq!(count_intervals(&mut timer, observation), expected);
+        }
+    }
+
+    #[test]
+    fn resignation_without_a_relay_ends_soon_after_one_answers() {
+        for (has_receiver, expected) in
+            [(None, Some(QUERY_INTERVAL_COUNT)), (Some(false), Some(1)), (Some(true), None)]
+        {
+            let mut timer =
+                TakeoverTimer { silence: Some(Silence::Resignation), ..TakeoverTimer::default() };
+            let outage =
+                Observation { is_isolated: true, has_relay: Some(false), ..Observation::default() };
+            assert_eq!(count_intervals(&mut timer, outage), None);
+            let recovery = Observation { has_relay: Some(true), has_receiver, ..outage };
+            assert_eq!(count_intervals(&mut timer, recovery), expected);
+        }
+    }
+
+    #[test]
+    fn standby_that_may_be_isolated_waits_only_for_a_known_receiver() {
+        for (has_receiver, expected) in [(None, Some(RESIGNED_INTERVAL_COUNT)), (Some(true), None)]
+        {
+            let observation = Observation {
+                may_be_isolated: true,
+                has_relay: Some(true),
+                has_receiver,
+                ..Observation::default()
+            };
+            assert_eq!(count_intervals(&mut TakeoverTimer::default(), observation), expected);
         }
     }
 

@@ -29,10 +29,11 @@ pub(crate) fn validate_quoting(
         })?;
     }
     let is_complete_row = |text: &&str| text.split(delimiter).count() >= min_field_count.max(2);
-    // Stray marks in one column enclose the delimiters of a whole row, and marks at the adjacent
-    // ends of two rows enclose only the line end.
+    // Stray marks enclose the first fields of the next row, or only the line end before a ditto mark.
     let may_join_rows = |field: &str| {
-        field.contains(LINE_ENDS) && (is_complete_row(&field) || field.trim().is_empty())
+        field
+            .split_once(LINE_ENDS)
+            .is_some_and(|(_, rest)| rest.contains(delimiter) || field.trim().is_empty())
     };
     if record.len() == column_count && !record.iter().any(may_join_rows) {
         return Ok(());

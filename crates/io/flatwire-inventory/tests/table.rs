@@ -63,6 +63,7 @@ fn stray_quotation_marks_merge_no_rows_or_fields() {
         ("a,latency_ms,note\nx,1,bay\ny,2,\"\nz,3,\"\n", "line 3: quotation marks join 2 lines"),
         ("a,latency_ms,note,owner\ny,2,\"\nz,3,\"\n", "line 2: quotation marks join 2 lines"),
         ("a,latency_ms,note,owner\ny,2,\"\nz,3,\",me\n", "line 2: quotation marks join 2 lines"),
+        ("a,b,latency_ms,note,c,d\ny,,2,\"p\nz,q\",3,r\n", "line 2: quotation marks join 2 lines"),
         ("a,latency_ms,note,owner\ny,2,\"\n\",3\n", "line 2: quotation marks join 2 lines"),
     ] {
         let error = parse_links(text).unwrap_err();
