@@ -15,3 +15,5 @@ in 0.6.0. A record is now read if it has the header's width, and no field of sev
 
 Wrong guess (W4): that marks in different columns always change the number of fields. A model tester closed a circuit with rows that omit their last columns;
 that is now a case of `stray_quotation_marks_merge_no_rows_or_fields`.
+One form of the tester's eleven still passes: the second mark ends the next row's first field, and that row omits exactly ten columns. Those bytes are also a
+well-formed row of full width with a remark of two lines, which must be read.
