@@ -286,6 +286,8 @@ async fn sole_planner_moves_by_a_restore_and_then_grows_to_three() {
     run_planner_command(&ring, "restore backup").await;
     ring.restart_planner();
     wait_for_ledger_version(&ring, 2).await;
+    restart_with_copies(&mut ring, 1, |file, copy| _ = fs::copy(file, copy).unwrap());
+    wait_for_ledger_version(&ring, 2).await;
 
     network.version = 3;
     for index in 1..3 {
@@ -300,6 +302,13 @@ async fn sole_planner_moves_by_a_restore_and_then_grows_to_three() {
     ring.planners[0] = None;
     traffic.check_history().await;
     assert_flow_opens(&ring, "later").await;
+
+    // A ledger from before the growth differs from the group's, and is replaced.
+    restart_with_copies(&mut ring, 1, |file, copy| fs::rename(copy, file).unwrap());
+    let directory = &ring.deployment.planners[0].config.node.state_directory;
+    retry_until_ok(async || fs::metadata(directory.join("ledger.redb.damaged"))).await;
+    wait_for_voters(&ring, &["planner", "p1", "p2"]).await;
+    assert_eq!(list_flow_names(&ring.connect_sender("scada").await).await, ["trip", "later"]);
 }
 
 #[tokio::test]

@@ -325,3 +325,14 @@ async fn publish_exits_1_if_its_relay_stops_after_the_commit() {
     ring.relays[3] = None;
     assert_eq!(process.0.wait().unwrap().code(), Some(1));
 }
+
+#[tokio::test]
+async fn a_link_is_drained_and_removed_under_traffic() {
+    let ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    publish_change(&ring, |network| add_link(network, [0, 2])).await;
+    for state in [AdminState::Draining, AdminState::Removed] {
+        publish_change(&ring, |network| network.links[0].state = state).await;
+    }
+    traffic.check_history().await;
+}
