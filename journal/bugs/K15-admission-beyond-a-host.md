@@ -21,7 +21,7 @@ beyond it, and the leader refuses such a version without `--force`. A repair may
 **Fix.** It also measures the median of five intervals of 300 ms beside its pacer, and prints the lower speed: 20 and 83 in the same two cases.
 
 **Tests.** `sustained_speed_shows_a_quota_that_spares_most_rounds`, and on real processes `relay_with_a_cpu_quota_delivers_what_its_speed_admits_and_refuses_the_rest`.
-The latter passes without the fix, and repeats a round that has a miss, since a host stall can cause one.
+The latter passes without the fix, and repeats a round only after a measured stall.
 
 **Cost.** `doctor` takes 1.5 s longer, and reads lower on a busy host.
 

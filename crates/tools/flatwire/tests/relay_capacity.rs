@@ -2,7 +2,8 @@
 
 mod ring;
 
-use std::time::Duration;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 use flatwire_client::{
     ConnectOptions, FlowClass, FlowOptions, FlowSender, OperationError, Outcome, Protection,
@@ -12,7 +13,7 @@ use flatwire_model::MAX_SPEED_PERCENT;
 use nix::sys::signal::Signal;
 use ring::certificates::Certificates;
 use ring::checks::wait_for_status;
-use ring::updates::publish_change;
+use ring::updates::{count_skipped_slots, publish_change};
 use ring::*;
 use tokio::time::sleep;
 
@@ -69,18 +70,28 @@ async fn relay_with_a_cpu_quota_delivers_what_its_speed_admits_and_refuses_the_r
     .await;
     assert!(relay == "r0" && flows.len() >= 10);
 
+    let client_stall_count = Cell::new(0);
     let enforce_quota = async {
         loop {
             for (signal, duration_ms) in [(Signal::SIGSTOP, 30), (Signal::SIGCONT, 20)] {
                 ring.relays[0].as_ref().unwrap().send_signal(signal);
+                let start = Instant::now();
                 sleep(Duration::from_millis(duration_ms)).await;
+                let has_stalled = start.elapsed() > Duration::from_millis(duration_ms + 50);
+                client_stall_count.update(|count| count + u64::from(has_stalled));
             }
         }
     };
-    // A host stall can fail any one round.
-    let send_rounds = retry_until_ok(async || match count_missed_messages(&flows).await {
-        0 => Ok(()),
-        missed_count => Err(missed_count),
+    let mut stall_count = 0;
+    let send_rounds = retry_until_ok(async || {
+        let missed_count = count_missed_messages(&flows).await;
+        let previous_count = stall_count;
+        stall_count = count_skipped_slots(&ring).await + client_stall_count.get();
+        assert!(
+            missed_count == 0 || stall_count > previous_count,
+            "{missed_count} missed with no stall"
+        );
+        if missed_count == 0 { Ok(()) } else { Err(missed_count) }
     });
     tokio::select! {
         () = enforce_quota => {}

@@ -1,7 +1,8 @@
 //! Crashes, partitions, and old or empty disks.
 
+use flatwire_control::ControlOutput;
 use flatwire_control::messages::OperationResult;
-use flatwire_model::{NodeId, PlannerId};
+use flatwire_model::{ControlDatagram, NodeId, PlannerId};
 use flatwire_planner::{PlannerError, Storage};
 
 use crate::disk::Disk;
@@ -271,4 +272,38 @@ async fn admission_resumes_after_a_host_restart_while_another_planner_is_down() 
     cluster.start_planner(survivors[1]);
     let result = cluster.run_operation(INGRESS, create_open("b")).await;
     assert_ne!(result, OperationResult::Pending, "known issue K18");
+}
+
+/// The snapshot holds the disk of a stopped planner, and the watermark in its relay's memory.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K28")]
+async fn snapshot_of_a_host_with_its_memory_does_not_erase_a_grant() {
+    let mut cluster = start_cluster(2).await;
+    cluster.advance_time(1_000).await;
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let exchange_watermark = |cluster: &mut Cluster, bytes| {
+        let (planner, now_ns) = (NodeId::Planner(followers[0]), cluster.get_now_ns());
+        let host = cluster.relays.get_mut(&cluster.network.get_host_relay(planner)).unwrap();
+        host.control
+            .handle_planner_datagram(now_ns, ControlDatagram::from_watermark(planner, bytes));
+        host.control.poll_output(now_ns)
+    };
+    let old_disk = cluster.disks[&followers[0]].copy_contents();
+    let Some(ControlOutput::PlannerDatagram(old_watermark)) =
+        exchange_watermark(&mut cluster, Vec::new())
+    else {
+        panic!("the relay has no watermark")
+    };
+    cluster.partitioned.insert(NodeId::Planner(followers[1]));
+    cluster.open_flow("a").await;
+    [leader, followers[0]].into_iter().for_each(|id| cluster.crash_planner(id));
+    cluster.disks.insert(followers[0], old_disk);
+    exchange_watermark(&mut cluster, old_watermark.payload);
+    cluster.start_planner(followers[0]);
+    cluster.advance_time(100).await;
+    cluster.partitioned.clear();
+    cluster.advance_time(5_000).await;
+    cluster.start_planner(leader);
+    cluster.advance_time(3_000).await;
+    assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");
 }

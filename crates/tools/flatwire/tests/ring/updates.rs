@@ -43,7 +43,7 @@ async fn run_with_file(ring: &Ring, relay: usize, arguments: &str, file: &Path) 
 }
 
 /// Sums the slots that the running relays have skipped, which they do only after a host stall.
-async fn count_skipped_slots(ring: &Ring) -> u64 {
+pub(crate) async fn count_skipped_slots(ring: &Ring) -> u64 {
     let mut slot_count = 0;
     for index in (0..ring.relays.len()).filter(|&index| ring.relays[index].is_some()) {
         if let Ok(status) = ring.create_management_client(index).get_status().await {
