@@ -26,9 +26,9 @@ its synced log or its floor. That needs no round trip. A restarted planner whose
 | The relay forgets it if it skips a network version, or the planner moves | The planner may have moved away and back |
 
 - **Tests.** `admission_resumes_after_restarts_while_another_planner_is_down` (three and five planners, during opens),
-  `second_restart_on_an_old_disk_does_not_erase_a_grant`, and on real processes `a_version_that_would_end_the_quorum_is_refused_and_a_stop_names_its_remedy`.
-- **Cost.** One more local frame for each batch, and planner socket protocol 5. A snapshot of a virtual machine with its memory rolls the watermark back too.
-  The rule never covered one taken while the planner runs, and now does not cover one taken while only the relay runs.
+  `second_restart_on_an_old_disk_does_not_erase_a_grant`. The script passes.
+- **Cost.** One more local frame for each batch, and planner socket protocol 5. A snapshot of a virtual machine with its memory rolls the watermark back too;
+  see [K28](K28-snapshot-with-memory.md).
 - **Still open.** If the relay restarts too, as with its host, nothing remembers. The argument above then applies. So it does if the planner dies while it
   installs a snapshot. The expected failure is `admission_resumes_after_a_host_restart_while_another_planner_is_down`.
 

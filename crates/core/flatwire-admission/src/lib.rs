@@ -42,7 +42,8 @@ pub use plan::{
 pub use repair::home_move::{SoleHome, find_home_move};
 pub use repair::{Repair, find_repair, find_unreserved_repair, has_idle_repair, needs_repair};
 pub use search::{
-    Placement, find_best_protection, find_placement, find_placement_from, refit_routes,
+    Placement, find_best_protection, find_placement, find_placement_from, find_restored_placement,
+    refit_routes,
 };
 pub use topology::{Outages, is_leased};
 pub use validation::{MAX_BURST_MESSAGES, MAX_MESSAGES_PER_SECOND, MAX_PATH_COUNT, validate_spec};

@@ -8,7 +8,9 @@ use flatwire_control::{ControlOutput, EdgeInput, RelayControl, ReplyHandle};
 use flatwire_crypto::PrivateKey;
 use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
 use flatwire_flow::api::ClientRequest;
-use flatwire_model::{AdminState, ControlDatagram, InboundRecord, Network, PortIndex, RelayId};
+use flatwire_model::{
+    AdminState, ControlDatagram, InboundRecord, NS_PER_MS, Network, PortIndex, RelayId,
+};
 use flatwire_proto::{
     ForwarderCommand, ForwarderEvent, LinkKeyExchange, LinkState, LinkStatistics, RouteSource,
 };
@@ -17,6 +19,10 @@ use crate::{LinkStatus, Query, QueryId, QueryReply, RelayOutput, RelayStatus};
 
 /// The edge's operation tokens count up from 0, and those of queries from here.
 const FIRST_QUERY_TOKEN: OperationToken = OperationToken(1 << 63);
+/// A resume from a snapshot sets the clock back by more than this, or advances it past the next limit.
+const MIN_RESUME_PAUSE_NS: u64 = 50 * NS_PER_MS;
+/// Exceeds the interval of the link statistics.
+const MAX_EVENT_GAP_NS: u64 = 2_000 * NS_PER_MS;
 
 /// One relay, apart from its `Forwarder`. After `new` and after each batch of inputs, drain
 /// `poll_output`, then read `poll_timeout`.
@@ -24,6 +30,7 @@ pub struct RelayCore {
     relay: RelayId,
     network: Arc<Network>,
     start_ns: u64,
+    last_event_ns: u64,
     edge: Edge,
     control: RelayControl,
     key_exchange: LinkKeyExchange,
@@ -48,6 +55,7 @@ impl RelayCore {
         Self {
             relay,
             start_ns: now_ns,
+            last_event_ns: now_ns,
             edge,
             control: RelayControl::new(now_ns, relay, network.clone(), private_key.clone(), seed),
             key_exchange: LinkKeyExchange::new(network.clone(), relay, private_key),
@@ -61,6 +69,9 @@ impl RelayCore {
 
     /// Processes an event of the relay's forwarder.
     pub fn handle_forwarder_event(&mut self, now_ns: u64, event: ForwarderEvent) {
+        if now_ns > std::mem::replace(&mut self.last_event_ns, now_ns) + MAX_EVENT_GAP_NS {
+            self.control.discard_watermarks();
+        }
         match event {
             ForwarderEvent::Record(InboundRecord::Guaranteed {
                 origin_ns,
@@ -70,7 +81,12 @@ impl RelayCore {
             ForwarderEvent::Record(InboundRecord::Control { port, priority, body }) => {
                 self.control.handle_record(now_ns, port, priority, &body)
             }
-            ForwarderEvent::ClockPause(pause) => self.edge.handle_clock_pause(pause),
+            ForwarderEvent::ClockPause(pause) => {
+                if pause.length_ns >= MIN_RESUME_PAUSE_NS {
+                    self.control.discard_watermarks();
+                }
+                self.edge.handle_clock_pause(pause)
+            }
             ForwarderEvent::KeyExchange(event) => self.key_exchange.handle_event(event),
             ForwarderEvent::LinkState { port, state } => {
                 self.links.entry(port).or_default().0 = state;

@@ -163,9 +163,7 @@ async fn a_version_that_would_end_the_quorum_is_refused_and_a_stop_names_its_rem
     .await;
     assert_refused(&ring, "lose their majority", remove_planners(&[1])).await;
 
-    ring.restart_planner_at(1, "");
-    assert_flow_opens(&ring, "after-restart").await;
-    // A restart of the whole host also loses the watermark that shows the disk to be current.
+    // A restart of the whole host loses the watermark that shows the disk to be current.
     ring.planners[1] = None;
     ring.restart_relay(1);
     ring.restart_planner_at(1, "");

@@ -124,6 +124,18 @@ pub(crate) fn search_placement(
     check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, None, |_, _| ()).ok()?).ok()
 }
 
+/// Finds routes for a flow that was admitted earlier. The limits on processing time and receipts
+/// apply only to new flows.
+pub fn find_restored_placement(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+) -> Option<Placement> {
+    validate_spec(ledger.network(), spec).ok()?;
+    let placement = search_legs(ledger, outages, spec, None, |_, _| ()).ok()?;
+    check_protection(ledger.network(), spec, &placement).ok().map(|()| placement)
+}
+
 fn check_edge_loads(
     ledger: &Ledger,
     spec: &FlowSpec,

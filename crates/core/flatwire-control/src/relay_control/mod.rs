@@ -92,7 +92,15 @@ impl RelayControl {
         self.router.handle_link_state(now_ns, port, is_in_service);
         if is_in_service {
             self.agent.transport.retry_handshakes(now_ns);
+        } else if self.router.is_isolated() {
+            self.discard_watermarks();
         }
+    }
+
+    /// Reports that this relay may have resumed from a snapshot of its memory, which would have rolled
+    /// its planners' watermarks back with their disks. A running planner sends its own again.
+    pub fn discard_watermarks(&mut self) {
+        self.watermarks.clear();
     }
 
     /// Delivers or forwards a datagram from a planner that this relay hosts.
@@ -105,8 +113,8 @@ impl RelayControl {
         } else if !datagram.is_watermark() {
             self.route_datagram(now_ns, datagram);
         } else if datagram.payload.is_empty() {
-            let watermark = self.watermarks.get(&datagram.source).cloned();
-            self.agent.outputs.extend(watermark.map(ControlOutput::PlannerDatagram));
+            let watermark = self.watermarks.get(&datagram.source).cloned().unwrap_or(datagram);
+            self.agent.outputs.push_back(ControlOutput::PlannerDatagram(watermark));
         } else {
             self.watermarks.insert(datagram.source, datagram);
         }

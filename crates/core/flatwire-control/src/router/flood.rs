@@ -79,6 +79,11 @@ impl Flood {
         }
     }
 
+    /// Returns whether no local link is in service.
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.adjacencies.is_empty()
+    }
+
     /// Notifies the neighbors of the new network version, and advertises any added ports.
     pub(crate) fn handle_network_change(&mut self) {
         self.adjacencies.values_mut().for_each(|adjacency| adjacency.is_sync_due = true);

@@ -69,6 +69,10 @@ impl Router {
         self.reset_routes();
     }
 
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.flood.is_isolated()
+    }
+
     pub(crate) fn handle_flood_packet(
         &mut self,
         port: PortIndex,

@@ -120,6 +120,9 @@ impl Poller {
 
     /// Waits until `start`, and until the relay's watermark shows that the disk of `local` is current.
     async fn wait_for_watermark(&self, local: &MemberReport, start: Instant) -> Round {
+        // The reports have crossed the relay's links, so after this delay it has noticed any resume.
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        self.rpc.watermark.discard_reply();
         tokio::time::sleep_until(start).await;
         loop {
             if let Some((ledger_id, clearance)) =

@@ -20,43 +20,50 @@ struct Position {
     clearance: Clearance<LeaderId, LogId>,
 }
 
-/// That of the previous process until this one has a clearance.
 #[derive(Clone, Default)]
-pub(crate) struct Watermark(Arc<Mutex<Option<Position>>>);
+pub(crate) struct Watermark {
+    /// `None` until this process has a clearance.
+    own: Arc<Mutex<Option<Position>>>,
+    /// The relay's latest answer, which describes the previous process.
+    reply: Arc<Mutex<Option<Position>>>,
+}
 
 impl Watermark {
     /// Takes the relay's answer to an empty watermark.
     pub(crate) fn handle_reply(&self, bytes: &[u8]) {
-        let mut position = self.0.lock();
-        *position = position.or_else(|| decode(bytes));
+        *self.reply.lock() = decode(bytes);
     }
 
-    /// Returns no bytes while the watermark is unknown.
+    pub(super) fn discard_reply(&self) {
+        *self.reply.lock() = None;
+    }
+
+    /// Returns no bytes until this process has a clearance.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        self.0.lock().as_ref().map(encode).unwrap_or_default()
+        self.own.lock().as_ref().map(encode).unwrap_or_default()
     }
 
     /// Must precede every message that depends on `vote`.
     pub(crate) fn raise_vote(&self, vote: LeaderId) {
-        if let Some(Position { clearance, .. }) = &mut *self.0.lock() {
+        if let Some(Position { clearance, .. }) = &mut *self.own.lock() {
             clearance.vote = clearance.vote.max(vote);
         }
     }
 
     /// Must precede the acknowledgement of `log_id`.
     pub(crate) fn raise_floor(&self, log_id: Option<LogId>) {
-        if let (Some(Position { clearance, .. }), Some(log_id)) = (&mut *self.0.lock(), log_id) {
+        if let (Some(Position { clearance, .. }), Some(log_id)) = (&mut *self.own.lock(), log_id) {
             clearance.floor = clearance.floor.max(log_id);
         }
     }
 
     pub(super) fn set_clearance(&self, ledger_id: LedgerId, clearance: Clearance<LeaderId, LogId>) {
-        *self.0.lock() = Some(Position { ledger_id, clearance });
+        *self.own.lock() = Some(Position { ledger_id, clearance });
     }
 
     /// Returns the watermark if the disk that `local` describes reaches it.
     pub(super) fn verify_disk(&self, local: &MemberReport) -> Option<Clearance<LeaderId, LogId>> {
-        let Position { ledger_id, clearance } = (*self.0.lock())?;
+        let Position { ledger_id, clearance } = (*self.reply.lock())?;
         (local.ledger_id == Some(ledger_id) && clearance.is_reached_by(&local.report))
             .then_some(clearance)
     }

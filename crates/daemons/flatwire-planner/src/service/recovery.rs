@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_admission::{Ledger, Outages, Purpose, find_placement};
+use flatwire_admission::{Ledger, Outages, Purpose, find_restored_placement};
 use flatwire_control::messages::EarlierFlows;
 use flatwire_model::{AdminState, DirectedLinkId, FlowId, Grant, Leg, RelayId, Route};
 
@@ -214,8 +214,8 @@ impl<'a> Plan<'a> {
     }
 
     fn try_placement(&mut self, record: &FlowRecord, outages: &Outages, version: u32) -> bool {
-        find_placement(&self.links, outages, &record.grant.spec)
-            .is_ok_and(|placement| self.try_legs(record, &placement.legs, version))
+        find_restored_placement(&self.links, outages, &record.grant.spec)
+            .is_some_and(|placement| self.try_legs(record, &placement.legs, version))
     }
 
     /// Finds routes for a flow whose latest ones do not fit, or else closes it.

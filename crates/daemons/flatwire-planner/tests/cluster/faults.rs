@@ -276,7 +276,6 @@ async fn admission_resumes_after_a_host_restart_while_another_planner_is_down() 
 
 /// The snapshot holds the disk of a stopped planner, and the watermark in its relay's memory.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K28")]
 async fn snapshot_of_a_host_with_its_memory_does_not_erase_a_grant() {
     let mut cluster = start_cluster(2).await;
     cluster.advance_time(1_000).await;
@@ -295,14 +294,43 @@ async fn snapshot_of_a_host_with_its_memory_does_not_erase_a_grant() {
         panic!("the relay has no watermark")
     };
     cluster.partitioned.insert(NodeId::Planner(followers[1]));
-    cluster.open_flow("a").await;
+    let flow = cluster.open_flow("a").await;
     [leader, followers[0]].into_iter().for_each(|id| cluster.crash_planner(id));
     cluster.disks.insert(followers[0], old_disk);
     exchange_watermark(&mut cluster, old_watermark.payload);
     cluster.start_planner(followers[0]);
     cluster.advance_time(100).await;
+    // The relay finds its links out of service only after the planner has read the watermark.
+    let host = cluster.network.planners[followers[0].to_index()].relay;
+    let (network, now_ns) = (cluster.network.clone(), cluster.get_now_ns());
+    for &direction in &network.get_relay(host).ports {
+        let control = &mut cluster.relays.get_mut(&host).unwrap().control;
+        control.handle_link_state(now_ns, network.get_port(direction), false);
+    }
+    cluster.report_links(host);
     cluster.partitioned.clear();
     cluster.advance_time(5_000).await;
+    cluster.start_planner(leader);
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K28")]
+async fn snapshot_of_a_running_planner_does_not_erase_a_grant() {
+    let mut cluster = start_cluster(2).await;
+    cluster.advance_time(1_000).await;
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let snapshot = cluster.planners.remove(&followers[0]).unwrap();
+    cluster.crash_planner(followers[0]);
+    cluster.start_planner(followers[0]);
+    cluster.advance_time(1_000).await;
+    cluster.partitioned.insert(NodeId::Planner(followers[1]));
+    cluster.open_flow("a").await;
+    cluster.crash_planner(leader);
+    cluster.planners.insert(followers[0], snapshot);
+    cluster.advance_time(100).await;
+    cluster.partitioned.clear();
+    cluster.advance_time(20_000).await;
     cluster.start_planner(leader);
     cluster.advance_time(3_000).await;
     assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use flatwire_admission::find_placement;
 use flatwire_control::identifiers::IdentifierDigest;
 use flatwire_control::messages::{LedgerVersion, RelayPosition};
 use flatwire_model::{
@@ -119,4 +120,24 @@ fn only_the_ends_of_a_flow_can_report_its_routes() {
     let (state, grants) = create_exchanged_grants();
     assert_eq!(plan_for_report(&state, RelayId(1), &grants).len(), 2);
     assert_eq!(plan_for_report(&state, RelayId(2), &grants), []);
+}
+
+#[test]
+fn displaced_flow_gets_routes_although_a_new_open_would_be_refused() {
+    let (original, grants) = create_exchanged_grants();
+    let (mut network, spec) = create_triangle();
+    network.relays[0].speed_percent = 1;
+    let mut state = LedgerState::new(Arc::new(network));
+    for (index, FlowRecord { grant, .. }) in original.iter_flows().enumerate() {
+        assert_eq!(
+            find_placement(state.get_links(), &Outages::default(), &spec).is_ok(),
+            index == 0
+        );
+        let commands = vec![Command::Book(grant.clone()), Command::Activate(grant.flow)];
+        state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+    }
+    assert_eq!(
+        plan_for_report(&state, INGRESS, &grants[..1]),
+        grants.each_ref().map(create_recovery)
+    );
 }
