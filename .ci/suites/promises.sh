@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs fault plans of tests/promises, the longest first. Only checks that hold under host stalls fail it.
+# Runs fault plans of tests/promises, in an order that keeps three clusters equally busy.
+# Only checks that hold under host stalls fail it.
 source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
@@ -9,7 +10,7 @@ prepare_suite() {
 
 run_suite() {
     tests/promises/run.sh --run --safety-only \
-        --plans short-power-loss setup-storm clock-pauses circuits repaired-restore late-restore short "$@"
+        --plans clock-pauses setup-storm short-power-loss late-restore circuits repaired-restore short "$@"
 }
 
 dispatch_suite "$@"

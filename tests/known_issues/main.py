@@ -21,8 +21,6 @@ from record import Record
 from stalls import LONG_STALL_S, Stalls, probe_cores
 
 CORES_PER_CASE = 4
-# Most cases mainly wait, so several share a set of cores.
-CASES_PER_CORE_SET = 3
 # A race need not show in every run. Its case passes only if all of these runs do.
 RUN_COUNT = 4
 TIMEOUT_S = 400
@@ -126,10 +124,10 @@ def run_case(case, options, core_sets):
     return verdict in ["XFAIL", "PASS", "STALLED"]
 
 
-def run_cases(cases, options, cases_per_core_set):
+def run_cases(cases, options):
     """Returns how many of `cases` had an unexpected result."""
     core_sets = queue.Queue()
-    for cores in split_cores(CORES_PER_CASE) * cases_per_core_set:
+    for cores in split_cores(CORES_PER_CASE):
         core_sets.put(cores[:CORES_PER_CASE])
     with ThreadPoolExecutor(core_sets.qsize()) as executor:
         return list(
@@ -157,14 +155,7 @@ def main():
         [case for bug in options.bugs for case in manifest[table].get(bug, [])]
         for table in ["bugs", "fixed_bugs"]
     )
-    exclusive_cases = [case for case in cases if case in manifest["exclusive_cases"]]
-    error_count = run_cases(exclusive_cases, options, 1)
-    error_count += run_cases(options.regression_cases, options, 1)
-    error_count += run_cases(
-        [case for case in cases if case not in exclusive_cases],
-        options,
-        CASES_PER_CORE_SET,
-    )
+    error_count = run_cases(cases + options.regression_cases, options)
     print(
         f"{len(cases)} cases of open bugs, {len(options.regression_cases)} of fixed bugs, {error_count} unexpected results"
     )
