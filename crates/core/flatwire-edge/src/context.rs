@@ -21,6 +21,9 @@ pub(crate) const RETENTION_NS: u64 = NS_PER_S;
 /// Most flows or timers of one kind that one call processes, so that a trip never waits for more.
 pub(crate) const MAX_STEP_ITEM_COUNT: usize = 64;
 
+/// How long new sender sessions wait for a restarted egress. Without a planner it never starts.
+const STARTING_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+
 /// An attached connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Client {
@@ -39,6 +42,8 @@ pub(crate) struct Context {
     pub down_links: Arc<[flatwire_model::LinkId]>,
     /// The relays that have restarted and cannot deliver yet, in increasing order.
     pub starting_relays: Arc<[RelayId]>,
+    /// Set for [`STARTING_TIMEOUT_NS`] after a relay has entered that list: the end of that time.
+    pub starting_timeout_ns: Option<u64>,
     /// For each of those, the replaced circuits that it has accepted from this relay.
     pub accepted_circuits: BTreeMap<RelayId, BTreeSet<FlowId>>,
     /// Cached; `None` after a change of `down_links` or `network`.
@@ -140,9 +145,10 @@ impl Context {
     }
 
     /// A relay that enters the list has lost its keys and receivers.
-    pub(crate) fn set_starting_relays(&mut self, relays: Arc<[RelayId]>) {
+    pub(crate) fn set_starting_relays(&mut self, now_ns: u64, relays: Arc<[RelayId]>) {
         for &peer in relays.iter() {
             if !self.is_starting(peer) {
+                self.starting_timeout_ns = Some(now_ns + STARTING_TIMEOUT_NS);
                 self.keys.invalidate_send_key(peer);
                 self.advertised_receivers.remove_egress(peer);
             }

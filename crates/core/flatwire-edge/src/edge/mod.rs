@@ -53,6 +53,7 @@ impl Edge {
             pause_totals: Default::default(),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
+            starting_timeout_ns: None,
             accepted_circuits: BTreeMap::new(),
             reachable_relays: None,
             advertised_receivers: Default::default(),
@@ -212,7 +213,7 @@ impl Edge {
     /// are out of service.
     pub fn handle_starting_relays(&mut self, now_ns: u64, relays: Arc<[RelayId]>) {
         self.egress.handle_starting_relays(&self.context, now_ns, &relays);
-        self.context.set_starting_relays(relays);
+        self.context.set_starting_relays(now_ns, relays);
         self.ingress.schedule_key_retry(now_ns);
         self.ingress.report_all_statuses(&mut self.context, now_ns);
     }
@@ -256,7 +257,8 @@ impl Edge {
     /// Runs a bounded number of the timers that are due. `poll_timeout` then reports the others.
     pub fn handle_timeout(&mut self, now_ns: u64) {
         self.next_step_ns = now_ns + STEP_INTERVAL_NS;
-        let has_expired = self.context.advertised_receivers.remove_expired(now_ns);
+        let has_expired = self.context.advertised_receivers.remove_expired(now_ns)
+            | self.context.starting_timeout_ns.take_if(|time_ns| *time_ns <= now_ns).is_some();
         if self.egress.send_due_advertisements(&mut self.context, now_ns) || has_expired {
             self.ingress.report_all_statuses(&mut self.context, now_ns);
         }
@@ -269,6 +271,7 @@ impl Edge {
     pub fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout());
         let timeouts = timeouts.chain(self.context.advertised_receivers.poll_timeout());
+        let timeouts = timeouts.chain(self.context.starting_timeout_ns);
         let timeouts = timeouts.chain(self.context.held_records.keys().next().copied());
         Some(timeouts.chain(self.operations.poll_timeout()).min()?.max(self.next_step_ns))
     }

@@ -343,7 +343,8 @@ impl IngressFlow {
             {
                 let is_up = context.is_route_up(grant.flow, route);
                 if is_local(route) {
-                    health.has_keys &= !(context.is_egress_starting(grant.flow, route)
+                    health.has_keys &= !(context.starting_timeout_ns.is_some()
+                        && context.is_egress_starting(grant.flow, route)
                         || is_up && lacks_key(route));
                     health.local_route_counts[leg_index] += u8::from(is_up && !lacks_key(route));
                 } else {

@@ -6,7 +6,7 @@ use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation};
 use flatwire_flow::Outcome::Confirmed;
 use flatwire_flow::api::Rejection;
-use flatwire_model::{FlowId, FlowState, Grant, NS_PER_S, Protection};
+use flatwire_model::{FlowId, FlowState, Grant, NS_PER_S, Protection, RelayId};
 
 use crate::harness::*;
 
@@ -116,4 +116,29 @@ fn close_waits_for_a_message_on_its_way_to_the_other_home() {
         harness.run_ms(2);
         assert!(matches!(harness.operations[..], [(1, Operation::Close { .. })]));
     }
+}
+
+/// Returns whether a sender opens a degraded flow within 200 ms, `delay_ms` after one of its
+/// egresses has restarted without a planner.
+fn opens_beside_starting_egress(delay_ms: u64) -> bool {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.broadcast_control(EdgeInput::StartingRelays([RelayId(2)].into()));
+    harness.run_ms(delay_ms);
+    let sender = harness.start_sender();
+    harness.run_ms(200);
+    let is_open = harness.send(sender, "trip").is_ok();
+    harness.run_ms(1_000);
+    assert_eq!(harness.get_states(sender), [FlowState::Degraded]);
+    is_open
+}
+
+#[test]
+fn new_sender_does_not_wait_for_an_egress_that_fails_to_start() {
+    assert!(opens_beside_starting_egress(2_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue T6")]
+fn new_sender_does_not_wait_for_an_egress_that_has_just_restarted() {
+    assert!(opens_beside_starting_egress(0), "known issue T6");
 }
