@@ -51,7 +51,7 @@ This is the third rejected design. Its loss of first trips is avoided: if a rout
 **Tests.** `route_that_returns_during_a_partition_duplicates_no_trip` and the three tests after it. One loses and delays control messages at random.
 
 **Cost.** One bit of the nonce, so a key is replaced after 2²⁹ fragments. Two pings and two requests for each subscription. An unconfirmed receiver is served by one home.
-With a library of 0.6.0, a new receiver's first messages wait for the homes' exchange. A gRPC sender that states a `rank` must echo `receivers`.
+With a library of 0.6.0, a new receiver [waits](Y2-earlier-receivers-are-unconfirmed.md) for the homes' exchange. A gRPC sender that states a `rank` must echo `receivers`.
 
 **Remaining.** A sender of release 0.5.0 names nobody, so each of its ingresses chooses, and two that see different receivers disagree. Refusing that choice would stop its trips
 whenever a receiver restarts while a home is down. `sender_without_a_rank_duplicates_no_trip_in_a_partition` is the expected failure.

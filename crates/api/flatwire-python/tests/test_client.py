@@ -92,17 +92,42 @@ def test_stale_message_is_not_delivered(sender, receiver):
     assert pending.wait_for_outcomes() in (["not_delivered"], ["unconfirmed"])
 
 
-def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver):
-    flow = open_trip_flow(sender, "cancelled-wait", deadline_ms=4000)
+class KnownIssueError(Exception):
+    """The expected failure of a test, as opposed to a failure of its set-up."""
+
+
+@pytest.mark.parametrize(
+    "method_name",
+    [
+        "wait_for_message",
+        pytest.param(
+            "receive",
+            marks=pytest.mark.xfail(
+                reason="known issue A8", raises=KnownIssueError, strict=True
+            ),
+        ),
+    ],
+)
+def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver, method_name):
+    flow = open_trip_flow(sender, f"cancelled-{method_name}", deadline_ms=4000)
+    results = []
 
     async def send_after_cancelled_wait():
-        waiter = asyncio.to_thread(receiver.wait_for_message, timeout_s=60)
-        with pytest.raises(asyncio.TimeoutError):
-            await asyncio.wait_for(waiter, 0.1)
+        loop, started = asyncio.get_running_loop(), asyncio.Event()
+
+        def run_thread():
+            loop.call_soon_threadsafe(started.set)
+            results.append(getattr(receiver, method_name)(timeout_s=60))
+
+        task = asyncio.create_task(asyncio.to_thread(run_thread))
+        await started.wait()
+        task.cancel()
         flow.send(b"OPEN")
 
     # This joins the thread, which returns when the message arrives.
     asyncio.run(send_after_cancelled_wait())
+    if results[0] is not None:
+        raise KnownIssueError
     assert receiver.receive(timeout_s=5).payload == b"OPEN"
 
 

@@ -90,7 +90,8 @@ pub enum ClientRequest {
     /// Answered with [`RelayEvent::Accepted`] or [`RelayEvent::Rejected`]. Idempotent.
     Send(Message),
     /// Starts or resumes the endpoint's receiver session, with the fencing rule of `Claim`.
-    Subscribe { rank: SessionRank },
+    /// Without `confirms_subscription`, the answer waits for the exchange between the homes.
+    Subscribe { rank: SessionRank, confirms_subscription: bool },
     /// The other home has answered a ping that followed this one's `Subscribed`, and has served no
     /// other session after `exclusive_ns`. It spares the receiver the wait for the homes' own exchange.
     ConfirmSubscription { exclusive_ns: u64 },

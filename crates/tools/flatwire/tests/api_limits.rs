@@ -157,7 +157,10 @@ async fn client_that_stops_reading_is_detached() {
     let mut client = RawClient::attach(&ring, 2, "meter").await;
     client
         .requests
-        .send_item(ClientRequest::Subscribe { rank: client.create_rank() }, Priority::Normal)
+        .send_item(
+            ClientRequest::Subscribe { rank: client.create_rank(), confirms_subscription: true },
+            Priority::Normal,
+        )
         .unwrap();
     let options = FlowOptions {
         class: FlowClass::Telemetry,
@@ -217,7 +220,8 @@ async fn admitted_burst_above_16_mib_does_not_detach_its_receiver() {
     const MIN_DELIVERY_COUNT: usize = 1_100;
     let ring = Ring::start().await;
     let mut client = RawClient::attach(&ring, 2, "meter").await;
-    let subscribe = ClientRequest::Subscribe { rank: client.create_rank() };
+    let subscribe =
+        ClientRequest::Subscribe { rank: client.create_rank(), confirms_subscription: true };
     client.requests.send_item(subscribe, Priority::Normal).unwrap();
     let options = FlowOptions {
         protection: Protection::None,

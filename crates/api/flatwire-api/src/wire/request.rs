@@ -36,9 +36,9 @@ impl From<ClientRequest> for proto::Request {
                 Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection })
             }
             ClientRequest::Send(message) => Kind::Send(message.into()),
-            ClientRequest::Subscribe { rank } => {
+            ClientRequest::Subscribe { rank, confirms_subscription } => {
                 let (session, started_ns, rank) = encode_rank(rank);
-                Kind::Subscribe(Subscribe { session, started_ns, rank })
+                Kind::Subscribe(Subscribe { session, started_ns, rank, confirms_subscription })
             }
             ClientRequest::Acknowledge(ranges) => {
                 Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges), ..Default::default() })
@@ -82,8 +82,11 @@ impl TryFrom<proto::Request> for ClientRequest {
                 Self::ReportRejection { flow, origin_ns, payload, rejection }
             }
             Kind::Send(message) => Self::Send(message.try_into()?),
-            Kind::Subscribe(Subscribe { session, started_ns, rank }) => {
-                Self::Subscribe { rank: decode_rank(session, started_ns, rank) }
+            Kind::Subscribe(Subscribe { session, started_ns, rank, confirms_subscription }) => {
+                Self::Subscribe {
+                    rank: decode_rank(session, started_ns, rank),
+                    confirms_subscription,
+                }
             }
             Kind::Acknowledge(Acknowledge { ranges, outcome_report: Some(report), .. })
                 if ranges.is_empty() =>

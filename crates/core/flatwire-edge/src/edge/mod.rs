@@ -386,8 +386,8 @@ impl Edge {
                     egress.handle_fragment(context, now_ns, arrival, &payload);
                 }
             }
-            ClientRequest::Subscribe { rank } => {
-                egress.handle_subscribe(context, now_ns, client, rank)
+            ClientRequest::Subscribe { rank, confirms_subscription } => {
+                egress.handle_subscribe(context, now_ns, client, rank, confirms_subscription)
             }
             ClientRequest::ConfirmSubscription { exclusive_ns } => {
                 egress.handle_confirmation(context, now_ns, client, exclusive_ns)

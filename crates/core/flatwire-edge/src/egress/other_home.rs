@@ -16,6 +16,8 @@ use crate::peer::{MAX_MESSAGE_SESSION_COUNT, OtherReceiver, PeerMessage, Receive
 /// How long a query waits for those of other endpoints.
 const QUERY_DELAY_NS: u64 = 5 * NS_PER_MS;
 const QUERY_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+/// Longest wait of `Subscribed` for the other home. By then the senders name this one.
+const ANSWER_TIMEOUT_NS: u64 = 400 * NS_PER_MS;
 /// A slower report of a rival is ignored, because its delay makes the rival look more recent.
 const MAX_ROUND_TRIP_NS: u64 = 1_000 * NS_PER_MS;
 
@@ -90,9 +92,13 @@ impl Egress {
                 self.confirm_session(context, now_ns, endpoint, now_ns);
                 continue;
             };
+            let session = subscription.rank.session;
+            if subscription.subscribed_ns + ANSWER_TIMEOUT_NS <= now_ns {
+                self.answer_subscription(context, now_ns, endpoint);
+            }
             self.home_checks.endpoints.insert(endpoint);
             if context.can_reach_relay(peer) {
-                queries.entry(peer).or_default().push((endpoint, subscription.rank.session));
+                queries.entry(peer).or_default().push((endpoint, session));
             } else if self.home_checks.notified_endpoints.insert(endpoint) {
                 // The other home may serve a rival until the senders know of this receiver.
                 self.finish_check(context, now_ns, endpoint, now_ns);
@@ -204,6 +210,7 @@ impl Egress {
         endpoint: EndpointId,
         exclusive_ns: u64,
     ) {
+        self.answer_subscription(context, now_ns, endpoint);
         let Some(subscription) = self.subscriptions.get_mut(&endpoint) else { return };
         let Some(connection) = subscription.connection else { return };
         if subscription.rank.generation > 0 {

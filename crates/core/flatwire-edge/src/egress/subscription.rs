@@ -30,6 +30,8 @@ pub(super) struct Subscription {
     pub confirmed_ns: Option<u64>,
     /// The time of the session's first subscription.
     pub subscribed_ns: u64,
+    /// Whether `connection` has got `Subscribed`, which precedes its flows and messages.
+    is_answered: bool,
     pub connection: Option<ConnectionId>,
     /// The latest connection of the session, which may have ended.
     latest_connection: ConnectionId,
@@ -72,6 +74,7 @@ impl Subscription {
     fn announce_flow(&self, context: &mut Context, destination: EndpointId, flow: &mut EgressFlow) {
         let announcement = (destination, self.generation);
         if let Some(connection) = self.connection
+            && self.is_answered
             && !flow.announcements.contains(&announcement)
         {
             flow.announcements.retain(|(endpoint, _)| *endpoint != destination);
@@ -96,6 +99,7 @@ impl Egress {
         now_ns: u64,
         client: Client,
         mut rank: SessionRank,
+        confirms_subscription: bool,
     ) {
         rank.started_ns = rank.started_ns.min(now_ns as i64);
         let mut has_rival = self.home_checks.has_later_rival(client.endpoint, rank);
@@ -130,6 +134,7 @@ impl Egress {
             exclusive_ns,
             confirmed_ns,
             subscribed_ns,
+            is_answered: false,
             connection: Some(client.connection),
             latest_connection: client.connection,
             disconnected_ns: now_ns,
@@ -139,15 +144,40 @@ impl Egress {
             generation: self.last_generation,
         };
         self.subscriptions.insert(client.endpoint, subscription);
-        if rank.generation > 0 {
-            let length_ns = self.flows.get_age_error_ns(client.endpoint);
-            context.send_event(client.connection, RelayEvent::AgeError { length_ns });
-        }
-        context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
         self.home_checks.schedule_check(now_ns, client.endpoint);
         self.advertisements.schedule_update(now_ns);
-        self.repeat_messages(context, now_ns, client.endpoint, |_| true);
-        let (destination, generation) = (client.endpoint, self.last_generation);
+        // Any other client would report ready while its messages are held.
+        if confirms_subscription || confirmed_ns.is_some() || subscribed_ns < now_ns {
+            self.answer_subscription(context, now_ns, client.endpoint);
+        }
+    }
+
+    /// Sends `Subscribed`, unless the receiver has it, and then its messages and flows.
+    pub(super) fn answer_subscription(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        destination: EndpointId,
+    ) {
+        let Some(subscription) = self.subscriptions.get_mut(&destination) else { return };
+        let Subscription {
+            connection: Some(connection),
+            is_answered: false,
+            rank,
+            exclusive_ns,
+            generation,
+            ..
+        } = *subscription
+        else {
+            return;
+        };
+        subscription.is_answered = true;
+        if rank.generation > 0 {
+            let length_ns = self.flows.get_age_error_ns(destination);
+            context.send_event(connection, RelayEvent::AgeError { length_ns });
+        }
+        context.send_event(connection, RelayEvent::Subscribed { exclusive_ns });
+        self.repeat_messages(context, now_ns, destination, |_| true);
         self.timers.set_timer(
             now_ns,
             Timer::AnnounceFlows { destination, generation, first_id: FlowId(0) },
@@ -183,6 +213,7 @@ impl Egress {
             subscription.confirmed_ns = Some(exclusive_ns);
             self.advertisements.schedule_update(now_ns);
             self.repeat_messages(context, now_ns, endpoint, |message| !message.was_forwarded);
+            self.answer_subscription(context, now_ns, endpoint);
         }
     }
 
@@ -195,7 +226,11 @@ impl Egress {
         destination: EndpointId,
         is_match: fn(&EgressMessage) -> bool,
     ) {
-        let Subscription { rank, generation, .. } = self.subscriptions[&destination];
+        let Subscription { rank, generation, is_answered: true, .. } =
+            self.subscriptions[&destination]
+        else {
+            return;
+        };
         let is_due = |message: &EgressMessage| {
             message.receiver_session == Some(rank.session) && is_match(message)
         };
@@ -352,7 +387,9 @@ impl Egress {
         let (destination, id, sequence) = key;
         let flow = self.flows.get_flow_mut(id)?;
         let subscription = self.subscriptions.get(&destination)?;
-        let connection = subscription.connection.filter(|_| !subscription.has_rival)?;
+        let connection = subscription
+            .connection
+            .filter(|_| subscription.is_answered && !subscription.has_rival)?;
         if subscription.rank.generation == 0
             && flow.is_copy_unsafe(context, now_ns, subscription.rank.started_ns, key)
         {

@@ -183,7 +183,7 @@ fn receiver_without_a_rank_gets_no_spare_copy_behind_a_gap() {
         confirms_pauses: false,
     };
     let rank = SessionRank { generation: 0, session: 1, started_ns: i64::MAX };
-    for request in [attach, ClientRequest::Subscribe { rank }] {
+    for request in [attach, ClientRequest::Subscribe { rank, confirms_subscription: false }] {
         harness.queue_input(2, 0, RelayInput::Request(flatwire_edge::ConnectionId(1), request));
     }
     harness.set_down_links(&[(1, 3)]);

@@ -204,6 +204,7 @@ fn new_receiver_gets_each_flow_described_once_before_any_message() {
     };
     let subscribe = |session| ClientRequest::Subscribe {
         rank: flatwire_flow::api::SessionRank { generation: 0, session, started_ns: i64::MAX },
+        confirms_subscription: true,
     };
     for request in [attach, subscribe(1), subscribe(2)] {
         harness.queue_input(2, 0, RelayInput::Request(ConnectionId(1), request));

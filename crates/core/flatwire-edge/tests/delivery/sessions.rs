@@ -532,3 +532,47 @@ fn sender_without_a_rank_duplicates_no_trip_in_a_partition() {
     assert_eq!(first_count.max(second_count), 10);
     assert_eq!(first_count + second_count, 10, "known issue K2");
 }
+
+/// Starts a receiver that sends no `ConfirmSubscription`, and waits until it reports ready.
+fn start_legacy_receiver(harness: &mut Harness) -> usize {
+    (harness.has_confirming_receivers, harness.has_wall_clock) = (false, true);
+    let receiver = harness.start_receiver();
+    while !harness.iter_events(receiver).any(|event| *event == EndpointEvent::Ready) {
+        harness.run_ms(1);
+    }
+    receiver
+}
+
+#[test]
+fn legacy_receiver_is_ready_only_once_its_messages_pass() {
+    for delay_ms in [Some(60), None] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.crash_client(RECEIVER);
+        harness.run_ms(1_000);
+        (harness.peer_delays_ms[2][3], harness.peer_delays_ms[3][2]) = (delay_ms, delay_ms);
+        let receiver = start_legacy_receiver(&mut harness);
+        send_trips(&mut harness, 30);
+        assert_eq!(harness.get_payloads(receiver).len(), 30, "{delay_ms:?}");
+    }
+}
+
+#[test]
+fn flow_to_a_legacy_receiver_that_starts_in_a_partition_is_degraded() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&PARTITION_LINKS);
+    start_legacy_receiver(&mut harness);
+    harness.run_ms(1_000);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Degraded]);
+}
+
+#[test]
+#[should_panic(expected = "known issue Y2")]
+fn legacy_receiver_that_starts_in_a_partition_keeps_both_routes() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&PARTITION_LINKS);
+    let receiver = start_legacy_receiver(&mut harness);
+    harness.run_ms(1_000);
+    send_trips(&mut harness, 1);
+    assert_eq!(harness.get_payloads(receiver).len(), 1);
+    assert_eq!(harness.records.len(), 2, "known issue Y2");
+}

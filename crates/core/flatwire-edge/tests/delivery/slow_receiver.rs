@@ -77,3 +77,12 @@ fn backlog_with_a_long_bound_delays_no_provisional_copy_past_its_expiry() {
         assert_eq!(taken_count, 1, "{classes:?}");
     }
 }
+
+#[test]
+fn overdue_message_precedes_the_backlog_of_a_higher_class_that_has_time() {
+    let mut harness = start_flows([(Alarm, 2_000), (Telemetry, BOUND_MS)]);
+    (0..100).for_each(|_| send_message(&mut harness, STORM_FLOW));
+    send_message(&mut harness, SPARSE_FLOW);
+    harness.run_ms(BOUND_MS - 5);
+    assert!(take_message(&mut harness));
+}

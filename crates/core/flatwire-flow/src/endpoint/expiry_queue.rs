@@ -2,7 +2,7 @@
 //!
 //! An item is due when three quarters of the time that it had left at its insertion have passed. The
 //! earliest due time goes first. The last quarter lets a long bound overtake a storm of short ones
-//! well before its expiry. An overdue item shows an overload, and the highest class then goes first.
+//! well before its expiry. Among overdue items, which show an overload, the highest class goes first.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,8 +69,8 @@ impl<T> ExpiryQueue<T> {
             let class_end = Key { due_ns: u64::MAX, insertion_index: u64::MAX, ..*key };
             self.items.range(class_end..).next().map(|(key, _)| *key)
         });
-        let earliest = class_fronts.min_by_key(|key| key.due_ns)?;
-        self.remove_item(if earliest.due_ns <= now_ns { highest } else { earliest })
+        let next = class_fronts.min_by_key(|key| (key.due_ns.max(now_ns), key.class))?;
+        self.remove_item(next)
     }
 
     pub(crate) fn pop_expired(&mut self, now_ns: u64) -> Option<T> {

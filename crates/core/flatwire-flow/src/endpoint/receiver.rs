@@ -103,7 +103,10 @@ impl Receiver {
 
     fn send_subscribe(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         let rank = self.rank.to_relay_rank(offset);
-        context.send_request(home_index, ClientRequest::Subscribe { rank });
+        context.send_request(
+            home_index,
+            ClientRequest::Subscribe { rank, confirms_subscription: true },
+        );
     }
 
     pub(crate) fn handle_other_home_checked(&mut self, home_index: usize, exclusive_ns: i64) {

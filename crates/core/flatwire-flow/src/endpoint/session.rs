@@ -254,12 +254,12 @@ impl Session {
             (Some(only), None) => only.local_health,
             (None, _) => FlowHealth::DOWN,
         };
-        // The routes to all but one receiver of a destination carry nothing.
+        // The routes to all but one receiver, or all but the named home, of a destination carry nothing.
         let has_rivals = self.list_receivers(context).array_windows().any(|[first, second]| {
             first.leg_index == second.leg_index
                 && second.is_live
                 && first.egress != second.egress
-                && first.session != second.session
+                && (first.session != second.session || first.egress != AdvertisedReceiver::ANY_HOME)
         });
         let degraded = FlowHealth { state: FlowState::Degraded, ..FlowHealth::DOWN };
         if has_rivals { health.combine_worst(degraded) } else { health }

@@ -103,6 +103,8 @@ pub(crate) struct Harness {
     pub has_wall_clock: bool,
     /// Whether senders state no rank and name no receiver, like those of release 0.5.0.
     pub has_unranked_senders: bool,
+    /// Whether receivers confirm their subscriptions, unlike those before release 0.7.0.
+    pub has_confirming_receivers: bool,
     pub rng: ChaCha8Rng,
     network: Arc<Network>,
     key_id: u8,
@@ -132,6 +134,7 @@ impl Harness {
             is_planner_silent: false,
             unrouted_events: Vec::new(),
             has_wall_clock: false,
+            has_confirming_receivers: true,
             has_unranked_senders: false,
             rng: ChaCha8Rng::seed_from_u64(seed),
             network: Arc::new(build_network()),

@@ -50,6 +50,14 @@ impl Harness {
             match output {
                 EndpointOutput::Request { home_index, mut request, priority } => {
                     match &mut request {
+                        ClientRequest::Subscribe { confirms_subscription, .. } => {
+                            *confirms_subscription = self.has_confirming_receivers
+                        }
+                        ClientRequest::ConfirmSubscription { .. }
+                            if !self.has_confirming_receivers =>
+                        {
+                            continue;
+                        }
                         _ if !self.has_unranked_senders => {}
                         ClientRequest::Claim { rank, .. } => rank.generation = 0,
                         ClientRequest::Send(message) => message.receivers = Box::default(),

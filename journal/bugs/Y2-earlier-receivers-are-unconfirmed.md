@@ -1,0 +1,7 @@
+# Y2: receivers of earlier releases lost trips
+
+- **Found by** a model tester, before release. It is a regression of [K2](K2-two-receivers.md).
+- **Cause.** They send no `ConfirmSubscription`, and reported ready while their homes still held their messages. One that started during a partition had one route, in state `protected`.
+- **Fix.** For such a client, `Subscribed` waits for the homes' exchange, for at most 400 ms. A flow whose sender names one of two homes that serve a receiver is `degraded`.
+- **Test.** `legacy_receiver_is_ready_only_once_its_messages_pass` and the next one. The single route remains, as the expected failure `legacy_receiver_that_starts_in_a_partition_keeps_both_routes`: two advertisements of one session may be outdated, and prove nothing.
+- **Cost.** The field `confirms_subscription`. Such a receiver starts one round trip between its homes later.
