@@ -36,9 +36,8 @@ impl LedgerState {
             if names.contains(&grant.name) {
                 continue;
             }
-            let verdict = next.check_policy(spec, names.len());
-            if let Err(refusal) = &verdict
-                && verdict != current.check_policy(spec, names.len())
+            if let Err(refusal) = next.check_policy(spec, names.len())
+                && current.check_policy(spec, names.len()).is_ok()
             {
                 let label = format_flow(next, grant);
                 if !is_forced {

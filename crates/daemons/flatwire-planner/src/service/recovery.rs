@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{Ledger, Outages, Purpose, find_restored_placement};
 use flatwire_control::messages::EarlierFlows;
-use flatwire_model::{AdminState, DirectedLinkId, FlowId, Grant, Leg, RelayId, Route};
+use flatwire_model::{
+    AdminState, DirectedLinkId, FlowId, FlowSpec, Grant, Leg, Protection, RelayId, Route,
+};
 
 use super::announcement::RelayReport;
 use crate::epoch;
@@ -213,8 +215,15 @@ impl<'a> Plan<'a> {
         self.try_legs(record, &grant.legs, reported_version.max(record.grant.version + 1))
     }
 
-    fn try_placement(&mut self, record: &FlowRecord, outages: &Outages, version: u32) -> bool {
-        find_restored_placement(&self.links, outages, &record.grant.spec)
+    fn try_placement(
+        &mut self,
+        record: &FlowRecord,
+        outages: &Outages,
+        protection: Protection,
+        version: u32,
+    ) -> bool {
+        let spec = FlowSpec { protection, ..record.grant.spec.clone() };
+        find_restored_placement(&self.links, outages, &spec)
             .is_some_and(|placement| self.try_legs(record, &placement.legs, version))
     }
 
@@ -228,10 +237,12 @@ impl<'a> Plan<'a> {
         let is_live =
             known.iter_routes().all(|route| outages.is_route_live(state.get_network(), route));
         let has_routes = is_live && self.try_legs(record, &known.legs, version)
-            || self.try_placement(record, outages, version)
+            || self.try_placement(record, outages, known.spec.protection, version)
             || self.try_legs(record, &known.legs, version)
             // An outage closes no flow. It ends, or a repair avoids it.
-            || self.try_placement(record, &Outages::default(), version);
+            || self.try_placement(record, &Outages::default(), known.spec.protection, version)
+            // Nor does a drain. A repair adds the second route once there is one.
+            || [outages, &Outages::default()].into_iter().any(|outages| self.try_placement(record, outages, Protection::None, version));
         if !has_routes {
             self.commands.push(Command::Close { flow: known.flow, close_id: None });
         }

@@ -408,3 +408,46 @@ async fn watermark_of_a_stopped_planner_outlasts_a_version_unless_its_relay_skip
         assert_eq!(status.is_trusted, skipped_count == 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_closes_no_flow_that_a_drain_leaves_one_route() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let (flow, backup) = create_outdated_backup(&mut cluster, &key, INGRESS).await;
+    let set_states = |state| {
+        move |network: &mut Network| {
+            [3, 4, 7].into_iter().for_each(|index| network.relays[index].state = state)
+        }
+    };
+    publish_change(&mut cluster, &key, set_states(AdminState::Draining)).await;
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(5_000).await;
+    cluster.assert_converged([flow]).await;
+    publish_change(&mut cluster, &key, set_states(AdminState::Active)).await;
+    assert_eq!(read_legs(&cluster, INGRESS, flow)[0].routes.len(), 2);
+}
+
+/// Restores a backup with three flows after they were closed, and `max_flows` was lowered to 1.
+async fn restore_past_max_flows(cluster: &mut Cluster, key: &SecretKey) {
+    cluster.run_operations(["a", "b", "c"].into_iter().map(create_open)).await;
+    let backup = create_backup(cluster);
+    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
+    publish_change(cluster, key, |network| network.policy.rules[0].max_flows = Some(1)).await;
+    restore_backup(cluster, key, &backup);
+    cluster.advance_time(5_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn raised_max_flows_closes_no_flow_although_it_is_still_exceeded() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    restore_past_max_flows(&mut cluster, &key).await;
+    publish_change(&mut cluster, &key, |network| network.policy.rules[0].max_flows = Some(2)).await;
+    assert_eq!(cluster.read_leader_records().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue I5")]
+async fn restore_reopens_no_flow_past_max_flows() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    restore_past_max_flows(&mut cluster, &key).await;
+    assert_eq!(cluster.read_leader_records().len(), 1, "known issue I5");
+}
