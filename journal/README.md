@@ -64,6 +64,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [setup-overload.md](setup-overload.md) | Setups beyond the planner's or a link's limit |
 | [leader-failover.md](leader-failover.md) | Replacing a failed leader before the election timeout |
 | [restoring-protection.md](restoring-protection.md) | Restoring protection after a relay crash |
+| [leads-of-circuits-and-repair.md](leads-of-circuits-and-repair.md) | Leads about circuits and repair, and their results |
 | [flow-state.md](flow-state.md) | One rule for a flow's reported state |
 | [planner-boot-rule.md](planner-boot-rule.md) | A planner with an old or empty disk |
 | [ledger-damage.md](ledger-damage.md) | Detecting a flipped bit in the ledger |

@@ -17,3 +17,7 @@ statements of its neighbors that are not silent. Without its origin, a revision 
 **Still open.** The statement has no proof, so it holds while its origin is connected; `revision_that_no_version_has_demotes_no_stored_route` shows that.
 A proof would have to fit in the link status and be checked in the pacer, by relays whose old disks may not know the signer. A connected relay
 can also fill any link with records of its own. This was not reproduced on real processes.
+
+**Failed attempt.** We let a relay count only a revision whose version it has verified. The expected failure then passes, but a current flow misses its bound in
+`released_route_delays_no_flow_although_all_its_relays_are_old`: its first record arrives 2 ms after the revision, and before any version could. That would trade a promise about
+old disks for one about a compromised relay, so it is undone. A signed revision in the link status was not built.

@@ -18,7 +18,11 @@ what `--full-failure-headroom` buys, at 1.7 to 2.1 times the cover. Neither was 
 site pair's busiest moment, so the links of a relay whose own peak comes at another time get almost no room. Such links now get twice their rate, up to one full cell a slot.
 The same storms then refused 10, of which 8 were on leased links. The cover inside sites grew by 60% to 94%, and that between sites fell by 1% to 5%.
 At 400 relays the former grew by 19% to 22%, and now exceeds its target on two of three grids. Planning each relay's own peak
-would remove the cause, but would also add all those peaks on the leased links; it was not built.
+would remove the cause, but would also add all those peaks on the leased links.
+
+**Third attempt, not landed.** With `select_peak_flows` grouping also by the home relays of both ends, `setups_of_one_relay_beyond_the_margin_of_its_links_outlast_a_relay_failure`
+refuses no setup. That changes every plan with setups, and there was no time to measure its cover or run the other tests. It is the next thing to try. Without it, the storm on 400 relays
+(seed 911) refused none of 8,000 setups for capacity.
 
 `drain` cannot raise schedules, since it has no inventory and so does not know which are fixed. Marking the relay's links `draining` makes `configure` move every circuit.
 

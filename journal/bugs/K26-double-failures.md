@@ -16,3 +16,6 @@ The first version of the second fix used a time window, and missed two trips bec
 **Still open.** On five generated grids of 40 relays (seeds 4010 to 4050), 3 of 280 trials still cost one trip each. In one, the copies' delay had grown to 35 ms on
 the remaining path. In two, the trip was sent up to 3 ms before its repair and never arrived; we did not find where its copy was dropped. A path without a reservation carries only what
 its padding holds, which `double_failure_costs_no_trip_on_a_remaining_path_of_slow_links` shows as an expected failure. The misses on small hosts need those hosts.
+
+The same 280 trials on 0.7.0 again cost trips in 3 (`FLATWIRE_SEED=4030 FLATWIRE_RUN_COUNT=7`; runs 4031 and 4035). Each had a crashed relay and a cut link, and the trips were sent
+163 to 292 ms after those. The link state is known by then, and the first path of a copy ignores it. Using it there was not tried.
