@@ -20,3 +20,4 @@ Taking the pause from the client's pings lets a client exceed its contract.
 **Still open.** A pause that no link has shown therefore fills nothing. `clock_pause_that_no_link_shows_rejects_no_message_within_the_rate` is the expected failure.
 
 **Rerun.** With seed 7103, `clock-pauses` had no such rejection in 24 pauses. It failed `check_cell_rate`, on a busy host with stalls of up to 0.26 s.
+Seed 7104 had none either. It failed `check_owed_delivery` for two messages, 3.6 s after a pause. Their receiver took only about 25 messages in that half second, on saturated cores, so I infer that it was starved.
