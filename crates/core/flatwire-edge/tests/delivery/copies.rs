@@ -264,3 +264,18 @@ fn booked_route_to_one_destination_withholds_no_receipt_for_a_copy_to_another() 
     assert_eq!(harness.get_payloads(RECEIVER + 1), ["trip"]);
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 2]);
 }
+
+/// Each route has one end at a home that the client there does not reach.
+#[test]
+#[should_panic(expected = "known issue H1")]
+fn first_message_on_crossed_routes_is_delivered() {
+    let mut grant = build_dual_homed_grant();
+    grant.spec.class = FlowClass::Control;
+    let mut harness = start_with_copies(grant);
+    harness.disconnect(SENDER, 1);
+    harness.disconnect(RECEIVER, 0);
+    harness.run_ms(3_000);
+    harness.send(SENDER, "command").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed], "known issue H1");
+}
