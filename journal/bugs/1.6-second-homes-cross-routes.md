@@ -24,3 +24,4 @@ an ingress whose egress discards messages sends spare copies to the other egress
 
 **Limit.** On crossed routes, clients that are each attached to one home lose the messages of about one bound, and then depend on spare copies. The plan
 still takes a crossed pair if no other keeps the bound.
+The expected failure is `first_message_on_crossed_routes_is_delivered`. Not tried yet: copies of every class from the start, while the sender reaches only one home.
