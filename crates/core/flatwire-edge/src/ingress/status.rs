@@ -10,6 +10,8 @@ use crate::context::{Context, MAX_STEP_ITEM_COUNT};
 
 /// The interval at which keys are requested again while one is missing.
 const KEY_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+/// For this long after its boot, a relay may count the links of a failed one as in service.
+const LINK_STATE_DELAY_NS: u64 = 3_000 * NS_PER_MS;
 
 /// An incremental pass over all flows.
 #[derive(Default)]
@@ -85,6 +87,9 @@ impl Ingress {
 
     pub(super) fn update_flow_state(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id) {
+            if now_ns < context.boot_ns + LINK_STATE_DELAY_NS {
+                flow.routes.iter_mut().for_each(|route| route.has_seen_other_home = false);
+            }
             flow.update_state(context);
             let key = (id, flow.grant.spec.source);
             self.report_status(context, now_ns, key);

@@ -301,6 +301,8 @@ fn receiver_that_never_met_its_failed_home_gets_the_first_trip_of_a_restarted_in
     harness.run_ms(1_000);
     harness.peer_delays_ms[2] = [None; RELAY_COUNT];
     (0..2).for_each(|relay| harness.restart_relay(relay));
+    // The flow is installed before the link state arrives.
+    harness.run_ms(20);
     harness.set_down_links(&down_links);
     harness.run_ms(100);
     send_trips(&mut harness, 1);
