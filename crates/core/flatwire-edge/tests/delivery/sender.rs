@@ -142,3 +142,18 @@ fn new_sender_does_not_wait_for_an_egress_that_fails_to_start() {
 fn new_sender_does_not_wait_for_an_egress_that_has_just_restarted() {
     assert!(opens_beside_starting_egress(0), "known issue T6");
 }
+
+#[test]
+fn sender_that_attached_before_its_second_home_was_added_requests_the_move_back() {
+    let mut grant = build_grant("source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
+    grant.spec.protection = Protection::None;
+    let (mut harness, mut network) = (Harness::start(grant.clone()), build_network());
+    network.endpoints[grant.spec.source.to_index()].home_relays.push(RelayId(1));
+    for relay in &mut harness.relays {
+        relay.edge.handle_network(harness.now_ns + relay.offset_ns, network.clone().into());
+    }
+    (grant.version, grant.legs[0].routes[0]) = (2, build_route(&[&[1, 2]]));
+    harness.broadcast_control(create_install(grant));
+    harness.run_ms(1_000);
+    assert!(matches!(harness.operations.last(), Some((0, Operation::MoveFlow { .. }))));
+}

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use flatwire_model::FlowHealth;
 use flatwire_model::{FlowClass, FlowId, FlowState, NS_PER_S, NS_PER_US};
 
-use super::home::Context;
+use super::home::{Context, Home};
 use super::outcome::{MessageKey, Outcomes};
 use super::rank::{FenceResponse, LocalRank};
 use super::session::{Phase, Session};
-use super::{EndpointEvent, OperationError, SESSION_MARGIN_NS};
+use super::{EndpointEvent, MAX_HOME_COUNT, OperationError, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId, SessionRank};
 use crate::clock::ClockOffset;
 use crate::prefetch_value;
@@ -298,6 +298,12 @@ impl Sender {
         status: Option<IngressStatus>,
     ) {
         let Some(session) = self.sessions.get_mut(&flow) else { return };
+        if let Some(IngressStatus::Accepting(health)) = &status
+            && health.remote_route_counts.iter().any(|&count| count > 0)
+        {
+            // A network version may have added the other home since the attachment.
+            context.homes.resize_with(MAX_HOME_COUNT, || Home::Unreachable);
+        }
         session.was_installed[home_index] |= matches!(status, Some(IngressStatus::Accepting(_)));
         (session.statuses[home_index], session.knows_claim[home_index]) = (status, true);
         self.update_session(context, now_ns, flow);
