@@ -5,3 +5,4 @@
 - **Fix.** In the first 3 s of a boot, only the present link state decides.
 - **Test.** `receiver_that_never_met_its_failed_home_gets_the_first_trip_of_a_restarted_ingress`, whose link state now follows the installation.
 - **Cost.** In that time, the failure of one home restricts messages to the other until its advertisement.
+- **Remaining.** Trips that precede both the link state and the advertisement. The tester's script lost 10 in one of three restarts, against losses in six of six before. `restarted_ingress_delivers_before_it_learns_of_the_failed_home` is the expected failure.

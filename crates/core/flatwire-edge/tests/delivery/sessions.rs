@@ -291,8 +291,8 @@ fn receiver_that_starts_at_both_homes_needs_no_exchange_between_them() {
     assert_eq!(harness.get_payloads(successor).len(), 10);
 }
 
-#[test]
-fn receiver_that_never_met_its_failed_home_gets_the_first_trip_of_a_restarted_ingress() {
+/// Restarts the ingresses of a receiver that never met its failed home, and returns whether it gets their first trip.
+fn delivers_after_ingress_restart(has_link_state: bool) -> bool {
     let down_links = [(0, 3), (1, 3), (2, 3), (3, 4)];
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.crash_relay(3);
@@ -303,10 +303,21 @@ fn receiver_that_never_met_its_failed_home_gets_the_first_trip_of_a_restarted_in
     (0..2).for_each(|relay| harness.restart_relay(relay));
     // The flow is installed before the link state arrives.
     harness.run_ms(20);
-    harness.set_down_links(&down_links);
+    harness.set_down_links(if has_link_state { &down_links } else { &[] });
     harness.run_ms(100);
     send_trips(&mut harness, 1);
-    assert_eq!(harness.get_payloads(successor).len(), 1);
+    harness.get_payloads(successor).len() == 1
+}
+
+#[test]
+fn receiver_that_never_met_its_failed_home_gets_the_first_trip_of_a_restarted_ingress() {
+    assert!(delivers_after_ingress_restart(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue Y4")]
+fn restarted_ingress_delivers_before_it_learns_of_the_failed_home() {
+    assert!(delivers_after_ingress_restart(false), "known issue Y4");
 }
 
 #[test]
