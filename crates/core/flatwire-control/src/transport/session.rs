@@ -25,6 +25,8 @@ pub(crate) struct Session {
     pub peer_boot_id: u64,
     /// When a later session took over.
     pub superseded_ns: Option<u64>,
+    /// Set once one of its static keys is replaced. `u64::MAX` until a time limit applies.
+    pub expiry_ns: Option<u64>,
     send_cipher: Cipher,
     receive_cipher: Cipher,
     message_send_key: SymmetricKey,
@@ -63,6 +65,7 @@ impl Session {
             remote_key_id: hello.key_id,
             peer_boot_id: u64::from_be_bytes(hello.boot_id),
             superseded_ns: None,
+            expiry_ns: None,
             send_cipher: Cipher::new(&keys.send.derive_key(CONTROL_KEY_LABEL)),
             receive_cipher: Cipher::new(&keys.receive.derive_key(CONTROL_KEY_LABEL)),
             message_send_key: keys.send.derive_key(MESSAGE_KEY_LABEL),

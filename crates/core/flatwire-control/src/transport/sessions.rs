@@ -54,8 +54,6 @@ pub(crate) struct Sessions {
     unsent_response: Option<(u8, Vec<u8>)>,
     response_limit: TokenBucket,
     next_key_id: u8,
-    /// The sessions made with a replaced static key, and the time at which they end.
-    expiring: Option<(u64, Vec<u8>)>,
 }
 
 fn build_prologue(initiator: NodeId, responder: NodeId) -> Vec<u8> {
@@ -79,7 +77,6 @@ impl Sessions {
             unsent_response: None,
             response_limit: TokenBucket::new(RESPONSE_BURST_COUNT, RESPONSE_INTERVAL_NS, 0),
             next_key_id: context.rng.random(),
-            expiring: None,
         }
     }
 
@@ -94,9 +91,18 @@ impl Sessions {
         }
     }
 
+    fn iter_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.established.iter().chain(self.unconfirmed.iter().map(|entry| &entry.session))
+    }
+
+    fn iter_sessions_mut(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.established
+            .iter_mut()
+            .chain(self.unconfirmed.iter_mut().map(|entry| &mut entry.session))
+    }
+
     fn find_session(&self, key_id: u8) -> Option<&Session> {
-        let unconfirmed = self.unconfirmed.iter().map(|entry| &entry.session);
-        self.established.iter().chain(unconfirmed).find(|session| session.local_key_id == key_id)
+        self.iter_sessions().find(|session| session.local_key_id == key_id)
     }
 
     fn allocate_key_id(&mut self) -> u8 {
@@ -262,10 +268,10 @@ impl Sessions {
         {
             self.established.remove(0).report_removal(self.peer, context);
         }
-        if let Some((expiry_ns, key_ids)) = &mut self.expiring
-            && !key_ids.contains(&session.local_key_id)
-        {
-            *expiry_ns = (*expiry_ns).min(now_ns + SUPERSEDED_KEY_LIFETIME_NS);
+        if session.expiry_ns.is_none() {
+            for expiry_ns in self.iter_sessions_mut().filter_map(|other| other.expiry_ns.as_mut()) {
+                *expiry_ns = (*expiry_ns).min(now_ns + SUPERSEDED_KEY_LIFETIME_NS);
+            }
         }
         session.report_selection(self.peer, context);
         self.established.push(session);
@@ -298,24 +304,21 @@ impl Sessions {
     /// Starts a handshake with the new static keys, after which the present sessions end. If
     /// `is_peer_key_replaced`, they also end without one.
     pub(crate) fn rotate_keys(&mut self, now_ns: u64, is_peer_key_replaced: bool) {
-        let key_ids = (0..=u8::MAX).filter(|&key_id| self.find_session(key_id).is_some()).collect();
-        let mut expiry_ns = self.expiring.take().map_or(u64::MAX, |(expiry_ns, _)| expiry_ns);
-        if is_peer_key_replaced {
-            expiry_ns = now_ns + REPLACED_KEY_LIFETIME_NS;
+        let limit_ns =
+            if is_peer_key_replaced { now_ns + REPLACED_KEY_LIFETIME_NS } else { u64::MAX };
+        for session in self.iter_sessions_mut() {
+            session.expiry_ns = Some(session.expiry_ns.unwrap_or(u64::MAX).min(limit_ns));
         }
-        self.expiring = Some((expiry_ns, key_ids));
         self.initiations = Vec::new();
         self.timer.request_initiation(now_ns);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let expiry_ns = self.expiring.as_ref().map(|&(expiry_ns, _)| expiry_ns);
+        let expiry_ns = self.iter_sessions().filter_map(|session| session.expiry_ns).min();
         crate::find_earliest([self.timer.get_due_ns(), expiry_ns.filter(|&ns| ns < u64::MAX)])
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
-        if let Some((_, key_ids)) = self.expiring.take_if(|(expiry_ns, _)| *expiry_ns <= now_ns) {
-            self.end_sessions(context, |session| key_ids.contains(&session.local_key_id));
-        }
+        self.end_sessions(context, |session| session.expiry_ns.is_some_and(|ns| ns <= now_ns));
     }
 }

@@ -185,3 +185,24 @@ fn end_of_the_last_session_invalidates_the_send_key() {
     let invalidation = KeyEvent::SendKeyInvalidated { peer: flatwire_model::RelayId(5) };
     assert!(grid.edge_inputs[0].contains(&EdgeInput::Key(invalidation)));
 }
+
+#[test]
+fn second_rotation_does_not_end_the_sending_session_at_the_deadline_of_the_first() {
+    let mut grid = create_connected_grid();
+    for (relay, duration_ms) in [(5, 4_990), (0, 4_000)] {
+        let removal = grid.edge_inputs[5].iter().rev().find_map(|input| match *input {
+            EdgeInput::Key(KeyEvent::SendKeySelected { key_id, .. }) => {
+                Some(KeyEvent::ReceiveKeyRemoved { peer: flatwire_model::RelayId(5), key_id })
+            }
+            _ => None,
+        });
+        let private_key = create_private_key(90 + relay);
+        grid.get_relay(relay).set_private_key(private_key.clone());
+        change_network(&mut grid, |network| {
+            network.relays[relay].public_key = private_key.to_public_key()
+        });
+        grid.run_for_ms(duration_ms);
+        // A message that was sealed just before this rotation may still be in flight.
+        assert!(!grid.edge_inputs[0].contains(&EdgeInput::Key(removal.unwrap())), "relay {relay}");
+    }
+}
