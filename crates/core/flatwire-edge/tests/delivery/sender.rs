@@ -157,3 +157,20 @@ fn sender_that_attached_before_its_second_home_was_added_requests_the_move_back(
     harness.run_ms(1_000);
     assert!(matches!(harness.operations.last(), Some((0, Operation::MoveFlow { .. }))));
 }
+
+#[test]
+fn fence_of_an_earlier_session_of_the_same_client_does_not_end_the_later_one() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.clients[SENDER].unread_home_index = Some(0);
+    harness.run_ms(1_500);
+    for _ in 0..2 {
+        harness.clients[SENDER].core.release_flow(0, FLOW);
+        attach_flow(&mut harness);
+        // Each call advances one tick, and the claim follows the reply to the attach.
+        (0..5).for_each(|_| harness.hold_requests(0, 300));
+        harness.run_ms(250);
+    }
+    harness.clients[SENDER].unread_home_index = None;
+    harness.run_ms(500);
+    harness.send(SENDER, "trip").unwrap();
+}

@@ -589,3 +589,18 @@ fn legacy_receiver_that_starts_in_a_partition_keeps_both_routes() {
     assert_eq!(harness.get_payloads(receiver).len(), 1);
     assert_eq!(harness.records.len(), 2, "known issue Y2");
 }
+
+#[test]
+#[should_panic(expected = "known issue Y6")]
+fn ranked_sender_that_names_nobody_reaches_a_receiver_that_never_met_its_failed_home() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_relay(3);
+    harness.set_down_links(&[(0, 3), (1, 3), (2, 3), (3, 4)]);
+    let successor = harness.start_receiver();
+    harness.run_ms(1_000);
+    send_trips(&mut harness, 1);
+    assert_eq!(harness.get_payloads(successor).len(), 1);
+    harness.has_naming_senders = false;
+    send_trips(&mut harness, 1);
+    assert_eq!(harness.get_payloads(successor).len(), 2, "known issue Y6");
+}

@@ -63,7 +63,8 @@ impl LocalRank {
         is_starting: bool,
     ) -> FenceResponse {
         let Some(rival) = rival else { return FenceResponse::Yield };
-        if self.rank.outranks(rival) {
+        // A fence in favor of this session answers an earlier one of the same client.
+        if rival.session == self.rank.session || self.rank.outranks(rival) {
             return FenceResponse::Ignore;
         }
         let (earliest_ns, latest_ns) = offset.to_relay_range(self.rank.started_ns).into_inner();

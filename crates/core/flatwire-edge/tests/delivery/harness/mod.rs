@@ -105,6 +105,8 @@ pub(crate) struct Harness {
     pub has_unranked_senders: bool,
     /// Whether receivers confirm their subscriptions, unlike those before release 0.7.0.
     pub has_confirming_receivers: bool,
+    /// Whether senders that have a rank name a receiver.
+    pub has_naming_senders: bool,
     pub rng: ChaCha8Rng,
     network: Arc<Network>,
     key_id: u8,
@@ -134,6 +136,7 @@ impl Harness {
             is_planner_silent: false,
             unrouted_events: Vec::new(),
             has_wall_clock: false,
+            has_naming_senders: true,
             has_confirming_receivers: true,
             has_unranked_senders: false,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -238,11 +241,21 @@ impl Harness {
 
     /// Makes `relay` read the requests that clients have just made after `delay_ms`.
     pub(crate) fn delay_requests(&mut self, relay: usize, delay_ms: u64) {
+        self.reschedule_requests(relay, |due_ns| due_ns + delay_ms * NS_PER_MS);
+    }
+
+    /// Makes `relay` read all waiting requests, in their order, `delay_ms` from now.
+    pub(crate) fn hold_requests(&mut self, relay: usize, delay_ms: u64) {
+        let due_ns = self.now_ns + delay_ms * NS_PER_MS;
+        self.reschedule_requests(relay, |_| due_ns);
+    }
+
+    fn reschedule_requests(&mut self, relay: usize, compute_due_ns: impl Fn(u64) -> u64) {
         self.pause_relay(relay, 1);
         self.run_tick();
         for (due_ns, input) in &mut self.relays[relay].inbox {
             if matches!(input, RelayInput::Request(..) | RelayInput::UrgentRequest(..)) {
-                *due_ns += delay_ms * NS_PER_MS;
+                *due_ns = compute_due_ns(*due_ns);
             }
         }
     }

@@ -50,6 +50,9 @@ impl Harness {
             match output {
                 EndpointOutput::Request { home_index, mut request, priority } => {
                     match &mut request {
+                        ClientRequest::Send(message) if !self.has_naming_senders => {
+                            message.receivers = Box::default()
+                        }
                         ClientRequest::Subscribe { confirms_subscription, .. } => {
                             *confirms_subscription = self.has_confirming_receivers
                         }
