@@ -1,21 +1,32 @@
 # K13 and K23: misses and refusals that were never traced
 
-**Open.** A model ran plans of `tests/promises` on 8e92739, on four cores that compilers and other clusters shared. That load, the plans' own pauses
-and recorder stalls of up to 1.6 s were the only stalls: none was injected separately. `five-failover`, `slower-network` and repeated relay starts were not run.
+**Open.** The original runs cannot be traced. A model reproduced most of K13's symptoms, but only by starving a cluster, and none of K23's.
+It ran the plans of `tests/promises` on four cores of a busy host, with seeds 7101 to 7107 and CI's seed 1.
 
-| Plan | Seeds | Violations |
+## Failures
+
+| Run | Violations | Cause |
 |---|---|---|
-| `late-restore` | 1, 7101 | `cell_rate` in both; `capacity_leak` with seed 1, not traced |
-| `circuits` | 1, 7101 | With 7101, one owed delivery 5.9 s after a transit relay's return. The nearest recorded stall was 0.5 s earlier; not traced |
-| `power-loss` | 1, 7101 | `cell_rate` in both |
-| `disks` | 7101 | `cell_rate`; `capacity_leak`, whose probe was refused because links were out of service |
-| `clock-pauses` | 1, 7101, 7102 | `recovery` and `cell_rate` with 1 and 7101; `standby_expiry` with 1; `rate_rejections` with 7102 |
-| `clock-pauses`, no real-time relay | 1, 7101, 7103, 7104 | Only `rate_rejections` |
-| `upgrade`, `upgrade-restore`, from 0.5.0 | 7102 | None |
-| Four clusters at once | 7101 | None of eight was ready in 60 s |
+| Ten plans on 0.6.0, two clusters at a time | Nine failed: `recovery`, `cell_rate`, `cell_counts`, `owed_delivery`, `capacity_leak`, `standby_expiry` | A cluster takes 2.7 cores. In the three runs examined, links were out of service as `HighLoss`. The others were not traced one by one |
+| `power-loss`, alone | `recovery`, `cell_rate` | The lab denies real-time priority, but a restarted relay takes it. Restarted relays skipped at most 36 slots on a link, and the others up to 16,744, most on the lines that are 93% full |
+| `clock-pauses`, `five-failover`, `slower-network`, `upgrade-storm` | `cell_rate` or `cell_counts`; in the first also [P1](P1-rate-rejection-after-clock-pause.md) | Relays without that priority. Since every relay has it, neither check has failed; `five-failover` and `slower-network` were not repeated |
+| `power-loss` and `five-planners`, with real-time relays | `owed_delivery`; in the second also `result_delay` | The relays starved the clients. For the first miss of each second, a core was stalled for at least 98% of the bound |
 
-**One probable cause.** The lab denies its relays real-time priority, but a relay that a plan restarts takes it, and starves the others on a small host.
-Their links are 93% full, so they cannot catch up: in one capture restarted relays sent 500 cells a second, and the others as few as 205, which is `HighLoss`.
-`clock-pauses` now restarts relays without that priority. The other plans still mix priorities.
+## Runs without a violation
 
-**K23.** No run reported a relay that hung at its start, or routes that were not disjoint.
+| Build | Plans |
+|---|---|
+| 0.6.0 | `late-restore`, `repaired-restore`, `circuits`, `restoration`, `transit`, `links`; `upgrade` and `upgrade-restore` from 0.5.0; with real-time relays `clock-pauses` and `short-power-loss` |
+| Candidates of 0.7.0 | `edge`, `planners`, `disks`, `fenced`, `one-home`, `lost-fence`, `first-messages`, `full-links`, `circuit-changes`, `rolling`, `retries`; `upgrade-storm` from 0.3.0 with its client, which is K11's input; CI's ten plans on eight cores each |
+
+Not run: `clients`, `circuit-disks`, `outdated-routes`, `short-stalls`, `double-failures`, `frozen-routes`, `weaker-network`, `replay`, `random`, `failover`,
+`lossy-links`, `backlog`, `realtime`, `alarms`, `long-pause`, `long-partition` and `five-disks`.
+
+## Injected stalls, on a candidate of 0.7.0
+
+| Attempt | Result |
+|---|---|
+| 40 stalls of 4 to 550 ms of a random relay or planner, under the plans' load and flows that send once | No violation |
+| 235 protected opens with no fault | All `protected`, on disjoint routes |
+| 169 more, with a stall of 4 to 120 ms every 0.3 s | None refused or `down`, all on disjoint routes. Three were `degraded` when the open returned, as in K9 |
+| 150 relay starts, half of them stalled for up to 200 ms at once | All answered within 1.9 s |
