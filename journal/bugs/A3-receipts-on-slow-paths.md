@@ -12,7 +12,14 @@
 
 **Cost.** On a congested or lossy path, an outcome can come up to 400 ms later.
 
-## Booking
+## Booking, which was undone
+
+Commit caaf543 has the attempt below. A model tester found that it was worse than the bug, so it was reverted before its release, and its test is an expected failure again:
+
+- **I7.** `configure` tested receipts but did not size slots for them, and refused 1,265 of 5,000 small circuits on idle 100 Mbit/s lines. After an upgrade, that grid admitted no new trip.
+- **I2.** Telemetry's receipts took the 10% that is reserved for trips, and the search tried no other route.
+
+Another attempt must size each direction for its receipts, and apply the reserve to them.
 
 **How it showed.** With 600 flows and 7.7 kB/s of cells on each reverse link, 6,411 of 7,200 delivered alarms still ended `unconfirmed`.
 

@@ -15,7 +15,6 @@ mod link;
 mod moves;
 mod plan;
 mod price;
-mod receipt_load;
 mod repair;
 mod reserve;
 mod search;

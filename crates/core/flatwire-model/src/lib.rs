@@ -4,7 +4,6 @@ pub mod budget;
 pub mod circuit;
 pub mod circuit_table;
 pub mod clock_pauses;
-pub mod control_cost;
 pub mod datagram;
 pub mod envelope;
 pub mod flow;

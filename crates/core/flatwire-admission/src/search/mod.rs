@@ -124,8 +124,8 @@ pub(crate) fn search_placement(
     check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, None, |_, _| ()).ok()?).ok()
 }
 
-/// Finds routes for a flow that was admitted earlier. The limits on processing time and receipts
-/// apply only to new flows.
+/// Finds routes for a flow that was admitted earlier. The limit on processing time
+/// applies only to new flows.
 pub fn find_restored_placement(
     ledger: &Ledger,
     outages: &Outages,
@@ -141,9 +141,7 @@ fn check_edge_loads(
     spec: &FlowSpec,
     placement: Placement,
 ) -> Result<Placement, Refusal> {
-    let routes = Vec::from_iter(placement.iter_routes());
-    ledger.check_edge_loads(spec, &routes, Purpose::Setup)?;
-    ledger.check_receipt_loads(spec, &routes)?;
+    ledger.check_edge_loads(spec, &Vec::from_iter(placement.iter_routes()), Purpose::Setup)?;
     Ok(placement)
 }
 
