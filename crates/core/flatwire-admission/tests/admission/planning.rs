@@ -385,6 +385,32 @@ fn second_homes_get_no_circuit_that_leaves_the_first_homes_without_a_route() {
 }
 
 #[test]
+#[should_panic(expected = "known issue I8")]
+fn unprotected_circuit_keeps_its_homes_when_a_transit_link_drains() {
+    let list_circuit_paths = |network: &Network| {
+        list_paths(network, network.circuits.iter_circuits().next().unwrap().iter_routes())
+    };
+    // A ring of 8. The latency of r7-r0 makes r0-r1-r2-r3-r4 the shorter route from r0 to r4.
+    let links = Vec::from_iter((0..7).map(|relay| (relay, relay + 1, 0)).chain([(7, 0, 500)]));
+    let mut forecast = create_flows(FlowClass::Trip, [0, 4], 1);
+    forecast[0].spec.protection = Protection::None;
+    let network = lease_all_links(create_network(&links));
+    let mut network =
+        choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap().network;
+    let list_paths_after_drain = |mut network: Network| {
+        network.links[1].state = AdminState::Draining;
+        list_circuit_paths(&replan(&network, &forecast).network)
+    };
+    let expected_paths = [[0, 7, 6, 5, 4]];
+    assert_eq!(list_paths_after_drain(network.clone()), expected_paths);
+    network.endpoints[0].home_relays.push(RelayId(7));
+    network.endpoints[4].home_relays.push(RelayId(5));
+    let network = replan(&network, &forecast).network;
+    assert_eq!(list_circuit_paths(&network), [[0, 1, 2, 3, 4]]);
+    assert_eq!(list_paths_after_drain(network), expected_paths, "known issue I8");
+}
+
+#[test]
 fn further_cells_of_a_slot_leave_a_full_line_within_one_millisecond() {
     for capacity_bps in [4_096_000, 10_000_000, 34_000_000] {
         let mut network = lease_all_links(create_network(&[(0, 1, 1_000)]));
