@@ -1,0 +1,7 @@
+# V5: a lost trip is not recorded if its sender exits before its only home returns (open)
+
+- **Found** as a limit of the fix of [V5](V5-trip-alerts-disagree-with-sender.md).
+- **How it shows.** A trip is lost in a crash of its source's only home. The sender gets `unconfirmed`, and exits before the home restarts. The event log has only the `gap` row, and `FlatwireTripFailed` does not fire.
+- **Cause.** The pending report exists only in the sender's memory.
+- **Fix.** None. The report needs durable storage, or a recipient other than the home.
+- **Test.** `lost_trip_is_reported_although_its_sender_exits_before_the_home_restarts` is the expected failure. It checks the reports of all clients, since its harness has no event log. A fix in the relay alone needs another test.
