@@ -1,6 +1,6 @@
 # K13 and K23: misses and refusals that were never traced
 
-**Open.** The original runs cannot be traced. A model reproduced most of K13's symptoms, but only by starving a cluster, and none of K23's.
+**Open.** The original runs cannot be traced. A model reproduced most of K13's symptoms by starving a cluster, saw one more untraced miss, and reproduced none of K23's.
 It ran the plans of `tests/promises` on four cores of a busy host, with seeds 7101 to 7107 and CI's seed 1.
 
 ## Failures
@@ -11,6 +11,7 @@ It ran the plans of `tests/promises` on four cores of a busy host, with seeds 71
 | `power-loss`, alone | `recovery`, `cell_rate` | The lab denies real-time priority, but a restarted relay takes it. Restarted relays skipped at most 36 slots on a link, and the others up to 16,744, most on the lines that are 93% full |
 | `clock-pauses`, `five-failover`, `slower-network`, `upgrade-storm` | `cell_rate` or `cell_counts`; in the first also [P1](P1-rate-rejection-after-clock-pause.md) | Relays without that priority. Since every relay has it, neither check has failed; `five-failover` and `slower-network` were not repeated |
 | `power-loss` and `five-planners`, with real-time relays | `owed_delivery`; in the second also `result_delay` | The relays starved the clients. For the first miss of each second, a core was stalled for at least 98% of the bound |
+| `abandoned-close`, on a candidate of 0.7.0 with seed 7105 | Six owed deliveries; the five printed ones were `not_delivered`, within 110 ms, with a bound of 400 ms | **Not traced:** the record was deleted by mistake. The run had a stall of 259 ms at an unknown time. Three more runs did not reproduce it |
 
 ## Runs without a violation
 
