@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation, OperationResult};
-use flatwire_edge::describe_grant;
+use flatwire_edge::{Edge, describe_grant};
 use flatwire_flow::api::{OperationReply, Rejection, RelayEvent, RequestId};
 use flatwire_flow::{EndpointCore, EndpointEvent, OperationError};
-use flatwire_model::{FlowId, Grant, NS_PER_MS, Refusal};
+use flatwire_model::{FlowId, Grant, NS_PER_MS, Refusal, RelayId};
 
 use crate::harness::*;
 
@@ -325,4 +325,34 @@ fn open_is_refused_if_a_home_crashes_before_the_answer() {
         assert!(harness.send(sender, "trip").is_ok());
         assert_eq!(harness.get_states(sender), [], "known issue K9");
     }
+}
+
+/// Returns whether home 0 grants a flow that was closed during its partition, while no planner
+/// answers. If `restarts_other_home` is set, home 1 restarts before the partition ends.
+fn is_closed_flow_granted(restarts_other_home: bool) -> bool {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_client(SENDER);
+    harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4)]);
+    harness.queue_input(1, 0, RelayInput::Control(REMOVAL));
+    harness.run_ms(1_000);
+    harness.is_planner_silent = true;
+    if restarts_other_home {
+        // `restart_relay` would also register the relay, which requires a planner.
+        harness.relays[1].edge = Edge::new(0, RelayId(1), build_network().into());
+    }
+    harness.set_down_links(&[]);
+    harness.run_ms(3_000);
+    let sender = harness.start_sender();
+    harness.run_ms(6_000);
+    harness
+        .iter_events(sender)
+        .any(|event| matches!(event, EndpointEvent::Opened { result: Ok(_), .. }))
+}
+
+#[test]
+#[should_panic(expected = "known issue TA2")]
+fn home_that_missed_a_close_grants_nothing_after_the_other_home_restarts() {
+    assert!(!is_closed_flow_granted(false), "the flow was granted without a restart of home 1");
+    let is_granted = is_closed_flow_granted(true);
+    assert!(!is_granted, "known issue TA2");
 }

@@ -1,7 +1,7 @@
 //! The time between a flow's commit and its installation at the egress.
 
 use flatwire_control::messages::{Operation, OperationResult, OperationToken};
-use flatwire_model::{FlowClass, FlowSpec, NodeId, Protection, Refusal, RelayId};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, NodeId, Protection, Refusal, RelayId};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -189,4 +189,19 @@ async fn new_leader_grants_no_inherited_flow_whose_egress_has_failed() {
     let refusal = Refusal::Installation { relay: "r5".into() };
     assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
     assert!(cluster.relays[&INGRESS].flows.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue TA1")]
+async fn open_does_not_conflict_with_a_concurrent_open_that_is_refused() {
+    let mut cluster = start_cluster(1).await;
+    let first_token = commit_without_egress(&mut cluster, INGRESS).await;
+    let spec = FlowSpec { destinations: vec![EndpointId(2)], ..create_spec(FlowClass::Trip) };
+    let second_token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec.clone()));
+    let refusal = Refusal::Installation { relay: "r5".into() };
+    assert_eq!(cluster.wait_for_result(first_token).await, OperationResult::Refused(refusal));
+    let second_result = cluster.wait_for_result(second_token).await;
+    // Control: `spec` is granted after the refusal of the first open.
+    expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
+    assert_ne!(second_result, OperationResult::Refused(Refusal::Conflict), "known issue TA1");
 }
