@@ -217,3 +217,22 @@ async fn age_includes_a_stall_inside_the_call_that_sends() {
     let age = Duration::from_nanos(deliveries.await.unwrap().last().unwrap().age_ns);
     assert!(age >= STALL, "age = {age:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue U12")]
+async fn aged_message_conforms_after_wait_for_capacity() {
+    let ring = Ring::start().await;
+    let sender = ring.connect_sender("scada").await;
+    let options = FlowOptions {
+        deadline: Duration::from_secs(4),
+        burst_messages: 1,
+        peak_messages_per_second: 5.0,
+        ..create_flow_options(&["breaker"])
+    };
+    let flow = open_flow(&sender, "trip", options).await;
+    flow.wait_for_capacity().await;
+    flow.send("first").unwrap();
+    flow.wait_for_capacity().await;
+    let result = flow.send_aged("second", Duration::from_millis(3_900));
+    assert_ne!(result.err(), Some(Rejection::RateExceeded), "known issue U12");
+}
