@@ -2,4 +2,4 @@
 
 - **Found by** a model tester. Trips were rejected for 0.9 s.
 - **Cause.** The 4 s for which a request keeps the circuit there end during the stall.
-- **No fix was tried.** It has no test, since the planners' harness cannot stall a process.
+- **No fix was tried.** Its expected-failure test is `unprotected_circuit_stays_at_the_sole_home_of_its_client_after_a_stall_of_all_planners` (flatwire-planner, `tests/cluster/circuits.rs`), with one planner. TA4 is the same bug.

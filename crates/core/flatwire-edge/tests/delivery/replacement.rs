@@ -217,3 +217,50 @@ fn sender_of_a_circuit_fences_that_of_its_predecessor_without_a_leader() {
     assert_eq!(harness.send(SENDER, "old"), Err(flatwire_flow::api::Rejection::Fenced));
     assert!(harness.clients[successor].core.get_flow_state(harness.grant.flow).is_some());
 }
+
+/// Replaces the receiver `replacement_count` times during a pause of relay 3, which then resumes
+/// under traffic. Route 0>2 works throughout.
+fn count_lost_trips_at_home_resume(replacement_count: usize) -> usize {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[0][2].delay_ms = 25;
+    harness.conditions[1][3].delay_ms = 25;
+    harness.run_ms(2_000);
+    harness.pause_relay(3, 10_000);
+    let mut receiver = harness.start_receiver();
+    // Relay 2's query about this session is queued at relay 3 before the links go down.
+    harness.run_ms(20);
+    harness.set_down_links(&[(0, 3), (1, 3), (2, 3), (3, 4)]);
+    harness.run_ms(1_200);
+    for _ in 1..replacement_count {
+        receiver = harness.start_receiver();
+        harness.run_ms(1_500);
+    }
+    assert!(harness.iter_events(receiver).any(|event| *event == EndpointEvent::Ready));
+    let trip_count = 50;
+    for trip_index in 0..trip_count {
+        if trip_index == 10 {
+            assert_eq!(harness.get_payloads(receiver).len(), 8);
+            // A new connection gives a precise clock offset, so the session's start precedes the query.
+            harness.reconnect(receiver, 1);
+            harness.relays[3].resume_ns = harness.now_ns;
+        } else if trip_index == 40 {
+            // Relay 3 has read the subscription while it had no path to relay 2.
+            harness.set_down_links(&[]);
+        }
+        harness.send(SENDER, "trip").unwrap();
+        harness.run_ms(10);
+    }
+    harness.run_until_outcomes();
+    trip_count - harness.get_payloads(receiver).len()
+}
+
+#[test]
+fn home_that_resumes_after_one_replacement_loses_no_trip() {
+    assert_eq!(count_lost_trips_at_home_resume(1), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue Y5")]
+fn home_that_resumes_after_two_replacements_loses_no_trip() {
+    assert_eq!(count_lost_trips_at_home_resume(2), 0, "known issue Y5");
+}

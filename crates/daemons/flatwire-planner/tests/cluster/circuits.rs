@@ -481,3 +481,29 @@ async fn unprotected_circuit_stays_at_the_sole_home_of_its_client_while_a_relay_
         assert_eq!(read_route(&cluster), (false, 3));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue Y7")]
+async fn unprotected_circuit_stays_at_the_sole_home_of_its_client_after_a_stall_of_all_planners() {
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    let (mut network, endpoint, home) = (create_network(1, 16), spec.source, RelayId(7));
+    network.endpoints[endpoint.to_index()].home_relays.push(home);
+    network.circuits.set_circuits(vec![create_circuit("a", spec, 7)]);
+    let flow = network.circuits.get_entries()[0].flow;
+    let mut cluster = Cluster::start(network, 1).await;
+    let read_ingress_and_version = |cluster: &Cluster| {
+        let grant = cluster.read_leader_records()[0].grant.clone();
+        (grant.legs[0].routes[0].ingress, grant.version)
+    };
+    let request = Operation::MoveFlow { flow, endpoint, home };
+    for _ in 0..3 {
+        cluster.run_operation(home, request.clone()).await;
+        cluster.advance_time(1_000).await;
+    }
+    assert_eq!(read_ingress_and_version(&cluster), (home, 2));
+    cluster.stall_planners(4_500).await;
+    // The leader runs its timers before it reads this request.
+    cluster.run_operation(home, request).await;
+    cluster.advance_time(1_000).await;
+    assert_eq!(read_ingress_and_version(&cluster), (home, 2), "known issue Y7");
+}

@@ -231,16 +231,26 @@ impl Cluster {
     pub(crate) async fn advance_time(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             tokio::time::sleep(Duration::from_millis(1)).await;
-            self.now_ms += 1;
-            self.forward_records();
-            self.drain_planners();
-            self.relays
-                .keys()
-                .copied()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|id| self.drain_relay(id));
+            self.run_tick();
         }
+    }
+
+    /// Runs only the relays for `duration_ms`, then advances the planners' clock in one step.
+    pub(crate) async fn stall_planners(&mut self, duration_ms: u64) {
+        (0..duration_ms).for_each(|_| self.run_tick());
+        tokio::time::advance(Duration::from_millis(duration_ms)).await;
+    }
+
+    fn run_tick(&mut self) {
+        self.now_ms += 1;
+        self.forward_records();
+        self.drain_planners();
+        self.relays
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|id| self.drain_relay(id));
     }
 
     fn forward_records(&mut self) {
