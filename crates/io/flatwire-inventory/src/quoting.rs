@@ -29,11 +29,15 @@ pub(crate) fn validate_quoting(
         })?;
     }
     let is_complete_row = |text: &&str| text.split(delimiter).count() >= min_field_count.max(2);
-    // Stray marks enclose the first fields of the next row, or only the line end before a ditto mark.
+    // Stray marks enclose a whole row, the first fields of the next row, or the empty or last
+    // fields before a ditto mark that starts the next row.
     let may_join_rows = |field: &str| {
-        field
-            .split_once(LINE_ENDS)
-            .is_some_and(|(_, rest)| rest.contains(delimiter) || field.trim().is_empty())
+        field.split_once(LINE_ENDS).is_some_and(|(first_line, rest)| {
+            let may_end_row = first_line.contains(delimiter) || first_line.trim().is_empty();
+            is_complete_row(&field)
+                || rest.contains(delimiter)
+                || (may_end_row && rest.trim().is_empty())
+        })
     };
     if record.len() == column_count && !record.iter().any(may_join_rows) {
         return Ok(());

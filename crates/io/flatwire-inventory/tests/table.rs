@@ -108,3 +108,29 @@ fn line_break_in_a_middle_field_of_a_wide_table_is_read() {
         assert_eq!(groups.unwrap(), [expected]);
     }
 }
+
+#[test]
+fn no_pair_of_stray_marks_removes_a_row() {
+    // Only the name and the rate are required, so a row has three to six fields.
+    let fields = ["remark", "name", "1", "note", "owner", "bay"];
+    let create_rows = |template: &str, min_field_count: usize| {
+        let mut rows = Vec::new();
+        for field_count in min_field_count..=fields.len() {
+            for index in 0..field_count {
+                let mut row = fields.map(String::from);
+                row[index] = template.replace('*', fields[index]);
+                rows.push(row[..field_count].join(","));
+            }
+        }
+        rows
+    };
+    for (opening, closing, min_field_count) in [("\"", "\"", 3), ("\"*", "*\"", 6)] {
+        for first_row in create_rows(opening, min_field_count) {
+            for second_row in create_rows(closing, min_field_count) {
+                let text = format!("x,a,rate,b,c,d\n{first_row}\n{second_row}\n");
+                let result = parse_table("links.csv".as_ref(), &text, &["a", "rate"], |_| Ok(()));
+                assert!(result.is_err(), "{text:?} was read as {result:?}");
+            }
+        }
+    }
+}
