@@ -86,3 +86,36 @@ fn overdue_message_precedes_the_backlog_of_a_higher_class_that_has_time() {
     harness.run_ms(BOUND_MS - 5);
     assert!(take_message(&mut harness));
 }
+
+#[test]
+fn overdue_storm_fails_no_message_in_a_burst_of_a_higher_class() {
+    for (storm_bound_ms, burst_count) in [(1_000, 50), (1_000, 85), (100, 85)] {
+        let mut harness = start_flows([(Telemetry, storm_bound_ms), (Alarm, 2_000)]);
+        let mut taken_count = 0;
+        for step_index in 0..500 {
+            send_message(&mut harness, STORM_FLOW);
+            if step_index == 250 {
+                (0..burst_count).for_each(|_| send_message(&mut harness, SPARSE_FLOW));
+            }
+            harness.run_ms(10);
+            taken_count += usize::from(step_index % 2 == 0 && take_message(&mut harness));
+        }
+        assert_eq!(taken_count, burst_count, "storm_bound_ms = {storm_bound_ms}");
+    }
+}
+
+#[test]
+fn backlog_of_a_higher_class_leaves_its_spare_time_to_a_short_bound() {
+    let mut harness = start_flows([(Alarm, 2_000), (Telemetry, 100)]);
+    (0..200).for_each(|_| send_message(&mut harness, STORM_FLOW));
+    let mut taken_count = 0;
+    for step_index in 0..500 {
+        if step_index < 400 && step_index % 5 == 0 {
+            send_message(&mut harness, SPARSE_FLOW);
+        }
+        harness.run_ms(3);
+        let is_stalled = (50..77).contains(&step_index);
+        taken_count += usize::from(!is_stalled && take_message(&mut harness));
+    }
+    assert_eq!(taken_count, 80);
+}

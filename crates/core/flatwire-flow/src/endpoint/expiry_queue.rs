@@ -3,6 +3,9 @@
 //! An item is due when three quarters of the time that it had left at its insertion have passed. The
 //! earliest due time goes first. The last quarter lets a long bound overtake a storm of short ones
 //! well before its expiry. Among overdue items, which show an overload, the highest class goes first.
+//!
+//! A backlog cannot wait until it is due. A class therefore precedes the lower ones whenever the
+//! application takes its items too slowly to finish them by the due time of the first.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +22,23 @@ struct Key {
     insertion_index: u64,
 }
 
+/// The queued items of one class.
+#[derive(Debug, Default)]
+struct Backlog {
+    item_count: u64,
+    /// When the application last took one of them or, before that, first took another item instead.
+    waiting_since_ns: Option<u64>,
+}
+
+impl Backlog {
+    /// Returns whether the items would pass `due_ns` if they waited once more, and each wait were as
+    /// long as the current one.
+    fn is_behind(&self, now_ns: u64, due_ns: u64) -> bool {
+        let wait_ns = now_ns.saturating_sub(self.waiting_since_ns.unwrap_or(now_ns));
+        wait_ns.saturating_mul(self.item_count + 1) >= due_ns.saturating_sub(now_ns)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct ExpiryQueue<T> {
     /// Each item with its stream and expiry.
@@ -26,13 +46,14 @@ pub(super) struct ExpiryQueue<T> {
     expiries: BTreeSet<(u64, Key)>,
     /// For each stream that has items, the latest key and their number.
     streams: FxHashMap<u64, (Key, usize)>,
+    backlogs: BTreeMap<FlowClass, Backlog>,
     insertion_count: u64,
 }
 
 impl<T> Default for ExpiryQueue<T> {
     fn default() -> Self {
-        let (items, expiries, streams) = Default::default();
-        Self { items, expiries, streams, insertion_count: 0 }
+        let (items, expiries, streams, backlogs) = Default::default();
+        Self { items, expiries, streams, backlogs, insertion_count: 0 }
     }
 }
 
@@ -51,6 +72,7 @@ impl<T> ExpiryQueue<T> {
         let (latest, item_count) = self.streams.entry(stream).or_insert((key, 0));
         *latest = Key { class: latest.class, due_ns: due_ns.max(latest.due_ns), ..key };
         *item_count += 1;
+        self.backlogs.entry(latest.class).or_default().item_count += 1;
         self.items.insert(*latest, (stream, expiry_ns, item));
         self.expiries.insert((expiry_ns, *latest));
     }
@@ -69,7 +91,16 @@ impl<T> ExpiryQueue<T> {
             let class_end = Key { due_ns: u64::MAX, insertion_index: u64::MAX, ..*key };
             self.items.range(class_end..).next().map(|(key, _)| *key)
         });
-        let next = class_fronts.min_by_key(|key| (key.due_ns.max(now_ns), key.class))?;
+        let earliest = class_fronts.clone().min_by_key(|key| key.due_ns)?;
+        let next = class_fronts
+            .take_while(|key| key.class < earliest.class)
+            .find(|key| self.backlogs[&key.class].is_behind(now_ns, key.due_ns))
+            .unwrap_or(earliest);
+        for (class, backlog) in &mut self.backlogs {
+            if *class == next.class || backlog.waiting_since_ns.is_none() {
+                backlog.waiting_since_ns = Some(now_ns);
+            }
+        }
         self.remove_item(next)
     }
 
@@ -90,6 +121,11 @@ impl<T> ExpiryQueue<T> {
             if entry.get().1 == 0 {
                 entry.remove();
             }
+        }
+        let backlog = self.backlogs.get_mut(&key.class).expect("each item is in a backlog");
+        backlog.item_count -= 1;
+        if backlog.item_count == 0 {
+            self.backlogs.remove(&key.class);
         }
         Some(item)
     }
