@@ -6,6 +6,7 @@ use std::str::FromStr;
 use flatwire_client::{ConnectOptions, FlowOptions, RelayAddress};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
 use crate::blocking::{convert_duration, run_future};
@@ -102,7 +103,20 @@ impl Client {
     }
 
     #[pyo3(signature = (timeout_s=None))]
-    fn receive(&self, python: Python<'_>, timeout_s: Option<f64>) -> PyResult<Message> {
+    fn receive<'py>(
+        client: &Bound<'py, Self>,
+        timeout_s: Option<f64>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        static RECEIVE_MESSAGE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        timeout_s.map(|seconds| convert_duration("timeout_s", seconds)).transpose()?;
+        RECEIVE_MESSAGE
+            .import(client.py(), "flatwire._executor", "receive_message")?
+            .call1((client, timeout_s))
+    }
+
+    /// `receive` without regard to the cancellation of an asyncio task.
+    #[pyo3(name = "_take_message", signature = (timeout_s))]
+    fn take_message(&self, python: Python<'_>, timeout_s: Option<f64>) -> PyResult<Message> {
         let delivery = run_future(python, timeout_s, self.0.receive())?;
         delivery.map(Message::from).ok_or_else(|| {
             FlatwireError::new_err("the client is closed, was created without receive=True, or was fenced by a later receiver")

@@ -92,22 +92,7 @@ def test_stale_message_is_not_delivered(sender, receiver):
     assert pending.wait_for_outcomes() in (["not_delivered"], ["unconfirmed"])
 
 
-class KnownIssueError(Exception):
-    """The expected failure of a test, as opposed to a failure of its set-up."""
-
-
-@pytest.mark.parametrize(
-    "method_name",
-    [
-        "wait_for_message",
-        pytest.param(
-            "receive",
-            marks=pytest.mark.xfail(
-                reason="known issue A8", raises=KnownIssueError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("method_name", ["wait_for_message", "receive"])
 def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver, method_name):
     flow = open_trip_flow(sender, f"cancelled-{method_name}", deadline_ms=4000)
     results = []
@@ -126,9 +111,59 @@ def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver, method_na
 
     # This joins the thread, which returns when the message arrives.
     asyncio.run(send_after_cancelled_wait())
-    if results[0] is not None:
-        raise KnownIssueError
+    assert not any(results)
     assert receiver.receive(timeout_s=5).payload == b"OPEN"
+
+
+@pytest.mark.parametrize("is_sent_first", [False, True])
+@pytest.mark.parametrize("uses_own_executor", [False, True])
+def test_cancellation_in_any_loop_iteration_loses_no_message(
+    sender, receiver, is_sent_first, uses_own_executor
+):
+    name = f"iteration-{is_sent_first}-{uses_own_executor}"
+    flow = open_trip_flow(sender, name, deadline_ms=4000)
+    assert_delivery(flow, receiver, b"first")
+
+    async def receive_in_thread():
+        if not uses_own_executor:
+            return await asyncio.to_thread(receiver.receive, timeout_s=60)
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(ThreadPoolExecutor(), receiver.receive)
+
+    async def cancel_receive(iteration_count):
+        flow.wait_for_capacity()
+        task = asyncio.create_task(receive_in_thread())
+        if not is_sent_first:
+            await asyncio.sleep(0.01)
+        pending = flow.send(bytes([iteration_count]))
+        for _ in range(iteration_count):
+            # The thread runs while the loop is blocked.
+            time.sleep(0.03)  # noqa: ASYNC251
+            await asyncio.sleep(0)
+        task.cancel()
+        try:
+            message = await task
+        except asyncio.CancelledError:
+            message = await asyncio.to_thread(receiver.receive, 5)
+        assert message.payload == bytes([iteration_count])
+        assert pending.wait_for_outcomes() == ["confirmed"]
+
+    for iteration_count in range(1, 5):
+        asyncio.run(cancel_receive(iteration_count))
+
+
+def test_receive_in_a_thread_returns_results_and_errors(sender, receiver):
+    flow = open_trip_flow(sender, "executor", deadline_ms=4000)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(receiver.receive, 5)
+        assert flow.send(b"OPEN").wait_for_outcomes() == ["confirmed"]
+        assert result.result().payload == b"OPEN"
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.to_thread(receiver.receive, 0.01))
+    with pytest.raises(ValueError, match="timeout_s"):
+        asyncio.run(asyncio.to_thread(receiver.receive, -1))
+    with pytest.raises(flatwire.FlatwireError, match="receive=True"):
+        asyncio.run(asyncio.to_thread(sender.receive))
 
 
 def test_errors_name_their_cause(sender, tmp_path):

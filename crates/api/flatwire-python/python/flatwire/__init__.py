@@ -1,5 +1,7 @@
 """Client for the flatwire relay overlay."""
 
+# Imported now, so that the first `receive` does not spend a message's bound on it.
+from . import _executor  # noqa: F401
 from ._native import (
     Client,
     ConnectError,

@@ -125,6 +125,7 @@ class Client:
         """Return the endpoint's outgoing flows."""
     def receive(self, timeout_s: float | None = None) -> Message:
         """Return the next message and confirm it to its sender, or raise TimeoutError."""
+    def _take_message(self, timeout_s: float | None) -> Message: ...
     def wait_for_message(self, timeout_s: float | None = None) -> None:
         """Block until receive may return at once, or raise TimeoutError. Take no message."""
     def close(self) -> None:

@@ -1,0 +1,163 @@
+"""Makes `Client.receive` cancel-safe in a thread that an asyncio future awaits.
+
+Such a thread continues after a cancellation, and asyncio discards its result. No public interface
+leads from the thread to the future, so this module reads the executor's work item. Where that has
+another layout, no future is found and `receive` behaves as in any other thread.
+"""
+
+import asyncio
+import concurrent.futures.thread
+import contextlib
+import contextvars
+import functools
+import inspect
+import math
+import sys
+import time
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any
+
+from ._native import Client, Message
+
+CANCELLATION_CHECK_INTERVAL_S = 0.05
+SUBMISSION_CHECK_INTERVAL_S = 0.0001
+SUBMITTING_CODE = (
+    asyncio.to_thread.__code__,
+    asyncio.BaseEventLoop.run_in_executor.__code__,
+)
+
+
+def receive_message(client: Client, timeout_s: float | None) -> Message | None:
+    """Implement `Client.receive`. Return None if the awaiting future already has the message."""
+    work_item = find_work_item()
+    if work_item is None:
+        return client._take_message(timeout_s)
+    deadline_s = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
+    is_submitted_directly = get_submitted_function(work_item) == client.receive
+    while True:
+        # The thread can start before asyncio has linked the two futures.
+        is_unlinked = is_submitted_directly and is_submission_in_progress()
+        awaited = find_awaited_future(work_item.future)
+        if awaited is None and is_unlinked:
+            time.sleep(SUBMISSION_CHECK_INTERVAL_S)
+            continue
+        if awaited is not None:
+            check_cancellation(awaited)
+        if awaited is None or not is_submitted_directly:
+            with contextlib.suppress(TimeoutError):
+                return client._take_message(0)
+        elif has_message(client, 0) and take_in_loop(client, work_item.future, awaited):
+            return None
+        remaining_s = deadline_s - time.monotonic()
+        if remaining_s <= 0:
+            raise TimeoutError(f"no result within {timeout_s} s")
+        has_message(client, min(remaining_s, CANCELLATION_CHECK_INTERVAL_S))
+
+
+def has_message(client: Client, timeout_s: float) -> bool:
+    """Return whether `receive` can return at once, after waiting up to `timeout_s` for that."""
+    with contextlib.suppress(TimeoutError):
+        client.wait_for_message(timeout_s)
+        return True
+    return False
+
+
+def check_cancellation(awaited: asyncio.Future[Any]) -> None:
+    """Raise CancelledError if no task can get the result of `awaited`."""
+    if awaited.done() or awaited.get_loop().is_closed():
+        raise asyncio.CancelledError("the task that awaited this thread was cancelled")
+
+
+def take_in_loop(client: Client, source: Any, awaited: asyncio.Future[Any]) -> bool:
+    """Have the event loop complete `awaited` with a message, and return whether it did.
+
+    `source` is the executor's future, whose own result is then no longer copied to `awaited`.
+    """
+    result: concurrent.futures.Future[bool] = concurrent.futures.Future()
+    loop = awaited.get_loop()
+
+    def complete_future() -> None:
+        if not result.set_running_or_notify_cancel():
+            return
+        try:
+            check_cancellation(awaited)
+            message = client._take_message(0)
+        except TimeoutError:
+            result.set_result(False)
+        except BaseException as error:  # noqa: BLE001
+            result.set_exception(error)
+        else:
+            source._done_callbacks.clear()
+            result.set_result(True)
+            resume_waiters(awaited, message)
+
+    loop.call_soon_threadsafe(complete_future)
+    while True:
+        with contextlib.suppress(concurrent.futures.TimeoutError):
+            return result.result(CANCELLATION_CHECK_INTERVAL_S)
+        if not loop.is_running() and result.cancel():
+            return False
+
+
+def resume_waiters(awaited: Any, message: Message) -> None:
+    """Set the result of `awaited`, and run its callbacks before any cancellation can intervene."""
+    callbacks = list(awaited._callbacks or [])
+    for callback, _ in callbacks:
+        awaited.remove_done_callback(callback)
+    awaited.set_result(message)
+    for callback, context in callbacks:
+        context.run(callback, awaited)
+
+
+def iter_frames(frame: FrameType | None) -> Iterator[FrameType]:
+    """Yield `frame` and its callers."""
+    while frame is not None:
+        yield frame
+        frame = frame.f_back
+
+
+def find_work_item() -> Any:
+    """Return the `ThreadPoolExecutor` work item that this thread runs, or None."""
+    for frame in iter_frames(sys._getframe(1)):
+        if frame.f_globals is vars(concurrent.futures.thread):
+            work_item = frame.f_locals.get("self")
+            if hasattr(work_item, "future"):
+                return work_item
+    return None
+
+
+def get_submitted_function(work_item: Any) -> object:
+    """Return the function of `work_item`, without `partial` and `Context.run` around it."""
+    # Python 3.14 has `task`.
+    task: Any = getattr(work_item, "task", (None, ()))
+    function: Any = getattr(work_item, "fn", task[0])
+    arguments: Any = getattr(work_item, "args", task[1])
+    while True:
+        owner = getattr(function, "__self__", None)
+        if isinstance(function, functools.partial):
+            arguments = (*function.args, *arguments)
+            function = function.func
+        elif isinstance(owner, contextvars.Context):
+            function, *arguments = arguments
+        else:
+            return function
+
+
+def find_awaited_future(source: object) -> asyncio.Future[Any] | None:
+    """Return the asyncio future that gets the result of the executor's future `source`."""
+    for callback in getattr(source, "_done_callbacks", ()):
+        if inspect.isfunction(callback) and callback.__module__ == "asyncio.futures":
+            for cell in callback.__closure__ or ():
+                if asyncio.isfuture(cell.cell_contents):
+                    return cell.cell_contents
+    return None
+
+
+def is_submission_in_progress() -> bool:
+    """Return whether any thread is passing a function from asyncio to an executor."""
+    return any(
+        frame.f_code in SUBMITTING_CODE
+        for top_frame in sys._current_frames().values()
+        for frame in iter_frames(top_frame)
+    )
