@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::EdgeOutput;
 use crate::receipt::WireReceipt;
 
-/// Most sessions in one `ReceiverQuery`, `Receivers` or `Claims`.
+/// Most sessions in one `ReceiverQuery`, `Receivers`, `Claims` or `Leases`.
 pub(crate) const MAX_MESSAGE_SESSION_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,27 @@ pub(crate) enum PeerMessage {
     PresenceQuery(Vec<EndpointId>),
     /// Answers `PresenceQuery`, unless there are none.
     PresenceReport(Vec<EndpointId>),
+    /// Passes between the two homes of sources.
+    Leases(LeaseMessage),
+}
+
+/// A flow and the index of one of its destinations.
+pub(crate) type FlowLeg = (FlowId, u8);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum LeaseMessage {
+    /// Asks that the messages of each leg that name no receiver go only to one egress. `None` releases the lease.
+    Request { sent_ns: u64, legs: Vec<(FlowLeg, Option<EgressPreference>)> },
+    /// Lists the granted legs of the request from `sent_ns`.
+    Grant { sent_ns: u64, legs: Vec<FlowLeg> },
+}
+
+/// The fields of an `AdvertisedReceiver` by which two ingresses choose between theirs. The greater wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EgressPreference {
+    pub is_live: bool,
+    pub has_route: bool,
+    pub egress: RelayId,
 }
 
 #[derive(Serialize, Deserialize)]

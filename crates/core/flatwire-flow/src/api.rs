@@ -84,7 +84,14 @@ pub enum ClientRequest {
     /// Starts or resumes a sender session. Of two sessions, the higher `rank` fences the other.
     /// `names` is empty, or has the flow's name and then its destinations. A flow with other names
     /// is absent for this session. With `is_sole_home`, the relay passes the claim on to the other home.
-    Claim { flow: FlowId, rank: SessionRank, names: Vec<String>, is_sole_home: bool },
+    /// With `names_receivers`, the sender sets [`Message::receivers`]. Otherwise its homes agree on them.
+    Claim {
+        flow: FlowId,
+        rank: SessionRank,
+        names: Vec<String>,
+        is_sole_home: bool,
+        names_receivers: bool,
+    },
     /// Ends this connection's claim. The flow stays open.
     Release { flow: FlowId },
     /// Answered with [`RelayEvent::Accepted`] or [`RelayEvent::Rejected`]. Idempotent.
@@ -218,6 +225,11 @@ pub struct AdvertisedReceiver {
 impl AdvertisedReceiver {
     /// The `egress` of a confirmed receiver, which gets the messages that are sent to both homes.
     pub const ANY_HOME: RelayId = RelayId(u16::MAX);
+
+    /// Names whichever receiver `egress` serves.
+    pub fn from_egress(leg_index: u8, egress: RelayId) -> Self {
+        Self { leg_index, is_live: false, has_route: false, generation: 0, session: 0, egress }
+    }
 
     /// Groups `receivers` by destination, with the preferred one first in each group.
     pub fn sort_by_preference(receivers: impl Iterator<Item = Self>) -> Box<[Self]> {
@@ -413,4 +425,10 @@ pub enum Rejection {
     /// The client skipped or reused a sequence number.
     #[error("the sequence number does not follow the session's previous one")]
     OutOfSequence,
+    /// The message could reach two receivers, and the sender's homes have not agreed on one. A client
+    /// gets it as `NoRoute`, with this text as its `detail`.
+    #[error(
+        "the destination's homes may serve different receivers, and the sender's homes cannot agree on one; upgrade the client library, or copy `receivers` from `status` into `send`"
+    )]
+    UnnamedReceiver,
 }

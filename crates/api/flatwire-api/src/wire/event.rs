@@ -1,7 +1,7 @@
 //! Conversion of what a relay sends.
 
 use flatwire_flow::api::{
-    IncomingFlow, IngressStatus, OperationReply, RelayEvent, RequestId, RouteHealth,
+    IncomingFlow, IngressStatus, OperationReply, Rejection, RelayEvent, RequestId, RouteHealth,
 };
 use flatwire_model::FlowId;
 use flatwire_model::FlowState;
@@ -46,7 +46,14 @@ impl From<RelayEvent> for proto::Event {
                 Kind::Accepted(Accepted { flow: flow.0, sequence })
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
-                Kind::Rejected(Rejected { flow: flow.0, sequence, rejection: rejection.to_wire() })
+                let detail =
+                    (rejection == Rejection::UnnamedReceiver).then(|| rejection.to_string());
+                Kind::Rejected(Rejected {
+                    flow: flow.0,
+                    sequence,
+                    rejection: rejection.to_wire(),
+                    detail,
+                })
             }
             RelayEvent::Receipt { flow, sequence, leg_index, verdict } => Kind::Receipt(Receipt {
                 flow: flow.0,
@@ -105,7 +112,7 @@ impl TryFrom<proto::Event> for RelayEvent {
             Kind::Accepted(Accepted { flow, sequence }) => {
                 Self::Accepted { flow: FlowId(flow), sequence }
             }
-            Kind::Rejected(Rejected { flow, sequence, rejection }) => Self::Rejected {
+            Kind::Rejected(Rejected { flow, sequence, rejection, .. }) => Self::Rejected {
                 flow: FlowId(flow),
                 sequence,
                 rejection: WireEnum::from_wire(rejection)?,

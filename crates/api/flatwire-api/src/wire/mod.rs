@@ -74,10 +74,13 @@ trait WireEnum: Sized {
 }
 
 macro_rules! map_enum {
-    ($native:ty, $wire:ident, [$($variant:ident),+]) => {
+    ($native:ty, $wire:ident, [$($variant:ident),+] $(, $alias:ident => $target:ident)?) => {
         impl WireEnum for $native {
             fn to_wire(self) -> i32 {
-                match self { $(Self::$variant => proto::$wire::$variant.into()),+ }
+                match self {
+                    $(Self::$variant => proto::$wire::$variant.into(),)+
+                    $(Self::$alias => proto::$wire::$target.into(),)?
+                }
             }
 
             fn from_wire(value: i32) -> Result<Self, DecodeError> {
@@ -107,5 +110,7 @@ map_enum!(
         NoRoute,
         Expired,
         OutOfSequence
-    ]
+    ],
+    // The senders that get it may fail on an unknown value.
+    UnnamedReceiver => NoRoute
 );

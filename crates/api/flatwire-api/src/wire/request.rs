@@ -24,9 +24,17 @@ impl From<ClientRequest> for proto::Request {
                 request: request.0,
                 kind: Some(operation.into()),
             }),
-            ClientRequest::Claim { flow, rank, names, is_sole_home } => {
+            ClientRequest::Claim { flow, rank, names, is_sole_home, names_receivers } => {
                 let (session, started_ns, rank) = encode_rank(rank);
-                Kind::Claim(Claim { flow: flow.0, session, started_ns, rank, names, is_sole_home })
+                Kind::Claim(Claim {
+                    flow: flow.0,
+                    session,
+                    started_ns,
+                    rank,
+                    names,
+                    is_sole_home,
+                    names_receivers,
+                })
             }
             ClientRequest::GetEndpointKey => Kind::GetEndpointKey(proto::Empty {}),
             ClientRequest::ConfirmPause { length_ns } => Kind::ConfirmPause(length_ns),
@@ -70,9 +78,17 @@ impl TryFrom<proto::Request> for ClientRequest {
                 request: RequestId(operation.request),
                 operation: require_field(operation.kind, "Operation.kind")?.try_into()?,
             },
-            Kind::Claim(Claim { flow, session, started_ns, rank, names, is_sole_home }) => {
+            Kind::Claim(Claim {
+                flow,
+                session,
+                started_ns,
+                rank,
+                names,
+                is_sole_home,
+                names_receivers,
+            }) => {
                 let rank = decode_rank(session, started_ns, rank);
-                Self::Claim { flow: FlowId(flow), rank, names, is_sole_home }
+                Self::Claim { flow: FlowId(flow), rank, names, is_sole_home, names_receivers }
             }
             Kind::GetEndpointKey(_) => Self::GetEndpointKey,
             Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },

@@ -15,7 +15,7 @@ use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network,
 use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress};
 use crate::endpoint_keys::EndpointKeys;
-use crate::ingress::{Ingress, LocalFragment};
+use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
 use crate::keys::RecordKind;
 use crate::operations::{Operations, handle_flow_query};
 use crate::peer::PeerMessage;
@@ -179,6 +179,9 @@ impl Edge {
                 }
                 Some(PeerMessage::Claims(claims)) => {
                     ingress.handle_claim_reports(context, now_ns, peer, claims)
+                }
+                Some(PeerMessage::Leases(message)) => {
+                    ingress.handle_lease_message(context, now_ns, peer, message)
                 }
                 Some(PeerMessage::PresenceQuery(endpoints)) => {
                     egress.handle_presence_query(context, now_ns, peer, endpoints)
@@ -351,8 +354,9 @@ impl Edge {
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }
-            ClientRequest::Claim { flow, rank, names, is_sole_home } => {
-                ingress.handle_claim(context, now_ns, client, flow, rank, &names)?;
+            ClientRequest::Claim { flow, rank, names, is_sole_home, names_receivers } => {
+                let request = ClaimRequest { flow, rank, names, names_receivers };
+                ingress.handle_claim(context, now_ns, client, request)?;
                 if is_sole_home {
                     ingress.claim_reports.add_claim(context, now_ns, (flow, client.endpoint));
                     if let Some(operation) = ingress.find_move(context, now_ns, client, flow) {

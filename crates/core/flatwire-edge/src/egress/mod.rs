@@ -213,13 +213,14 @@ impl Egress {
                 is_undelivered: origin_ns > context.boot_ns
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
                 is_booked: false,
-                is_exclusive: fragment.is_exclusive,
+                is_exclusive: false,
                 was_forwarded: false,
                 provisional_origin_ns: None,
                 content: Content::EMPTY,
             }
         });
         message.origin_ns = message.origin_ns.max(origin_ns);
+        message.is_exclusive |= fragment.is_exclusive;
         message.is_booked |=
             kind == RecordKind::Booked && !is_provisional && origin_ns + bound_ns > now_ns;
         let arena = self.arenas.entry(destination).or_default();

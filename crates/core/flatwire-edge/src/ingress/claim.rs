@@ -71,6 +71,10 @@ pub(super) struct Claim {
     pub rank: SessionRank,
     /// The flow that the sender expects, if it has named one.
     pub identity: Option<FlowIdentity>,
+    /// Whether the sender has declared that it names the receivers of its messages.
+    pub names_receivers: bool,
+    /// Whether its latest message has named one.
+    pub is_last_named: bool,
     /// The latest connection of the session, which may have ended.
     pub latest_connection: ConnectionId,
     /// The time by which all but the unresolved `messages` were delivered, if ever.
@@ -96,6 +100,8 @@ impl Claim {
         Self {
             rank,
             identity: None,
+            names_receivers: false,
+            is_last_named: false,
             latest_connection: connection,
             drained_ns,
             connection: None,

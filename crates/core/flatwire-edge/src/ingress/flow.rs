@@ -9,7 +9,8 @@ use flatwire_flow::{prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::timing::INGRESS_ALLOWANCE_NS;
 use flatwire_model::{
-    FlowState, Grant, NS_PER_MS, NS_PER_US, RelayId, Route, assess_flow, is_route_intact,
+    FlowHealth, FlowState, Grant, NS_PER_MS, NS_PER_US, RelayId, Route, assess_flow,
+    is_route_intact,
 };
 
 use super::ClaimKey;
@@ -253,6 +254,26 @@ impl IngressFlow {
         self.summary.select_routes(is_rival)
     }
 
+    /// Returns whether a message that names no home reaches only unconfirmed receivers on a leg.
+    pub(crate) fn requires_named_home(&self, context: &Context, leg_index: u8) -> bool {
+        let is_listed = |egress| self.iter_live_egresses(leg_index).any(|other| other == egress);
+        self.iter_live_egresses(leg_index).next().is_some()
+            && !is_listed(AdvertisedReceiver::ANY_HOME)
+            && self.routes.iter().filter(|route| route.leg_index == usize::from(leg_index)).all(
+                |route| {
+                    is_listed(route.egress)
+                        || !context.is_route_up(self.grant.flow, route.get_route(&self.grant))
+                },
+            )
+    }
+
+    fn iter_live_egresses(&self, leg_index: u8) -> impl Iterator<Item = RelayId> {
+        let receivers = self.receivers.iter();
+        receivers
+            .filter(move |receiver| receiver.leg_index == leg_index && receiver.is_live)
+            .map(|receiver| receiver.egress)
+    }
+
     /// Polices `message` and sends it on every local route, then as spare copies, except those in
     /// `rival_mask`. Returns the mask of those that carry it.
     pub(crate) fn send_message(
@@ -263,8 +284,6 @@ impl IngressFlow {
         rival_mask: u64,
         local_fragments: &mut Vec<LocalFragment>,
     ) -> Result<u64, Rejection> {
-        self.check_readiness(context, now_ns)?;
-        self.check_message(now_ns, message)?;
         // A pause's notice overstates its length, and a ping may have corrected the origin already.
         let latest_origin_ns =
             message.origin_ns + context.clock_pauses.get_lost_ns(message.origin_ns);
@@ -314,19 +333,30 @@ impl IngressFlow {
         if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
     }
 
-    pub(crate) fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {
+    /// `find_restriction` returns the only egress that the messages of a leg may use, if there is one.
+    pub(crate) fn compute_status(
+        &self,
+        context: &Context,
+        now_ns: u64,
+        find_restriction: impl Fn(u8) -> Option<RelayId>,
+    ) -> IngressStatus {
         match self.check_readiness(context, now_ns) {
-            Ok(()) => IngressStatus::Accepting(self.compute_health(context)),
+            Ok(()) => IngressStatus::Accepting(self.compute_health(context, find_restriction)),
             Err(_) if self.deletion_ns.is_some() => IngressStatus::Absent,
             Err(_) => IngressStatus::Starting,
         }
     }
 
-    fn compute_health(&self, context: &Context) -> RouteHealth {
+    fn compute_health(
+        &self,
+        context: &Context,
+        find_restriction: impl Fn(u8) -> Option<RelayId>,
+    ) -> RouteHealth {
         let (network, grant) = (&*context.network, &*self.grant);
         let is_local = |route: &Route| route.ingress == context.relay;
         let lacks_key = |route: &Route| is_local(route) && !context.has_key(route.egress);
         let is_usable = |route: &Route| context.is_route_up(grant.flow, route) && !lacks_key(route);
+        let degraded = FlowHealth { state: FlowState::Degraded, ..FlowHealth::DOWN };
         let mut health = RouteHealth {
             version: grant.version,
             has_keys: true,
@@ -338,10 +368,20 @@ impl IngressFlow {
         };
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let endpoints = [grant.spec.source, leg.destination];
+            let mut live_egresses = self.iter_live_egresses(leg_index as u8);
+            let sole_egress = find_restriction(leg_index as u8)
+                .or_else(|| live_egresses.find(|&egress| egress != AdvertisedReceiver::ANY_HOME));
             for route in
                 leg.routes.iter().filter(|route| is_route_intact(network, endpoints, route))
             {
                 let is_up = context.is_route_up(grant.flow, route);
+                if is_up && sole_egress.is_some_and(|egress| egress != route.egress) {
+                    // No message is delivered over both this route and those to `sole_egress`.
+                    health.flow_health = health.flow_health.combine_worst(degraded);
+                    if is_local(route) {
+                        health.local_health = health.local_health.combine_worst(degraded);
+                    }
+                }
                 if is_local(route) {
                     health.has_keys &= !(context.starting_timeout_ns.is_some()
                         && context.is_egress_starting(grant.flow, route)
@@ -355,7 +395,7 @@ impl IngressFlow {
         health
     }
 
-    fn check_readiness(&self, context: &Context, now_ns: u64) -> Result<(), Rejection> {
+    pub(crate) fn check_readiness(&self, context: &Context, now_ns: u64) -> Result<(), Rejection> {
         let runs_without_planner = self.claim_key.0.is_circuit() && self.is_open();
         if !context.is_registered && !runs_without_planner {
             Err(Rejection::AwaitingPlanner)
@@ -368,7 +408,7 @@ impl IngressFlow {
         }
     }
 
-    fn check_message(&self, now_ns: u64, message: &Message) -> Result<(), Rejection> {
+    pub(crate) fn check_message(&self, now_ns: u64, message: &Message) -> Result<(), Rejection> {
         if message.payload.len() > self.summary.max_message_bytes {
             Err(Rejection::TooLarge)
         } else if message.origin_ns + self.summary.bound_ns <= now_ns {

@@ -3,6 +3,7 @@
 mod circuits;
 mod claim;
 mod copies;
+mod egress_leases;
 mod fallback;
 mod flow;
 mod other_home;
@@ -20,10 +21,12 @@ use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS};
 use rustc_hash::FxHashMap;
 
 use self::claim::Claim;
+use self::egress_leases::EgressLeases;
 use self::flow::IngressFlow;
 use self::other_home::ClaimReports;
 pub(crate) use self::rate_limiter::PauseTotals;
 pub(crate) use self::route::LocalFragment;
+pub(crate) use self::session::ClaimRequest;
 use self::status::Scan;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::identity::{FlowIdentity, is_same_flow};
@@ -45,10 +48,11 @@ pub(crate) struct Ingress {
     names: BTreeSet<(EndpointId, String, FlowId)>,
     claims: FxHashMap<ClaimKey, Box<Claim>>,
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
-    /// The ends of restart drains and of the retention of removed flows.
+    /// The ends of restart drains, of restrictions to one egress, and of the retention of removed flows.
     timeouts: BTreeSet<(u64, FlowId)>,
     scan: Scan,
     pub claim_reports: ClaimReports,
+    egress_leases: EgressLeases,
     /// Fragments for this relay's own egress.
     pub local_fragments: Vec<LocalFragment>,
 }
@@ -134,6 +138,7 @@ impl Ingress {
         context.release_records(now_ns);
         self.advance_scan(context, now_ns);
         self.send_due_reports(context, now_ns);
+        self.send_due_lease_requests(context, now_ns);
         let due = self.timeouts.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true);
         for (_, id) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
             let Some(flow) = self.flows.get(&id) else { continue };
@@ -151,6 +156,7 @@ impl Ingress {
             .into_iter()
             .chain(self.scan.poll_timeout())
             .chain(self.claim_reports.poll_timeout())
+            .chain(self.egress_leases.poll_timeout())
             .min()
     }
 

@@ -17,3 +17,4 @@ mod routes;
 mod sender;
 mod sessions;
 mod slow_receiver;
+mod unnamed_messages;

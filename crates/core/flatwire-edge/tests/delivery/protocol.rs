@@ -44,6 +44,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         rank,
         names: Vec::new(),
         is_sole_home: false,
+        names_receivers: false,
     })
     .chain(messages.map(ClientRequest::Send))
 }

@@ -513,39 +513,6 @@ fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
     assert_eq!(harness.relays[1].edge.poll_timeout(), None);
 }
 
-/// Sends 10 trips without a rank, and returns how many [`RECEIVER`] and its rival have taken.
-fn count_unranked_deliveries(
-    down_links: &[(u16, u16)],
-    crashed_relay: Option<usize>,
-) -> [usize; 2] {
-    let mut harness = Harness::start(build_dual_homed_grant());
-    harness.has_unranked_senders = true;
-    let sender = harness.start_sender();
-    harness.run_ms(200);
-    crashed_relay.into_iter().for_each(|relay| harness.crash_relay(relay));
-    harness.set_down_links(down_links);
-    let successor = start_rival_receiver(&mut harness);
-    harness.run_ms(1_500);
-    for _ in 0..10 {
-        harness.send(sender, "trip").unwrap();
-        harness.run_ms(10);
-    }
-    [RECEIVER, successor].map(|receiver| harness.get_payloads(receiver).len())
-}
-
-#[test]
-fn sender_without_a_rank_reaches_a_receiver_that_never_met_its_failed_home() {
-    assert_eq!(count_unranked_deliveries(&[(0, 2), (1, 2), (2, 3), (2, 4)], Some(2)), [0, 10]);
-}
-
-#[test]
-#[should_panic(expected = "known issue K2")]
-fn sender_without_a_rank_duplicates_no_trip_in_a_partition() {
-    let [first_count, second_count] = count_unranked_deliveries(&PARTITION_LINKS, None);
-    assert_eq!(first_count.max(second_count), 10);
-    assert_eq!(first_count + second_count, 10, "known issue K2");
-}
-
 /// Starts a receiver that sends no `ConfirmSubscription`, and waits until it reports ready.
 fn start_legacy_receiver(harness: &mut Harness) -> usize {
     (harness.has_confirming_receivers, harness.has_wall_clock) = (false, true);
@@ -588,19 +555,4 @@ fn legacy_receiver_that_starts_in_a_partition_keeps_both_routes() {
     send_trips(&mut harness, 1);
     assert_eq!(harness.get_payloads(receiver).len(), 1);
     assert_eq!(harness.records.len(), 2, "known issue Y2");
-}
-
-#[test]
-#[should_panic(expected = "known issue Y6")]
-fn ranked_sender_that_names_nobody_reaches_a_receiver_that_never_met_its_failed_home() {
-    let mut harness = Harness::start(build_dual_homed_grant());
-    harness.crash_relay(3);
-    harness.set_down_links(&[(0, 3), (1, 3), (2, 3), (3, 4)]);
-    let successor = harness.start_receiver();
-    harness.run_ms(1_000);
-    send_trips(&mut harness, 1);
-    assert_eq!(harness.get_payloads(successor).len(), 1);
-    harness.has_naming_senders = false;
-    send_trips(&mut harness, 1);
-    assert_eq!(harness.get_payloads(successor).len(), 2, "known issue Y6");
 }

@@ -142,8 +142,13 @@ impl Session {
                 && !(context.is_responsive(index) && context.get_offset(index).is_some())
         });
         self.knows_claim[1 - home_index] |= is_sole_home;
-        let request =
-            ClientRequest::Claim { flow, rank, names: names.cloned().collect(), is_sole_home };
+        let request = ClientRequest::Claim {
+            flow,
+            rank,
+            names: names.cloned().collect(),
+            is_sole_home,
+            names_receivers: true,
+        };
         context.send_flow_request(home_index, self.info.spec.class, request);
     }
 

@@ -49,9 +49,16 @@ impl Harness {
         while let Some(output) = self.clients[index].core.poll_output() {
             match output {
                 EndpointOutput::Request { home_index, mut request, priority } => {
+                    let is_naming = self.has_naming_senders && !self.has_unranked_senders;
                     match &mut request {
-                        ClientRequest::Send(message) if !self.has_naming_senders => {
+                        ClientRequest::Send(message) if !is_naming => {
                             message.receivers = Box::default()
+                        }
+                        ClientRequest::Claim { rank, names_receivers, .. } => {
+                            *names_receivers = is_naming;
+                            if self.has_unranked_senders {
+                                rank.generation = 0;
+                            }
                         }
                         ClientRequest::Subscribe { confirms_subscription, .. } => {
                             *confirms_subscription = self.has_confirming_receivers
@@ -61,9 +68,6 @@ impl Harness {
                         {
                             continue;
                         }
-                        _ if !self.has_unranked_senders => {}
-                        ClientRequest::Claim { rank, .. } => rank.generation = 0,
-                        ClientRequest::Send(message) => message.receivers = Box::default(),
                         _ => {}
                     }
                     if let ClientRequest::ReportOutcome(report) = &request {
