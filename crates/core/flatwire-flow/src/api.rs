@@ -161,7 +161,7 @@ pub enum RelayEvent {
     /// Answers `Subscribe`. No other session got a message from this relay after `exclusive_ns`.
     Subscribed { exclusive_ns: u64 },
     /// Follows `Subscribed`: the endpoint's other home has served no other session after
-    /// `exclusive_ns`. Without a path to that home, the value is the present time.
+    /// `exclusive_ns`. Without a path to that home, the value is the time of the subscription.
     OtherHomeChecked { exclusive_ns: u64 },
     /// Another receiver session owns the endpoint. `rival` is as in `SenderFenced`.
     ReceiverFenced { rival: Option<SessionRank> },

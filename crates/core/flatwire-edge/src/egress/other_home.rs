@@ -51,8 +51,12 @@ impl HomeChecks {
     /// Repeats the unfinished checks soon.
     pub(crate) fn schedule_queries(&mut self, now_ns: u64) {
         if !self.endpoints.is_empty() {
-            self.query_ns = Some(self.query_ns.unwrap_or(u64::MAX).min(now_ns + QUERY_DELAY_NS));
+            self.schedule_timeout(now_ns + QUERY_DELAY_NS);
         }
+    }
+
+    fn schedule_timeout(&mut self, timeout_ns: u64) {
+        self.query_ns = Some(self.query_ns.unwrap_or(u64::MAX).min(timeout_ns));
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
@@ -92,20 +96,26 @@ impl Egress {
                 self.confirm_session(context, now_ns, endpoint, now_ns);
                 continue;
             };
-            let session = subscription.rank.session;
-            if subscription.subscribed_ns + ANSWER_TIMEOUT_NS <= now_ns {
+            let (session, subscribed_ns) = (subscription.rank.session, subscription.subscribed_ns);
+            let started_ns = subscription.rank.started_ns.max(0) as u64;
+            let is_reachable = context.can_reach_relay(peer);
+            self.home_checks.endpoints.insert(endpoint);
+            // A session that has long been ready gains nothing from a wait for the senders.
+            let answer_ns =
+                ANSWER_TIMEOUT_NS + if is_reachable { subscribed_ns } else { started_ns };
+            if answer_ns <= now_ns {
                 self.answer_subscription(context, now_ns, endpoint);
             }
-            self.home_checks.endpoints.insert(endpoint);
-            if context.can_reach_relay(peer) {
+            if is_reachable {
                 queries.entry(peer).or_default().push((endpoint, session));
+            } else if !self.subscriptions[&endpoint].is_answered {
+                self.home_checks.schedule_timeout(answer_ns);
             } else if self.home_checks.notified_endpoints.insert(endpoint) {
-                // The other home may serve a rival until the senders know of this receiver.
-                self.finish_check(context, now_ns, endpoint, now_ns);
+                self.report_missing_path(context, now_ns, endpoint);
             }
         }
         for (peer, sessions) in queries {
-            self.home_checks.query_ns = Some(now_ns + QUERY_INTERVAL_NS);
+            self.home_checks.schedule_timeout(now_ns + QUERY_INTERVAL_NS);
             for sessions in sessions.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec) {
                 let query = PeerMessage::ReceiverQuery { sent_ns: now_ns, sessions };
                 context.outputs.push_back(query.to_output(peer));
@@ -155,7 +165,9 @@ impl Egress {
                 self.home_checks.endpoints.remove(&endpoint);
                 self.home_checks.other_sessions.remove(&endpoint);
                 let exclusive_ns = now_ns.saturating_sub(idle_ns);
-                self.finish_check(context, now_ns, endpoint, exclusive_ns);
+                self.answer_subscription(context, now_ns, endpoint);
+                self.subscriptions[&endpoint].report_check(context, exclusive_ns);
+                self.clear_rival(context, now_ns, endpoint, exclusive_ns);
                 self.confirm_session(context, now_ns, endpoint, exclusive_ns);
             }
             OtherReceiver::Connected(mut rival) => {
@@ -202,25 +214,37 @@ impl Egress {
         OtherReceiver::Absent { idle_ns: now_ns.saturating_sub(connected_ns) }
     }
 
-    /// Tells the receiver the result, and passes on the messages that were held because of a rival.
-    fn finish_check(
+    /// Passes on the held messages that name this home. The other one may serve a rival until the
+    /// senders know of this receiver.
+    fn report_missing_path(&mut self, context: &mut Context, now_ns: u64, endpoint: EndpointId) {
+        let Some(subscription) = self.subscriptions.get_mut(&endpoint) else { return };
+        subscription.report_check(context, subscription.check_start_ns);
+        if std::mem::take(&mut subscription.has_rival) {
+            subscription.had_rival = true;
+            self.repeat_messages(context, now_ns, endpoint, |_| true);
+        }
+    }
+
+    /// Passes on the messages that were held because of a rival, which has left by `exclusive_ns`.
+    pub(super) fn clear_rival(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         endpoint: EndpointId,
         exclusive_ns: u64,
     ) {
-        self.answer_subscription(context, now_ns, endpoint);
         let Some(subscription) = self.subscriptions.get_mut(&endpoint) else { return };
         let Some(connection) = subscription.connection else { return };
-        if subscription.rank.generation > 0 {
-            context.send_event(connection, RelayEvent::OtherHomeChecked { exclusive_ns });
-        }
-        if std::mem::take(&mut subscription.has_rival) {
-            // The receiver must neither take nor fail what the rival may have got.
-            let exclusive_ns = subscription.exclusive_ns.max(exclusive_ns);
+        let was_held = std::mem::take(&mut subscription.has_rival);
+        // The receiver must neither take nor fail what the rival may have got. It takes any further
+        // `Subscribed` for such a rival, so an unchanged time is not repeated.
+        if (std::mem::take(&mut subscription.had_rival) || was_held)
+            && exclusive_ns > subscription.exclusive_ns
+        {
             subscription.exclusive_ns = exclusive_ns;
             context.send_event(connection, RelayEvent::Subscribed { exclusive_ns });
+        }
+        if was_held {
             self.repeat_messages(context, now_ns, endpoint, |_| true);
         }
     }

@@ -31,7 +31,7 @@ pub(super) struct Subscription {
     /// The time of the session's first subscription.
     pub subscribed_ns: u64,
     /// Whether `connection` has got `Subscribed`, which precedes its flows and messages.
-    is_answered: bool,
+    pub is_answered: bool,
     pub connection: Option<ConnectionId>,
     /// The latest connection of the session, which may have ended.
     latest_connection: ConnectionId,
@@ -39,6 +39,8 @@ pub(super) struct Subscription {
     last_ping_ns: u64,
     /// The endpoint's other home has reported another session. Messages are held until that has ended.
     pub has_rival: bool,
+    /// That hold has ended for lack of a path, and the receiver has yet to learn when the rival left.
+    pub had_rival: bool,
     /// Only a query from this time on can show that the other home serves no rival.
     pub check_start_ns: u64,
     /// Unique for each start or resumption of a session.
@@ -67,6 +69,13 @@ impl Subscription {
             let rival = winner.to_rival(self.rank);
             context.send_event(connection, RelayEvent::ReceiverFenced { rival });
             self.disconnected_ns = now_ns;
+        }
+    }
+
+    /// Tells the receiver from when the lease of a session at the other home counts.
+    pub(crate) fn report_check(&self, context: &mut Context, exclusive_ns: u64) {
+        if let Some(connection) = self.connection.filter(|_| self.rank.generation > 0) {
+            context.send_event(connection, RelayEvent::OtherHomeChecked { exclusive_ns });
         }
     }
 
@@ -115,7 +124,8 @@ impl Egress {
                 {
                     return;
                 }
-                (rank, has_rival) = (current.rank, has_rival || current.has_rival);
+                (rank, has_rival) =
+                    (current.rank, has_rival || current.has_rival || current.had_rival);
                 (confirmed_ns, subscribed_ns) = (current.confirmed_ns, current.subscribed_ns);
                 current.exclusive_ns
             }
@@ -140,6 +150,7 @@ impl Egress {
             disconnected_ns: now_ns,
             last_ping_ns: now_ns,
             has_rival,
+            had_rival: false,
             check_start_ns: now_ns,
             generation: self.last_generation,
         };
@@ -194,7 +205,9 @@ impl Egress {
     ) {
         let subscription = self.subscriptions.get(&client.endpoint);
         if subscription.is_some_and(|current| current.connection == Some(client.connection)) {
-            self.confirm_session(context, now_ns, client.endpoint, exclusive_ns.min(now_ns));
+            let exclusive_ns = exclusive_ns.min(now_ns);
+            self.clear_rival(context, now_ns, client.endpoint, exclusive_ns);
+            self.confirm_session(context, now_ns, client.endpoint, exclusive_ns);
         }
     }
 

@@ -219,8 +219,8 @@ fn sender_of_a_circuit_fences_that_of_its_predecessor_without_a_leader() {
 }
 
 /// Replaces the receiver `replacement_count` times during a pause of relay 3, which then resumes
-/// under traffic. Route 0>2 works throughout.
-fn count_lost_trips_at_home_resume(replacement_count: usize) -> usize {
+/// under traffic. Route 0>2 works throughout. The links of relay 3 return at trip `link_trip_index`.
+fn count_lost_trips_at_home_resume(replacement_count: usize, link_trip_index: usize) -> usize {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.conditions[0][2].delay_ms = 25;
     harness.conditions[1][3].delay_ms = 25;
@@ -243,8 +243,8 @@ fn count_lost_trips_at_home_resume(replacement_count: usize) -> usize {
             // A new connection gives a precise clock offset, so the session's start precedes the query.
             harness.reconnect(receiver, 1);
             harness.relays[3].resume_ns = harness.now_ns;
-        } else if trip_index == 40 {
-            // Relay 3 has read the subscription while it had no path to relay 2.
+        }
+        if trip_index == link_trip_index {
             harness.set_down_links(&[]);
         }
         harness.send(SENDER, "trip").unwrap();
@@ -256,11 +256,11 @@ fn count_lost_trips_at_home_resume(replacement_count: usize) -> usize {
 
 #[test]
 fn home_that_resumes_after_one_replacement_loses_no_trip() {
-    assert_eq!(count_lost_trips_at_home_resume(1), 0);
+    assert_eq!(count_lost_trips_at_home_resume(1, 40), 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue Y5")]
 fn home_that_resumes_after_two_replacements_loses_no_trip() {
-    assert_eq!(count_lost_trips_at_home_resume(2), 0, "known issue Y5");
+    // Relay 3 reads the subscription with, and then without, a path to relay 2.
+    assert_eq!([10, 40].map(|index| count_lost_trips_at_home_resume(2, index)), [0, 0]);
 }

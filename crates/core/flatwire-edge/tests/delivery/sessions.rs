@@ -537,6 +537,28 @@ fn legacy_receiver_is_ready_only_once_its_messages_pass() {
 }
 
 #[test]
+fn legacy_receiver_that_starts_in_a_partition_gets_its_first_trips() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_client(RECEIVER);
+    harness.peer_delays_ms = [[Some(60); RELAY_COUNT]; RELAY_COUNT];
+    harness.set_down_links(&PARTITION_LINKS);
+    harness.run_ms(1_000);
+    let receiver = start_legacy_receiver(&mut harness);
+    send_trips(&mut harness, 30);
+    assert_eq!(harness.get_payloads(receiver).len(), 30);
+}
+
+#[test]
+fn ingress_reports_the_flow_to_an_unconfirmed_receiver_degraded() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    // The sender learns of one receiver only, so the state is that of its homes.
+    harness.peer_delays_ms[3] = [None; RELAY_COUNT];
+    start_legacy_receiver(&mut harness);
+    harness.run_ms(1_000);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Degraded]);
+}
+
+#[test]
 fn flow_to_a_legacy_receiver_that_starts_in_a_partition_is_degraded() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.set_down_links(&PARTITION_LINKS);
