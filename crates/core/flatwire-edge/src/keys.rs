@@ -88,6 +88,11 @@ impl MessageKeys {
         self.send_keys.get(&peer).is_some_and(|key| !key.is_stale)
     }
 
+    /// Returns whether `seal` has a key for `peer`, which may be stale.
+    pub(crate) fn can_seal(&self, peer: RelayId) -> bool {
+        self.send_keys.contains_key(&peer)
+    }
+
     /// Records that `peer` has restarted.
     pub(crate) fn invalidate_send_key(&mut self, peer: RelayId) {
         self.send_keys.entry(peer).and_modify(|key| key.is_stale = true);

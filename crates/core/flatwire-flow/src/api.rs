@@ -231,6 +231,25 @@ impl AdvertisedReceiver {
         Self { leg_index, is_live: false, has_route: false, generation: 0, session: 0, egress }
     }
 
+    /// Returns the preferred one of each destination's `advertised` receivers. Without any, it names the
+    /// home on which all of `defaults` agree, since the message can reach no other.
+    pub fn select_receivers(
+        advertised: impl Iterator<Item = Self>,
+        defaults: impl Iterator<Item = Self> + Clone,
+    ) -> Box<[Self]> {
+        let mut receivers = Self::sort_by_preference(advertised).into_vec();
+        receivers.dedup_by_key(|receiver| receiver.leg_index);
+        for default in defaults.clone().filter(|default| default.egress != Self::ANY_HOME) {
+            let is_same_leg = |other: &Self| other.leg_index == default.leg_index;
+            if !receivers.iter().any(is_same_leg)
+                && defaults.clone().filter(is_same_leg).all(|other| other.egress == default.egress)
+            {
+                receivers.push(default);
+            }
+        }
+        receivers.into()
+    }
+
     /// Groups `receivers` by destination, with the preferred one first in each group.
     pub fn sort_by_preference(receivers: impl Iterator<Item = Self>) -> Box<[Self]> {
         let mut receivers: Box<[Self]> = receivers.collect();
@@ -389,6 +408,9 @@ pub struct RouteHealth {
     pub remote_route_counts: Vec<u8>,
     /// The advertised receivers that this relay's routes and spare copies reach.
     pub receivers: Box<[AdvertisedReceiver]>,
+    /// For each destination with two homes that this relay can send to: the only home that it can
+    /// reach, or [`AdvertisedReceiver::ANY_HOME`].
+    pub default_receivers: Box<[AdvertisedReceiver]>,
 }
 
 /// The reason why a message was certainly not sent.

@@ -201,6 +201,7 @@ impl From<IngressStatus> for ingress_status::Kind {
                 local_route_counts: encode_all(health.local_route_counts),
                 remote_route_counts: encode_all(health.remote_route_counts),
                 receivers: encode_all(health.receivers.into_vec()),
+                default_receivers: encode_all(health.default_receivers.into_vec()),
             }),
         }
     }
@@ -224,6 +225,7 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
                 local_route_counts: decode_counts(health.local_route_counts)?,
                 remote_route_counts: decode_counts(health.remote_route_counts)?,
                 receivers: decode_all(health.receivers)?.into(),
+                default_receivers: decode_all(health.default_receivers)?.into(),
             }),
         })
     }

@@ -54,6 +54,8 @@ pub(super) struct IngressFlow {
     copies: SpareCopies,
     /// The advertised receivers that `routes` and `copies` reach, in order of preference.
     pub receivers: Box<[AdvertisedReceiver]>,
+    /// As in [`RouteHealth`].
+    default_receivers: Box<[AdvertisedReceiver]>,
     /// The legs with two egresses whose latest receipt on a route from here was `Discarded`.
     discarding_leg_mask: u64,
     /// Set while the leader has moved a circuit off its own routes.
@@ -84,6 +86,7 @@ impl IngressFlow {
             routes: Vec::new(),
             copies: SpareCopies::new(),
             receivers: Box::default(),
+            default_receivers: Box::default(),
             discarding_leg_mask: 0,
             fallback: None,
             summary: Arc::new(GrantSummary::new(context, &grant)),
@@ -162,6 +165,45 @@ impl IngressFlow {
         self.copies = select_copies(context, &self.grant, self.state, self.discarding_leg_mask);
         self.routes.iter_mut().for_each(|route| route.observe_other_home(context, &self.grant));
         self.receivers = self.list_receivers(context);
+        self.default_receivers = (0..self.grant.legs.len())
+            .filter_map(|leg_index| self.find_default_receiver(context, leg_index))
+            .collect();
+    }
+
+    /// Needs no advertisement and no link state from after this relay's restart, since a failed home gives no key.
+    fn find_default_receiver(
+        &self,
+        context: &Context,
+        leg_index: usize,
+    ) -> Option<AdvertisedReceiver> {
+        let &[first, second] = context.get_home_relays(self.grant.legs[leg_index].destination)
+        else {
+            return None;
+        };
+        self.routes.iter().find(|route| route.leg_index == leg_index)?;
+        let can_seal = |home| home == context.relay || context.keys.can_seal(home);
+        // A home without links may only have stalled, so it counts unless the other has just restarted.
+        let can_reach = |home, other| {
+            can_seal(home)
+                && (context.has_link_in_service(home)
+                    || context.has_key(other)
+                    || !context.has_key(home)
+                    || !can_seal(other))
+        };
+        let egress = match (can_reach(first, second), can_reach(second, first)) {
+            (true, true) => AdvertisedReceiver::ANY_HOME,
+            (true, false) => first,
+            (false, true) => second,
+            (false, false) => return None,
+        };
+        Some(AdvertisedReceiver::from_egress(leg_index as u8, egress))
+    }
+
+    /// Returns the receivers that a message names if no other ingress has it.
+    pub(crate) fn select_receivers(&self) -> Box<[AdvertisedReceiver]> {
+        let [advertised, defaults] =
+            [&self.receivers, &self.default_receivers].map(|receivers| receivers.iter().copied());
+        AdvertisedReceiver::select_receivers(advertised, defaults)
     }
 
     fn list_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {
@@ -365,6 +407,7 @@ impl IngressFlow {
             local_route_counts: vec![0; grant.legs.len()],
             remote_route_counts: vec![0; grant.legs.len()],
             receivers: self.receivers.clone(),
+            default_receivers: self.default_receivers.clone(),
         };
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let endpoints = [grant.spec.source, leg.destination];

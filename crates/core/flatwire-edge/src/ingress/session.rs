@@ -211,7 +211,7 @@ impl Ingress {
             && message.origin_ns >= context.boot_ns
         {
             // No other ingress, and no earlier boot of this one, has the message.
-            message.receivers.clone_from(&flow.receivers);
+            message.receivers = flow.select_receivers();
         }
         rival_mask |= flow.compute_rival_mask(&message);
         let route_mask =

@@ -315,9 +315,33 @@ fn receiver_that_never_met_its_failed_home_gets_the_first_trip_of_a_restarted_in
 }
 
 #[test]
-#[should_panic(expected = "known issue Y4")]
 fn restarted_ingress_delivers_before_it_learns_of_the_failed_home() {
-    assert!(delivers_after_ingress_restart(false), "known issue Y4");
+    assert!(delivers_after_ingress_restart(false));
+}
+
+#[test]
+fn restarted_egress_delivers_before_its_route_is_in_service_while_the_other_home_is_down() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_relay(3);
+    harness.set_down_links(&[(0, 3), (1, 3), (2, 3), (3, 4)]);
+    harness.run_ms(1_000);
+    harness.restart_relay(2);
+    harness.run_ms(60);
+    harness.broadcast_control(EdgeInput::StartingRelays([RelayId(2)].into()));
+    send_trips(&mut harness, 10);
+    assert_eq!(harness.get_payloads(RECEIVER).len(), 10);
+}
+
+#[test]
+fn home_without_a_key_for_one_egress_leaves_the_other_home_its_route() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.relays[3].resume_ns = u64::MAX;
+    harness.restart_relay(0);
+    harness.relays[3].resume_ns = 0;
+    harness.run_ms(200);
+    harness.conditions[0][2].loss_percent = 100;
+    send_trips(&mut harness, 10);
+    assert_eq!(harness.get_payloads(RECEIVER).len(), 10);
 }
 
 #[test]

@@ -270,11 +270,16 @@ impl Session {
         if has_rivals { health.combine_worst(degraded) } else { health }
     }
 
-    /// Returns the preferred one of each destination's advertised receivers.
+    /// Returns the receivers that the next message names. A silent home may still pass it on.
     pub(crate) fn select_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {
-        let mut receivers = self.list_receivers(context).into_vec();
-        receivers.dedup_by_key(|receiver| receiver.leg_index);
-        receivers.into()
+        let defaults = self.statuses.iter().flat_map(|status| match status {
+            Some(IngressStatus::Accepting(health)) => &health.default_receivers[..],
+            _ => &[],
+        });
+        AdvertisedReceiver::select_receivers(
+            self.list_receivers(context).into_iter(),
+            defaults.copied(),
+        )
     }
 
     fn list_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {

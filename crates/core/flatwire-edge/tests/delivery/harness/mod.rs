@@ -281,6 +281,9 @@ impl Harness {
         self.key_id = self.key_id.wrapping_add(1);
         for (sender, receiver) in (0..RELAY_COUNT).flat_map(|peer| [(relay, peer), (peer, relay)]) {
             let (key_id, key) = (self.key_id, self.rng.random());
+            if [sender, receiver].iter().any(|&index| self.relays[index].resume_ns == u64::MAX) {
+                continue;
+            }
             let [peer, own] = [sender, receiver].map(RelayId::from_index);
             self.queue_input(
                 receiver,
