@@ -71,8 +71,8 @@ pub(crate) struct EgressPreference {
 pub(crate) enum ClaimMessage {
     /// Names sender sessions. Each `started_ns` is relative to this message.
     Report { sent_ns: u64, claims: Vec<((FlowId, EndpointId), SessionRank)> },
-    /// Answers the report from `sent_ns`.
-    Acknowledgement { sent_ns: u64 },
+    /// Answers the report from `sent_ns`, with the sessions that outrank the reported ones.
+    Acknowledgement { sent_ns: u64, claims: Vec<((FlowId, EndpointId), SessionRank)> },
 }
 
 impl PeerMessage {

@@ -84,6 +84,7 @@ pub enum ClientRequest {
     /// Starts or resumes a sender session. Of two sessions, the higher `rank` fences the other.
     /// `names` is empty, or has the flow's name and then its destinations. A flow with other names
     /// is absent for this session. With `is_sole_home`, the relay passes the claim on to the other home.
+    /// With `awaits_forwarding`, it then reports [`RelayEvent::ClaimForwarded`].
     /// With `names_receivers`, the sender sets [`Message::receivers`]. Otherwise its homes agree on them.
     Claim {
         flow: FlowId,
@@ -91,6 +92,7 @@ pub enum ClientRequest {
         names: Vec<String>,
         is_sole_home: bool,
         names_receivers: bool,
+        awaits_forwarding: bool,
     },
     /// Ends this connection's claim. The flow stays open.
     Release { flow: FlowId },
@@ -145,6 +147,8 @@ pub enum RelayEvent {
     /// Answers `Claim`. A message from `drained_ns` on is ordered after earlier sessions', and the
     /// flow's token bucket is full at `bucket_full_ns`.
     Claimed { flow: FlowId, drained_ns: u64, bucket_full_ns: u64 },
+    /// The other home has acknowledged the claim and fenced its own sender, or there is no path to it.
+    ClaimForwarded { flow: FlowId, is_acknowledged: bool },
     /// Follows `Claimed`, and each change while the claim lasts.
     Status { flow: FlowId, status: IngressStatus },
     /// Another sender session owns the flow. A session that started after `rival` repeats its

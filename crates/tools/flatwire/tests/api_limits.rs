@@ -121,6 +121,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
                 names: Vec::new(),
                 is_sole_home: false,
                 names_receivers: false,
+                awaits_forwarding: false,
             },
             Priority::Normal,
         )

@@ -7,7 +7,9 @@ use flatwire_model::FlowId;
 use flatwire_model::FlowState;
 
 use super::flow::decode_health;
-use super::proto::event::{Accepted, Attached, Claimed, Outranked, Pong, Receipt, Rejected};
+use super::proto::event::{
+    Accepted, Attached, ClaimForwarded, Claimed, Outranked, Pong, Receipt, Rejected,
+};
 use super::proto::{self, Empty, event, ingress_status, reply};
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
 
@@ -34,6 +36,9 @@ impl From<RelayEvent> for proto::Event {
             }
             RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
                 Kind::Claimed(Claimed { flow: flow.0, drained_ns, bucket_full_ns })
+            }
+            RelayEvent::ClaimForwarded { flow, is_acknowledged } => {
+                Kind::ClaimForwarded(ClaimForwarded { flow: flow.0, is_acknowledged })
             }
             RelayEvent::Status { flow, status } => {
                 Kind::Status(proto::IngressStatus { flow: flow.0, kind: Some(status.into()) })
@@ -103,6 +108,9 @@ impl TryFrom<proto::Event> for RelayEvent {
             },
             Kind::Claimed(Claimed { flow, drained_ns, bucket_full_ns }) => {
                 Self::Claimed { flow: FlowId(flow), drained_ns, bucket_full_ns }
+            }
+            Kind::ClaimForwarded(ClaimForwarded { flow, is_acknowledged }) => {
+                Self::ClaimForwarded { flow: FlowId(flow), is_acknowledged }
             }
             Kind::Status(status) => Self::Status {
                 flow: FlowId(status.flow),

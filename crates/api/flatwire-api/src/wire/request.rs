@@ -24,7 +24,14 @@ impl From<ClientRequest> for proto::Request {
                 request: request.0,
                 kind: Some(operation.into()),
             }),
-            ClientRequest::Claim { flow, rank, names, is_sole_home, names_receivers } => {
+            ClientRequest::Claim {
+                flow,
+                rank,
+                names,
+                is_sole_home,
+                names_receivers,
+                awaits_forwarding,
+            } => {
                 let (session, started_ns, rank) = encode_rank(rank);
                 Kind::Claim(Claim {
                     flow: flow.0,
@@ -34,6 +41,7 @@ impl From<ClientRequest> for proto::Request {
                     names,
                     is_sole_home,
                     names_receivers,
+                    awaits_forwarding,
                 })
             }
             ClientRequest::GetEndpointKey => Kind::GetEndpointKey(proto::Empty {}),
@@ -86,9 +94,17 @@ impl TryFrom<proto::Request> for ClientRequest {
                 names,
                 is_sole_home,
                 names_receivers,
+                awaits_forwarding,
             }) => {
                 let rank = decode_rank(session, started_ns, rank);
-                Self::Claim { flow: FlowId(flow), rank, names, is_sole_home, names_receivers }
+                Self::Claim {
+                    flow: FlowId(flow),
+                    rank,
+                    names,
+                    is_sole_home,
+                    names_receivers,
+                    awaits_forwarding,
+                }
             }
             Kind::GetEndpointKey(_) => Self::GetEndpointKey,
             Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },

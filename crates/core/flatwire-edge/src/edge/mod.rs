@@ -156,6 +156,7 @@ impl Edge {
                 self.operations.handle_link_state(context, now_ns);
                 egress.handle_link_state(now_ns);
                 ingress.claim_reports.schedule_reports(now_ns);
+                ingress.report_forwarded_claims(context);
                 ingress.report_all_statuses(context, now_ns);
             }
             EdgeInput::PeerMessage { peer, body } => match decode(&body) {
@@ -354,11 +355,23 @@ impl Edge {
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }
-            ClientRequest::Claim { flow, rank, names, is_sole_home, names_receivers } => {
+            ClientRequest::Claim {
+                flow,
+                rank,
+                names,
+                is_sole_home,
+                names_receivers,
+                awaits_forwarding,
+            } => {
                 let request = ClaimRequest { flow, rank, names, names_receivers };
                 ingress.handle_claim(context, now_ns, client, request)?;
                 if is_sole_home {
-                    ingress.claim_reports.add_claim(context, now_ns, (flow, client.endpoint));
+                    ingress.forward_claim(
+                        context,
+                        now_ns,
+                        (flow, client.endpoint),
+                        awaits_forwarding,
+                    );
                     if let Some(operation) = ingress.find_move(context, now_ns, client, flow) {
                         self.operations.submit_unawaited(context, operation);
                     }

@@ -124,6 +124,12 @@ impl Claim {
         }
     }
 
+    /// Returns the rank with a start relative to `now_ns`, unless the claim is released.
+    pub(crate) fn describe_session(&self, now_ns: u64) -> Option<SessionRank> {
+        let started_ns = self.rank.started_ns.saturating_sub_unsigned(now_ns);
+        self.reported_status.is_some().then_some(SessionRank { started_ns, ..self.rank })
+    }
+
     pub(crate) fn prefetch_messages(&self) {
         self.messages.front().into_iter().chain(self.messages.back()).for_each(prefetch_value);
     }

@@ -31,6 +31,8 @@ pub(crate) struct ClaimReports {
     send_ns: Option<u64>,
     /// The one report to each home that awaits its acknowledgement.
     sent_reports: BTreeMap<RelayId, SentReport>,
+    /// The claims whose sender awaits `ClaimForwarded`.
+    awaited_keys: BTreeSet<ClaimKey>,
 }
 
 struct SentReport {
@@ -41,7 +43,7 @@ struct SentReport {
 }
 
 impl ClaimReports {
-    pub(crate) fn add_claim(&mut self, context: &Context, now_ns: u64, key: ClaimKey) {
+    fn add_claim(&mut self, context: &Context, now_ns: u64, key: ClaimKey) {
         if let Some(peer) = context.find_other_home(key.1) {
             self.keys.entry(peer).or_default().insert(key);
             self.schedule_reports(now_ns);
@@ -73,7 +75,7 @@ impl ClaimReports {
 
 impl Ingress {
     pub(super) fn send_due_reports(&mut self, context: &mut Context, now_ns: u64) {
-        let ClaimReports { keys, send_ns, sent_reports } = &mut self.claim_reports;
+        let ClaimReports { keys, send_ns, sent_reports, .. } = &mut self.claim_reports;
         if send_ns.take_if(|send_ns| *send_ns <= now_ns).is_none() {
             return;
         }
@@ -92,12 +94,10 @@ impl Ingress {
             }
             report.repeat_ns = now_ns + ACKNOWLEDGEMENT_TIMEOUT_NS;
             let batch = report.keys.iter().filter(|key| context.is_home(key.1, peer));
-            let claims = Vec::from_iter(batch.filter_map(|&key| {
-                let claim =
-                    self.claims.get(&key).filter(|claim| claim.reported_status.is_some())?;
-                let started_ns = claim.rank.started_ns.saturating_sub_unsigned(now_ns);
-                Some((key, SessionRank { started_ns, ..claim.rank }))
-            }));
+            let claims =
+                Vec::from_iter(batch.filter_map(|&key| {
+                    Some((key, self.claims.get(&key)?.describe_session(now_ns)?))
+                }));
             if claims.is_empty() {
                 sent_reports.remove(&peer);
             } else {
@@ -114,14 +114,31 @@ impl Ingress {
         peer: RelayId,
         message: ClaimMessage,
     ) {
-        let (sent_ns, claims) = match message {
-            ClaimMessage::Report { sent_ns, claims } => (sent_ns, claims),
-            ClaimMessage::Acknowledgement { sent_ns } => {
-                return self.claim_reports.handle_acknowledgement(peer, sent_ns);
+        match message {
+            ClaimMessage::Report { sent_ns, claims } => {
+                let claims = self.apply_reported_claims(context, now_ns, peer, claims);
+                let acknowledgement = ClaimMessage::Acknowledgement { sent_ns, claims };
+                context.outputs.push_back(PeerMessage::Claims(acknowledgement).to_output(peer));
             }
-        };
-        let acknowledgement = PeerMessage::Claims(ClaimMessage::Acknowledgement { sent_ns });
-        context.outputs.push_back(acknowledgement.to_output(peer));
+            ClaimMessage::Acknowledgement { sent_ns, claims } => {
+                for (key, _) in self.apply_reported_claims(context, now_ns, peer, claims) {
+                    self.claim_reports.add_claim(context, now_ns, key);
+                }
+                self.claim_reports.handle_acknowledgement(peer, sent_ns);
+                self.report_forwarded_claims(context);
+            }
+        }
+    }
+
+    /// Fences the senders that `claims` of `peer` outrank, and returns those that outrank them.
+    fn apply_reported_claims(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        peer: RelayId,
+        claims: Vec<(ClaimKey, SessionRank)>,
+    ) -> Vec<(ClaimKey, SessionRank)> {
+        let mut winners = Vec::new();
         for (key, mut rival) in claims {
             let Some(own) = self.claims.get(&key) else { continue };
             if own.rank.session == rival.session || !context.is_home(key.1, peer) {
@@ -132,9 +149,50 @@ impl Ingress {
                 // The rival's connection to this relay is unknown, and may be older than the loser's.
                 self.fence_claim(context, key, rival, ConnectionId(0));
             } else {
-                self.claim_reports.add_claim(context, now_ns, key);
+                winners.extend(own.describe_session(now_ns).map(|rank| (key, rank)));
             }
         }
+        winners
+    }
+
+    /// Passes the claim of `key` on to the other home. With `is_awaited`, its sender learns the result.
+    pub(crate) fn forward_claim(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        key: ClaimKey,
+        is_awaited: bool,
+    ) {
+        self.claim_reports.add_claim(context, now_ns, key);
+        if is_awaited && !self.report_forwarded_claim(context, key) {
+            self.claim_reports.awaited_keys.insert(key);
+        }
+    }
+
+    pub(crate) fn report_forwarded_claims(&mut self, context: &mut Context) {
+        let mut keys = std::mem::take(&mut self.claim_reports.awaited_keys);
+        keys.retain(|&key| !self.report_forwarded_claim(context, key));
+        self.claim_reports.awaited_keys = keys;
+    }
+
+    /// Sends `ClaimForwarded` and returns true, unless a reachable home has yet to acknowledge the claim.
+    fn report_forwarded_claim(&self, context: &mut Context, key: ClaimKey) -> bool {
+        let ClaimReports { keys, sent_reports, .. } = &self.claim_reports;
+        let pending_peer = context.find_other_home(key.1).filter(|peer| {
+            keys.get(peer).is_some_and(|keys| keys.contains(&key))
+                || sent_reports.get(peer).is_some_and(|report| report.keys.contains(&key))
+        });
+        if pending_peer.is_some_and(|peer| context.can_reach_relay(peer)) {
+            return false;
+        }
+        if let Some(connection) = self.claims.get(&key).and_then(|claim| claim.connection) {
+            let is_acknowledged = pending_peer.is_none();
+            context.send_event(
+                connection,
+                RelayEvent::ClaimForwarded { flow: key.0, is_acknowledged },
+            );
+        }
+        true
     }
 
     /// Returns the operation that makes `flow` start at this relay, the only one that `client` reaches.

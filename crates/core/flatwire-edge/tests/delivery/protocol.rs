@@ -45,6 +45,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         names: Vec::new(),
         is_sole_home: false,
         names_receivers: false,
+        awaits_forwarding: false,
     })
     .chain(messages.map(ClientRequest::Send))
 }

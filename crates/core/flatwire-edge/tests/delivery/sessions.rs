@@ -521,6 +521,35 @@ fn sender_whose_home_falls_silent_at_its_claim_fences_the_sender_there() {
 }
 
 #[test]
+fn open_completes_only_after_the_fence_and_the_last_trip_at_a_home_that_falls_silent() {
+    for seed in 0..8 {
+        let mut harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
+        // Without a wall clock, the predecessor may have the higher rank.
+        harness.has_wall_clock = seed % 2 == 0;
+        (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (Some(150), Some(150));
+        harness.conditions[0][2].delay_ms = 30;
+        harness.disconnect(SENDER, 1);
+        let successor = harness.start_client(harness.grant.spec.source, false);
+        harness.run_ms(100);
+        let client = &mut harness.clients[successor];
+        client.core.attach_flow(harness.now_ns - client.start_ns, "trip".into());
+        harness.pause_relay(0, 1);
+        harness.run_ms(1);
+        harness.delay_requests(0, 60_000);
+        harness.clients[successor].unread_home_index = Some(0);
+        let is_open = (0..200).any(|_| {
+            _ = harness.send(SENDER, "old");
+            harness.run_ms(10);
+            harness.send(successor, "new").is_ok()
+        });
+        assert!(is_open && harness.send(SENDER, "old").is_err(), "seed {seed}");
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(successor), [Confirmed], "seed {seed}");
+        assert_eq!(harness.get_payloads(RECEIVER).last().unwrap(), "new", "seed {seed}");
+    }
+}
+
+#[test]
 fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.has_wall_clock = true;

@@ -216,6 +216,9 @@ impl EndpointCore {
                 let convert_time = |relay_ns| offset.to_latest_client_ns(now_ns, relay_ns);
                 sender.handle_claimed(flow, convert_time(drained_ns), convert_time(bucket_full_ns));
             }
+            RelayEvent::ClaimForwarded { flow, is_acknowledged } => {
+                sender.handle_claim_forwarded(context, now_ns, flow, is_acknowledged)
+            }
             RelayEvent::Status { flow, status } => {
                 sender.handle_status(context, now_ns, home_index, flow, Some(status))
             }

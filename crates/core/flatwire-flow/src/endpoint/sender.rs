@@ -289,6 +289,19 @@ impl Sender {
         }
     }
 
+    pub(crate) fn handle_claim_forwarded(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        flow: FlowId,
+        is_acknowledged: bool,
+    ) {
+        if let Some(session) = self.sessions.get_mut(&flow) {
+            session.handle_claim_forwarded(now_ns, is_acknowledged);
+            self.update_session(context, now_ns, flow);
+        }
+    }
+
     pub(crate) fn handle_status(
         &mut self,
         context: &mut Context,

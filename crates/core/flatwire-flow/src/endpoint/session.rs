@@ -20,6 +20,8 @@ const LINK_STATE_TIMEOUT_NS: u64 = 25 * NS_PER_MS;
 const DOWN_START_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
 /// How long the start of a session waits for a second home once the flow has a usable route.
 const PARTIAL_START_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
+/// How long it waits for one home to pass its claim on to the other.
+const FORWARDING_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 /// How long the start of a session waits for any usable route.
 const START_TIMEOUT_NS: u64 = 4 * NS_PER_S;
 /// The burst, and the rate per second, of a flow's `ClientRequest::ReportRejection`.
@@ -56,6 +58,10 @@ pub(super) struct Session {
     pub was_installed: [bool; MAX_HOME_COUNT],
     /// Whether each home has answered the claim with the present rank, or the other one was asked to tell it.
     pub knows_claim: [bool; MAX_HOME_COUNT],
+    /// Whether that other home has yet to report `ClaimForwarded` to the starting session.
+    awaits_forwarding: bool,
+    /// The latest time at which a home that the client does not reach may have served an earlier session.
+    fenced_ns: u64,
     /// Set during a fault: the time of the next request that it calls for.
     pub next_retry_ns: Option<u64>,
     /// Whether this core's close of the flow awaits its answer.
@@ -118,6 +124,8 @@ impl Session {
             statuses: Default::default(),
             was_installed: Default::default(),
             knows_claim: Default::default(),
+            awaits_forwarding: false,
+            fenced_ns: 0,
             next_retry_ns: None,
             is_closing: false,
             drained_ns: now_ns,
@@ -142,14 +150,27 @@ impl Session {
                 && !(context.is_responsive(index) && context.get_offset(index).is_some())
         });
         self.knows_claim[1 - home_index] |= is_sole_home;
+        // A core that already was the sender of the name has no predecessor to wait for.
+        let awaits_forwarding = is_sole_home
+            && matches!(self.phase, Phase::Starting { .. })
+            && self.owned_since_ns == self.started_ns;
+        self.awaits_forwarding |= awaits_forwarding;
         let request = ClientRequest::Claim {
             flow,
             rank,
             names: names.cloned().collect(),
             is_sole_home,
             names_receivers: true,
+            awaits_forwarding,
         };
         context.send_flow_request(home_index, self.info.spec.class, request);
+    }
+
+    pub(crate) fn handle_claim_forwarded(&mut self, now_ns: u64, is_acknowledged: bool) {
+        self.awaits_forwarding = false;
+        if is_acknowledged {
+            self.fenced_ns = now_ns;
+        }
     }
 
     /// Returns the token of message `sequence`, as far as the later messages certainly leave room for it.
@@ -188,13 +209,15 @@ impl Session {
             _ if is_settled => 0,
             _ => PARTIAL_START_TIMEOUT_NS,
         };
+        let start_ns = self.drained_ns.max(self.started_ns + wait_ns);
+        if statuses.iter().all(Option::is_some) || self.has_sole_ingress(context) {
+            return start_ns;
+        }
         // A home that has not answered may have just sent an earlier session's message.
-        let drain_ns = if statuses.iter().any(Option::is_none) && !self.has_sole_ingress(context) {
-            self.info.bound_ns + SESSION_MARGIN_NS
-        } else {
-            0
-        };
-        self.drained_ns.max(self.started_ns + wait_ns).max(self.owned_since_ns + drain_ns)
+        let drained_ns =
+            self.owned_since_ns.max(self.fenced_ns) + self.info.bound_ns + SESSION_MARGIN_NS;
+        let forwarding_ns = if self.awaits_forwarding { FORWARDING_TIMEOUT_NS } else { 0 };
+        start_ns.max(drained_ns).max(self.started_ns + forwarding_ns)
     }
 
     /// Returns whether a home has reported a later grant version since the last call.
