@@ -112,11 +112,8 @@ impl Context {
         let output_count = self.outputs.len();
         let relay = self.relay;
         let is_local = |route: &Route| route.ingress == relay;
-        for leg in &grant.legs {
-            let has_copies = grant.spec.class == FlowClass::Trip && leg.routes.iter().any(is_local);
-            for route in leg.routes.iter().filter(|route| has_copies || is_local(route)) {
-                self.request_key(route.egress);
-            }
+        for leg in grant.legs.iter().filter(|leg| leg.routes.iter().any(is_local)) {
+            leg.routes.iter().for_each(|route| self.request_key(route.egress));
         }
         self.outputs.len() > output_count
     }

@@ -196,6 +196,8 @@ pub struct Message {
     /// Set only in `Send`: the one receiver that may take the message, for each destination that has
     /// an advertised one.
     pub receivers: Box<[AdvertisedReceiver]>,
+    /// Set only in `Send`: the sender's other home may not take the message.
+    pub is_sole_home: bool,
     /// The application's bytes.
     pub payload: Bytes,
 }

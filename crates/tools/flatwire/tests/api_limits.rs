@@ -134,6 +134,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
             predecessor_gap_ns: 0,
             is_provisional: false,
             receivers: Box::default(),
+            is_sole_home: false,
             origin_ns: client.get_relay_ns(),
             payload: Bytes::new(),
         };

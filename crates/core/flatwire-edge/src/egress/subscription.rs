@@ -434,6 +434,7 @@ impl Egress {
             origin_ns,
             is_provisional,
             receivers: Box::default(),
+            is_sole_home: false,
             payload: payload.clone(),
         };
         context.counters.delivered_message_count += u64::from(!message.was_forwarded);

@@ -23,15 +23,15 @@ pub(super) struct SpareCopy {
 pub(super) type SpareCopies = SmallVec<[SpareCopy; 1]>;
 
 /// Returns the copies that this relay sends of a flow in `state`: one for each of its routes of a
-/// trip flow, and otherwise one for each leg that is degraded, down or in `discarding_leg_mask`.
+/// trip flow, and otherwise one for each leg that is degraded, down or in `leg_mask`.
 pub(super) fn select_copies(
     context: &Context,
     grant: &Grant,
     state: FlowState,
-    discarding_leg_mask: u64,
+    leg_mask: u64,
 ) -> SpareCopies {
     let (mut copies, is_trip) = (SpareCopies::new(), grant.spec.class == FlowClass::Trip);
-    if !is_trip && state == FlowState::Protected && discarding_leg_mask == 0 {
+    if !is_trip && state == FlowState::Protected && leg_mask == 0 {
         return copies;
     }
     let is_up = |route: &Route| context.is_route_up(grant.flow, route);
@@ -41,7 +41,7 @@ pub(super) fn select_copies(
             assess_leg(&context.network, source, protection, leg, is_up).state
                 == FlowState::Protected
         };
-        if !is_trip && discarding_leg_mask & 1 << leg_index == 0 && is_protected() {
+        if !is_trip && leg_mask & 1 << leg_index == 0 && is_protected() {
             continue;
         }
         let routes = leg.routes.iter().enumerate();

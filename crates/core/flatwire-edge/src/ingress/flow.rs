@@ -58,6 +58,8 @@ pub(super) struct IngressFlow {
     default_receivers: Box<[AdvertisedReceiver]>,
     /// The legs with two egresses whose latest receipt on a route from here was `Discarded`.
     discarding_leg_mask: u64,
+    /// Whether the latest message had `is_sole_home`.
+    is_sole_home: bool,
     /// Set while the leader has moved a circuit off its own routes.
     fallback: Option<Box<Fallback>>,
 }
@@ -88,6 +90,7 @@ impl IngressFlow {
             receivers: Box::default(),
             default_receivers: Box::default(),
             discarding_leg_mask: 0,
+            is_sole_home: false,
             fallback: None,
             summary: Arc::new(GrantSummary::new(context, &grant)),
             claim_key: (grant.flow, grant.spec.source),
@@ -162,7 +165,7 @@ impl IngressFlow {
             self.replace_routes(context, grant);
         }
         self.state = context.assess_flow(&self.grant).state;
-        self.copies = select_copies(context, &self.grant, self.state, self.discarding_leg_mask);
+        self.update_copies(context);
         self.routes.iter_mut().for_each(|route| route.observe_other_home(context, &self.grant));
         self.receivers = self.list_receivers(context);
         self.default_receivers = (0..self.grant.legs.len())
@@ -247,30 +250,37 @@ impl IngressFlow {
 
     /// Starts or stops spare copies to the leg's other egress. A route's egress discards messages if
     /// the receiver is attached only to the other one, whose route may start at a home without the sender.
-    pub(crate) fn handle_receipt(
-        &mut self,
-        context: &mut Context,
-        egress: RelayId,
-        receipt: Receipt,
-    ) {
+    pub(crate) fn handle_receipt(&mut self, context: &Context, egress: RelayId, receipt: Receipt) {
         let (leg_index, is_discarded) =
             (usize::from(receipt.leg_index), receipt.verdict == Verdict::Discarded);
-        let has_local_route = |egress| {
-            self.routes.iter().any(|route| (route.leg_index, route.egress) == (leg_index, egress))
-        };
-        if !is_discarded && self.discarding_leg_mask == 0 || !has_local_route(egress) {
+        if !is_discarded && self.discarding_leg_mask == 0
+            || !self.has_local_route(leg_index, egress)
+        {
             return;
         }
-        let mut routes = self.grant.legs[leg_index].routes.iter();
-        let other = routes.find(|route| is_discarded && !has_local_route(route.egress));
+        let needs_copies = is_discarded && self.has_remote_egress(leg_index);
         let mask =
-            self.discarding_leg_mask & !(1 << leg_index) | u64::from(other.is_some()) << leg_index;
-        if let Some(route) = other {
-            context.request_key(route.egress);
-        }
+            self.discarding_leg_mask & !(1 << leg_index) | u64::from(needs_copies) << leg_index;
         if std::mem::replace(&mut self.discarding_leg_mask, mask) != mask {
-            self.copies = select_copies(context, &self.grant, self.state, mask);
+            self.update_copies(context);
         }
+    }
+
+    fn update_copies(&mut self, context: &Context) {
+        let legs = (0..self.grant.legs.len())
+            .filter(|&leg_index| self.is_sole_home && self.has_remote_egress(leg_index));
+        let leg_mask = legs.fold(self.discarding_leg_mask, |mask, leg_index| mask | 1 << leg_index);
+        self.copies = select_copies(context, &self.grant, self.state, leg_mask);
+    }
+
+    fn has_local_route(&self, leg_index: usize, egress: RelayId) -> bool {
+        self.routes.iter().any(|route| (route.leg_index, route.egress) == (leg_index, egress))
+    }
+
+    /// Returns whether only the other home has a route to one of the leg's egresses.
+    fn has_remote_egress(&self, leg_index: usize) -> bool {
+        let mut routes = self.grant.legs[leg_index].routes.iter();
+        routes.any(|route| !self.has_local_route(leg_index, route.egress))
     }
 
     /// A sender that states no `identity` accepts any.
@@ -365,6 +375,9 @@ impl IngressFlow {
         }
         if route_mask == 0 && !(is_carried && rival_mask != 0) {
             return Err(Rejection::NoRoute);
+        }
+        if std::mem::replace(&mut self.is_sole_home, message.is_sole_home) != message.is_sole_home {
+            self.update_copies(context);
         }
         for copy in &self.copies {
             let mask = self.summary.compute_route_mask(copy.leg_index, Some(copy.header.egress));

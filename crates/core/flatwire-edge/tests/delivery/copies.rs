@@ -215,6 +215,7 @@ fn other_classes_have_a_copy_while_their_egress_has_no_receiver() {
     let mut harness = start_with_copies(grant);
     harness.disconnect(SENDER, 1);
     harness.disconnect(RECEIVER, 0);
+    harness.has_naming_senders = false;
     let send_series = |harness: &mut Harness| {
         for index in 0..30 {
             harness.send(SENDER, vec![index]).unwrap();
@@ -267,7 +268,6 @@ fn booked_route_to_one_destination_withholds_no_receipt_for_a_copy_to_another() 
 
 /// Each route has one end at a home that the client there does not reach.
 #[test]
-#[should_panic(expected = "known issue H1")]
 fn first_message_on_crossed_routes_is_delivered() {
     let mut grant = build_dual_homed_grant();
     grant.spec.class = FlowClass::Control;
@@ -277,5 +277,15 @@ fn first_message_on_crossed_routes_is_delivered() {
     harness.run_ms(3_000);
     harness.send(SENDER, "command").unwrap();
     harness.run_until_outcomes();
-    assert_eq!(harness.get_outcomes(SENDER), [Confirmed], "known issue H1");
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+
+    harness.reconnect(SENDER, 1);
+    harness.reconnect(RECEIVER, 0);
+    for _ in 0..2 {
+        harness.run_ms(200);
+        harness.copies.clear();
+        harness.send(SENDER, "command").unwrap();
+    }
+    harness.run_until_outcomes();
+    assert!(harness.copies.is_empty());
 }

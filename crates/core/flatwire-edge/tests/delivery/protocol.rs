@@ -35,6 +35,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         predecessor_gap_ns: 0,
         is_provisional: false,
         receivers: Box::default(),
+        is_sole_home: false,
         origin_ns,
         payload: "raw".into(),
     });

@@ -1,17 +1,15 @@
 //! Reduces the statements of both ingresses to one answer and one outcome for each destination.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use bytes::Bytes;
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS};
 
 use super::home::Context;
 use super::outcome_reports::OutcomeReports;
+use super::session::Session;
 use super::{EndpointEvent, MAX_HOME_COUNT, Outcome};
-use crate::api::{
-    AdvertisedReceiver, ClientRequest, FlowInfo, Message, OutcomeReport, Rejection, Verdict,
-};
+use crate::api::{ClientRequest, Message, OutcomeReport, Rejection, Verdict};
 use crate::clock::ClockOffset;
 
 /// How long past its bound a message waits for receipts. The rest of the promised second is for
@@ -130,19 +128,18 @@ pub(super) struct Outcomes {
 }
 
 impl Outcomes {
-    /// Sends the message that follows the session's `earlier_sequences` to every attached home.
+    /// Sends message `sequence` of `session` to every attached home.
     pub(crate) fn send(
         &mut self,
         context: &mut Context,
         now_ns: u64,
-        info: &FlowInfo,
-        earlier_sequences: Range<u64>,
-        receivers: Box<[AdvertisedReceiver]>,
+        session: &Session,
+        sequence: u64,
         payload: Bytes,
     ) {
-        let (flow, sequence) = (info.flow, earlier_sequences.end);
+        let (info, flow) = (&session.info, session.info.flow);
         let predecessor =
-            self.messages.range((flow, earlier_sequences.start)..(flow, sequence)).next_back();
+            self.messages.range((flow, session.first_sequence)..(flow, sequence)).next_back();
         let predecessor = predecessor.filter(|(_, predecessor)| predecessor.expiry_ns >= now_ns);
         let predecessor_gap_ns =
             predecessor.map_or(0, |(_, earlier)| now_ns.saturating_sub(earlier.message.origin_ns));
@@ -156,7 +153,8 @@ impl Outcomes {
                 predecessor_gap_ns,
                 origin_ns: now_ns,
                 is_provisional: false,
-                receivers,
+                receivers: session.select_receivers(context),
+                is_sole_home: session.lacks_home(context),
                 payload,
             },
             class: info.spec.class,

@@ -209,14 +209,7 @@ impl Sender {
         context.expect_replies(now_ns);
         let sequence = session.next_sequence;
         session.next_sequence += 1;
-        self.outcomes.send(
-            context,
-            now_ns,
-            &session.info,
-            session.first_sequence..sequence,
-            session.select_receivers(context),
-            payload,
-        );
+        self.outcomes.send(context, now_ns, session, sequence, payload);
         Ok(sequence)
     }
 

@@ -305,6 +305,11 @@ impl Session {
         )
     }
 
+    /// Returns whether one of the homes is unreachable, silent or not ready for the flow.
+    pub(crate) fn lacks_home(&self, context: &Context) -> bool {
+        (0..context.homes.len()).any(|index| self.get_health(context, index).is_none())
+    }
+
     fn list_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {
         let views = (0..MAX_HOME_COUNT).filter_map(|index| self.get_health(context, index));
         AdvertisedReceiver::sort_by_preference(views.flat_map(|health| &health.receivers).copied())

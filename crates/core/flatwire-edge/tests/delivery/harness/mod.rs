@@ -105,7 +105,7 @@ pub(crate) struct Harness {
     pub has_unranked_senders: bool,
     /// Whether receivers confirm their subscriptions, unlike those before release 0.7.0.
     pub has_confirming_receivers: bool,
-    /// Whether senders that have a rank name a receiver.
+    /// Whether senders that have a rank name a receiver, and set `is_sole_home` in their messages.
     pub has_naming_senders: bool,
     pub rng: ChaCha8Rng,
     network: Arc<Network>,

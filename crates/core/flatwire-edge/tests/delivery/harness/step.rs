@@ -52,7 +52,7 @@ impl Harness {
                     let is_naming = self.has_naming_senders && !self.has_unranked_senders;
                     match &mut request {
                         ClientRequest::Send(message) if !is_naming => {
-                            message.receivers = Box::default()
+                            (message.receivers, message.is_sole_home) = Default::default()
                         }
                         ClientRequest::Claim { rank, names_receivers, .. } => {
                             *names_receivers = is_naming;

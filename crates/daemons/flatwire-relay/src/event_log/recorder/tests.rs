@@ -74,6 +74,7 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
             origin_ns: 0,
             is_provisional: false,
             receivers: Box::default(),
+            is_sole_home: false,
             payload,
         };
         recorder.handle_event(BOUND_NS - 1, RECEIVER, &RelayEvent::Deliver(message));
@@ -196,6 +197,7 @@ fn copy_that_follows_the_acknowledgement_adds_no_outcome() {
                 origin_ns: 0,
                 is_provisional,
                 receivers: Box::default(),
+                is_sole_home: false,
                 payload: Default::default(),
             };
             recorder.handle_event(NS_PER_MS, RECEIVER, &RelayEvent::Deliver(message));
