@@ -84,6 +84,7 @@ fn new_sender_does_not_overtake_a_message_from_a_crashed_ingress() {
     harness.run_ms(1);
     harness.crash_relay(0);
     let sender = harness.start_sender();
+    harness.isolate_relay(0);
     wait_until_open(&mut harness, sender);
     harness.send(sender, "new").unwrap();
     harness.run_until_outcomes();

@@ -68,7 +68,9 @@ fn refusal_of_an_abandoned_attempt_does_not_answer_a_later_one() {
     }
     harness.crash_relay(1);
     harness.clients[sender].unread_home_index = None;
-    harness.run_ms(200);
+    harness.run_ms(100);
+    harness.isolate_relay(1);
+    harness.run_ms(99);
     assert!(harness.send(sender, "trip").is_ok());
 }
 
@@ -202,7 +204,9 @@ fn attach_does_not_wait_4_s_for_a_silent_home() {
     for name in ["trip", "unknown"] {
         harness.clients[attacher].core.attach_flow(10_000_000, name.into());
     }
-    harness.run_ms(1_000);
+    harness.run_ms(100);
+    harness.isolate_relay(1);
+    harness.run_ms(899);
     let is_result = |event: &&EndpointEvent| matches!(event, EndpointEvent::Opened { .. });
     assert_eq!(harness.iter_events(attacher).filter(is_result).count(), 2);
 }

@@ -10,8 +10,6 @@ use rand::RngExt;
 
 use crate::harness::*;
 
-const LINKS_OF_RELAY_3: [(u16, u16); 4] = [(0, 3), (1, 3), (2, 3), (3, 4)];
-
 /// Returns the harness and the index of its new sender.
 fn start_with_unnamed_messages(seed: u64, has_rank: bool) -> (Harness, usize) {
     let mut harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
@@ -61,7 +59,7 @@ fn receiver_that_never_met_its_failed_home_gets_every_trip() {
     for has_rank in [false, true] {
         let (mut harness, sender) = start_with_unnamed_messages(0, has_rank);
         harness.crash_relay(3);
-        harness.set_down_links(&LINKS_OF_RELAY_3);
+        harness.isolate_relay(3);
         harness.start_receiver();
         harness.run_ms(1_000);
         send_trips(&mut harness, sender, 300);
@@ -102,7 +100,7 @@ fn home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_rec
 #[test]
 fn restarted_home_keeps_the_restriction_that_its_previous_boot_granted() {
     let (mut harness, sender) = start_with_unnamed_messages(0, false);
-    harness.set_down_links(&LINKS_OF_RELAY_3);
+    harness.isolate_relay(3);
     harness.disconnect(RECEIVER, 0);
     let successor = start_receiver_at(&mut harness, 0);
     harness.run_ms(1_500);
@@ -118,7 +116,7 @@ fn restarted_home_keeps_the_restriction_that_its_previous_boot_granted() {
 #[test]
 fn flow_is_degraded_until_the_restriction_of_a_silent_holder_ends() {
     let (mut harness, sender) = start_with_unnamed_messages(0, false);
-    harness.set_down_links(&LINKS_OF_RELAY_3);
+    harness.isolate_relay(3);
     let receiver = start_receiver_at(&mut harness, 0);
     harness.run_ms(1_500);
     (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (None, None);

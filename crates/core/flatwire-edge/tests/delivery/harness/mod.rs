@@ -323,6 +323,12 @@ impl Harness {
         self.broadcast_control(EdgeInput::LinkState { down_links: links.into() });
     }
 
+    /// Reports the loss of all links of `relay`, which follows its crash or stall.
+    pub(crate) fn isolate_relay(&mut self, relay: u16) {
+        let others = (0..RELAY_COUNT as u16).filter(|&other| other != relay);
+        self.set_down_links(&Vec::from_iter(others.map(|other| (relay, other))));
+    }
+
     pub(crate) fn queue_input(&mut self, relay: usize, delay_ms: u64, input: RelayInput) {
         self.relays[relay].inbox.push((self.now_ns + delay_ms * NS_PER_MS, input));
     }
