@@ -22,6 +22,7 @@ an ingress whose egress discards messages sends spare copies to the other egress
 `drain_does_not_cross_the_routes_between_dual_homed_endpoints`, `both_routes_move_between_the_same_homes_or_to_new_ones` and
 `other_classes_have_a_copy_while_their_egress_has_no_receiver`.
 
-**Limit.** On crossed routes, clients that are each attached to one home lose the messages of about one bound, and then depend on spare copies. The plan
-still takes a crossed pair if no other keeps the bound.
-The expected failure is `first_message_on_crossed_routes_is_delivered`. Not tried yet: copies of every class from the start, while the sender reaches only one home.
+**The first messages (H1).** Those copies started only after the first discard, one bound late. Each message now says whether its sender lacks the other home, and then gets the copy at once.
+The test is `first_message_on_crossed_routes_is_delivered`. It costs one copy for each message of such a sender, and a key from each ingress to both egresses for every class.
+
+**Limit.** The plan still takes a crossed pair if no other keeps the bound.

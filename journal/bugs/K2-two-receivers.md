@@ -51,7 +51,23 @@ This is the third rejected design. Its loss of first trips is avoided: if a rout
 **Tests.** `route_that_returns_during_a_partition_duplicates_no_trip` and the three tests after it. One loses and delays control messages at random.
 
 **Cost.** One bit of the nonce, so a key is replaced after 2²⁹ fragments. Two pings and two requests for each subscription. An unconfirmed receiver is served by one home.
-With a library of 0.6.0, a new receiver [waits](Y2-earlier-receivers-are-unconfirmed.md) for the homes' exchange. A gRPC sender that states a `rank` must echo `receivers`.
+With a library of 0.6.0, a new receiver [waits](Y2-earlier-receivers-are-unconfirmed.md) for the homes' exchange.
 
-**Remaining.** A sender of release 0.5.0 names nobody, so each of its ingresses chooses, and two that see different receivers disagree. Refusing that choice would stop its trips
-whenever a receiver restarts while a home is down. `sender_without_a_rank_duplicates_no_trip_in_a_partition` is the expected failure.
+## Senders that name nobody
+
+**Cause.** For a sender without a rank, each ingress chose a home, and two that saw different receivers disagreed. For one with a rank, neither chose ([Y6](Y6-ranked-sender-names-nobody.md)).
+
+**Fix.** An ingress names a home only under a lease from the source's other home, which then sends the leg's unnamed messages nowhere else. The lease covers messages by their origin, so a stalled
+connection cannot carry one past it. A restarted home has forgotten its grants, and takes no unnamed message that one of them could cover.
+
+**Why a refusal remains.** Let `a1` and `b1` be cut off from `a2` and `b2`. The confirmed receiver at `b2` takes what `a2` sends, since that side looks the same after the loss of one site.
+`a1` cannot tell this from a crash of `a2` and `b2`, and a sender that echoes nothing carries no information across. So `a1` cannot serve an unconfirmed receiver in either case.
+It rejects with `no_route`, which every client can decode; `detail` and the event log name the upgrade step. A sender without a rank also sees that route out of service.
+
+**Tests.** `tests/delivery/unnamed_messages.rs` of flatwire-edge. One restarts ingresses, and loses and delays control messages, at random.
+
+**Cost.** A sender of 0.5.0 was served after that double crash, and is now refused. While a receiver is unconfirmed, the homes exchange about 25 bytes for each such flow and direction every 200 ms.
+A restarted home is `starting` for 720 ms for each dual-homed sender that does not declare `names_receivers`. Control protocol 5.
+
+**Rejected.** A grant without an expiry would survive the grantor's crash, but a restarted home could then serve no such sender while the other is down.
+A lease for each destination needs fewer bytes, but stops an unprotected flow whose only route ends at the other home.

@@ -5,3 +5,10 @@
 - **Fix.** For such a client, `Subscribed` waits for the homes' exchange, for at most 400 ms. A flow whose sender names one of two homes that serve a receiver is `degraded`.
 - **Test.** `legacy_receiver_is_ready_only_once_its_messages_pass` and the next one. The single route remains, as the expected failure `legacy_receiver_that_starts_in_a_partition_keeps_both_routes`: two advertisements of one session may be outdated, and prove nothing.
 - **Cost.** The field `confirms_subscription`. Such a receiver starts one round trip between its homes later.
+
+## First trips and state in a partition
+
+- **Cause.** A home without a path answered at once, before the senders could name it. Only the library of 0.7.0 derived `degraded`.
+- **Fix.** That answer also waits, until 400 ms after the session's start. The ingress reports the state.
+- **Tests.** `legacy_receiver_that_starts_in_a_partition_gets_its_first_trips` and the next one.
+- **Cost.** While a home is down, a receiver of 0.5.0 or without a library starts up to 400 ms later.

@@ -389,14 +389,20 @@ impl IngressFlow {
     }
 
     /// `find_restriction` returns the only egress that the messages of a leg may use, if there is one.
+    /// Without `can_name_home`, the local routes to unconfirmed receivers are out of service.
     pub(crate) fn compute_status(
         &self,
         context: &Context,
         now_ns: u64,
+        can_name_home: bool,
         find_restriction: impl Fn(u8) -> Option<RelayId>,
     ) -> IngressStatus {
         match self.check_readiness(context, now_ns) {
-            Ok(()) => IngressStatus::Accepting(self.compute_health(context, find_restriction)),
+            Ok(()) => IngressStatus::Accepting(self.compute_health(
+                context,
+                can_name_home,
+                find_restriction,
+            )),
             Err(_) if self.deletion_ns.is_some() => IngressStatus::Absent,
             Err(_) => IngressStatus::Starting,
         }
@@ -405,12 +411,23 @@ impl IngressFlow {
     fn compute_health(
         &self,
         context: &Context,
+        can_name_home: bool,
         find_restriction: impl Fn(u8) -> Option<RelayId>,
     ) -> RouteHealth {
         let (network, grant) = (&*context.network, &*self.grant);
         let is_local = |route: &Route| route.ingress == context.relay;
         let lacks_key = |route: &Route| is_local(route) && !context.has_key(route.egress);
-        let is_usable = |route: &Route| context.is_route_up(grant.flow, route) && !lacks_key(route);
+        let is_refused = |route: &Route| {
+            !can_name_home
+                && is_local(route)
+                && self.routes.iter().any(|local| {
+                    std::ptr::eq(local.get_route(grant), route)
+                        && self.requires_named_home(context, local.leg_index as u8)
+                })
+        };
+        let is_usable = |route: &Route| {
+            context.is_route_up(grant.flow, route) && !lacks_key(route) && !is_refused(route)
+        };
         let degraded = FlowHealth { state: FlowState::Degraded, ..FlowHealth::DOWN };
         let mut health = RouteHealth {
             version: grant.version,
@@ -442,7 +459,7 @@ impl IngressFlow {
                     health.has_keys &= !(context.starting_timeout_ns.is_some()
                         && context.is_egress_starting(grant.flow, route)
                         || is_up && lacks_key(route));
-                    health.local_route_counts[leg_index] += u8::from(is_up && !lacks_key(route));
+                    health.local_route_counts[leg_index] += u8::from(is_usable(route));
                 } else {
                     health.remote_route_counts[leg_index] += u8::from(is_up);
                 }

@@ -103,7 +103,7 @@ impl Ingress {
 
     pub(super) fn compute_status(
         &self,
-        context: &Context,
+        context: &mut Context,
         now_ns: u64,
         key: ClaimKey,
         claim: &Claim,
@@ -115,7 +115,12 @@ impl Ingress {
                 {
                     return IngressStatus::Starting;
                 }
-                flow.compute_status(context, now_ns, |leg_index| {
+                // A sender with a rank may name receivers without having declared that.
+                let can_name_home = claim.rank.generation > 0
+                    || claim.is_last_named
+                    || flow.receivers.is_empty()
+                    || peer.is_none_or(|peer| context.can_reach_relay(peer));
+                flow.compute_status(context, now_ns, can_name_home, |leg_index| {
                     self.egress_leases.find_restriction((peer?, (key.0, leg_index)), now_ns)
                 })
             }

@@ -95,6 +95,7 @@ fn home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_rec
     harness.run_until_outcomes();
     assert_eq!(harness.get_outcomes(sender), [Confirmed; 10]);
     assert_eq!(harness.get_rejections(sender), [Rejection::UnnamedReceiver; 10]);
+    assert_eq!(harness.get_states(sender), [FlowState::Degraded, FlowState::Down]);
 }
 
 #[test]
