@@ -33,7 +33,8 @@ pub(crate) enum PeerMessage {
     FlowReport {
         token: OperationToken,
         flow: FlowId,
-        is_closed: bool,
+        /// `None` if the sending home has not read its flows since it started.
+        is_closed: Option<bool>,
     },
     /// Tells an ingress the receiver of each endpoint whose other home the sending one cannot reach.
     /// `None` withdraws that statement.

@@ -1,8 +1,9 @@
 //! Gives a restarted sender its installed flow back while no planner answers.
 //!
-//! A close is confirmed only after the home that submitted it has removed the flow. A home therefore
-//! asks the other one whether it still has the flow. Without a path to that one, it relies on its own
-//! table, unless it has been cut off from the planners and has not heard from a leader since.
+//! A close is confirmed only after the home that submitted it, and the other if it is in service, have
+//! removed the flow. A home therefore asks the other one whether it still has the flow. If that one is
+//! unreachable or has restarted, it relies on its own table, unless it has been cut off from the
+//! planners and has not heard from a leader since.
 
 use flatwire_control::messages::{Operation, OperationToken};
 use flatwire_flow::api::OperationReply;
@@ -25,7 +26,7 @@ fn find_installed_grant<'a>(ingress: &'a Ingress, operation: &Operation) -> Opti
     ingress.find_matching_grant(name, spec)
 }
 
-/// Answers the other home's [`PeerMessage::FlowQuery`]. A relay that has restarted knows of no close.
+/// Answers the other home's [`PeerMessage::FlowQuery`].
 pub(crate) fn handle_flow_query(
     context: &mut Context,
     ingress: &Ingress,
@@ -33,7 +34,7 @@ pub(crate) fn handle_flow_query(
     token: OperationToken,
     flow: FlowId,
 ) {
-    let is_closed = context.is_registered && !ingress.has_flow(flow);
+    let is_closed = context.is_registered.then(|| !ingress.has_flow(flow));
     context.outputs.push_back(PeerMessage::FlowReport { token, flow, is_closed }.to_output(peer));
 }
 
@@ -61,11 +62,12 @@ impl Operations {
         ingress: &Ingress,
         token: OperationToken,
         flow: FlowId,
-        is_closed: bool,
+        is_closed: Option<bool>,
     ) {
         let Some(pending) = self.pending.get(&token) else { return };
+        let may_be_closed = is_closed.unwrap_or(self.catch_up_ns.is_some());
         match find_installed_grant(ingress, &pending.operation) {
-            Some(grant) if grant.flow == flow && !is_closed => {
+            Some(grant) if grant.flow == flow && !may_be_closed => {
                 self.send_reply(context, token, build_granted_reply(context, grant))
             }
             _ if pending.has_expired => self.send_reply(context, token, OperationReply::Pending),

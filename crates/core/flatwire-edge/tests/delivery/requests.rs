@@ -354,9 +354,18 @@ fn is_closed_flow_granted(restarts_other_home: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue TA2")]
 fn home_that_missed_a_close_grants_nothing_after_the_other_home_restarts() {
     assert!(!is_closed_flow_granted(false), "the flow was granted without a restart of home 1");
-    let is_granted = is_closed_flow_granted(true);
-    assert!(!is_granted, "known issue TA2");
+    assert!(!is_closed_flow_granted(true));
+}
+
+#[test]
+fn home_that_was_never_cut_off_grants_a_flow_after_the_other_home_restarts() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_client(SENDER);
+    harness.is_planner_silent = true;
+    harness.relays[1].edge = Edge::new(0, RelayId(1), build_network().into());
+    let sender = harness.start_sender();
+    harness.run_ms(6_000);
+    assert!(harness.send(sender, "trip").is_ok());
 }

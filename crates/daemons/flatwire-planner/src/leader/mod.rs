@@ -24,7 +24,7 @@ mod settling;
 mod trip_priority;
 mod verification;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use flatwire_admission::Outages;
@@ -104,6 +104,8 @@ pub(crate) struct Leader {
     proposals: Proposals,
     /// The names with an open or close in progress. No result depends on the map's order.
     pending_changes: HashMap<crate::ledger::FlowKey, PendingChange>,
+    /// The opens that wait until a new flow with their name is granted or aborted.
+    conflicting_opens: BTreeMap<FlowId, Vec<Submission>>,
     cancellations: Cancellations,
     recent_results: RecentResults,
     sequencer: Sequencer,
@@ -130,6 +132,7 @@ impl Leader {
         let mut leader = Self {
             proposals: Proposals::new(context, first_sequence),
             pending_changes: HashMap::new(),
+            conflicting_opens: BTreeMap::new(),
             cancellations: Cancellations::default(),
             recent_results,
             sequencer: Sequencer::new(context.state, first_flow),
@@ -336,6 +339,7 @@ impl Leader {
     /// Processes due timers and returns everything that can be done now.
     pub(crate) fn poll_outputs(&mut self, context: &Context) -> Vec<Output> {
         self.installer.advance_flows(context, &mut self.outbox, &mut self.proposals);
+        self.resume_conflicting_opens(context);
         let flows = self.outbox.due_grant_checks.drain(..);
         for FlowRecord { grant, .. } in flows.filter_map(|flow| context.state.get_flow(flow)) {
             let relays = collect_relays(iter_source_relays(context.state.get_network(), grant));

@@ -192,7 +192,29 @@ impl Leader {
                     flow,
                 );
             }
+            (operation, Some(record)) if self.may_abort_flow(record.grant.flow) => {
+                let opens = self.conflicting_opens.entry(record.grant.flow).or_default();
+                let submission = Submission { requester, operation };
+                opens.extend((opens.len() < MAX_DEFERRED_COUNT).then_some(submission));
+            }
             _ => self.send_refusal(context, requester, Refusal::Conflict),
+        }
+    }
+
+    fn may_abort_flow(&self, flow: FlowId) -> bool {
+        self.installer.is_undecided(flow)
+            && (self.outbox.new_flows.contains(&flow)
+                || self.outbox.inherited_flows.contains(&flow))
+    }
+
+    /// Repeats the opens whose conflicting flow has been granted or aborted.
+    pub(super) fn resume_conflicting_opens(&mut self, context: &Context) {
+        for flow in Vec::from_iter(self.conflicting_opens.keys().copied()) {
+            if !self.may_abort_flow(flow)
+                && let Some(opens) = self.conflicting_opens.remove(&flow)
+            {
+                self.dispatch_deferred(context, opens);
+            }
         }
     }
 
@@ -394,7 +416,12 @@ impl Leader {
         flow: Option<FlowId>,
     ) {
         self.recent_results.insert(context, requester, result.clone());
-        self.outbox.queue_result(requester, result, flow);
+        match flow.filter(|&flow| !is_open(context.state, flow)) {
+            Some(flow) => {
+                self.installer.add_close_result(flow, requester, result, &mut self.outbox)
+            }
+            None => self.outbox.queue_result(requester, result, flow),
+        }
     }
 
     fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<Submission>) {

@@ -15,7 +15,7 @@ use crate::ledger::{
 };
 
 /// A new flow is aborted once one of its egresses has answered nothing for this long. A stopping flow
-/// waits as long for a relay that is out of service.
+/// waits as long for a relay that is out of service, and its close for a home that is in service.
 const SILENCE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
 /// Longest wait of a rerouted flow's grant, and of a confirmation, for the relays that have not
 /// answered.
@@ -59,6 +59,8 @@ pub(super) struct Progress {
     retired_routes: RetiredRoutes,
     /// The opens that are answered once the flow is usable.
     pub waiters: Vec<Requester>,
+    /// The results that are sent once the source's homes have removed the stopping flow.
+    pub close_results: Vec<(Requester, OperationResult)>,
     pub is_cancelled: bool,
     pub timer_ns: Option<u64>,
 }
@@ -75,6 +77,7 @@ impl Progress {
             revision: record.revision,
             stage_start_ns: context.now_ns,
             waiters: previous.waiters,
+            close_results: previous.close_results,
             is_cancelled: previous.is_cancelled,
             timer_ns: previous.timer_ns,
             retired_routes: previous.retired_routes.start_revision(record),
@@ -133,6 +136,11 @@ impl Progress {
         self.admission == Admission::Installing
     }
 
+    /// Returns whether the flow is new, and its open may still be refused.
+    pub(crate) fn is_undecided(&self) -> bool {
+        matches!(self.admission, Admission::Installing | Admission::Aborting)
+    }
+
     pub(crate) fn is_awaited(&self, relay: RelayId) -> bool {
         self.instructed.contains(&relay) || self.preparing.contains(&relay)
     }
@@ -189,6 +197,7 @@ impl Progress {
         }
         self.instruct_withheld(context, record, outbox);
         self.answer_waiters(context, record.grant.flow, outbox);
+        self.answer_closes(context, record, outbox);
         self.retired_routes.record_stops(&self.acknowledged, self.last_acknowledgement_ns);
         let command = self.confirm_relays(context, record);
         for command in command.into_iter().chain(self.release_earlier_routes(context, record)) {
@@ -380,6 +389,22 @@ impl Progress {
             for waiter in self.waiters.drain(..) {
                 let instruction = (!self.acknowledged.contains(&waiter.relay)).then_some(flow);
                 outbox.queue_result(waiter, OperationResult::Granted(flow), instruction);
+            }
+        }
+    }
+
+    /// While no planner answers, a home that was never out of service grants the flows that it holds.
+    /// A close therefore waits for such a home. Its own relay receives the removal with the result.
+    fn answer_closes(&mut self, context: &Context, record: &FlowRecord, outbox: &mut Outbox) {
+        let homes = &context.state.get_network().get_endpoint(record.grant.spec.source).home_relays;
+        for (requester, result) in std::mem::take(&mut self.close_results) {
+            let is_other_home = |relay| relay != requester.relay && homes.contains(&relay);
+            if self.iter_stragglers(context).any(is_other_home)
+                && !self.check_deadline(context, self.stage_start_ns + SILENCE_TIMEOUT_NS)
+            {
+                self.close_results.push((requester, result));
+            } else {
+                outbox.queue_result(requester, result, Some(record.grant.flow));
             }
         }
     }

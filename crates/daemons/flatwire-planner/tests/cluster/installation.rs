@@ -192,16 +192,47 @@ async fn new_leader_grants_no_inherited_flow_whose_egress_has_failed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue TA1")]
 async fn open_does_not_conflict_with_a_concurrent_open_that_is_refused() {
     let mut cluster = start_cluster(1).await;
     let first_token = commit_without_egress(&mut cluster, INGRESS).await;
     let spec = FlowSpec { destinations: vec![EndpointId(2)], ..create_spec(FlowClass::Trip) };
-    let second_token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec.clone()));
+    let second_token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec));
     let refusal = Refusal::Installation { relay: "r5".into() };
     assert_eq!(cluster.wait_for_result(first_token).await, OperationResult::Refused(refusal));
-    let second_result = cluster.wait_for_result(second_token).await;
-    // Control: `spec` is granted after the refusal of the first open.
-    expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
-    assert_ne!(second_result, OperationResult::Refused(Refusal::Conflict), "known issue TA1");
+    expect_grant(cluster.wait_for_result(second_token).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_conflicts_with_a_concurrent_open_only_once_that_is_granted() {
+    for is_leader_replaced in [false, true] {
+        let mut cluster = start_cluster(1).await;
+        let first_token = commit_without_egress(&mut cluster, INGRESS).await;
+        let spec = FlowSpec { destinations: vec![EndpointId(2)], ..create_spec(FlowClass::Trip) };
+        let second_token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec));
+        if is_leader_replaced {
+            cluster.crash_planner(cluster.find_leader().unwrap());
+        }
+        cluster.advance_time(1_200).await;
+        assert!(!cluster.results.contains_key(&second_token));
+        cluster.partitioned.clear();
+        expect_grant(cluster.wait_for_result(first_token).await);
+        let conflict = OperationResult::Refused(Refusal::Conflict);
+        assert_eq!(cluster.wait_for_result(second_token).await, conflict);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_is_confirmed_only_after_the_other_home_in_service_has_removed_the_flow() {
+    let (mut network, second_home) = (create_network(3, 64), RelayId(7));
+    network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
+    let mut cluster = Cluster::start(network, 1).await;
+    let flow = cluster.open_flow("a").await;
+    cluster.advance_time(100).await;
+    cluster.partitioned.insert(NodeId::Relay(second_home));
+    let token = cluster.submit_operation(INGRESS, create_close("a"));
+    cluster.wait_until(1_000, |cluster| cluster.relays[&INGRESS].flows.is_empty()).await;
+    cluster.advance_time(100).await;
+    cluster.partitioned.clear();
+    assert_eq!(cluster.wait_for_result(token).await, OperationResult::Closed { was_open: true });
+    assert!(!cluster.relays[&second_home].flows.contains_key(&flow));
 }
