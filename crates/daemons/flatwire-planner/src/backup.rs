@@ -21,7 +21,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixListener;
 
 use crate::clock::Clock;
-use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_2, version_3};
+use crate::ledger::{
+    Batch, Command, LedgerImage, Rejection, version_1, version_2, version_3, version_4,
+};
 use crate::raft::SharedReplica;
 use crate::storage::FORMAT_VERSION;
 use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
@@ -75,6 +77,7 @@ impl Backup {
             1 => decode_version_1,
             2 => version_2::decode_with_image,
             3 => version_3::decode_with_image,
+            4 => version_4::decode_with_image,
             FORMAT_VERSION => decode,
             _ => return Err(PlannerError::UnsupportedFormat(version)),
         };
@@ -170,7 +173,7 @@ impl LedgerState {
         }
         let commands = vec![
             Command::UploadNetwork { offset: 0, bytes: compress_network(&network.to_bytes()) },
-            Command::AdoptCommittedNetwork { rank },
+            Command::AdoptNetworkWithQuotas { rank },
         ];
         let applied = self.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
         if let Some(Err(Rejection::Refused(refusal))) = applied.results.into_iter().last() {

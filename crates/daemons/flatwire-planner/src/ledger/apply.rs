@@ -10,8 +10,8 @@ use super::divergence::compute_route_digest;
 use super::record::{collect_relays, subtract_multiset};
 use super::tombstones::Tombstone;
 use super::{
-    Batch, Command, FlowPhase, FlowRecord, LedgerState, Registration, Reservation, Standing,
-    create_flow_key, iter_egresses, iter_source_relays,
+    Batch, Command, FlowPhase, FlowRecord, LedgerState, QuotaScope, Registration, Reservation,
+    Standing, create_flow_key, iter_egresses, iter_source_relays,
 };
 
 /// The reason why a command changed nothing.
@@ -56,8 +56,24 @@ impl LedgerState {
                 Ok(())
             }
             Command::StageNetworkWithQuotas { is_forced, .. } => {
-                self.stage_network_with_quotas(*is_forced, &mut released)?;
+                self.stage_network_with_quotas(QuotaScope::NewExcess, *is_forced, &mut released)?;
                 self.adoption.record_publication(epoch);
+                Ok(())
+            }
+            Command::PublishNetwork { is_forced, .. } => {
+                self.stage_network_with_quotas(
+                    QuotaScope::LoweredLimit,
+                    *is_forced,
+                    &mut released,
+                )?;
+                self.adoption.record_publication(epoch);
+                Ok(())
+            }
+            Command::AdoptNetworkWithQuotas { rank } => {
+                self.adopt_network_with_quotas(*rank, &mut released)
+            }
+            Command::CountFlow(flow) => {
+                self.uncounted_flows.remove(flow);
                 Ok(())
             }
             Command::AdoptCommittedNetwork { rank } => {
@@ -261,6 +277,7 @@ impl LedgerState {
         }
         record.start_revision(relays);
         self.unindex_open_flow(&grant);
+        self.uncounted_flows.remove(&flow);
         self.open_requests.remove(flow);
         Ok(())
     }

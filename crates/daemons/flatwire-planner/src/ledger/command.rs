@@ -64,10 +64,16 @@ pub(crate) enum Command {
     MarkUnverified { relays: Vec<RelayId>, log_index: u64 },
     /// States that the relay has applied no entry that the log has lost.
     MarkVerified(RelayId),
-    /// Commits the uploaded network, and switches the ledger to its transitional form.
+    /// Format version 4's form of `PublishNetwork`. It keeps flows past the previous `max_flows`.
     StageNetworkWithQuotas { version: u64, operator: String, is_forced: bool },
     /// Ends the transition to `version`, and gives added homes the flows of their sources.
     CompleteTransition { version: u64 },
+    /// Commits the uploaded network, and switches the ledger to its transitional form.
+    PublishNetwork { version: u64, operator: String, is_forced: bool },
+    /// Like `AdoptCommittedNetwork`. It leaves each flow whose `max_flows` is lowered to `CountFlow` or `Close`.
+    AdoptNetworkWithQuotas { rank: u64 },
+    /// Keeps a flow under the `max_flows` of an adopted version.
+    CountFlow(FlowId),
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -1,6 +1,6 @@
 //! The serializable form of the ledger, used by snapshots and backups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_model::{FlowId, Network, Refusal, RelayId};
@@ -24,6 +24,8 @@ pub(crate) struct LedgerImage {
     pub(super) extension: ImageExtension,
     /// Added by format version 4.
     pub(super) unverified_relays: BTreeMap<RelayId, u64>,
+    /// Added by format version 5.
+    pub(super) uncounted_flows: BTreeSet<FlowId>,
 }
 
 /// The fields that format version 3 adds. A migrated image has their default values.
@@ -72,6 +74,7 @@ impl LedgerState {
                 reread_sequences: self.reread_sequences.clone(),
             },
             unverified_relays: self.unverified_relays.clone(),
+            uncounted_flows: self.uncounted_flows.clone(),
         };
         let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
         let open_requests = self.open_requests.entries.clone();
@@ -93,6 +96,7 @@ impl LedgerState {
             adoption: image.extension.adoption,
             reread_sequences: image.extension.reread_sequences,
             unverified_relays: image.unverified_relays,
+            uncounted_flows: image.uncounted_flows,
             ..Self::new(image.network)
         };
         for (flow, open_id) in image.extension.open_requests {

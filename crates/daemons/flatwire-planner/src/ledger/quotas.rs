@@ -2,42 +2,75 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{EndpointId, FlowClass, FlowId, Network, Refusal};
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, Grant, Network, Refusal};
 
 use super::network_update::{extract_network, format_flow, is_permitted};
-use super::{FlowPhase, LedgerState, Rejection, Reservation};
+use super::{FlowPhase, FlowRecord, LedgerState, Rejection, Reservation};
+
+/// Selects the flows past a version's `max_flows` that the version closes.
+#[derive(Clone, Copy)]
+pub(crate) enum QuotaScope {
+    /// Those whose `max_flows` it lowers.
+    LoweredLimit,
+    /// Those within the previous `max_flows`, as in stored format version 4.
+    NewExcess,
+}
+
+/// Returns the `max_flows` that applies to `spec`, or `usize::MAX` if none does.
+fn find_flow_limit(network: &Network, spec: &FlowSpec) -> usize {
+    let limits = BTreeSet::from_iter(network.policy.rules.iter().filter_map(|rule| rule.max_flows));
+    let limits = Vec::from_iter(limits.into_iter().map(|limit| limit as usize));
+    let index = limits.partition_point(|&limit| network.check_policy(spec, limit).is_ok());
+    limits.get(index).copied().unwrap_or(usize::MAX)
+}
+
+fn is_limit_lowered([current, next]: [&Network; 2], spec: &FlowSpec) -> bool {
+    find_flow_limit(next, spec) < find_flow_limit(current, spec)
+}
+
+fn group_circuit_names(network: &Network) -> BTreeMap<(EndpointId, FlowClass), BTreeSet<String>> {
+    let mut names = BTreeMap::<_, BTreeSet<_>>::new();
+    for circuit in network.circuits.get_entries().iter().map(|entry| entry.to_circuit()) {
+        names.entry((circuit.spec.source, circuit.spec.class)).or_default().insert(circuit.name);
+    }
+    names
+}
+
+fn iter_online_grants<'a>(
+    records: impl Iterator<Item = &'a FlowRecord>,
+) -> impl Iterator<Item = &'a Grant> {
+    let open = records.filter(|record| record.phase != FlowPhase::Stopping);
+    open.map(|record| &*record.grant).filter(|grant| !grant.flow.is_circuit())
+}
 
 impl LedgerState {
-    /// Returns the online flows past a `max_flows` that `next` changes, each with its `source/name`.
+    /// Returns the online flows in `scope` that are past a `max_flows` of `next`, each with its `source/name`.
     /// Circuits count first, and then the oldest flows. Unless `is_forced`, such a flow is a refusal.
     pub(crate) fn check_flow_counts(
         &self,
         next: &Network,
+        scope: QuotaScope,
         is_forced: bool,
     ) -> Result<Vec<(FlowId, String)>, Refusal> {
         let (current, mut excess_flows) = (self.get_network(), Vec::new());
         if current.policy.rules == next.policy.rules {
             return Ok(excess_flows);
         }
-        let mut kept_names: BTreeMap<(EndpointId, FlowClass), BTreeSet<String>> = BTreeMap::new();
-        for circuit in next.circuits.get_entries().iter().map(|entry| entry.to_circuit()) {
-            let key = (circuit.spec.source, circuit.spec.class);
-            kept_names.entry(key).or_default().insert(circuit.name);
-        }
-        let open = self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping);
-        for grant in open.map(|record| &record.grant) {
+        let mut kept_names = group_circuit_names(next);
+        // A flow that no count permits is closed with the version itself.
+        for grant in iter_online_grants(self.iter_flows()).filter(|grant| is_permitted(next, grant))
+        {
             let spec = &grant.spec;
-            // A flow that no count permits is closed with the version itself.
-            if grant.flow.is_circuit() || !is_permitted(next, grant) {
-                continue;
-            }
             let names = kept_names.entry((spec.source, spec.class)).or_default();
             // A circuit takes the place of an open flow with its name.
             if names.contains(&grant.name) {
                 continue;
             }
             if let Err(refusal) = next.check_policy(spec, names.len())
-                && current.check_policy(spec, names.len()).is_ok()
+                && match scope {
+                    QuotaScope::LoweredLimit => is_limit_lowered([current, next], spec),
+                    QuotaScope::NewExcess => current.check_policy(spec, names.len()).is_ok(),
+                }
             {
                 let label = format_flow(next, grant);
                 if !is_forced {
@@ -55,6 +88,7 @@ impl LedgerState {
 
     pub(super) fn stage_network_with_quotas(
         &mut self,
+        scope: QuotaScope,
         is_forced: bool,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
@@ -62,12 +96,71 @@ impl LedgerState {
         let archive = std::mem::take(&mut self.network_update.upload);
         let next =
             extract_network(&archive, self.get_network()).map_err(Refusal::InvalidRequest)?;
-        let excess_flows = self.check_flow_counts(next.get_network(), is_forced)?;
+        let excess_flows = self.check_flow_counts(next.get_network(), scope, is_forced)?;
         self.network_update.upload = archive;
         self.stage_network(is_forced, released)?;
         excess_flows.into_iter().try_for_each(|(flow, label)| {
             self.network_update.closed_flows.push(label);
             self.close_flow(flow, None, released)
         })
+    }
+
+    /// Only the relays know which flows the lost entries have closed, so this marks the flows whose
+    /// `max_flows` the adopted version lowers, and leaves them to the recovery.
+    pub(super) fn adopt_network_with_quotas(
+        &mut self,
+        rank: u64,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let previous = self.get_network().clone();
+        self.adopt_committed_network(rank, released)?;
+        let adopted = self.get_committed_network();
+        if previous.policy.rules != adopted.policy.rules {
+            let grants = iter_online_grants(self.iter_flows());
+            let lowered =
+                grants.filter(|grant| is_limit_lowered([&previous, adopted], &grant.spec));
+            let flows = Vec::from_iter(lowered.map(|grant| grant.flow));
+            self.uncounted_flows.extend(flows);
+        }
+        Ok(())
+    }
+
+    /// Counts the uncounted flows `grants` in order, and returns those past their `max_flows`. A newer
+    /// flow with a higher limit does not count against an older one, as at a publication.
+    pub(crate) fn find_excess_flows(
+        &self,
+        grants: &[&Grant],
+        counts_circuits: bool,
+    ) -> BTreeSet<FlowId> {
+        let network = self.get_committed_network();
+        let mut circuit_names =
+            if counts_circuits { group_circuit_names(network) } else { BTreeMap::new() };
+        let (mut counted_flows, mut excess_flows) = (BTreeMap::new(), BTreeSet::new());
+        for Grant { flow, name, spec, .. } in grants {
+            let circuits = circuit_names.entry((spec.source, spec.class)).or_default();
+            if circuits.contains(name) {
+                continue;
+            }
+            let counted = counted_flows.entry((spec.source, spec.class)).or_insert_with(|| {
+                let others = iter_online_grants(self.iter_source_flows(spec.source, None));
+                let others = others.filter(|other| {
+                    other.spec.class == spec.class
+                        && !self.uncounted_flows.contains(&other.flow)
+                        && !circuits.contains(&other.name)
+                });
+                Vec::from_iter(
+                    others.map(|other| (other.flow, find_flow_limit(network, &other.spec))),
+                )
+            });
+            let limit = find_flow_limit(network, spec);
+            let preceding =
+                counted.iter().filter(|(other, other_limit)| other < flow || *other_limit <= limit);
+            if circuits.len() + preceding.count() < limit {
+                counted.push((*flow, limit));
+            } else {
+                excess_flows.insert(*flow);
+            }
+        }
+        excess_flows
     }
 }

@@ -171,6 +171,7 @@ impl TryFrom<LedgerImage> for super::LedgerImage {
         Ok(Self {
             network: Arc::new(old.network.try_into()?),
             next_flow: old.next_flow,
+            uncounted_flows: Default::default(),
             unverified_relays: BTreeMap::new(),
             clock_ms: old.clock_ms,
             registrations: registrations.map(|(relay, old)| (relay, old.into())).collect(),

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_control::messages::{decode, encode};
+use flatwire_control::messages::encode;
 use flatwire_model::RelayId;
 use serde::de::DeserializeOwned;
 
 /// Decodes a value whose last field is a ledger image, which `bytes` has in format version 3.
 pub(crate) fn decode_with_image<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let unverified_relays = BTreeMap::<RelayId, u64>::new();
-    decode(&[bytes, &encode(&unverified_relays)].concat())
+    super::version_4::decode_with_image(&[bytes, &encode(&unverified_relays)].concat())
 }

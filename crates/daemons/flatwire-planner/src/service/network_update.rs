@@ -12,7 +12,7 @@ use flatwire_model::{Refusal, RelayId, Route};
 use super::circuit_rows::check_circuit_rows;
 use crate::leader::Leader;
 use crate::ledger::network_update::{extract_network, format_flow, loses_needed_route};
-use crate::ledger::{AppliedBatch, Command, FlowPhase, LedgerState, Rejection};
+use crate::ledger::{AppliedBatch, Command, FlowPhase, LedgerState, QuotaScope, Rejection};
 use crate::raft::Raft;
 use crate::raft::membership::check_quorum_survives;
 use crate::rpc::RpcClient;
@@ -77,8 +77,8 @@ impl PendingUpdate {
                 Command::UploadNetwork { .. } | Command::HoldCircuits(_) => {
                     self.propose_next_command(leader)
                 }
-                Command::StageNetworkWithQuotas { .. }
-                | Command::AdoptCommittedNetwork { .. }
+                Command::PublishNetwork { .. }
+                | Command::AdoptNetworkWithQuotas { .. }
                 | Command::RaiseNetworkRank(_)
                 | Command::OpenLinks { .. }
                 | Command::CompleteTransition { .. } => {
@@ -124,7 +124,9 @@ pub(super) fn check_archive(
         .network;
     if !is_forced {
         check_circuit_rows(state, &next).map_err(OperatorReply::Refused)?;
-        state.check_flow_counts(&next, false).map_err(|refusal| describe_refusal(&refusal))?;
+        state
+            .check_flow_counts(&next, QuotaScope::LoweredLimit, false)
+            .map_err(|refusal| describe_refusal(&refusal))?;
         let current = state.get_network();
         let is_live = |route: &Route| outages.is_route_live(current, route);
         if let Some(record) = state.iter_flows().find(|record| {

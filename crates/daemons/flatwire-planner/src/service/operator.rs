@@ -53,7 +53,7 @@ impl Service {
                 check_archive(state, raft, outages, &signed_network, is_forced).map(|version| {
                     build_upload_commands(
                         &signed_network,
-                        Command::StageNetworkWithQuotas { version, operator, is_forced },
+                        Command::PublishNetwork { version, operator, is_forced },
                     )
                 })
             }
@@ -144,7 +144,7 @@ impl Service {
             vec![Command::RaiseNetworkRank(rank)]
         } else if signed.check_continuity(state.get_network()).is_ok() {
             tracing::warn!(network.version, "adopting the relays' network version");
-            build_upload_commands(archive, Command::AdoptCommittedNetwork { rank })
+            build_upload_commands(archive, Command::AdoptNetworkWithQuotas { rank })
         } else if state.adoption.has_published {
             tracing::warn!(
                 network.version,

@@ -1,4 +1,4 @@
-//! The migration of a database from format version 1, 2 or 3.
+//! The migration of a database from format versions 1 to 4.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use super::tables::{self, SnapshotHeader};
 use super::{FORMAT_VERSION, LedgerId, Storage};
 use crate::PlannerError;
-use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_3};
+use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_3, version_4};
 use crate::raft::{self, LogId, Vote};
 
 #[derive(Deserialize)]
@@ -52,6 +52,10 @@ impl Storage {
 
     pub(super) fn migrate_from_version_3(&self) -> Result<(), PlannerError> {
         self.migrate_rows::<Batch>(3, version_3::decode_with_image)
+    }
+
+    pub(super) fn migrate_from_version_4(&self) -> Result<(), PlannerError> {
+        self.migrate_rows::<Batch>(4, version_4::decode_with_image)
     }
 
     /// Rewrites every row of `format_version`, whose batches have type `B`, in the current format.
@@ -154,7 +158,7 @@ mod tests {
             let storage = Storage::open_directory(&directory).unwrap();
             // The row of the format version has no checksum.
             let unchecked = Storage { checksum_bytes: 0, ..storage.clone() };
-            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(4_u32));
+            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(5_u32));
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
             let mut state = LedgerState::from_image(decode(&snapshot.snapshot).unwrap()).unwrap();
             for entry in storage.read_entries::<raft::Entry>().unwrap() {

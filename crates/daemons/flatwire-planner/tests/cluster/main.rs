@@ -16,6 +16,7 @@ mod installation;
 mod network;
 mod outdated_rule;
 mod overload;
+mod quotas;
 mod releases;
 mod replicas;
 mod request_order;

@@ -20,12 +20,12 @@ use crate::workload::*;
 
 const FIRST_PLANNER: PlannerId = PlannerId(0);
 
-fn create_backup(cluster: &Cluster) -> Vec<u8> {
+pub(crate) fn create_backup(cluster: &Cluster) -> Vec<u8> {
     cluster.planners[&cluster.find_leader().unwrap()].handle.create_backup().unwrap().to_bytes()
 }
 
 /// Restores `backup` on the relays' version, with a wall clock that never advances.
-fn restore_backup(cluster: &mut Cluster, key: &SecretKey, backup: &[u8]) {
+pub(crate) fn restore_backup(cluster: &mut Cluster, key: &SecretKey, backup: &[u8]) {
     cluster.planners.clear();
     cluster.disks.clear();
     let storage = Storage::open_backend(cluster.disks.entry(PlannerId(0)).or_default().clone());
@@ -36,7 +36,7 @@ fn restore_backup(cluster: &mut Cluster, key: &SecretKey, backup: &[u8]) {
     cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
 }
 
-async fn publish_change(
+pub(crate) async fn publish_change(
     cluster: &mut Cluster,
     key: &SecretKey,
     apply_change: impl FnOnce(&mut Network),
@@ -424,30 +424,4 @@ async fn restore_closes_no_flow_that_a_drain_leaves_one_route() {
     cluster.assert_converged([flow]).await;
     publish_change(&mut cluster, &key, set_states(AdminState::Active)).await;
     assert_eq!(read_legs(&cluster, INGRESS, flow)[0].routes.len(), 2);
-}
-
-/// Restores a backup with three flows after they were closed, and `max_flows` was lowered to 1.
-async fn restore_past_max_flows(cluster: &mut Cluster, key: &SecretKey) {
-    cluster.run_operations(["a", "b", "c"].into_iter().map(create_open)).await;
-    let backup = create_backup(cluster);
-    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
-    publish_change(cluster, key, |network| network.policy.rules[0].max_flows = Some(1)).await;
-    restore_backup(cluster, key, &backup);
-    cluster.advance_time(5_000).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn raised_max_flows_closes_no_flow_although_it_is_still_exceeded() {
-    let (mut cluster, key) = start_signed_cluster().await;
-    restore_past_max_flows(&mut cluster, &key).await;
-    publish_change(&mut cluster, &key, |network| network.policy.rules[0].max_flows = Some(2)).await;
-    assert_eq!(cluster.read_leader_records().len(), 3);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue I5")]
-async fn restore_reopens_no_flow_past_max_flows() {
-    let (mut cluster, key) = start_signed_cluster().await;
-    restore_past_max_flows(&mut cluster, &key).await;
-    assert_eq!(cluster.read_leader_records().len(), 1, "known issue I5");
 }

@@ -1,0 +1,62 @@
+//! Decides which restored flows stay open under a `max_flows` that was lowered in the lost entries.
+
+use std::collections::BTreeSet;
+
+use flatwire_control::messages::LedgerVersion;
+use flatwire_model::{AdminState, Grant, RelayId};
+
+use super::{ReportedFlows, Reports};
+use crate::leader::Context;
+use crate::ledger::Command;
+
+/// Keeps each uncounted flow that is running. The others are counted once every home of their source has
+/// reported: first those that a home holds, and then the oldest.
+pub(super) fn plan_flow_counts(
+    context: &Context,
+    reports: &Reports,
+    reported: &ReportedFlows,
+) -> Vec<Command> {
+    let (state, network) = (context.state, context.state.get_network());
+    if state.uncounted_flows.is_empty() {
+        return Vec::new();
+    }
+    let has_reported = |home: &RelayId| {
+        reported.contains_key(home)
+            || context.has_registration(*home)
+            || network.get_relay(*home).state == AdminState::Removed
+    };
+    let has_restarted =
+        |home: &RelayId| reports[home].position.applied_version == LedgerVersion::default();
+    let get_homes = |grant: &Grant| &network.get_endpoint(grant.spec.source).home_relays;
+    let (mut held, mut disputed, mut idle) = (Vec::new(), Vec::new(), Vec::new());
+    for record in state.uncounted_flows.iter().filter_map(|&flow| state.get_flow(flow)) {
+        let grant = &*record.grant;
+        let reporters = || get_homes(grant).iter().filter(|home| reported.contains_key(home));
+        let holds_flow = |home: &RelayId| reported[home].flows.binary_search(&grant.flow).is_ok();
+        if !reporters().any(holds_flow) {
+            idle.extend(reporters().next().map(|_| grant));
+        } else if reporters().all(|home| holds_flow(home) || has_restarted(home)) {
+            held.push(grant);
+        } else {
+            disputed.push(grant);
+        }
+    }
+    // Later circuits can put running flows past the limit. Any other excess shows missed closes.
+    let missed_flows = state.find_excess_flows(&held, false);
+    let missed = held.iter().filter(|grant| missed_flows.contains(&grant.flow));
+    let to_group = |grant: &&Grant| (grant.spec.source, grant.spec.class);
+    let outdated_groups = BTreeSet::from_iter(missed.map(to_group));
+    let (outdated, running): (Vec<_>, Vec<_>) =
+        held.into_iter().partition(|grant| outdated_groups.contains(&to_group(grant)));
+    let mut grants = [outdated, disputed, idle].concat();
+    grants.retain(|grant| get_homes(grant).iter().all(has_reported));
+    if !running.is_empty() {
+        return running.iter().map(|grant| Command::CountFlow(grant.flow)).collect();
+    }
+    let excess_flows = state.find_excess_flows(&grants, true);
+    let to_command = |flow| match excess_flows.contains(&flow) {
+        true => Command::Close { flow, close_id: None },
+        false => Command::CountFlow(flow),
+    };
+    grants.iter().map(|grant| to_command(grant.flow)).collect()
+}
