@@ -12,4 +12,4 @@
 
 **Failed attempt.** A present path to the majority was not enough. A tester's checker of random faults caught a home that had just rejoined, while the other was cut off and the planner paused.
 
-**Remaining.** A home that missed a close still grants its copy if no leader is in reach and the other home has restarted, or if the leader and the other home fail just after the close. An attach can find that copy until the home reaches a leader.
+**Remaining.** [TA2](TA2-restarted-home-vouches-for-closed-flow.md) fixed two more cases. An attach can find the closed flow until the home reaches a leader.

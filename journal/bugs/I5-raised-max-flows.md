@@ -1,9 +1,16 @@
-# I5: raising `max_flows` was refused, and a restore exceeds it (partly open)
+# I5: raising `max_flows` was refused, and a restore exceeded it
 
 - **Found by** a model tester. With a quota that was already exceeded, a higher one needed `--force`, which closed a running flow. No release has that.
 - **Cause.** The check compared the refusals under both versions, whose text contains the limit.
 - **Fix.** A flow counts as excess only if the version in effect permits it.
 - **Test.** `raised_max_flows_closes_no_flow_although_it_is_still_exceeded`.
 - **Cost.** None.
-- **Still open.** A restore reopens the backup's flows past a quota that was lowered since. Closing the newest, as a publication does, could close the ones
-  that run and keep those that were closed; only the relays' reports show which. Nothing was built. The expected failure is `restore_reopens_no_flow_past_max_flows`.
+
+## The restore
+
+- **How it showed.** After a backup, `max_flows` was lowered to 5. The restore left 32 flows open.
+- **Cause.** The adoption of the relays' version counted no flows. Closing the newest, as a publication does, could close those that run and keep those that were closed.
+- **Fix.** The adoption marks the flows whose limit has fallen. The recovery keeps those that the source's homes hold, and counts the others once every home has reported.
+  Homes that hold more flows than the limit have missed closes, so their flows are counted too.
+- **Tests.** `restore_reopens_no_flow_past_max_flows`, and four more in `quotas.rs` with late, restarted and outdated homes. The tester's script passes.
+- **Cost.** Ledger format 5 stores the marks. The excess stays open while a home has not reported. If all homes have restarted, nothing shows which flows ran, and the oldest stay.
