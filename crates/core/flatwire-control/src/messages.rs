@@ -256,7 +256,7 @@ pub struct PlannerStatus {
     pub version: LedgerVersion,
     /// Whether the planner has passed the boot check and may vote.
     pub is_trusted: bool,
-    /// The planners whose votes count. Empty until the planner has a clearance.
+    /// The planners whose votes count; during a change, the earlier ones. Empty until the planner has a clearance.
     pub voters: Vec<PlannerId>,
     /// The flows in its ledger.
     pub flow_count: u64,

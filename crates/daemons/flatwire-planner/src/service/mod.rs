@@ -218,7 +218,8 @@ impl Service {
         self.status.version = LedgerVersion { term: leader_id.term, ..self.status.version };
         self.status.is_trusted = raft.runtime_config().is_elect_enabled();
         self.status.voters.clear();
-        self.status.voters.extend(metrics.membership_config.voter_ids());
+        let voter_sets = metrics.membership_config.get_joint_config();
+        self.status.voters.extend(voter_sets.first().into_iter().flatten());
         let is_superseded = replica.last_applied.is_some_and(|log_id| log_id.leader_id > leader_id);
         let is_leader = metrics.state == ServerState::Leader && !is_superseded;
         if !is_leader || self.tenure.as_ref().is_some_and(|tenure| tenure.leader_id != leader_id) {

@@ -217,3 +217,24 @@ async fn lowered_max_flows_is_refused_or_closes_the_newest_flows() {
         OperatorReply::Flows { flow_count: 2, names: vec!["e1/b".into(), "e1/a".into()] };
     assert_eq!(call_leader(&mut cluster, OperatorRequest::ListClosedFlows).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn added_planners_report_themselves_as_voters_only_once_they_can_elect_a_leader() {
+    let key = SecretKey::generate(KeyKind::Authority);
+    let mut network = create_network(1, 16);
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    let mut cluster = Cluster::start(network, 1).await;
+    let next = create_next_version(&cluster, &key, |network| {
+        [2, 4].into_iter().for_each(|relay| _ = add_planner(network, RelayId(relay)));
+    });
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, false)).await, OperatorReply::Done);
+    update_relays(&mut cluster, &next);
+    let ids = cluster.list_planners();
+    ids[1..].iter().for_each(|&id| cluster.start_planner(id));
+    let is_complete = |cluster: &Cluster| {
+        cluster.planners.values().all(|planner| planner.handle.get_status().voters == ids)
+    };
+    cluster.wait_until(5_000, is_complete).await;
+    cluster.crash_planner(ids[0]);
+    cluster.open_flow("a").await;
+}
