@@ -151,10 +151,9 @@ fn state_directory_is_private() {
 #[tokio::test(start_paused = true)]
 async fn planners_start_from_the_databases_of_formats_3_and_4_and_read_their_backups() {
     for release in ["0.6.0", "0.7.0"] {
-        let expected_flows = if release == "0.6.0" { [1, 3] } else { [1, 3] };
         let mut cluster = start_cluster(2).await;
         restart_from_fixture(&mut cluster, &format!("release-{release}.redb.deflate"));
-        cluster.assert_converged(expected_flows.map(FlowId)).await;
+        cluster.assert_converged([FlowId(1), FlowId(3)]).await;
         assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [5]));
         let backup = Backup::from_bytes(&read_fixture(&format!("release-{release}.backup")));
         assert_eq!(backup.unwrap().count_open_flows(), 2);
