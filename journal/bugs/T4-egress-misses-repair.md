@@ -12,4 +12,14 @@
 
 **Cost.** Such an egress advertises its receivers to both homes.
 
-**Still open** (`flow_is_down_while_the_new_egress_of_one_destination_lacks_it`). A reroute that also restores another leg or route does not wait, since that would cost messages. Its ingress can then count on a route whose egress lacks the flow, until a leader returns.
+## A repair of several routes
+
+**Cause.** A reroute that also restores another leg or route does not wait, since that would cost messages. Its ingress then counted a route whose egress lacked the flow.
+
+**Fix.** The ingress asks each new egress, 300 ms after the repair and until it has the flow. The route is out of service after a negative answer, or once the egress is cut off without any.
+
+**Tests.** `flow_is_down_while_the_new_egress_of_one_destination_lacks_it` and `replacement_route_counts_only_while_its_egress_may_have_the_flow`.
+
+**Cost.** About 10 bytes each way for each route with a new pair of ends.
+
+**Rejected.** Counting the route only after the answer would delay every repair by a round trip on links that the repairs already fill.

@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::advertised_receivers::AdvertisedReceivers;
 use crate::endpoint_keys::EndpointKeys;
 use crate::keys::MessageKeys;
+use crate::peer::FlowLeg;
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 
 /// How long past the bound a message, or a removed flow, is retained for its outcome.
@@ -46,6 +47,8 @@ pub(crate) struct Context {
     pub starting_timeout_ns: Option<u64>,
     /// For each of those, the replaced circuits that it has accepted from this relay.
     pub accepted_circuits: BTreeMap<RelayId, BTreeSet<FlowId>>,
+    /// The legs of replacement routes from this relay, each with an egress that may have missed the repair.
+    pub missing_legs: BTreeSet<(FlowLeg, RelayId)>,
     /// Cached; `None` after a change of `down_links` or `network`.
     pub reachable_relays: Option<FxHashSet<RelayId>>,
     pub advertised_receivers: AdvertisedReceivers,
@@ -224,11 +227,17 @@ impl Context {
                 || route.ingress == self.relay && !self.has_key(route.egress))
     }
 
+    fn is_flow_missing(&self, flow: FlowId, egress: RelayId) -> bool {
+        let legs = self.missing_legs.range(((flow, 0), RelayId(0))..);
+        legs.take_while(|((id, _), _)| *id == flow).any(|&(_, relay)| relay == egress)
+    }
+
     /// Applies the link state to `route` of `flow`, which is intact.
     pub(crate) fn is_route_up(&self, flow: FlowId, route: &Route) -> bool {
         // A route without hops fails only with its relay.
         route.paths.iter().all(|path| self.is_path_in_service(path))
             && !self.is_egress_starting(flow, route)
+            && !self.is_flow_missing(flow, route.egress)
             && (route.ingress == self.relay || self.has_link_in_service(route.ingress))
     }
 

@@ -47,6 +47,10 @@ pub(crate) enum PeerMessage {
     PresenceReport(Vec<EndpointId>),
     /// Passes between the two homes of sources.
     Leases(LeaseMessage),
+    /// Asks an egress which of these legs it accepts from the sending ingress.
+    LegQuery(Vec<FlowLeg>),
+    /// Answers `LegQuery` for each of its legs.
+    LegReport(Vec<(FlowLeg, bool)>),
 }
 
 /// A flow and the index of one of its destinations.

@@ -93,9 +93,7 @@ fn flow_is_down_while_its_new_egress_lacks_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue T4")]
 fn flow_is_down_while_the_new_egress_of_one_destination_lacks_it() {
-    let result = simulate_missed_repair("d0", &["e", "f0"], "e0", ["d0", "e1"]).finish_replay();
-    let is_down = get_states(&result, 0, [5_000]) == [Down];
-    assert!(is_down || result.list_failures().is_empty(), "known issue T4");
+    let result = finish_checked(simulate_missed_repair("d0", &["e", "f0"], "e0", ["d0", "e1"]));
+    assert_eq!(get_states(&result, 0, [5_000]), [Down]);
 }

@@ -55,6 +55,7 @@ impl Edge {
             starting_relays: Arc::default(),
             starting_timeout_ns: None,
             accepted_circuits: BTreeMap::new(),
+            missing_legs: Default::default(),
             reachable_relays: None,
             advertised_receivers: Default::default(),
             keys: Default::default(),
@@ -157,6 +158,7 @@ impl Edge {
                 egress.handle_link_state(now_ns);
                 ingress.claim_reports.schedule_reports(now_ns);
                 ingress.report_forwarded_claims(context);
+                ingress.retry_egress_checks(context, now_ns);
                 ingress.report_all_statuses(context, now_ns);
             }
             EdgeInput::PeerMessage { peer, body } => match decode(&body) {
@@ -180,6 +182,10 @@ impl Edge {
                 }
                 Some(PeerMessage::Claims(claims)) => {
                     ingress.handle_claim_reports(context, now_ns, peer, claims)
+                }
+                Some(PeerMessage::LegQuery(legs)) => egress.handle_leg_query(context, peer, legs),
+                Some(PeerMessage::LegReport(legs)) => {
+                    ingress.handle_leg_report(context, now_ns, peer, legs)
                 }
                 Some(PeerMessage::Leases(message)) => {
                     ingress.handle_lease_message(context, now_ns, peer, message)

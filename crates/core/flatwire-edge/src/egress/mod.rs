@@ -31,6 +31,7 @@ use self::unserved_flows::UnprotectedFlows;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::envelope::{FlowHint, Fragment, Header};
 use crate::keys::RecordKind;
+use crate::peer::{FlowLeg, PeerMessage};
 use crate::receipt::ReceiptBatcher;
 use crate::{EdgeOutput, FlowLatency, WaitLimit};
 
@@ -97,6 +98,20 @@ impl Egress {
             self.timers.set_timer(deletion_ns, Timer::DeleteFlow(id));
             self.unprotected_flows.remove_flow(&flow.grant);
         }
+    }
+
+    pub(crate) fn handle_leg_query(
+        &mut self,
+        context: &mut Context,
+        ingress: RelayId,
+        legs: Vec<FlowLeg>,
+    ) {
+        let report = legs.into_iter().map(|leg @ (id, leg_index)| {
+            let is_match =
+                |source: &Source| (source.leg_index, source.ingress) == (leg_index, ingress);
+            (leg, self.flows.get_flow_mut(id).is_some_and(|flow| flow.sources.iter().any(is_match)))
+        });
+        context.outputs.push_back(PeerMessage::LegReport(report.collect()).to_output(ingress));
     }
 
     pub(crate) fn handle_network(&mut self, context: &Context, now_ns: u64) {

@@ -21,7 +21,7 @@ use super::route::{LocalFragment, LocalRoute};
 use super::summary::GrantSummary;
 use crate::context::Context;
 use crate::identity::FlowIdentity;
-use crate::peer::AdvertisedSession;
+use crate::peer::{AdvertisedSession, FlowLeg};
 use crate::receipt::Receipt;
 
 /// Allowance for a record to reach the pacer.
@@ -271,6 +271,11 @@ impl IngressFlow {
             .filter(|&leg_index| self.is_sole_home && self.has_remote_egress(leg_index));
         let leg_mask = legs.fold(self.discarding_leg_mask, |mask, leg_index| mask | 1 << leg_index);
         self.copies = select_copies(context, &self.grant, self.state, leg_mask);
+    }
+
+    /// Iterates over the leg and the egress of each local route.
+    pub(crate) fn iter_egress_legs(&self) -> impl Iterator<Item = (FlowLeg, RelayId)> {
+        self.routes.iter().map(|route| ((self.grant.flow, route.leg_index as u8), route.egress))
     }
 
     fn has_local_route(&self, leg_index: usize, egress: RelayId) -> bool {

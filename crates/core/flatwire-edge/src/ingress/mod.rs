@@ -3,6 +3,7 @@
 mod circuits;
 mod claim;
 mod copies;
+mod egress_checks;
 mod egress_leases;
 mod fallback;
 mod flow;
@@ -21,6 +22,7 @@ use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS};
 use rustc_hash::FxHashMap;
 
 use self::claim::Claim;
+use self::egress_checks::EgressChecks;
 use self::egress_leases::EgressLeases;
 use self::flow::IngressFlow;
 use self::other_home::ClaimReports;
@@ -52,6 +54,7 @@ pub(crate) struct Ingress {
     timeouts: BTreeSet<(u64, FlowId)>,
     scan: Scan,
     pub claim_reports: ClaimReports,
+    egress_checks: EgressChecks,
     egress_leases: EgressLeases,
     /// Fragments for this relay's own egress.
     pub local_fragments: Vec<LocalFragment>,
@@ -77,6 +80,7 @@ impl Ingress {
             self.remove_flow(context, now_ns, id);
             self.delete_flow(&other);
         }
+        let previous_legs = self.list_egress_legs(id);
         let wait_limit = WaitLimit::new(&grant, |route| route.ingress == context.relay);
         self.wait_limits.entry(id).or_insert(wait_limit);
         self.names.insert((source, grant.name.clone(), id));
@@ -94,10 +98,14 @@ impl Ingress {
         if flow.ready_ns > now_ns {
             self.timeouts.insert((flow.ready_ns, id));
         }
+        self.update_egress_checks(context, now_ns, id, &previous_legs);
         self.update_flow_state(context, now_ns, id);
     }
 
     pub(crate) fn remove_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
+        for key in self.list_egress_legs(id) {
+            self.finish_egress_check(context, key);
+        }
         if let Some(flow) = self.flows.get_mut(&id) {
             let end_ns = now_ns + flow.grant.bound_ns + RETENTION_NS;
             let deletion_ns =
@@ -139,6 +147,7 @@ impl Ingress {
         self.advance_scan(context, now_ns);
         self.send_due_reports(context, now_ns);
         self.send_due_lease_requests(context, now_ns);
+        self.send_due_egress_queries(context, now_ns);
         let due = self.timeouts.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true);
         for (_, id) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
             let Some(flow) = self.flows.get(&id) else { continue };
@@ -157,6 +166,7 @@ impl Ingress {
             .chain(self.scan.poll_timeout())
             .chain(self.claim_reports.poll_timeout())
             .chain(self.egress_leases.poll_timeout())
+            .chain(self.egress_checks.poll_timeout())
             .min()
     }
 

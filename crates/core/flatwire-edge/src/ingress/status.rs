@@ -91,6 +91,7 @@ impl Ingress {
             if now_ns < context.boot_ns + LINK_STATE_DELAY_NS {
                 flow.routes.iter_mut().for_each(|route| route.has_seen_other_home = false);
             }
+            self.egress_checks.mark_unreachable_egresses(context, flow);
             let had_receivers = !flow.receivers.is_empty();
             flow.update_state(context);
             if had_receivers || !flow.receivers.is_empty() {

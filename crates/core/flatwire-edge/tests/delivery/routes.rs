@@ -387,3 +387,31 @@ fn receipts_merge_while_earlier_ones_are_unacknowledged() {
     };
     assert!(4 * count_receipt_bytes(true) <= count_receipt_bytes(false));
 }
+
+#[test]
+fn replacement_route_counts_only_while_its_egress_may_have_the_flow() {
+    let build_version = |version, path: &[u16]| {
+        let mut grant = build_grant("source", vec![("dual_sink", vec![build_route(&[path])])]);
+        (grant.version, grant.spec.protection) = (version, flatwire_model::Protection::None);
+        grant
+    };
+    for is_cut_off in [false, true] {
+        let mut harness = Harness::start(build_version(1, &[0, 2]));
+        let create_input = |instruction| RelayInput::Control(EdgeInput::Instruction(instruction));
+        harness.queue_input(3, 0, create_input(Instruction::Remove(FLOW)));
+        harness.run_ms(2_000);
+        let grant = build_version(2, &[0, 3]).into();
+        let install = Instruction::Install { grant, is_ingress_enabled: true };
+        harness.queue_input(0, 0, create_input(install.clone()));
+        if is_cut_off {
+            harness.isolate_relay(3);
+            harness.run_ms(1_000);
+            harness.set_down_links(&[]);
+        }
+        harness.run_ms(1_000);
+        assert_eq!(harness.get_states(SENDER), [Down]);
+        harness.queue_input(3, 0, create_input(install));
+        harness.run_ms(400);
+        assert_eq!(harness.get_states(SENDER), [Down, Protected]);
+    }
+}

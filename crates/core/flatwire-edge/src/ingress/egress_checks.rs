@@ -1,0 +1,133 @@
+//! Verifies that the egress of a replacement route has the flow.
+//!
+//! A leader does not delay a repair for an egress that is cut off, and may fail before that returns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{FlowId, NS_PER_MS, RelayId};
+
+use super::Ingress;
+use super::flow::IngressFlow;
+use crate::context::Context;
+use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+
+/// The interval of the queries. The first is this late too, so that it does not compete with the repairs.
+const QUERY_INTERVAL_NS: u64 = 300 * NS_PER_MS;
+
+#[derive(Default)]
+pub(super) struct EgressChecks {
+    /// The legs that an egress has yet to confirm.
+    unverified_legs: BTreeSet<(FlowLeg, RelayId)>,
+    query_ns: Option<u64>,
+}
+
+impl EgressChecks {
+    pub(super) fn schedule_check(&mut self, now_ns: u64, leg: FlowLeg, egress: RelayId) {
+        self.unverified_legs.insert((leg, egress));
+        self.query_ns.get_or_insert(now_ns + QUERY_INTERVAL_NS);
+    }
+
+    /// Keeps each unverified route of `flow` whose egress is cut off out of service until the answer.
+    pub(super) fn mark_unreachable_egresses(&self, context: &mut Context, flow: &IngressFlow) {
+        for key @ (_, egress) in flow.iter_egress_legs() {
+            if self.unverified_legs.contains(&key) && !context.can_reach_relay(egress) {
+                context.missing_legs.insert(key);
+            }
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<u64> {
+        self.query_ns
+    }
+}
+
+impl Ingress {
+    /// Queries at once if a route is out of service for lack of an answer, since its egress may have returned.
+    pub(crate) fn retry_egress_checks(&mut self, context: &mut Context, now_ns: u64) {
+        let egresses = BTreeSet::from_iter(context.missing_legs.iter().map(|&(_, egress)| egress));
+        if egresses.into_iter().any(|egress| context.can_reach_relay(egress)) {
+            self.egress_checks.query_ns = Some(now_ns);
+        }
+    }
+
+    pub(super) fn send_due_egress_queries(&mut self, context: &mut Context, now_ns: u64) {
+        let EgressChecks { unverified_legs, query_ns } = &mut self.egress_checks;
+        if query_ns.take_if(|query_ns| *query_ns <= now_ns).is_none() {
+            return;
+        }
+        let mut queries = BTreeMap::<_, Vec<_>>::new();
+        for &(leg, egress) in
+            unverified_legs.iter().filter(|(_, egress)| context.can_reach_relay(*egress))
+        {
+            queries.entry(egress).or_default().push(leg);
+        }
+        for (egress, legs) in queries {
+            for legs in legs.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec) {
+                context.outputs.push_back(PeerMessage::LegQuery(legs).to_output(egress));
+            }
+        }
+        *query_ns = (!unverified_legs.is_empty()).then_some(now_ns + QUERY_INTERVAL_NS);
+    }
+
+    /// Ends the check of `key`, whose egress has confirmed the leg or no longer has a route from here.
+    pub(super) fn finish_egress_check(
+        &mut self,
+        context: &mut Context,
+        key: (FlowLeg, RelayId),
+    ) -> bool {
+        self.egress_checks.unverified_legs.remove(&key);
+        context.missing_legs.remove(&key)
+    }
+
+    pub(crate) fn handle_leg_report(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        egress: RelayId,
+        legs: Vec<(FlowLeg, bool)>,
+    ) {
+        for (leg, is_installed) in legs {
+            let key = (leg, egress);
+            let has_changed = match is_installed {
+                true => self.finish_egress_check(context, key),
+                false => {
+                    self.egress_checks.unverified_legs.contains(&key)
+                        && context.missing_legs.insert(key)
+                }
+            };
+            if has_changed {
+                self.update_flow_state(context, now_ns, leg.0);
+            }
+        }
+    }
+
+    /// Lists the legs and egresses of the routes on which flow `id` sends.
+    pub(super) fn list_egress_legs(&self, id: FlowId) -> Vec<(FlowLeg, RelayId)> {
+        let flow = self.flows.get(&id).filter(|flow| flow.is_open());
+        flow.into_iter().flat_map(|flow| flow.iter_egress_legs()).collect()
+    }
+
+    /// Starts and ends checks after an instruction for flow `id`, before which it sent on `previous_legs`.
+    pub(super) fn update_egress_checks(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        id: FlowId,
+        previous_legs: &[(FlowLeg, RelayId)],
+    ) {
+        let legs = self.list_egress_legs(id);
+        for &key in previous_legs.iter().filter(|key| !legs.contains(key)) {
+            self.finish_egress_check(context, key);
+        }
+        // The egresses have a first grant before the ingresses, and every home has a listed circuit.
+        if self.get_grant(id).is_some_and(|grant| grant.version > 1)
+            && !context.is_listed_circuit(id)
+        {
+            for (leg, egress) in legs.into_iter().filter(|key| !previous_legs.contains(key)) {
+                if egress != context.relay {
+                    self.egress_checks.schedule_check(now_ns, leg, egress);
+                }
+            }
+        }
+    }
+}
