@@ -5,4 +5,9 @@
 - **Fix.** The ingress asks for that wait only in the 2 s after it learns of a restart.
 - **Test.** `new_sender_does_not_wait_for_an_egress_that_fails_to_start`.
 - **Cost.** If a registration takes longer, an open can return `degraded` or `down`.
-- **Remaining.** Those 2 s. Without them, the first trips after a cold start would be lost. `new_sender_does_not_wait_for_an_egress_that_has_just_restarted` is the expected failure.
+
+## Those 2 s
+
+- **Fix.** The wait is useful only if a leader runs, as at a cold start. It now applies only to a flow that a leader has installed since the egress restarted, or to a listed circuit, which needs only a key.
+- **Tests.** `new_sender_does_not_wait_for_an_egress_that_has_just_restarted`, and the next one for the wait.
+- **Cost.** An attach during the restart of an egress returns `degraded` also if a planner runs.

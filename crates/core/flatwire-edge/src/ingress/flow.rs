@@ -60,6 +60,8 @@ pub(super) struct IngressFlow {
     discarding_leg_mask: u64,
     /// Whether the latest message had `is_sole_home`.
     is_sole_home: bool,
+    /// Whether an egress was starting at the latest installation. The leader then registers that one too.
+    awaits_egress: bool,
     /// Set while the leader has moved a circuit off its own routes.
     fallback: Option<Box<Fallback>>,
 }
@@ -91,6 +93,7 @@ impl IngressFlow {
             default_receivers: Box::default(),
             discarding_leg_mask: 0,
             is_sole_home: false,
+            awaits_egress: false,
             fallback: None,
             summary: Arc::new(GrantSummary::new(context, &grant)),
             claim_key: (grant.flow, grant.spec.source),
@@ -99,6 +102,7 @@ impl IngressFlow {
     }
 
     pub(crate) fn install_grant(&mut self, context: &Context, grant: Arc<Grant>) {
+        self.awaits_egress = true;
         self.fallback = Fallback::new(context, &grant).map(Box::new);
         self.replace_routes(context, grant);
         self.update_state(context);
@@ -164,6 +168,10 @@ impl IngressFlow {
         if let Some(grant) = selected.filter(|grant| *grant != self.grant) {
             self.replace_routes(context, grant);
         }
+        self.awaits_egress &= self
+            .grant
+            .iter_routes()
+            .any(|route| context.is_egress_starting(self.grant.flow, route));
         self.state = context.assess_flow(&self.grant).state;
         self.update_copies(context);
         self.routes.iter_mut().for_each(|route| route.observe_other_home(context, &self.grant));
@@ -462,6 +470,7 @@ impl IngressFlow {
                 }
                 if is_local(route) {
                     health.has_keys &= !(context.starting_timeout_ns.is_some()
+                        && (self.awaits_egress || context.is_listed_circuit(grant.flow))
                         && context.is_egress_starting(grant.flow, route)
                         || is_up && lacks_key(route));
                     health.local_route_counts[leg_index] += u8::from(is_usable(route));

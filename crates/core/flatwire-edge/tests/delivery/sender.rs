@@ -138,9 +138,22 @@ fn new_sender_does_not_wait_for_an_egress_that_fails_to_start() {
 }
 
 #[test]
-#[should_panic(expected = "known issue T6")]
 fn new_sender_does_not_wait_for_an_egress_that_has_just_restarted() {
-    assert!(opens_beside_starting_egress(0), "known issue T6");
+    assert!(opens_beside_starting_egress(0));
+}
+
+#[test]
+fn new_sender_waits_for_an_egress_that_starts_together_with_its_flow() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.broadcast_control(EdgeInput::StartingRelays([RelayId(2)].into()));
+    harness.broadcast_control(create_install(build_dual_homed_grant()));
+    let sender = harness.start_sender();
+    harness.run_ms(300);
+    harness.restart_relay(2);
+    harness.broadcast_control(EdgeInput::StartingRelays([].into()));
+    harness.run_ms(100);
+    assert!(harness.send(sender, "trip").is_ok());
+    assert_eq!(harness.get_states(sender), []);
 }
 
 #[test]
