@@ -11,6 +11,12 @@ use crate::endpoint::Outcome;
 
 /// The version of this protocol.
 pub const PROTOCOL_VERSION: u32 = 1;
+/// Sender sessions start at random 62-bit sequence numbers, so numbers this close share a session.
+pub const SESSION_RADIUS: u64 = 1 << 24;
+/// Sender sessions of one flow that a receiver retains regardless of age.
+pub const RETAINED_SESSION_COUNT: usize = 4;
+/// Most sender sessions of one flow that have unexpired messages at the same time.
+pub const MAX_SESSION_COUNT: usize = 1_024;
 /// Most ranges in one [`ClientRequest::Acknowledge`].
 pub const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1_024;
 
@@ -459,4 +465,10 @@ pub enum Rejection {
         "the destination's homes may serve different receivers, and the sender's homes cannot agree on one; upgrade the client library, or copy `receivers` from `status` into `send`"
     )]
     UnnamedReceiver,
+    /// A receiver would take the message for a duplicate. A client gets it as `OutOfSequence`, with this
+    /// text as its `detail`.
+    #[error(
+        "`sequence` is less than 2^24 below the last one of an earlier session; start each session at a random 62-bit number"
+    )]
+    OverlappingSession,
 }

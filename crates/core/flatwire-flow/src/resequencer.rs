@@ -10,13 +10,7 @@ use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use smallvec::SmallVec;
 
 use self::provisional::ProvisionalCopies;
-
-/// Sender sessions start at random 62-bit sequence numbers, so numbers this close share a session.
-const SESSION_RADIUS: u64 = 1 << 24;
-/// Sessions that are retained regardless of age.
-const RETAINED_SESSION_COUNT: usize = 4;
-/// Most sessions of one flow that have unexpired messages at the same time.
-const MAX_SESSION_COUNT: usize = 1_024;
+use crate::api::{MAX_SESSION_COUNT, RETAINED_SESSION_COUNT, SESSION_RADIUS};
 
 /// One copy of a message, with its times on the receiver's clock.
 #[derive(Clone, Debug)]

@@ -51,8 +51,8 @@ impl From<RelayEvent> for proto::Event {
                 Kind::Accepted(Accepted { flow: flow.0, sequence })
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
-                let detail =
-                    (rejection == Rejection::UnnamedReceiver).then(|| rejection.to_string());
+                let detail = (Rejection::from_wire(rejection.to_wire()) != Ok(rejection))
+                    .then(|| rejection.to_string());
                 Kind::Rejected(Rejected {
                     flow: flow.0,
                     sequence,

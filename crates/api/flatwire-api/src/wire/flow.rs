@@ -34,10 +34,8 @@ impl TryFrom<proto::Message> for Message {
         Ok(Self {
             flow: FlowId(message.flow),
             sequence: message.sequence,
-            predecessor_distance: convert_field(
-                message.predecessor_distance,
-                "predecessor_distance",
-            )?,
+            // A smaller distance than the true one is safe.
+            predecessor_distance: message.predecessor_distance.try_into().unwrap_or(u8::MAX),
             predecessor_gap_ns: message.predecessor_gap_ns,
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,

@@ -74,12 +74,12 @@ trait WireEnum: Sized {
 }
 
 macro_rules! map_enum {
-    ($native:ty, $wire:ident, [$($variant:ident),+] $(, $alias:ident => $target:ident)?) => {
+    ($native:ty, $wire:ident, [$($variant:ident),+] $(, $alias:ident => $target:ident)*) => {
         impl WireEnum for $native {
             fn to_wire(self) -> i32 {
                 match self {
                     $(Self::$variant => proto::$wire::$variant.into(),)+
-                    $(Self::$alias => proto::$wire::$target.into(),)?
+                    $(Self::$alias => proto::$wire::$target.into(),)*
                 }
             }
 
@@ -111,6 +111,7 @@ map_enum!(
         Expired,
         OutOfSequence
     ],
-    // The senders that get it may fail on an unknown value.
-    UnnamedReceiver => NoRoute
+    // The senders that get these may fail on an unknown value.
+    UnnamedReceiver => NoRoute,
+    OverlappingSession => OutOfSequence
 );

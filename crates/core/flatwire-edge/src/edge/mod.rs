@@ -15,6 +15,7 @@ use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network,
 use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress};
 use crate::endpoint_keys::EndpointKeys;
+use crate::identity::identify_session;
 use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
 use crate::keys::RecordKind;
 use crate::operations::{Operations, handle_flow_query};
@@ -369,6 +370,7 @@ impl Edge {
                 names_receivers,
                 awaits_forwarding,
             } => {
+                let rank = identify_session(context.relay, rank);
                 let request = ClaimRequest { flow, rank, names, names_receivers };
                 ingress.handle_claim(context, now_ns, client, request)?;
                 if is_sole_home {
@@ -410,6 +412,7 @@ impl Edge {
                 }
             }
             ClientRequest::Subscribe { rank, confirms_subscription } => {
+                let rank = identify_session(context.relay, rank);
                 egress.handle_subscribe(context, now_ns, client, rank, confirms_subscription)
             }
             ClientRequest::ConfirmSubscription { exclusive_ns } => {

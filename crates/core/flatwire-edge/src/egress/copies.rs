@@ -1,6 +1,6 @@
 //! Which spare copies an egress opens, and the receipts that their ingress gets.
 
-use flatwire_flow::api::Verdict;
+use flatwire_flow::api::{SESSION_RADIUS, Verdict};
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{EndpointId, Grant, NS_PER_MS};
 
@@ -9,8 +9,6 @@ use super::table::{EgressFlow, MessageKey};
 use super::{Egress, Timer};
 use crate::context::Context;
 
-/// Sequence numbers this close belong to one sender session.
-const SESSION_RADIUS: u64 = 1 << 24;
 /// A new receiver session drops what looks older than its start, plus at most its predecessor's lease.
 const SESSION_START_NS: u64 = 900 * NS_PER_MS;
 /// How long after an acknowledgement the booked copy may arrive and make a further receipt unnecessary.

@@ -179,6 +179,9 @@ impl Ingress {
                 .then(repeat_answer)
                 .ok_or(Rejection::OutOfSequence);
         }
+        if claim.overlaps_earlier_session(sequence) {
+            return Err(Rejection::OverlappingSession);
+        }
         claim.last_sequence = Some(sequence);
         let flow = self.flows.get_mut(&id).filter(|flow| {
             flow.claim_key.1 == client.endpoint && flow.has_identity(claim.identity)

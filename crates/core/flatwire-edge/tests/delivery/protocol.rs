@@ -13,6 +13,15 @@ fn exchange_requests(
     endpoint: &str,
     requests: impl IntoIterator<Item = ClientRequest>,
 ) -> Vec<RelayEvent> {
+    exchange_requests_at(harness, 0, endpoint, requests)
+}
+
+fn exchange_requests_at(
+    harness: &mut Harness,
+    relay: usize,
+    endpoint: &str,
+    requests: impl IntoIterator<Item = ClientRequest>,
+) -> Vec<RelayEvent> {
     let attach = ClientRequest::Attach {
         protocol_version: PROTOCOL_VERSION,
         endpoint: endpoint.into(),
@@ -20,7 +29,7 @@ fn exchange_requests(
         confirms_pauses: false,
     };
     for request in std::iter::once(attach).chain(requests) {
-        harness.queue_input(0, 0, RelayInput::Request(ConnectionId(harness.now_ns), request));
+        harness.queue_input(relay, 0, RelayInput::Request(ConnectionId(harness.now_ns), request));
     }
     harness.run_ms(1);
     std::mem::take(&mut harness.unrouted_events)
@@ -145,4 +154,69 @@ fn close_without_an_identifier_is_recognizable_after_a_restart_of_the_relay() {
         );
         harness.restart_relay(0);
     }
+}
+
+/// Starts a sender session that sends one message, and returns the answer to that.
+fn send_in_new_session(harness: &mut Harness, session: u64, sequence: u64) -> RelayEvent {
+    let relay_ns = harness.now_ns + harness.relays[0].offset_ns;
+    let requests = build_requests([relay_ns].into_iter()).map(|mut request| {
+        match &mut request {
+            ClientRequest::Claim { rank, .. } => {
+                (rank.session, rank.started_ns) = (session, relay_ns as i64)
+            }
+            ClientRequest::Send(message) => {
+                (message.sequence, message.predecessor_distance) = (sequence, 0)
+            }
+            _ => {}
+        }
+        request
+    });
+    let answer = exchange_requests(harness, "source", requests).pop().unwrap();
+    harness.run_ms(2_000);
+    answer
+}
+
+#[test]
+fn session_that_starts_below_an_earlier_one_is_delivered_or_rejected() {
+    for other_count in 0..8 {
+        let mut harness = Harness::start(build_single_homed_grant());
+        for index in 0..=other_count {
+            send_in_new_session(&mut harness, 1 + index, 1_000 + index * 2 * SESSION_RADIUS);
+        }
+        let answer = send_in_new_session(&mut harness, 100, 5);
+        let is_delivered = harness.get_payloads(RECEIVER).len() as u64 == other_count + 2;
+        let (flow, sequence, rejection) = (FLOW, 5, Rejection::OverlappingSession);
+        let expected = match is_delivered {
+            true => RelayEvent::Accepted { flow, sequence },
+            false => RelayEvent::Rejected { flow, sequence, rejection },
+        };
+        assert_eq!((answer, is_delivered), (expected, other_count > 4));
+    }
+}
+
+#[test]
+fn senders_without_a_session_number_are_separate_sessions() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    for sequence in [1 << 60, 1 << 50] {
+        send_in_new_session(&mut harness, 0, sequence);
+    }
+    assert_eq!(harness.get_payloads(RECEIVER).len(), 2);
+}
+
+#[test]
+fn receivers_without_a_session_number_at_different_homes_take_a_trip_once() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_client(RECEIVER);
+    for relay in [2, 3] {
+        let started_ns = (harness.now_ns + harness.relays[relay].offset_ns) as i64;
+        let rank = SessionRank { generation: 0, session: 0, started_ns };
+        let subscribe = ClientRequest::Subscribe { rank, confirms_subscription: false };
+        exchange_requests_at(&mut harness, relay, "dual_sink", [subscribe]);
+        harness.run_ms(500);
+    }
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(10);
+    let events = &harness.unrouted_events;
+    assert_eq!(events.iter().filter(|event| matches!(event, RelayEvent::Deliver(_))).count(), 1);
+    assert!(events.contains(&RelayEvent::ReceiverFenced { rival: None }));
 }
