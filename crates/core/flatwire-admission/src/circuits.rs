@@ -1,9 +1,11 @@
 //! The admission test of a standing circuit, and the choice among its precomputed routes.
 
 use flatwire_model::{
-    AdminState, Circuit, Failure, FlowId, Grant, Leg, Network, Refusal, Route, assess_leg,
+    AdminState, Circuit, Failure, FlowId, Grant, Leg, Network, Protection, Refusal, Route,
+    assess_leg,
 };
 
+use crate::repair::client_homes::{get_ends, list_ends};
 use crate::validation::validate_route;
 use crate::{Ledger, Outages, Purpose, Repair, check_bound, needs_repair, validate_spec};
 
@@ -79,6 +81,18 @@ pub fn find_fallback_repair(
     (legs != grant.legs).then(|| Repair { legs, ..Repair::default() })
 }
 
+/// Returns whether `new` has those ends of the unprotected leg `old` that are in service.
+pub fn keeps_homes_in_service(
+    network: &Network,
+    outages: &Outages,
+    grant: &Grant,
+    [old, new]: [&Leg; 2],
+) -> bool {
+    grant.spec.protection != Protection::None
+        || list_ends(network, outages, &grant.spec, old).first().copied()
+            == new.routes.first().map(get_ends)
+}
+
 /// Returns whether the replacements for `failure` are needed. A draining relay counts as failed.
 pub(crate) fn is_failure_present(network: &Network, outages: &Outages, failure: &Failure) -> bool {
     match *failure {
@@ -93,11 +107,13 @@ pub(crate) fn is_failure_present(network: &Network, outages: &Outages, failure: 
 
 /// Repairs legs of `grant` without a search: with the routes of `circuit`, which are always booked,
 /// or with a replacement that was planned for a present failure and passes the admission test.
+/// `is_allowed` takes a present leg and its candidate.
 pub fn find_planned_repair(
     ledger: &Ledger,
     outages: &Outages,
     grant: &Grant,
     circuit: &Circuit,
+    is_allowed: impl Fn([&Leg; 2]) -> bool,
 ) -> Option<Repair> {
     let network = ledger.network();
     let is_present = |failure: &Failure| is_failure_present(network, outages, failure);
@@ -106,7 +122,7 @@ pub fn find_planned_repair(
         if is_leg_complete(network, outages, grant, leg) {
             continue;
         }
-        if is_leg_complete(network, outages, grant, standing) {
+        if is_leg_complete(network, outages, grant, standing) && is_allowed([leg, standing]) {
             leg.clone_from(standing);
             continue;
         }
@@ -120,6 +136,7 @@ pub fn find_planned_repair(
             candidate.routes[usize::from(replacement.route_index)].clone_from(&replacement.route);
             let routes = repair.added.iter().chain([&replacement.route]);
             if is_leg_complete(network, outages, grant, &candidate)
+                && is_allowed([leg, &candidate])
                 && ledger.clone().book_routes(&grant.spec, routes, Purpose::Restoration).is_ok()
                 && check_bound(network, &Grant { legs: vec![candidate.clone()], ..grant.clone() })
                     .is_ok()

@@ -26,7 +26,9 @@ pub mod version_2;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use cell_rate::list_cell_rate_excesses;
-pub use circuits::{find_fallback_repair, find_planned_repair, find_standing_legs};
+pub use circuits::{
+    find_fallback_repair, find_planned_repair, find_standing_legs, keeps_homes_in_service,
+};
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;
@@ -38,8 +40,11 @@ pub use plan::{
     Progress, RestorationGap, ScheduleOrigin, Upgrades, choose_schedules, compute_least_cover_bps,
     find_upgrades, fit_schedule, keeps_circuit_bound,
 };
-pub use repair::home_move::{SoleHome, find_home_move};
-pub use repair::{Repair, find_repair, find_unreserved_repair, has_idle_repair, needs_repair};
+pub use repair::client_homes::{ClientHomes, SoleHome};
+pub use repair::home_move::find_home_move;
+pub use repair::{
+    Repair, find_repair, find_repair_for_clients, has_idle_repair, needs_client_homes, needs_repair,
+};
 pub use search::{
     Placement, find_best_protection, find_placement, find_placement_from, find_restored_placement,
     refit_routes,

@@ -1,20 +1,26 @@
 //! Replaces the routes of an admitted flow that failed or must be vacated, within its bound.
 
+pub(crate) mod client_homes;
 pub(crate) mod home_move;
+mod third_route;
 
 use flatwire_model::{
     AdminState, Grant, Leg, Network, Protection, RelayId, Route, compute_pair_protection,
-    is_route_intact, iter_route_relays,
+    iter_route_relays,
 };
 use serde::{Deserialize, Serialize};
 
+use self::client_homes::{ClientHomes, get_ends, is_route_working, list_ends};
+use self::third_route::{
+    find_third_route, has_other_ends, is_third_route_outdated, revise_third_route,
+};
 use crate::bound::{check_bound, compute_route_uncertainty_ns};
 use crate::ledger::Ledger;
 use crate::link::Share;
 use crate::search::routes::RouteRequest;
 use crate::search::terminals::Terminals;
 use crate::search::view::View;
-use crate::standby::{find_third_route, has_other_ends, select_standby_routes};
+use crate::standby::select_standby_routes;
 use crate::topology::Outages;
 
 /// New legs for an admitted flow. Book `added`, install `legs`, and release `removed` after its
@@ -48,6 +54,8 @@ struct LegHealth<'a> {
     third_route: Option<&'a Route>,
     /// Whether the leg has over two routes, of which one is no kept, standby or third route.
     has_surplus_route: bool,
+    /// Whether the pair needs no repair, and [`is_third_route_outdated`].
+    has_outdated_third_route: bool,
 }
 
 impl<'a> LegHealth<'a> {
@@ -56,9 +64,9 @@ impl<'a> LegHealth<'a> {
         let sources = outages.select_home_relays(network, spec.source, spec.protection);
         let targets = outages.select_home_relays(network, leg.destination, spec.protection);
         let endpoints = [spec.source, leg.destination];
-        let live = Vec::from_iter(leg.routes.iter().filter(|route| {
-            outages.is_route_live(network, route) && is_route_intact(network, endpoints, route)
-        }));
+        let live = Vec::from_iter(
+            leg.routes.iter().filter(|route| is_route_working(network, outages, spec, leg, route)),
+        );
         let usable = live.iter().copied().filter(|route| {
             sources.contains(&route.ingress)
                 && targets.contains(&route.egress)
@@ -83,10 +91,8 @@ impl<'a> LegHealth<'a> {
             Some(vec![first, partners.find(|second| !shares_risk(first, second))?])
         });
         // The other homes may be new, and have no client yet.
-        let first_homes = endpoints.map(|id| network.get_endpoint(id).home_relays.first().copied());
         let kept = pair.unwrap_or_else(|| {
-            let has_later_home =
-                |route: &&Route| [route.ingress, route.egress].map(Some) != first_homes;
+            let has_later_home = |route: &&Route| !joins_first_homes(network, grant, leg, route);
             Vec::from_iter(usable.clone().min_by_key(has_later_home))
         });
         let has_usable_pair = kept.len() >= 2 || usable.count() >= 2;
@@ -99,12 +105,31 @@ impl<'a> LegHealth<'a> {
                     + select_standby_routes(network, outages, grant, leg, &kept).len();
         let is_local = sources.len() == 1 && sources == targets;
         let required_count = if is_local || spec.protection == Protection::None { 1 } else { 2 };
-        Self { kept, live, required_count, has_usable_pair, third_route, has_surplus_route }
+        let has_outdated_third_route = kept.len() == 2
+            && !has_surplus_route
+            && is_third_route_outdated(network, grant, leg, third_route);
+        Self {
+            kept,
+            live,
+            required_count,
+            has_usable_pair,
+            third_route,
+            has_surplus_route,
+            has_outdated_third_route,
+        }
     }
 
     fn is_complete(&self) -> bool {
-        self.kept.len() >= self.required_count && !self.has_surplus_route
+        self.kept.len() >= self.required_count
+            && !self.has_surplus_route
+            && !self.has_outdated_third_route
     }
+}
+
+fn joins_first_homes(network: &Network, grant: &Grant, leg: &Leg, route: &Route) -> bool {
+    let get_first_home = |endpoint| network.get_endpoint(endpoint).home_relays.first().copied();
+    [grant.spec.source, leg.destination].map(get_first_home)
+        == [route.ingress, route.egress].map(Some)
 }
 
 pub(crate) fn is_route_draining(network: &Network, route: &Route) -> bool {
@@ -123,24 +148,42 @@ pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool
     grant.legs.iter().any(|leg| !LegHealth::new(network, outages, grant, leg).is_complete())
 }
 
+/// Returns whether a repair of `grant` may remove a working route, if its [`ClientHomes`] allow that.
+pub fn needs_client_homes(network: &Network, outages: &Outages, grant: &Grant) -> bool {
+    let is_unprotected = grant.spec.protection == Protection::None;
+    grant.legs.iter().filter(|leg| is_unprotected || leg.routes.len() > 2).any(|leg| {
+        let health = LegHealth::new(network, outages, grant, leg);
+        health.has_outdated_third_route || is_unprotected && health.kept.len() < health.live.len()
+    })
+}
+
 /// Finds replacement routes for as many legs of `grant` as the ledger has capacity for. Returns `None`
 /// if nothing can be improved. The result may be partial, or only prepare
 /// the live routes for a much longer partner, so [`needs_repair`] can remain true.
 pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
-    search_repair(View::new(ledger, outages, Share::Whole), grant)
+    find_repair_for_clients(ledger, outages, grant, &ClientHomes::Unknown, true)
 }
 
-/// Like [`find_repair`], but leaves the reserved share of each link free.
-pub fn find_unreserved_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
-    search_repair(View::new(ledger, outages, Share::Unreserved), grant)
+/// Like [`find_repair`], but a working route can leave the homes that `clients` do not need. Without
+/// `may_use_reserve`, the reserved share of each link stays free.
+pub fn find_repair_for_clients(
+    ledger: &Ledger,
+    outages: &Outages,
+    grant: &Grant,
+    clients: &ClientHomes,
+    may_use_reserve: bool,
+) -> Option<Repair> {
+    let share = if may_use_reserve { Share::Whole } else { Share::Unreserved };
+    search_repair(View::new(ledger, outages, share), grant, clients)
 }
 
 /// Returns whether `grant` has a repair on idle links. If not, no release of capacity can help it.
 pub fn has_idle_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> bool {
-    search_repair(View::new(ledger, outages, Share::Whole).to_idle(), grant).is_some()
+    let view = View::new(ledger, outages, Share::Whole).to_idle();
+    search_repair(view, grant, &ClientHomes::UNRESTRICTED).is_some()
 }
 
-fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
+fn search_repair(mut view: View, grant: &Grant, clients: &ClientHomes) -> Option<Repair> {
     let spec = &grant.spec;
     let mut repair = Repair::default();
     let mut viewed_count = 0;
@@ -159,14 +202,36 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
         };
         let search = |request| append_repaired_leg(&view, request, grant, leg, &health, &repair);
         let has_relay_time = |repair: &Repair| view.has_relay_time(spec, repair);
-        let unmoved = keep_sole_ingress(&request, leg).and_then(search);
-        let extended = match unmoved.or_else(|| search(request.clone())) {
-            Some(extended) if has_relay_time(&extended) => Some(extended),
-            // One route may still fit between other home relays.
-            Some(_) if health.live.is_empty() || request.route_count == 1 => {
-                iter_single_requests(&request).filter_map(search).find(has_relay_time)
+        let extended = if health.has_outdated_third_route {
+            revise_third_route(&view, grant, leg, clients, &repair).filter(has_relay_time)
+        } else if spec.protection == Protection::None {
+            let Terminals { sources, targets, .. } = &request.terminals;
+            let mut ends = list_ends(&view.topology.network, view.outages, spec, leg);
+            if let Some(route) = health.live.first() {
+                // A working route gives way only to one that uses less of what is draining.
+                let count_draining = |(ingress, egress)| {
+                    usize::from(!sources.contains(&ingress))
+                        + usize::from(!targets.contains(&egress))
+                };
+                let must_move = is_route_draining(&view.topology.network, route);
+                ends.retain(|&ends| {
+                    clients.allows_move(spec, leg, route, ends)
+                        && (must_move || count_draining(ends) < count_draining(get_ends(route)))
+                });
+                ends.sort_by_key(|&ends| count_draining(ends));
             }
-            _ => None,
+            let requests =
+                ends.into_iter().map(|(ingress, egress)| request.with_ends(ingress, egress));
+            requests.filter_map(search).find(has_relay_time)
+        } else {
+            match search(request.clone()) {
+                Some(extended) if has_relay_time(&extended) => Some(extended),
+                // One route may still fit between other home relays.
+                Some(_) if health.live.is_empty() => {
+                    iter_single_requests(&request).filter_map(search).find(has_relay_time)
+                }
+                _ => None,
+            }
         };
         match extended {
             Some(extended) => repair = extended,
@@ -174,20 +239,6 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
         }
     }
     (!repair.added.is_empty() || !repair.removed.is_empty()).then_some(repair)
-}
-
-/// Limits `request` to the ingress of the unprotected `leg`, since its sender may reach only that home.
-/// Returns `None` if there is no such choice.
-fn keep_sole_ingress(request: &RouteRequest, leg: &Leg) -> Option<RouteRequest> {
-    let Terminals { sources, protection, .. } = &request.terminals;
-    let ingress = leg.routes.first()?.ingress;
-    (*protection == Protection::None && sources.len() > 1 && sources.contains(&ingress)).then(
-        || {
-            let mut request = request.clone();
-            request.terminals.sources = vec![ingress];
-            request
-        },
-    )
 }
 
 /// Iterates over requests for one route between each pair of the home relays of `request`.
@@ -384,7 +435,6 @@ fn keep_ends(
     routes: Vec<Route>,
 ) -> Option<Vec<Route>> {
     let Terminals { sources, targets, .. } = &request.terminals;
-    let get_ends = |route: &Route| (route.ingress, route.egress);
     let ends = health.live.iter().copied().map(get_ends);
     let ends = Vec::from_iter(ends.filter(|(a, b)| sources.contains(a) && targets.contains(b)));
     if routes.len() < 2

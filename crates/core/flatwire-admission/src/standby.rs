@@ -54,23 +54,3 @@ pub(crate) fn select_standby_routes<'a>(
     }
     standby
 }
-
-/// Returns whether `pair` uses two homes at each end, and `route` joins two that the pair does not.
-pub(crate) fn has_other_ends(pair: &[Route], route: &Route) -> bool {
-    matches!(pair, [first, second] if first.ingress != second.ingress && first.egress != second.egress)
-        && pair.iter().all(|other| (other.ingress, other.egress) != (route.ingress, route.egress))
-}
-
-/// Returns the route that `leg` keeps beside its pair, for clients that are attached only at that
-/// route's ends. It protects nothing, so it stays while it is out of service.
-pub(crate) fn find_third_route<'a>(
-    network: &Network,
-    grant: &Grant,
-    leg: &'a Leg,
-) -> Option<&'a Route> {
-    let (route, pair) = leg.routes.split_last()?;
-    (has_other_ends(pair, route)
-        && is_route_intact(network, [grant.spec.source, leg.destination], route)
-        && !is_route_draining(network, route))
-    .then_some(route)
-}

@@ -12,6 +12,7 @@ pub mod messages;
 pub mod monitor;
 pub mod operator;
 mod output;
+mod presence;
 mod relay_control;
 mod router;
 mod transport;

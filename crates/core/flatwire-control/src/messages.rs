@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::identifiers::IdentifierDigest;
+pub use crate::presence::{ClientKey, Presence};
 
 /// Most operations in one [`PlannerRequest::Submit`].
 pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
@@ -87,7 +88,7 @@ pub enum Operation {
     List { source: Option<EndpointId>, after: Option<FlowId> },
     /// A client has attached to this circuit, so the earlier flows with its name are closed.
     AdoptCircuit(FlowId),
-    /// The client of `endpoint` is attached only to `home`, so `flow` should start or end there.
+    /// The client of `endpoint` is attached only to `home`, and no route of `flow` serves it.
     /// The relay repeats this while it holds, and the ledger does not store it.
     MoveFlow { flow: FlowId, endpoint: EndpointId, home: RelayId },
 }
@@ -317,6 +318,8 @@ pub enum RelayRequest {
     /// Describes to a starting egress the circuits that a version has replaced, and on which the
     /// requesting relay still sends. Answered with [`RelayReply::AcceptedCircuits`].
     ReplacedCircuits(Vec<Arc<Grant>>),
+    /// Asks a home relay about clients. Answered with [`RelayReply::Clients`].
+    QueryClients(Vec<ClientKey>),
 }
 
 /// A relay's answer to a [`RelayRequest`].
@@ -340,6 +343,8 @@ pub enum RelayReply {
     MayBeGranted(bool),
     /// The flows of a [`RelayRequest::ReplacedCircuits`] that the relay's boot `boot_id` delivers.
     AcceptedCircuits { boot_id: u64, flows: Vec<FlowId> },
+    /// One entry for each client of a [`RelayRequest::QueryClients`].
+    Clients(Vec<Presence>),
 }
 
 /// The flows that a relay holds from earlier epochs.

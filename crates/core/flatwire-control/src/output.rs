@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flatwire_model::{ControlDatagram, FlowId, LinkId, OutboundRecord, PlannerId, RelayId};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::{Instruction, OperationResult, OperationToken, PlannerReply};
+use crate::messages::{ClientKey, Instruction, OperationResult, OperationToken, PlannerReply};
 use crate::transport::{KeyEvent, ReplyHandle, RequestError, RequestId};
 
 /// An output of [`RelayControl::poll_output`](crate::RelayControl::poll_output). Outputs must take
@@ -23,6 +23,8 @@ pub enum ControlOutput {
     Edge(EdgeInput),
     /// Answered with [`RelayControl::send_management_reply`](crate::RelayControl::send_management_reply).
     ManagementRequest { handle: ReplyHandle, body: Vec<u8> },
+    /// Answered with [`RelayControl::send_client_presence`](crate::RelayControl::send_client_presence).
+    ClientQuery { handle: ReplyHandle, clients: Vec<ClientKey> },
     /// The outcome of a management request to another relay.
     ManagementReply { request: RequestId, result: Result<Vec<u8>, RequestError> },
     /// The outcome of [`RelayControl::send_planner_request`](crate::RelayControl::send_planner_request).

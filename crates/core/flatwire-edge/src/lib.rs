@@ -13,6 +13,7 @@ pub mod fuzz;
 mod identity;
 mod ingress;
 mod keys;
+mod move_candidates;
 mod operations;
 mod output;
 mod peer;

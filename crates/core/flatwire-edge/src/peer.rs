@@ -1,11 +1,14 @@
 //! The messages between two edges, which the control transport carries.
 
+use std::collections::BTreeMap;
+
 use flatwire_control::messages::{OperationToken, encode};
 use flatwire_flow::api::SessionRank;
 use flatwire_model::{EndpointId, FlowId, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::EdgeOutput;
+use crate::context::Context;
 use crate::receipt::WireReceipt;
 
 /// Most sessions in one `ReceiverQuery`, `Receivers`, `Claims` or `Leases`.
@@ -51,6 +54,10 @@ pub(crate) enum PeerMessage {
     LegQuery(Vec<FlowLeg>),
     /// Answers `LegQuery` for each of its legs.
     LegReport(Vec<(FlowLeg, bool)>),
+    /// Asks the other home of these endpoints which of them have a live sender there.
+    SenderQuery(Vec<EndpointId>),
+    /// Answers `SenderQuery`.
+    SenderReport(BTreeMap<EndpointId, bool>),
 }
 
 /// A flow and the index of one of its destinations.
@@ -70,6 +77,27 @@ pub(crate) struct EgressPreference {
     pub is_live: bool,
     pub has_route: bool,
     pub egress: RelayId,
+}
+
+/// Sends each of `endpoints` to its other home, if that is reachable.
+pub(crate) fn send_endpoint_lists(
+    context: &mut Context,
+    endpoints: impl IntoIterator<Item = EndpointId>,
+    create_message: fn(Vec<EndpointId>) -> PeerMessage,
+) {
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    for endpoint in endpoints {
+        if let Some(peer) = context.find_other_home(endpoint)
+            && context.can_reach_relay(peer)
+        {
+            lists.entry(peer).or_default().push(endpoint);
+        }
+    }
+    for (peer, endpoints) in lists {
+        for chunk in endpoints.chunks(MAX_MESSAGE_SESSION_COUNT) {
+            context.outputs.push_back(create_message(chunk.to_vec()).to_output(peer));
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

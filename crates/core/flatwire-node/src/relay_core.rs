@@ -354,6 +354,11 @@ impl RelayCore {
                 self.edge.handle_control(now_ns, input);
                 return None;
             }
+            ControlOutput::ClientQuery { handle, clients } => {
+                let answer = clients.into_iter().map(|key| self.edge.get_presence(now_ns, key));
+                self.control.send_client_presence(now_ns, handle, answer.collect());
+                return None;
+            }
             ControlOutput::Record(record) => RelayOutput::Forwarder(ForwarderCommand::Send(record)),
             ControlOutput::PlannerDatagram(datagram) => RelayOutput::Planner(datagram),
             ControlOutput::ManagementRequest { handle, body } => {

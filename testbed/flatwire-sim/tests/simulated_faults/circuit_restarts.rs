@@ -22,6 +22,7 @@ fn assert_delivery_after_restart(relay: &str, is_link_restored: bool) {
     grid.add_flow("d0", "e", 20).spec.protection = Protection::None;
     add_circuits(&mut grid);
     grid.add_fault(100, CutGroup("d0".into()));
+    grid.add_fault(100, PauseRelayMs(grid.get_relay("e0"), 600.0));
     grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
     if is_link_restored {
         grid.add_fault(2_100, RestoreGroup("d0".into()));

@@ -25,6 +25,8 @@ fn assert_delivery_on_retired_route(is_egress_restarted: bool) {
     if is_egress_restarted {
         grid.add_fault(1_000, CrashRelay(f0));
         grid.add_fault(1_200, RestartRelay(f0));
+    } else {
+        grid.add_fault(1_000, PauseRelayMs(f0, 600.0));
     }
     grid.add_fault(3_000, CrashPlanner(PlannerTarget::All));
     grid.add_fault(6_000, CrashRelay(d1));
@@ -65,8 +67,10 @@ fn simulate_missed_repair(
     let ends = ends.map(|name| grid.get_relay(name));
     grid.add_fault(100, CrashRelay(grid.get_relay(crashed)));
     for port in grid.scenario.network.get_relay(ends[1]).ports.clone() {
+        // The egress must report its link to `crashed`, or the leader takes that relay for reachable.
+        let is_to_crashed = grid.scenario.network.get_receiver(port) == grid.get_relay(crashed);
         for direction in [port, port.to_reverse()] {
-            grid.add_fault(170, SetLossRate(direction, 1.0));
+            grid.add_fault(if is_to_crashed { 0 } else { 170 }, SetLossRate(direction, 1.0));
             grid.add_fault(2_500, SetLossRate(direction, 0.0));
         }
     }

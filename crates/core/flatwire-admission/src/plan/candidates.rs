@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_model::{
-    AdminState, DirectedLinkId, EndpointId, FlowId, FlowSpec, Leg, Network, Refusal, RelayId, Route,
+    AdminState, DirectedLinkId, EndpointId, FlowId, FlowSpec, Leg, Network, Protection, Refusal,
+    RelayId, Route,
 };
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
@@ -15,6 +16,7 @@ use crate::bound::compute_delay_limit_ns;
 use crate::demand::Traffic;
 use crate::ledger::Ledger;
 use crate::link::Share;
+use crate::repair::client_homes::list_ends;
 use crate::repair::needs_repair;
 use crate::search::paths::Candidate;
 use crate::search::routes::RouteRequest;
@@ -188,7 +190,15 @@ impl RouteFinder {
             if let Some(survivor) = leg.routes.get(1 - route_index) {
                 request.exclude_route(view, survivor);
             }
-            request.find_topological_paths(view)?.pop()
+            let search = |request: RouteRequest| request.find_topological_paths(view)?.pop();
+            if spec.protection != Protection::None {
+                return search(request);
+            }
+            // As in a repair, the ends change only if no path between them keeps the bound.
+            let bound_ns = Traffic::new(spec, 1).bound_ns;
+            let ends = list_ends(self.ledger.network(), view.outages, spec, leg).into_iter();
+            ends.filter_map(|(ingress, egress)| search(request.with_ends(ingress, egress)))
+                .find(|path| self.compute_leg_slack_ns(&path.directions, &[], bound_ns) > 0)
         })
     }
 

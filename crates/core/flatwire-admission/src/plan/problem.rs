@@ -48,6 +48,8 @@ pub(super) struct Problem<'a> {
     pub previous: Arc<[PreviousCircuit]>,
     /// Maps forecast indices to indices of `previous`.
     pub previous_indices: BTreeMap<usize, usize>,
+    /// Like `previous_indices`, but also for flows whose specification has changed.
+    pub predecessor_indices: BTreeMap<usize, usize>,
     /// The forecast indices of the flows that the previous plan admitted.
     pub kept_indices: BTreeSet<usize>,
     /// See [`RouteFinder::list_choices`].
@@ -74,9 +76,12 @@ impl<'a> Problem<'a> {
             standing.map(|(index, flow)| ((flow.spec.source, flow.name.as_str()), index)),
         );
         let mut kept_indices = options.kept_indices.clone();
-        let previous = Arc::from_iter(network.circuits.iter_circuits().map(|circuit| {
+        let mut predecessor_indices = BTreeMap::new();
+        let circuits = network.circuits.iter_circuits().zip(0..);
+        let previous = Arc::from_iter(circuits.map(|(circuit, previous_index)| {
             let index = indices.get(&(circuit.spec.source, circuit.name.as_str())).copied();
             kept_indices.extend(index);
+            predecessor_indices.extend(index.zip(Some(previous_index)));
             let forecast_index = index.filter(|&index| forecast[index].spec == circuit.spec);
             PreviousCircuit { circuit, forecast_index }
         }));
@@ -84,6 +89,7 @@ impl<'a> Problem<'a> {
             previous.iter().zip(0..).filter_map(|(entry, i)| Some((entry.forecast_index?, i)));
         let mut problem = Self {
             previous_indices: pairs.collect(),
+            predecessor_indices,
             previous,
             kept_indices,
             network,
@@ -196,15 +202,20 @@ impl<'a> Problem<'a> {
                 Some(circuit) if self.can_keep_circuit(circuit) => {
                     flow.pin_routes(&circuit.legs, &circuit.replacements)
                 }
-                Some(circuit) => {
-                    for (leg, previous) in flow.legs.iter_mut().zip(&circuit.legs) {
-                        let choices = self.keep_homes(&circuit.spec, &leg.choices, previous);
+                _ => {
+                    let previous_legs = self.find_predecessor(index).map(|circuit| &circuit.legs);
+                    for leg in &mut flow.legs {
+                        let mut previous = previous_legs.into_iter().flatten();
+                        let choices = previous
+                            .find(|previous| previous.destination == leg.destination)
+                            .and_then(|previous| {
+                                self.keep_homes(flow.spec, &leg.choices, previous)
+                            });
                         if let Some(choices) = choices.filter(|choices| !choices.is_empty()) {
                             (leg.choices, leg.has_fixed_homes) = (choices, true);
                         }
                     }
                 }
-                None => {}
             }
             flow
         }));
@@ -239,6 +250,11 @@ impl<'a> Problem<'a> {
         Some(&self.previous[*self.previous_indices.get(&forecast_index)?].circuit)
     }
 
+    /// Finds the previous circuit with the source and name of a standing flow.
+    fn find_predecessor(&self, forecast_index: usize) -> Option<&Circuit> {
+        Some(&self.previous[*self.predecessor_indices.get(&forecast_index)?].circuit)
+    }
+
     /// Returns whether `circuit` still works, and its `choices` could use a second home relay only by
     /// leaving no route between the first ones.
     fn abandons_first_homes(&self, circuit: &Circuit, choices: &[Vec<Choice>]) -> bool {
@@ -268,11 +284,12 @@ impl<'a> Problem<'a> {
             .map(|endpoint| Vec::from_iter(iter_home_relays(self.network, endpoint)));
         let routes = || previous.routes.iter();
         // With one home at either end, the routes of a protected leg join every pair of homes.
-        let may_cross = sources.len() > 1 && targets.len() > 1;
+        let route_count = if spec.protection == Protection::None { 1 } else { 2 };
+        let may_change = sources.len() * targets.len() > route_count;
         let mut pairs = sources.iter().flat_map(|&a| targets.iter().map(move |&b| (a, b)));
         let kept =
             pairs.find_map(|ends| routes().find(|route| (route.ingress, route.egress) == ends));
-        let kept = kept.filter(|_| may_cross && spec.protection != Protection::None)?;
+        let kept = kept.filter(|_| may_change)?;
         let mut choices = choices.to_vec();
         choices.retain(|choice| {
             choice.iter().any(|path| (path.ingress, path.egress) == (kept.ingress, kept.egress))

@@ -1,7 +1,9 @@
-//! Moves an end of a flow without protection to the only home relay that its client reaches.
+//! Gives a flow a route between the only homes that its clients reach.
 
-use flatwire_model::{EndpointId, FlowSpec, Grant, Leg, Protection, RelayId};
+use flatwire_model::{Grant, Protection};
 
+use super::client_homes::{ClientHomes, get_ends, list_ends};
+use super::third_route::set_third_route;
 use super::{LegHealth, Repair, append_repaired_leg};
 use crate::ledger::Ledger;
 use crate::link::Share;
@@ -9,53 +11,34 @@ use crate::search::routes::RouteRequest;
 use crate::search::view::View;
 use crate::topology::Outages;
 
-/// States that the client of `endpoint` is attached only to `relay`.
-#[derive(Clone, Copy, Debug)]
-#[expect(missing_docs, reason = "the comment of the type covers its fields")]
-pub struct SoleHome {
-    pub endpoint: EndpointId,
-    pub relay: RelayId,
-}
-
-impl SoleHome {
-    /// Returns whether one of `legs` cannot serve the client.
-    pub fn is_missed_by(self, spec: &FlowSpec, legs: &[Leg]) -> bool {
-        legs.iter().any(|leg| self.find_new_ends(spec, leg).is_some())
-    }
-
-    /// Returns the ingress and egress that `leg` needs, unless it has them.
-    fn find_new_ends(self, spec: &FlowSpec, leg: &Leg) -> Option<(RelayId, RelayId)> {
-        let route = leg.routes.first().filter(|_| spec.protection == Protection::None)?;
-        let select_end = |endpoint, end| if endpoint == self.endpoint { self.relay } else { end };
-        let ends =
-            (select_end(spec.source, route.ingress), select_end(leg.destination, route.egress));
-        (ends != (route.ingress, route.egress)).then_some(ends)
-    }
-}
-
-/// Finds routes that serve `home` for as many legs of `grant` as fit. Their other ends stay.
+/// Finds a route for as many legs of `grant` as fit, of those whose working routes do not serve
+/// `clients`. It replaces the route of an unprotected leg, and is the third of a protected one.
 pub fn find_home_move(
     ledger: &Ledger,
     outages: &Outages,
     grant: &Grant,
-    home: SoleHome,
+    clients: &ClientHomes,
 ) -> Option<Repair> {
-    let (spec, mut repair) = (&grant.spec, Repair::default());
+    let (network, spec, mut repair) = (ledger.network(), &grant.spec, Repair::default());
     let mut view = View::new(ledger, outages, Share::Whole);
     for leg in &grant.legs {
-        let extended = home.find_new_ends(spec, leg).and_then(|(ingress, egress)| {
-            let request = RouteRequest::new(&view, spec, leg.destination);
-            // A repair would undo a move to a home that is draining or out of service.
-            let is_eligible = request.terminals.sources.contains(&ingress)
-                && request.terminals.targets.contains(&egress);
-            let request = is_eligible.then(|| request.with_ends(ingress, egress))?;
-            let health = LegHealth {
-                kept: Vec::new(),
-                ..LegHealth::new(ledger.network(), outages, grant, leg)
-            };
-            append_repaired_leg(&view, request, grant, leg, &health, &repair)
-        });
-        match extended.filter(|extended| view.has_relay_time(spec, extended)) {
+        let health = LegHealth { kept: Vec::new(), ..LegHealth::new(network, outages, grant, leg) };
+        let is_allowed = |ends| clients.allows_ends(spec, leg, ends);
+        let is_unserved =
+            !health.live.is_empty() && !health.live.iter().any(|route| is_allowed(get_ends(route)));
+        let search = |ends @ (ingress, egress)| match spec.protection {
+            Protection::None => {
+                let request = RouteRequest::new(&view, spec, leg.destination);
+                let request = request.with_ends(ingress, egress);
+                append_repaired_leg(&view, request, grant, leg, &health, &repair)
+            }
+            _ => set_third_route(&view, grant, leg, ends, &repair),
+        };
+        let extended = (list_ends(network, outages, spec, leg).into_iter())
+            .filter(|&ends| is_unserved && is_allowed(ends))
+            .filter_map(search)
+            .find(|extended| view.has_relay_time(spec, extended));
+        match extended {
             Some(extended) => {
                 view.add_routes(spec, &extended.added[repair.added.len()..]);
                 repair = extended;

@@ -25,6 +25,7 @@ use self::view::View;
 use crate::demand::Traffic;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
+use crate::repair::client_homes::ClientHomes;
 use crate::topology::Outages;
 use crate::validation::validate_spec;
 
@@ -55,29 +56,30 @@ pub fn find_placement(
     outages: &Outages,
     spec: &FlowSpec,
 ) -> Result<Placement, Refusal> {
-    find_placement_from(ledger, outages, spec, None)
+    find_placement_from(ledger, outages, spec, &ClientHomes::UNRESTRICTED)
 }
 
-/// Like [`find_placement`], for a sender that reaches only `sole_home` if that is set.
+/// Like [`find_placement`], but a flow without protection joins homes that `clients` reach.
 pub fn find_placement_from(
     ledger: &Ledger,
     outages: &Outages,
     spec: &FlowSpec,
-    sole_home: Option<RelayId>,
+    clients: &ClientHomes,
 ) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
     check_homes(ledger.network(), outages, spec)?;
-    // A protected flow starts at both homes.
-    let ingress = sole_home.filter(|_| spec.protection == Protection::None);
-    if let Some(home) = ingress
-        && !outages
-            .select_home_relays(ledger.network(), spec.source, spec.protection)
-            .contains(&home)
-    {
-        let relay = ledger.network().get_relay(home).name.clone();
-        return Err(Refusal::HomeUnavailable { relay, protection: spec.protection });
+    for &endpoint in [&spec.source].into_iter().chain(&spec.destinations) {
+        if let Some(home) = clients.find_sole_home(endpoint)
+            && spec.protection == Protection::None
+            && !outages
+                .select_home_relays(ledger.network(), endpoint, spec.protection)
+                .contains(&home)
+        {
+            let relay = ledger.network().get_relay(home).name.clone();
+            return Err(Refusal::HomeUnavailable { relay, protection: spec.protection });
+        }
     }
-    let placement = search_legs(ledger, outages, spec, ingress, RouteRequest::explain_refusal)?;
+    let placement = search_legs(ledger, outages, spec, clients, RouteRequest::explain_refusal)?;
     check_protection(ledger.network(), spec, &placement)?;
     check_edge_loads(ledger, spec, placement)
 }
@@ -121,7 +123,8 @@ pub(crate) fn search_placement(
     spec: &FlowSpec,
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, None, |_, _| ()).ok()?).ok()
+    let placement = search_legs(ledger, outages, spec, &ClientHomes::UNRESTRICTED, |_, _| ());
+    check_edge_loads(ledger, spec, placement.ok()?).ok()
 }
 
 /// Finds routes for a flow that was admitted earlier. The limit on processing time
@@ -132,7 +135,8 @@ pub fn find_restored_placement(
     spec: &FlowSpec,
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    let placement = search_legs(ledger, outages, spec, None, |_, _| ()).ok()?;
+    let placement =
+        search_legs(ledger, outages, spec, &ClientHomes::UNRESTRICTED, |_, _| ()).ok()?;
     check_protection(ledger.network(), spec, &placement).ok().map(|()| placement)
 }
 
@@ -160,7 +164,7 @@ fn search_legs<E>(
     ledger: &Ledger,
     outages: &Outages,
     spec: &FlowSpec,
-    ingress: Option<RelayId>,
+    clients: &ClientHomes,
     explain: impl Fn(&RouteRequest, &View) -> E,
 ) -> Result<Placement, E> {
     let mut view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
@@ -170,8 +174,11 @@ fn search_legs<E>(
             view.add_routes(spec, &previous.routes);
         }
         let mut request = RouteRequest::new(&view, spec, destination);
+        if spec.protection == Protection::None {
+            request.terminals.sources.retain(|&home| clients.allows_home(spec.source, home));
+            request.terminals.targets.retain(|&home| clients.allows_home(destination, home));
+        }
         if request.route_count == 1 {
-            request.terminals.sources.retain(|&home| ingress.is_none_or(|ingress| home == ingress));
             avoid_full_homes(ledger, spec, &mut request.terminals);
         }
         let routes = request.find_routes(&view).ok_or_else(|| explain(&request, &view))?;

@@ -1,9 +1,12 @@
 //! Repairs of flows whose endpoints share or change a home relay.
 
-use flatwire_admission::{Outages, Purpose, find_repair, needs_repair};
+use flatwire_admission::{
+    ClientHomes, Outages, Purpose, check_bound, find_home_move, find_repair,
+    find_repair_for_clients, needs_repair,
+};
 use flatwire_model::*;
 
-use crate::repair::apply_repair;
+use crate::repair::{apply_repair, create_client_homes};
 use crate::support::*;
 
 /// Creates a ring of the relays 0 to 5.
@@ -65,24 +68,64 @@ fn second_homes_on_a_ring_give_protection_and_keep_a_route_between_the_first_hom
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue V7")]
-fn drained_homes_on_both_routes_add_a_route_between_the_active_homes() {
-    let mut network = create_network(&[(0, 2, 0), (1, 3, 0), (1, 4, 500), (4, 2, 500)]);
-    network.endpoints[0].home_relays.push(RelayId(1));
-    network.endpoints[2].home_relays.push(RelayId(3));
-    let grant =
-        admit_flow(&mut create_ledger(&network), &create_spec(0, 2, Protection::Full)).unwrap();
-    for index in [0, 3] {
-        network.relays[index].state = AdminState::Draining;
+/// Repairs `grant` until nothing changes, and returns its paths.
+fn complete_repairs(
+    network: &Network,
+    outages: &Outages,
+    clients: &ClientHomes,
+    grant: &mut Grant,
+) -> Vec<Vec<u16>> {
+    for _ in 0..4 {
+        match find_repair_for_clients(&create_ledger(network), outages, grant, clients, true) {
+            Some(repair) => grant.legs = repair.legs,
+            None => return list_paths(network, grant.iter_routes()),
+        }
+        check_bound(network, grant).unwrap();
     }
-    let repair = find_repair(&create_ledger(&network), &Outages::default(), &grant);
-    let added = repair.map(|repair| repair.added).unwrap_or_default();
-    assert_eq!(list_paths(&network, &added), [[1, 4, 2]], "known issue V7");
+    panic!("the repairs do not end");
 }
 
 #[test]
-#[should_panic(expected = "known issue O2")]
+fn drained_homes_on_both_routes_add_a_route_between_the_active_homes() {
+    let links = [(0, 2, 0), (1, 3, 0), (1, 4, 500), (4, 2, 500), (0, 5, 500), (5, 3, 500)];
+    let mut network = create_network(&links);
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[2].home_relays.push(RelayId(3));
+    let mut grant =
+        admit_flow(&mut create_ledger(&network), &create_spec(0, 2, Protection::Full)).unwrap();
+    let mut drain_relays = |indices: &[usize]| {
+        let mut network = network.clone();
+        indices.iter().for_each(|&index| network.relays[index].state = AdminState::Draining);
+        let paths =
+            complete_repairs(&network, &Outages::default(), &ClientHomes::UNRESTRICTED, &mut grant);
+        assert!(!needs_repair(&network, &Outages::default(), &grant));
+        paths
+    };
+    assert_eq!(drain_relays(&[0, 3]), [&[0, 2][..], &[1, 3], &[1, 4, 2]]);
+    assert_eq!(drain_relays(&[1, 2]), [&[0, 2][..], &[0, 5, 3], &[1, 3]]);
+    assert_eq!(drain_relays(&[]), [[0, 2], [1, 3]]);
+}
+
+#[test]
+fn clients_at_one_home_each_get_a_route_after_a_cut_of_a_ring() {
+    let mut network = create_ring();
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[3].home_relays.push(RelayId(2));
+    let (ledger, clients) = (create_ledger(&network), create_client_homes(&[(0, 0), (3, 3)]));
+    let mut grant = admit_flow(&mut ledger.clone(), &create_spec(0, 3, Protection::Full)).unwrap();
+    let outages = Outages { directions: LinkId(4).to_directions().into(), ..Outages::default() };
+    assert_eq!(find_repair(&ledger, &outages, &grant), None);
+    for _ in 0..2 {
+        grant.legs = find_home_move(&ledger, &outages, &grant, &clients)
+            .map_or(grant.legs.clone(), |repair| repair.legs);
+        check_bound(&network, &grant).unwrap();
+    }
+    assert!(complete_repairs(&network, &outages, &clients, &mut grant).contains(&vec![0, 1, 2, 3]));
+    let paths = complete_repairs(&network, &Outages::default(), &clients, &mut grant);
+    assert_eq!(paths, [&[0, 5, 4, 3][..], &[1, 2]]);
+}
+
+#[test]
 fn route_between_the_first_homes_returns_after_a_drain() {
     let mut network = create_ring();
     let mut grant =
@@ -96,5 +139,5 @@ fn route_between_the_first_homes_returns_after_a_drain() {
         apply_repair(&mut create_ledger(&network), &[], &mut grant);
     }
     let mut ends = grant.iter_routes().map(|route| (route.ingress.0, route.egress.0));
-    assert!(ends.any(|ends| ends == (0, 3)), "known issue O2");
+    assert!(ends.any(|ends| ends == (0, 3)));
 }

@@ -385,7 +385,6 @@ fn second_homes_get_no_circuit_that_leaves_the_first_homes_without_a_route() {
 }
 
 #[test]
-#[should_panic(expected = "known issue I8")]
 fn unprotected_circuit_keeps_its_homes_when_a_transit_link_drains() {
     let list_circuit_paths = |network: &Network| {
         list_paths(network, network.circuits.iter_circuits().next().unwrap().iter_routes())
@@ -407,7 +406,7 @@ fn unprotected_circuit_keeps_its_homes_when_a_transit_link_drains() {
     network.endpoints[4].home_relays.push(RelayId(5));
     let network = replan(&network, &forecast).network;
     assert_eq!(list_circuit_paths(&network), [[0, 1, 2, 3, 4]]);
-    assert_eq!(list_paths_after_drain(network), expected_paths, "known issue I8");
+    assert_eq!(list_paths_after_drain(network), expected_paths);
 }
 
 #[test]
@@ -454,7 +453,8 @@ fn online_flows_leave_room_for_the_planned_replacements_of_trips() {
         for circuit in &circuits {
             let grant = circuit.clone().into_grant(FlowId(0));
             if needs_repair(&plan.network, &outages, &grant) {
-                let repair = find_planned_repair(&ledger, &outages, &grant, circuit).unwrap();
+                let repair =
+                    find_planned_repair(&ledger, &outages, &grant, circuit, |_| true).unwrap();
                 ledger.book_routes(&circuit.spec, &repair.added, Purpose::Restoration).unwrap();
             }
         }

@@ -1,8 +1,8 @@
 //! Replacement routes.
 
 use flatwire_admission::{
-    Ledger, Outages, Purpose, Repair, SoleHome, check_bound, find_home_move, find_placement_from,
-    find_repair, needs_repair,
+    ClientHomes, Ledger, Outages, Purpose, Repair, SoleHome, check_bound, find_home_move,
+    find_placement_from, find_repair, find_repair_for_clients, needs_repair,
 };
 use flatwire_model::*;
 
@@ -11,6 +11,13 @@ use crate::support::*;
 
 pub(crate) fn fail_relays(relays: &[u16]) -> Outages {
     Outages { relays: relays.iter().copied().map(RelayId).collect(), ..Outages::default() }
+}
+
+/// Takes the indices of each endpoint and of the only home that its client reaches.
+pub(crate) fn create_client_homes(homes: &[(u32, u16)]) -> ClientHomes {
+    let create_home =
+        |&(endpoint, relay)| SoleHome { endpoint: EndpointId(endpoint), relay: RelayId(relay) };
+    ClientHomes::Known(homes.iter().map(create_home).collect())
 }
 
 pub(crate) fn apply_repair(
@@ -214,7 +221,8 @@ fn only_an_unprotected_flow_leaves_a_draining_home() {
         let grant = admit_flow(&mut create_ledger(&network), &spec).unwrap();
         assert!(grant.iter_routes().any(|route| route.egress == RelayId(1)));
         network.relays[1].state = AdminState::Draining;
-        let repair = find_repair(&create_ledger(&network), &Outages::default(), &grant);
+        let (ledger, clients) = (create_ledger(&network), ClientHomes::UNRESTRICTED);
+        let repair = find_repair_for_clients(&ledger, &Outages::default(), &grant, &clients, true);
         assert_eq!(repair.is_some(), protection == Protection::None);
     }
 }
@@ -267,7 +275,8 @@ fn create_unequal_homes() -> Network {
 fn unprotected_flow_keeps_its_ingress_while_that_has_a_route() {
     let (network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
     let mut ledger = create_ledger(&network);
-    let placement = find_placement_from(&ledger, &Outages::default(), &spec, Some(RelayId(0)));
+    let placement =
+        find_placement_from(&ledger, &Outages::default(), &spec, &create_client_homes(&[(0, 0)]));
     let mut grant = placement.unwrap().into_grant(FlowId(1), "flow".into(), spec);
     assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2, 1]]);
     apply_repair(&mut ledger, &[2], &mut grant).unwrap();
@@ -281,7 +290,8 @@ fn unprotected_flow_is_refused_if_its_sender_reaches_only_a_draining_home() {
     let (mut network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
     network.relays[0].state = AdminState::Draining;
     let ledger = create_ledger(&network);
-    let result = find_placement_from(&ledger, &Outages::default(), &spec, Some(RelayId(0)));
+    let result =
+        find_placement_from(&ledger, &Outages::default(), &spec, &create_client_homes(&[(0, 0)]));
     assert!(matches!(result, Err(Refusal::HomeUnavailable { .. })), "{result:?}");
 }
 
@@ -289,11 +299,12 @@ fn unprotected_flow_is_refused_if_its_sender_reaches_only_a_draining_home() {
 fn unprotected_flow_returns_to_the_sole_home_of_its_sender() {
     let (network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
     let mut ledger = create_ledger(&network);
-    let placement = find_placement_from(&ledger, &Outages::default(), &spec, Some(RelayId(0)));
+    let placement =
+        find_placement_from(&ledger, &Outages::default(), &spec, &create_client_homes(&[(0, 0)]));
     let mut grant = placement.unwrap().into_grant(FlowId(1), "flow".into(), spec);
     apply_repair(&mut ledger, &[0], &mut grant);
     apply_repair(&mut ledger, &[], &mut grant);
-    let home = SoleHome { endpoint: grant.spec.source, relay: RelayId(0) };
+    let home = &create_client_homes(&[(0, 0)]);
     assert_eq!(find_home_move(&ledger, &fail_relays(&[0]), &grant, home), None);
     grant.legs = find_home_move(&ledger, &Outages::default(), &grant, home).unwrap().legs;
     assert_eq!(grant.legs[0].routes[0].ingress, RelayId(0));

@@ -38,7 +38,7 @@ fn count_refused_setups(failure_headroom: FailureHeadroom) -> Vec<usize> {
         }
         for circuit in &circuits {
             let grant = circuit.clone().into_grant(FlowId(0));
-            let planned = find_planned_repair(&ledger, &outages, &grant, circuit);
+            let planned = find_planned_repair(&ledger, &outages, &grant, circuit, |_| true);
             if let Some(repair) = planned.or_else(|| find_repair(&ledger, &outages, &grant)) {
                 ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration).unwrap();
             }

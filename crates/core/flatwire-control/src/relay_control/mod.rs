@@ -351,6 +351,9 @@ impl RelayControl {
                 let reply = self.agent.accept_replaced_circuits(now_ns, ingress, grants);
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
+            (Some(RelayRequest::QueryClients(clients)), NodeId::Planner(_)) => {
+                self.agent.outputs.push_back(ControlOutput::ClientQuery { handle, clients });
+            }
             (Some(RelayRequest::Management(body)), _) => {
                 self.agent.outputs.push_back(ControlOutput::ManagementRequest { handle, body });
             }

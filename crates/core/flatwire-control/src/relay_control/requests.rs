@@ -3,7 +3,9 @@
 use flatwire_model::{ControlPriority, NodeId, PlannerId, RelayId};
 
 use super::RelayControl;
-use crate::messages::{PlannerReply, PlannerRequest, RelayReply, RelayRequest, decode, encode};
+use crate::messages::{
+    PlannerReply, PlannerRequest, Presence, RelayReply, RelayRequest, decode, encode,
+};
 use crate::{ControlOutput, ReplyHandle, RequestError, RequestId};
 
 /// The kind of a request that the owner sent, and whose reply it gets.
@@ -61,6 +63,16 @@ impl RelayControl {
     /// Answers a [`ControlOutput::ManagementRequest`].
     pub fn send_management_reply(&mut self, now_ns: u64, handle: ReplyHandle, body: Vec<u8>) {
         self.agent.transport.send_reply(now_ns, handle, encode(&RelayReply::Management(body)));
+    }
+
+    /// Answers a [`ControlOutput::ClientQuery`].
+    pub fn send_client_presence(
+        &mut self,
+        now_ns: u64,
+        handle: ReplyHandle,
+        answer: Vec<Presence>,
+    ) {
+        self.agent.transport.send_reply(now_ns, handle, encode(&RelayReply::Clients(answer)));
     }
 
     pub(super) fn handle_reply(

@@ -6,7 +6,7 @@ mod lookahead;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use flatwire_control::messages::{Instruction, decode};
+use flatwire_control::messages::{ClientKey, Instruction, Presence, decode};
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_crypto::PrivateKey;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
@@ -105,7 +105,9 @@ impl Edge {
         if let Some(endpoint) = self.connections.remove(&connection) {
             self.unconfirmed_pauses_ns.remove(&connection);
             self.ingress.handle_disconnect(Client { connection, endpoint });
+            self.ingress.unserved_senders.record_disconnection(now_ns, connection);
             self.egress.handle_disconnect(now_ns, Client { connection, endpoint });
+            self.egress.schedule_presence_query(now_ns, endpoint);
         }
     }
 
@@ -168,6 +170,9 @@ impl Edge {
                     ingress.handle_receipts(context, now_ns, peer, &receipts);
                 }
                 Some(PeerMessage::ReceiverQuery { sent_ns, sessions }) => {
+                    sessions
+                        .iter()
+                        .for_each(|entry| egress.schedule_presence_query(now_ns, entry.0));
                     egress.handle_receiver_query(context, now_ns, peer, sent_ns, sessions)
                 }
                 Some(PeerMessage::ReceiverReports { sent_ns, reports }) => {
@@ -197,6 +202,14 @@ impl Edge {
                 Some(PeerMessage::PresenceReport(endpoints)) => {
                     for operation in egress.handle_presence_report(context, now_ns, peer, endpoints)
                     {
+                        self.operations.submit_unawaited(context, operation);
+                    }
+                }
+                Some(PeerMessage::SenderQuery(endpoints)) => {
+                    ingress.handle_sender_query(context, now_ns, &self.connections, peer, endpoints)
+                }
+                Some(PeerMessage::SenderReport(report)) => {
+                    for operation in ingress.handle_sender_report(context, now_ns, peer, report) {
                         self.operations.submit_unawaited(context, operation);
                     }
                 }
@@ -255,6 +268,14 @@ impl Edge {
         status
     }
 
+    /// Returns whether `client` reaches this relay.
+    pub fn get_presence(&self, now_ns: u64, client: ClientKey) -> Presence {
+        match client {
+            ClientKey::Receiver(endpoint) => self.egress.get_receiver_presence(now_ns, endpoint),
+            ClientKey::Sender(flow) => self.ingress.get_sender_presence(now_ns, flow),
+        }
+    }
+
     /// Returns the links that are out of service, in increasing order.
     pub fn get_down_links(&self) -> &Arc<[LinkId]> {
         &self.context.down_links
@@ -274,6 +295,7 @@ impl Edge {
             self.ingress.report_all_statuses(&mut self.context, now_ns);
         }
         self.ingress.handle_timeout(&mut self.context, now_ns);
+        self.ingress.send_due_sender_queries(&mut self.context, now_ns, &self.connections);
         self.egress.handle_timeout(&mut self.context, now_ns);
         self.operations.handle_timeout(&mut self.context, &self.ingress, now_ns);
     }
@@ -354,6 +376,7 @@ impl Edge {
                 return Err("the connection is already attached".to_owned());
             }
             ClientRequest::Ping { client_ns } => {
+                ingress.unserved_senders.record_ping(now_ns, client);
                 let has_receiver = Some(egress.handle_ping(now_ns, client));
                 let pong = RelayEvent::Pong { client_ns, relay_ns: now_ns, has_receiver };
                 context.send_event(client.connection, pong)

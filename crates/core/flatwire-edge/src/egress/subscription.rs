@@ -36,7 +36,7 @@ pub(super) struct Subscription {
     /// The latest connection of the session, which may have ended.
     latest_connection: ConnectionId,
     pub disconnected_ns: u64,
-    last_ping_ns: u64,
+    pub last_ping_ns: u64,
     /// The endpoint's other home has reported another session. Messages are held until that has ended.
     pub has_rival: bool,
     /// That hold has ended for lack of a path, and the receiver has yet to learn when the rival left.

@@ -13,6 +13,7 @@ mod route;
 mod session;
 mod status;
 mod summary;
+mod unserved_senders;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub(crate) use self::rate_limiter::PauseTotals;
 pub(crate) use self::route::LocalFragment;
 pub(crate) use self::session::ClaimRequest;
 use self::status::Scan;
+use self::unserved_senders::UnservedSenders;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::identity::{FlowIdentity, is_same_flow};
 use crate::{ConnectionId, WaitLimit};
@@ -56,6 +58,7 @@ pub(crate) struct Ingress {
     pub claim_reports: ClaimReports,
     egress_checks: EgressChecks,
     egress_leases: EgressLeases,
+    pub unserved_senders: UnservedSenders,
     /// Fragments for this relay's own egress.
     pub local_fragments: Vec<LocalFragment>,
 }
@@ -167,6 +170,7 @@ impl Ingress {
             .chain(self.claim_reports.poll_timeout())
             .chain(self.egress_leases.poll_timeout())
             .chain(self.egress_checks.poll_timeout())
+            .chain(self.unserved_senders.poll_timeout())
             .min()
     }
 

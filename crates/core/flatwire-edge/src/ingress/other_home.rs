@@ -205,10 +205,8 @@ impl Ingress {
     ) -> Option<Operation> {
         let (endpoint, home) = (client.endpoint, context.relay);
         let grant = &self.get_owned_flow((flow, endpoint)).filter(|flow| flow.is_open())?.grant;
-        // A circuit would return to its own routes.
         let is_due = grant.spec.protection == Protection::None
-            && (grant.iter_routes().any(|route| route.ingress != home)
-                || flow.is_circuit() && grant.version > 1);
+            && grant.iter_routes().any(|route| route.ingress != home);
         let claim = self.claims.get_mut(&(flow, endpoint))?;
         (is_due && claim.connection == Some(client.connection) && claim.next_move_ns <= now_ns)
             .then(|| {

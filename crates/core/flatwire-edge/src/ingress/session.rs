@@ -1,7 +1,7 @@
 //! The methods of [`Ingress`] that serve senders.
 
 use flatwire_flow::PREFETCH_BATCH_SIZE;
-use flatwire_flow::api::{Message, Rejection, RelayEvent, SessionRank};
+use flatwire_flow::api::{Message, Rejection, RelayEvent, SessionRank, Verdict};
 use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
@@ -154,6 +154,9 @@ impl Ingress {
                 {
                     claim.handle_receipt(context, now_ns, egress, receipt);
                     flow.handle_receipt(context, egress, receipt);
+                    if receipt.verdict == Verdict::Discarded {
+                        self.unserved_senders.record_discard(context, now_ns, &flow.grant);
+                    }
                 }
             }
         }

@@ -98,6 +98,7 @@ impl Ingress {
                 self.egress_leases.schedule_requests(now_ns, id);
             }
             let key = (id, flow.grant.spec.source);
+            self.unserved_senders.update_flow(context, now_ns, flow);
             self.report_status(context, now_ns, key);
         }
     }

@@ -266,6 +266,40 @@ fn homes_request_the_move_of_an_unprotected_flow_until_it_serves_its_client() {
 }
 
 #[test]
+fn sole_home_of_a_sender_requests_a_route_for_a_protected_flow_that_cannot_deliver() {
+    for is_route_cut in [true, false] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        let (endpoint, home) = (harness.grant.spec.source, RelayId(0));
+        match is_route_cut {
+            true => harness.set_down_links(&[(0, 2)]),
+            false => harness.disconnect(RECEIVER, 0),
+        }
+        for is_sole_home in [false, true] {
+            harness.operations.clear();
+            harness.run_ms(500);
+            _ = harness.send(SENDER, "trip");
+            harness.run_ms(2_000);
+            let expected = (0, Operation::MoveFlow { flow: FLOW, endpoint, home });
+            assert_eq!(harness.operations.contains(&expected), is_sole_home, "{is_route_cut}");
+            harness.disconnect(SENDER, 1);
+        }
+    }
+}
+
+#[test]
+fn egress_requests_a_move_soon_after_its_receiver_disconnects() {
+    let mut grant = build_grant("dual_source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);
+    grant.spec.protection = Protection::None;
+    for delay_ms in [0, 300, 600] {
+        let mut harness = Harness::start(grant.clone());
+        harness.run_ms(delay_ms);
+        harness.disconnect(RECEIVER, 0);
+        harness.run_ms(220);
+        assert!(matches!(harness.operations.last(), Some((2, Operation::MoveFlow { .. }))));
+    }
+}
+
+#[test]
 fn open_is_retried_at_the_other_home_and_with_the_closed_generation() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.operations.clear();

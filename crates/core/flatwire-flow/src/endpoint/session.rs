@@ -240,13 +240,9 @@ impl Session {
         }
     }
 
-    /// Returns the only home that the client reaches, if the flow has no protection and must be moved
-    /// there, or is a circuit that must be kept there.
+    /// Returns the only home that the client reaches, if the flow has no protection and must be moved there.
     pub(crate) fn find_required_home(&self, context: &Context) -> Option<(usize, ClockOffset)> {
-        let needs_request = |health: &RouteHealth| {
-            health.local_route_counts.contains(&0)
-                || self.info.flow.is_circuit() && health.version > 1
-        };
+        let needs_request = |health: &RouteHealth| health.local_route_counts.contains(&0);
         context.iter_attached().find(|&(home_index, _)| {
             self.info.spec.protection == Protection::None
                 && context.is_sole_home(home_index)

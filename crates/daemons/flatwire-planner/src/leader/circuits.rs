@@ -2,17 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_admission::{SoleHome, find_standing_legs};
+use flatwire_admission::{ClientHomes, find_standing_legs};
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_model::{FlowId, Leg, NS_PER_S, Refusal};
 
+use super::presence::{ANSWER_POLL_INTERVAL_NS, SOLE_HOME_POLL_INTERVAL_NS};
 use super::{Context, Leader, Requester, Submission};
 use crate::ledger::{Command, FlowKey, FlowRecord, Reservation, create_flow_key};
 
 /// How long a circuit's own routes must be in service before it returns to them.
 const RETURN_DELAY_NS: u64 = 2 * NS_PER_S;
-/// How long one request of a relay keeps a circuit at the only home of its client.
-const SOLE_HOME_DELAY_NS: u64 = 4 * NS_PER_S;
 
 /// The circuits whose own routes are in service again. Their replacements' capacity is planned for
 /// other failures too, so they must leave it.
@@ -39,22 +38,9 @@ impl ReturningCircuits {
         }
     }
 
-    /// Restarts the timer of `record` if its own routes would not serve `home`.
-    pub(crate) fn postpone_return(
-        &mut self,
-        context: &Context,
-        record: &FlowRecord,
-        home: SoleHome,
-    ) {
-        let (flow, spec) = (record.grant.flow, &record.grant.spec);
-        if let Some(due_ns) = self.due_times_ns.get_mut(&flow)
-            && find_returned_legs(context, record)
-                .is_some_and(|legs| home.is_missed_by(spec, &legs))
-        {
-            self.timers.remove(&(*due_ns, flow));
-            *due_ns = context.now_ns + SOLE_HOME_DELAY_NS;
-            self.timers.insert((*due_ns, flow));
-        }
+    pub(crate) fn schedule_return(&mut self, flow: FlowId, due_ns: u64) {
+        self.due_times_ns.insert(flow, due_ns);
+        self.timers.insert((due_ns, flow));
     }
 
     fn pop_due(&mut self, now_ns: u64) -> Option<FlowId> {
@@ -77,11 +63,36 @@ impl Leader {
             if self.repairs.is_in_progress(flow) {
                 self.repairs.returning.check_record(context, record);
             } else if let Some(legs) = find_returned_legs(context, record) {
-                let (grant, version) = (record.grant.clone(), record.grant.version);
-                self.repairs.start_reroute(Reservation { grant, routes: Vec::new() }, 0);
-                self.proposals.push_command(Command::Reroute { flow, version, legs });
+                self.return_circuit(context, record, legs);
             }
         }
+    }
+
+    /// Gives `record` those of its standing `legs` that serve its clients.
+    fn return_circuit(&mut self, context: &Context, record: &FlowRecord, legs: Vec<Leg>) {
+        let (network, grant) = (context.state.get_network(), &record.grant);
+        let (flow, version) = (grant.flow, grant.version);
+        let select_legs = |clients: ClientHomes| {
+            Vec::from_iter(grant.legs.iter().zip(&legs).map(|(old, new)| {
+                let is_allowed =
+                    clients.allows_replacement(network, context.outages, grant, [old, new]);
+                if is_allowed { new.clone() } else { old.clone() }
+            }))
+        };
+        let clients = match select_legs(ClientHomes::Unknown) == legs {
+            true => Some(ClientHomes::Unknown),
+            false => self.repairs.presence.request_client_homes(context, &grant.spec, Some(flow)),
+        };
+        let delay_ns = match clients.map(select_legs) {
+            None => ANSWER_POLL_INTERVAL_NS,
+            Some(legs) if legs == grant.legs => SOLE_HOME_POLL_INTERVAL_NS,
+            Some(legs) => {
+                self.repairs
+                    .start_reroute(Reservation { grant: grant.clone(), routes: Vec::new() }, 0);
+                return self.proposals.push_command(Command::Reroute { flow, version, legs });
+            }
+        };
+        self.repairs.returning.schedule_return(flow, context.now_ns + delay_ns);
     }
 
     /// Closes the open flows of `key` other than its circuit and `kept`.

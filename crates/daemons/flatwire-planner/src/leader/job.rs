@@ -143,7 +143,7 @@ pub(super) mod tests {
         let open = QueuedOpen {
             name: String::new(),
             spec: spec.clone(),
-            sole_home: None,
+            sole_homes: Vec::new(),
             arrival_ns: 0,
             has_moved_flows: false,
         };

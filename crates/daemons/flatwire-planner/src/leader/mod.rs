@@ -9,6 +9,7 @@ mod installer;
 mod job;
 mod operations;
 mod outbox;
+mod presence;
 mod progress;
 mod proposals;
 mod recent_results;
@@ -29,16 +30,18 @@ use std::sync::Arc;
 
 use flatwire_admission::Outages;
 use flatwire_control::ReplyHandle;
-use flatwire_control::messages::{LedgerVersion, OperationResult, PlannerReply};
+use flatwire_control::messages::{ClientKey, LedgerVersion, OperationResult, PlannerReply};
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
 use cancellations::Cancellations;
+use home_moves::UnplacedOpens;
 use installer::Installer;
 pub(crate) use job::{SearchJob, SearchOutput};
 use operations::PendingChange;
 pub(crate) use operations::Submission;
 use outbox::Outbox;
 pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
+pub(crate) use presence::CLIENT_QUERY_TIMEOUT_NS;
 use proposals::{Continuation, Proposals};
 pub(crate) use recent_results::RecentResults;
 pub(crate) use registration::PageRequest;
@@ -94,6 +97,11 @@ pub(crate) enum Output {
         flow: FlowId,
         relays: Vec<RelayId>,
     },
+    /// See [`Leader::handle_client_presence`].
+    QueryClients {
+        relay: RelayId,
+        clients: Vec<ClientKey>,
+    },
     /// Ends the tenure with an election in the epoch that starts at `term`.
     StartEpoch {
         term: u64,
@@ -108,6 +116,7 @@ pub(crate) struct Leader {
     conflicting_opens: BTreeMap<FlowId, Vec<Submission>>,
     cancellations: Cancellations,
     recent_results: RecentResults,
+    unplaced_opens: UnplacedOpens,
     sequencer: Sequencer,
     repairs: RepairQueue,
     installer: Installer,
@@ -135,6 +144,7 @@ impl Leader {
             conflicting_opens: BTreeMap::new(),
             cancellations: Cancellations::default(),
             recent_results,
+            unplaced_opens: UnplacedOpens::default(),
             sequencer: Sequencer::new(context.state, first_flow),
             repairs: RepairQueue::default(),
             installer: Installer::default(),
@@ -151,6 +161,9 @@ impl Leader {
                 leader.activate_flow(record.grant.flow);
             } else if record.is_first_revision() {
                 leader.outbox.inherited_flows.insert(record.grant.flow);
+            } else if record.standing.iter_revoked_routes().next().is_some() {
+                // A version may have left the circuit on its old routes until its clients' homes are known.
+                leader.repairs.returning.schedule_return(record.grant.flow, context.now_ns);
             }
             leader.installer.start_revision(context, record.grant.flow, &mut leader.outbox);
         }
@@ -347,6 +360,7 @@ impl Leader {
         }
         self.repairs.update_queue(context);
         self.return_circuits(context);
+        self.expire_unplaced_opens(context);
         self.sequencer.resume_opens(context.now_ns);
         self.outbox.flush_requests(context, |request| self.outputs.push(Output::Send(request)));
         while let Some(batch) = self.proposals.poll_batch(context) {
@@ -355,6 +369,9 @@ impl Leader {
         if !self.check_verification_pending(context) && !self.proposals.is_backlogged() {
             let job = self.sequencer.start_search(context, &mut self.repairs);
             self.outputs.extend(job.map(Output::Search));
+        }
+        for (relay, clients) in self.repairs.presence.take_queries(context.now_ns) {
+            self.outputs.push(Output::QueryClients { relay, clients });
         }
         std::mem::take(&mut self.outputs)
     }
@@ -366,6 +383,7 @@ impl Leader {
             self.proposals.poll_timeout(),
             self.repairs.poll_timeout(),
             self.sequencer.poll_timeout(),
+            self.unplaced_opens.poll_timeout(),
             self.verification_deadline_ns,
         ];
         deadlines_ns.into_iter().flatten().min()

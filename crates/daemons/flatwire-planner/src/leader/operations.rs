@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use flatwire_admission::SoleHome;
 use flatwire_control::messages::{MAX_PAGE_FLOW_COUNT, Operation, OperationResult};
 use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant, Refusal, RelayId, validate_name};
 
@@ -62,7 +63,7 @@ impl Leader {
             Operation::Close { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
             &Operation::AdoptCircuit(flow) => return self.adopt_circuit(context, requester, flow),
             &Operation::MoveFlow { flow, endpoint, home: relay } => {
-                let home = flatwire_admission::SoleHome { endpoint, relay };
+                let home = SoleHome { endpoint, relay };
                 return self.move_flow(context, requester, flow, home);
             }
             &Operation::List { source, after } if is_confirmed => {
@@ -240,19 +241,23 @@ impl Leader {
         is_sole_home: bool,
     ) {
         let (name, requester) = (key.1.clone(), change.requester);
+        let home = SoleHome { endpoint: spec.source, relay: requester.relay };
         self.pending_changes.insert(key, change);
         let verdict = check_request(context.state, &name, &spec)
             .and_then(|()| self.sequencer.check_queue_length(spec.class))
             .and_then(|()| self.check_congestion(context, &spec))
             .and_then(|()| self.outbox.backlog.add_open(context.now_ns, requester, spec.class));
         match verdict {
-            Ok(()) => self.sequencer.push_open(QueuedOpen {
-                name,
-                spec,
-                sole_home: is_sole_home.then_some(requester.relay),
-                arrival_ns: context.now_ns,
-                has_moved_flows: false,
-            }),
+            Ok(()) => self.queue_open(
+                context,
+                QueuedOpen {
+                    name,
+                    spec,
+                    sole_homes: Vec::from_iter(is_sole_home.then_some(home)),
+                    arrival_ns: context.now_ns,
+                    has_moved_flows: false,
+                },
+            ),
             Err(refusal) => self.start_refusal(name, spec, refusal),
         }
     }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_admission::{Outages, SoleHome, needs_repair};
-use flatwire_model::{FlowClass, FlowId, FlowState, Grant, assess_flow};
+use flatwire_admission::{ClientHomes, Outages, SoleHome, needs_client_homes, needs_repair};
+use flatwire_model::{FlowClass, FlowId, FlowState, Grant, Protection, assess_flow};
 
 use super::Context;
 use super::circuits::ReturningCircuits;
+use super::presence::{ANSWER_POLL_INTERVAL_NS, PresenceCache, SOLE_HOME_POLL_INTERVAL_NS};
 use super::repair_states::{Failures, RepairKey, RepairState, RepairStates, SearchConditions};
 use super::scan::Scanner;
 use super::search::{RepairFailure, RepairTask, SearchTask};
@@ -27,6 +28,7 @@ pub(super) struct RepairQueue {
     settling: SettlingFlows,
     /// The queued flows that get one search for a route to or from another home.
     home_moves: BTreeMap<FlowId, SoleHome>,
+    pub presence: PresenceCache,
     pub returning: ReturningCircuits,
     trip_priority: TripPriority,
     scanner: Scanner,
@@ -118,12 +120,13 @@ impl RepairQueue {
         } else if !self.is_in_progress(grant.flow)
             && self.states.get_failures(key.1).is_none_or(has_lost_route)
         {
+            self.home_moves.remove(&key.1);
             self.states.reset_flow(key.1);
             self.states.set_state(key, RepairState::Urgent);
         }
     }
 
-    /// Queues `record` behind the urgent repairs, unless it serves `home` or a repair is under way.
+    /// Queues `record` behind the urgent repairs, unless a repair is under way.
     pub(crate) fn request_home_move(
         &mut self,
         context: &Context,
@@ -131,13 +134,40 @@ impl RepairQueue {
         home: SoleHome,
     ) {
         let grant = &record.grant;
-        if home.is_missed_by(&grant.spec, &grant.legs)
-            && self.states.get_state(grant.flow).is_none()
+        if record.phase == FlowPhase::Active
+            && !matches!(
+                self.states.get_state(grant.flow),
+                Some(RepairState::Urgent | RepairState::InProgress)
+            )
             && !self.settling.is_settling(context, record)
         {
             self.home_moves.insert(grant.flow, home);
             self.states.set_state(create_repair_key(grant), RepairState::Due);
         }
+    }
+
+    /// Returns the `clients` and `unserved_clients` of the task for `grant`, or `None` while it must wait
+    /// for the homes' answers. The first search after a failure does not wait.
+    fn request_clients(
+        &mut self,
+        context: &Context,
+        grant: &Grant,
+    ) -> Option<(ClientHomes, Option<ClientHomes>)> {
+        let is_urgent = self.states.get_failures(grant.flow).is_none()
+            && count_live_routes(context, context.outages, grant) < grant.iter_routes().count();
+        let mut request =
+            || self.presence.request_client_homes(context, &grant.spec, Some(grant.flow));
+        let network = context.state.get_committed_network();
+        let needs_answers = !is_urgent && needs_client_homes(network, context.outages, grant);
+        let clients = if needs_answers { request()? } else { ClientHomes::Unknown };
+        let unserved_clients = match self.home_moves.get(&grant.flow) {
+            Some(&home) if grant.spec.protection == Protection::None => {
+                Some(ClientHomes::Known(vec![home]))
+            }
+            Some(_) => Some(request()?),
+            None => None,
+        };
+        Some((clients, unserved_clients))
     }
 
     /// Removes the state of a flow that needs no repair.
@@ -195,21 +225,29 @@ impl RepairQueue {
                 || self.states.count_in_progress() < MAX_SHARED_REPAIR_COUNT)
             && self.trip_priority.request_search(context.now_ns, class)
         {
-            let sole_home = self.home_moves.remove(&flow);
+            let has_move = self.home_moves.contains_key(&flow);
             let needs_search = |record: &&FlowRecord| {
-                needs_new_routes(context, record)
-                    || sole_home.is_some() && record.phase == FlowPhase::Active
+                needs_new_routes(context, record) || has_move && record.phase == FlowPhase::Active
             };
             match context.state.get_flow(flow).filter(needs_search) {
                 Some(record) if self.settling.is_settling(context, record) => {
                     self.defer_flow(context, &record.grant, RepairFailure::Capacity)
                 }
                 Some(record) => {
+                    let Some((clients, unserved_clients)) =
+                        self.request_clients(context, &record.grant)
+                    else {
+                        let due_ns = context.now_ns + ANSWER_POLL_INTERVAL_NS;
+                        self.states.set_state(key, RepairState::Waiting { due_ns });
+                        continue;
+                    };
+                    self.home_moves.remove(&flow);
                     self.states.set_state(key, RepairState::InProgress);
                     let failures = self.states.get_failures(key.1);
                     tasks.push(SearchTask::Repair(RepairTask {
                         grant: record.grant.clone(),
-                        sole_home: sole_home.filter(|_| !needs_new_routes(context, record)),
+                        clients,
+                        unserved_clients,
                         standing: record.standing.clone(),
                         circuit: context.state.find_circuit(record).map(Box::new),
                         unsettled_routes: self.settling.list_unsettled_routes(context, record),
@@ -246,6 +284,9 @@ impl RepairQueue {
         {
             self.states.set_state(key, RepairState::Infeasible);
             self.trip_priority.remove_flow(grant.flow);
+        } else if failure == RepairFailure::SoleHome {
+            let due_ns = context.now_ns + SOLE_HOME_POLL_INTERVAL_NS;
+            self.states.set_state(key, RepairState::Waiting { due_ns });
         }
         self.check_missed_scan(context, grant.flow);
     }

@@ -37,6 +37,8 @@ pub(super) enum RepairState {
     Blocked,
     /// A change of the outages or the network, since even idle links offer no route.
     Infeasible,
+    /// The time at which the homes of its clients are checked again.
+    Waiting { due_ns: u64 },
     /// The result of its search, or the commit of its reroute.
     InProgress,
 }
@@ -157,6 +159,7 @@ impl RepairStates {
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
+        self.make_due(RepairState::Waiting { due_ns: 0 }, RepairState::Waiting { due_ns: now_ns });
         while let Some((due_ns, key)) = self.find_backoff().filter(|(due_ns, _)| *due_ns <= now_ns)
         {
             // A search may also succeed because a failed route has timed out.
@@ -169,7 +172,11 @@ impl RepairStates {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        self.find_backoff().map(|(due_ns, _)| due_ns)
+        let waiting_ns = match self.find_first(RepairState::Waiting { due_ns: 0 }) {
+            Some((RepairState::Waiting { due_ns }, _)) => Some(due_ns),
+            _ => None,
+        };
+        self.find_backoff().map(|(due_ns, _)| due_ns).into_iter().chain(waiting_ns).min()
     }
 
     fn find_backoff(&self) -> Option<(u64, RepairKey)> {

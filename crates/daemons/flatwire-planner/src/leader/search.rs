@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome, check_bound,
-    find_fallback_repair, find_home_move, find_moves, find_placement_from, find_planned_repair,
-    find_repair, find_unreserved_repair, has_idle_repair,
+    ClientHomes, Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome,
+    check_bound, find_fallback_repair, find_home_move, find_moves, find_placement_from,
+    find_planned_repair, find_repair_for_clients, has_idle_repair, keeps_homes_in_service,
 };
-use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal, RelayId, Route};
+use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Leg, Refusal, Route};
 
 use super::release::find_release;
 use crate::ledger::{Standing, has_same_links};
@@ -17,8 +17,8 @@ use crate::ledger::{Standing, has_same_links};
 pub(super) struct QueuedOpen {
     pub name: String,
     pub spec: FlowSpec,
-    /// Set if the client reaches only this one of its two homes.
-    pub sole_home: Option<RelayId>,
+    /// One for each client that reaches only one of its two homes.
+    pub sole_homes: Vec<SoleHome>,
     pub arrival_ns: u64,
     /// Whether other flows were rerouted for it, so that it waits for their old routes' release.
     pub has_moved_flows: bool,
@@ -32,8 +32,9 @@ pub(super) enum SearchTask {
 /// A flow that needs new routes.
 pub(super) struct RepairTask {
     pub grant: Arc<Grant>,
-    /// Set if the routes work, but not for a client that reaches only this home.
-    pub sole_home: Option<SoleHome>,
+    pub clients: ClientHomes,
+    /// Set if a relay has reported that the working routes do not serve these clients.
+    pub unserved_clients: Option<ClientHomes>,
     pub standing: Standing,
     /// Set if the flow has precomputed routes.
     pub circuit: Option<Box<Circuit>>,
@@ -52,6 +53,8 @@ pub(super) enum RepairFailure {
     Capacity,
     /// Even idle links offer no route within the bound, until the outages change.
     Topology,
+    /// A later search may succeed once a client reaches its other home.
+    SoleHome,
 }
 
 /// A search for reroutes that free capacity for an open that would otherwise get `refusal`.
@@ -109,20 +112,25 @@ impl RepairTask {
     }
 
     fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
-        let Self { grant, standing, circuit, wait_ns, may_use_reserve, .. } = self;
+        let Self { grant, clients, standing, circuit, wait_ns, may_use_reserve, .. } = self;
+        let network = ledger.network();
         // Further searches must not delay the first of other flows.
         let has_time = wait_ns.is_some() || grant.spec.class == FlowClass::Trip;
-        let search = if *may_use_reserve { find_repair } else { find_unreserved_repair };
-        let planned = circuit
-            .as_ref()
-            .and_then(|circuit| find_planned_repair(ledger, outages, grant, circuit));
-        let mut repair = match self.sole_home {
-            Some(home) => find_home_move(ledger, outages, grant, home).filter(|_| *may_use_reserve),
-            None => planned.or_else(|| search(ledger, outages, grant)).or_else(|| {
-                find_fallback_repair(ledger.network(), outages, grant, circuit.as_ref()?)
-            }),
+        let find_planned = |may_change_homes: bool| {
+            find_planned_repair(ledger, outages, grant, circuit.as_ref()?, |legs: [&Leg; 2]| {
+                clients.allows_replacement(network, outages, grant, legs)
+                    && (may_change_homes || keeps_homes_in_service(network, outages, grant, legs))
+            })
         };
-        if repair.is_none() && has_time && self.sole_home.is_none() {
+        let mut repair = find_planned(*clients == ClientHomes::UNRESTRICTED)
+            .or_else(|| find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve))
+            .or_else(|| find_planned(true))
+            .or_else(|| find_fallback_repair(network, outages, grant, circuit.as_ref()?))
+            .or_else(|| {
+                let unserved = self.unserved_clients.as_ref().filter(|_| *may_use_reserve)?;
+                find_home_move(ledger, outages, grant, unserved)
+            });
+        if repair.is_none() && has_time {
             if !has_idle_repair(ledger, outages, grant) {
                 return SearchResult::Unrepaired(grant.clone(), RepairFailure::Topology);
             }
@@ -133,6 +141,9 @@ impl RepairTask {
         }
         match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
             Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),
+            None if matches!(clients, ClientHomes::Known(homes) if !homes.is_empty()) => {
+                SearchResult::Unrepaired(grant.clone(), RepairFailure::SoleHome)
+            }
             None => SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity),
         }
     }
@@ -142,7 +153,8 @@ impl SearchTask {
     pub(crate) fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
         match self {
             Self::Open(open) => {
-                match find_placement_from(ledger, outages, &open.spec, open.sole_home) {
+                let clients = ClientHomes::Known(open.sole_homes.clone());
+                match find_placement_from(ledger, outages, &open.spec, &clients) {
                     Ok(placement) => SearchResult::Placed(open.clone(), placement),
                     Err(refusal) => self.create_failure(refusal),
                 }

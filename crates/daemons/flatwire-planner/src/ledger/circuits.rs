@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Outages, Purpose};
+use flatwire_admission::{ClientHomes, Ledger, Outages, Purpose, check_bound};
 use flatwire_model::{
     Circuit, CircuitEntry, CircuitTable, FlowId, FlowState, Grant, Network, Refusal, RelayId,
     Route, assess_leg,
@@ -204,7 +204,8 @@ impl LedgerState {
         }
     }
 
-    /// Lists the due circuits whose new routes would give a destination a worse state under `outages`.
+    /// Lists the due circuits whose new routes would give a destination a worse state under `outages`,
+    /// or would leave a home that may be the only one of a client.
     pub(crate) fn list_blocked_circuits(
         &self,
         waiting_relays: &[RelayId],
@@ -218,7 +219,12 @@ impl LedgerState {
             };
             let is_up = |route: &Route| outages.is_route_live(network, route);
             let assess = |leg| assess_leg(network, spec.source, spec.protection, leg, is_up).state;
-            legs.iter().zip(&record.grant.legs).any(|(new, old)| assess(new) > assess(old))
+            let (next, grant) = (self.get_committed_network(), &record.grant);
+            legs.iter().zip(&grant.legs).any(|(new, old)| {
+                assess(new) > assess(old)
+                    || !ClientHomes::Unknown.allows_replacement(next, outages, grant, [old, new])
+                        && check_bound(next, grant).is_ok()
+            })
         };
         let due = self.list_due_circuits(waiting_relays).into_iter();
         due.filter(is_blocked).map(|(flow, _)| flow).collect()

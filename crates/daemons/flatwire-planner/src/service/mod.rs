@@ -3,6 +3,7 @@
 
 mod announcement;
 mod circuit_rows;
+mod client_query;
 mod grant_check;
 mod monitor;
 mod network_update;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flatwire_control::activity::Activity;
-use flatwire_control::messages::{COMMIT_STALL_NS, RelayReply, decode, encode};
+use flatwire_control::messages::{COMMIT_STALL_NS, Presence, RelayReply, decode, encode};
 use flatwire_model::{AdminState, FlowId, Network, NodeId, RelayId};
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::announcement::{
     MIN_RETRY_INTERVAL, RelayReport, announce_term, campaign_after_term, request_reread,
 };
+use super::client_query::query_clients;
 use super::grant_check::check_grant;
 use super::network_update::PendingUpdate;
 use super::proposer::propose_batches;
@@ -44,6 +45,7 @@ pub(super) enum TenureEvent {
         is_applied: bool,
     },
     Announced(RelayId, RelayReport),
+    ClientsQueried(RelayId, Vec<Presence>),
     /// The home relays of its source have answered whether they have granted the flow.
     GrantChecked {
         flow: FlowId,
@@ -271,6 +273,9 @@ impl Tenure {
             (TenureEvent::GrantChecked { flow, may_be_granted }, Some(leader)) => {
                 leader.handle_grant_check(flow, may_be_granted)
             }
+            (TenureEvent::ClientsQueried(relay, answer), Some(leader)) => {
+                leader.handle_client_presence(context, relay, answer)
+            }
             (TenureEvent::Announced(relay, report), _) => {
                 return self.handle_report(context, relay, report);
             }
@@ -335,6 +340,14 @@ impl Tenure {
                 Output::Search(job) => self.spawn_search(job),
                 Output::Send(request) => self.send_request(request),
                 Output::Reply(handle, reply) => self.rpc.send_reply(handle, encode(&reply)),
+                Output::QueryClients { relay, clients } => {
+                    let query = query_clients(self.rpc.clone(), relay, clients);
+                    let events = self.event_sender.clone();
+                    self.join_finished_tasks();
+                    self.tasks.spawn(async move {
+                        let _ = events.send(TenureEvent::ClientsQueried(relay, query.await));
+                    });
+                }
                 Output::CheckGrant { flow, relays } => {
                     let check = check_grant(self.rpc.clone(), self.leader_id.term, flow, relays);
                     let events = self.event_sender.clone();

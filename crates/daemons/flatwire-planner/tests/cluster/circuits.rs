@@ -7,7 +7,7 @@ use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
-    AdminState, Circuit, FlowClass, FlowId, FlowSpec, Network, Protection, Refusal, RelayId, Route,
+    AdminState, Circuit, FlowClass, FlowId, FlowSpec, Network, Refusal, RelayId, Route,
 };
 use flatwire_planner::{Backup, Storage};
 use rand::{RngExt, SeedableRng};
@@ -451,59 +451,4 @@ async fn drain_names_a_flow_whose_other_home_is_dead() {
         );
         grid.cluster.crash_relay(RelayId(7));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn unprotected_circuit_stays_at_the_sole_home_of_its_client_while_a_relay_requests_that() {
-    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
-    for endpoint in [spec.source, spec.destinations[0]] {
-        let (mut network, home) = (create_network(3, 16), RelayId(7));
-        network.endpoints[endpoint.to_index()].home_relays.push(home);
-        network.circuits.set_circuits(vec![create_circuit("a", spec.clone(), 7)]);
-        let flow = network.circuits.get_entries()[0].flow;
-        let mut cluster = Cluster::start(network, 1).await;
-        let read_route = |cluster: &Cluster| {
-            let grant = cluster.read_leader_records()[0].grant.clone();
-            let route = &grant.legs[0].routes[0];
-            ([route.ingress, route.egress].contains(&home), grant.version)
-        };
-        // Relay 3 is no home of `endpoint`.
-        for (requester, expected) in [(RelayId(3), (false, 1)), (home, (true, 2))] {
-            for _ in 0..8 {
-                cluster
-                    .run_operation(requester, Operation::MoveFlow { flow, endpoint, home })
-                    .await;
-                cluster.advance_time(1_000).await;
-                assert_eq!(read_route(&cluster), expected);
-            }
-        }
-        cluster.advance_time(5_000).await;
-        assert_eq!(read_route(&cluster), (false, 3));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue Y7")]
-async fn unprotected_circuit_stays_at_the_sole_home_of_its_client_after_a_stall_of_all_planners() {
-    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
-    let (mut network, endpoint, home) = (create_network(1, 16), spec.source, RelayId(7));
-    network.endpoints[endpoint.to_index()].home_relays.push(home);
-    network.circuits.set_circuits(vec![create_circuit("a", spec, 7)]);
-    let flow = network.circuits.get_entries()[0].flow;
-    let mut cluster = Cluster::start(network, 1).await;
-    let read_ingress_and_version = |cluster: &Cluster| {
-        let grant = cluster.read_leader_records()[0].grant.clone();
-        (grant.legs[0].routes[0].ingress, grant.version)
-    };
-    let request = Operation::MoveFlow { flow, endpoint, home };
-    for _ in 0..3 {
-        cluster.run_operation(home, request.clone()).await;
-        cluster.advance_time(1_000).await;
-    }
-    assert_eq!(read_ingress_and_version(&cluster), (home, 2));
-    cluster.stall_planners(4_500).await;
-    // The leader runs its timers before it reads this request.
-    cluster.run_operation(home, request).await;
-    cluster.advance_time(1_000).await;
-    assert_eq!(read_ingress_and_version(&cluster), (home, 2), "known issue Y7");
 }

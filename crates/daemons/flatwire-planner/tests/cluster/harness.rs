@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::messages::{
-    Instruction, Operation, OperationResult, OperationToken, PlannerReply,
+    ClientKey, Instruction, Operation, OperationResult, OperationToken, PlannerReply, Presence,
 };
 use flatwire_control::{ControlOutput, EdgeInput, RelayControl};
 use flatwire_crypto::PrivateKey;
@@ -27,6 +27,8 @@ pub(crate) struct TestRelay {
     /// The installed grants, and whether the ingress is enabled.
     pub flows: BTreeMap<FlowId, (Arc<Grant>, bool)>,
     pub planner_reply: Option<PlannerReply>,
+    /// The clients that it reports as connected.
+    pub clients: BTreeSet<ClientKey>,
 }
 
 pub(crate) struct TestPlanner {
@@ -140,8 +142,13 @@ impl Cluster {
         let key = derive_key(NodeId::Relay(id));
         let control =
             RelayControl::new(self.get_now_ns(), id, self.network.clone(), key, self.rng.random());
-        let relay =
-            TestRelay { control, incarnation: None, flows: BTreeMap::new(), planner_reply: None };
+        let relay = TestRelay {
+            control,
+            incarnation: None,
+            flows: BTreeMap::new(),
+            planner_reply: None,
+            clients: BTreeSet::new(),
+        };
         self.relays.insert(id, relay);
         self.report_links(id);
     }
@@ -326,6 +333,14 @@ impl Cluster {
                     } else {
                         assert_eq!(self.results.insert(token, result), None);
                     }
+                }
+                ControlOutput::ClientQuery { handle, clients } => {
+                    let answer =
+                        clients.iter().map(|client| match relay.clients.contains(client) {
+                            true => Presence::Connected { silence_ms: 0 },
+                            false => Presence::Absent,
+                        });
+                    relay.control.send_client_presence(now_ns, handle, answer.collect());
                 }
                 ControlOutput::Edge(input) => relay.handle_input(input),
                 _ => {}

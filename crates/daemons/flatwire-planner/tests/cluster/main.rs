@@ -3,6 +3,7 @@
 mod circuit_changes;
 mod circuit_rule;
 mod circuits;
+mod client_homes;
 mod damage;
 mod disk;
 mod endpoint;

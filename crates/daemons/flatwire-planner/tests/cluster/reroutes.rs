@@ -118,7 +118,8 @@ async fn open_is_searched_again_when_one_of_two_egresses_crashes() {
     let unprotected = FlowSpec { protection: Protection::None, ..spec.clone() };
     let [protected_token, token] = [("a", spec), ("b", unprotected)]
         .map(|(name, spec)| cluster.submit_operation(INGRESS, create_open_with_spec(name, spec)));
-    cluster.advance_time(100).await;
+    // The unprotected open first waits 500 ms for relay 4 to report its receiver.
+    cluster.advance_time(600).await;
     assert_eq!(cluster.read_leader_records().len(), 2);
     assert!(cluster.results.is_empty() && cluster.relays[&INGRESS].flows.is_empty());
     // Nobody reports the link between the two crashed relays.

@@ -1,0 +1,98 @@
+//! Asks the homes of endpoints which of them a flow's clients reach.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use flatwire_admission::{ClientHomes, SoleHome};
+use flatwire_control::messages::{ClientKey, Presence};
+use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, NS_PER_S, RelayId, iter_home_relays};
+
+use super::Context;
+
+/// An answer that takes longer is ignored, also if the leader has stalled meanwhile.
+pub(crate) const CLIENT_QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+const ANSWER_LIFETIME_NS: u64 = 500 * NS_PER_MS;
+/// The interval at which a reroute checks whether its answers have arrived.
+pub(super) const ANSWER_POLL_INTERVAL_NS: u64 = 25 * NS_PER_MS;
+/// The interval at which a reroute that a client's only home prevents is tried again.
+pub(super) const SOLE_HOME_POLL_INTERVAL_NS: u64 = NS_PER_S;
+const MAX_QUERY_CLIENT_COUNT: usize = 128;
+
+#[derive(Default)]
+pub(super) struct PresenceCache {
+    answers: BTreeMap<(RelayId, ClientKey), Presence>,
+    /// The keys of `answers`, in the order of their expiry.
+    expiry_times_ns: VecDeque<(u64, (RelayId, ClientKey))>,
+    unsent_clients: BTreeMap<RelayId, BTreeSet<ClientKey>>,
+    /// The time and the sorted clients of the one query that each relay has yet to answer.
+    sent_queries: BTreeMap<RelayId, (u64, Vec<ClientKey>)>,
+}
+
+impl PresenceCache {
+    /// Returns the homes of the receivers of `spec`, and of the sender of `flow`. Returns `None`, and
+    /// queues queries, while an answer is missing.
+    pub(crate) fn request_client_homes(
+        &mut self,
+        context: &Context,
+        spec: &FlowSpec,
+        flow: Option<FlowId>,
+    ) -> Option<ClientHomes> {
+        let has_expired = |(expiry_ns, _): &mut (u64, _)| *expiry_ns <= context.now_ns;
+        while let Some((_, key)) = self.expiry_times_ns.pop_front_if(has_expired) {
+            self.answers.remove(&key);
+        }
+        let receivers = spec.destinations.iter().map(|&id| (id, ClientKey::Receiver(id)));
+        let sender = flow.map(|flow| (spec.source, ClientKey::Sender(flow)));
+        let (mut sole_homes, mut is_complete) = (Vec::new(), true);
+        for (endpoint, client) in receivers.chain(sender) {
+            let mut homes = iter_home_relays(context.state.get_network(), endpoint)
+                .filter(|home| !context.outages.relays.contains(home));
+            let (Some(first), Some(second)) = (homes.next(), homes.next()) else { continue };
+            match [first, second].map(|home| self.request_presence(home, client)) {
+                [Some(a), Some(b)] if a.exceeds(b) => {
+                    sole_homes.push(SoleHome { endpoint, relay: first })
+                }
+                [Some(a), Some(b)] if b.exceeds(a) => {
+                    sole_homes.push(SoleHome { endpoint, relay: second })
+                }
+                [Some(_), Some(_)] => {}
+                _ => is_complete = false,
+            }
+        }
+        is_complete.then_some(ClientHomes::Known(sole_homes))
+    }
+
+    fn request_presence(&mut self, relay: RelayId, client: ClientKey) -> Option<Presence> {
+        let answer = self.answers.get(&(relay, client)).copied();
+        let is_sent = |(_, clients): &(u64, Vec<_>)| clients.binary_search(&client).is_ok();
+        if answer.is_none() && !self.sent_queries.get(&relay).is_some_and(is_sent) {
+            self.unsent_clients.entry(relay).or_default().insert(client);
+        }
+        answer
+    }
+
+    /// Takes the next query for each relay that has answered its last one.
+    pub(crate) fn take_queries(&mut self, now_ns: u64) -> Vec<(RelayId, Vec<ClientKey>)> {
+        let mut queries = Vec::new();
+        self.unsent_clients.retain(|&relay, unsent| {
+            self.sent_queries.entry(relay).or_insert_with(|| {
+                let clients = std::iter::from_fn(|| unsent.pop_first());
+                let clients = Vec::from_iter(clients.take(MAX_QUERY_CLIENT_COUNT));
+                queries.push((relay, clients.clone()));
+                (now_ns, clients)
+            });
+            !unsent.is_empty()
+        });
+        queries
+    }
+
+    /// Takes the answer of `relay`, which is empty if the query has failed.
+    pub(crate) fn handle_answer(&mut self, now_ns: u64, relay: RelayId, answer: Vec<Presence>) {
+        let Some((sent_ns, clients)) = self.sent_queries.remove(&relay) else { return };
+        if now_ns <= sent_ns + CLIENT_QUERY_TIMEOUT_NS {
+            for (client, presence) in clients.into_iter().zip(answer) {
+                self.answers.insert((relay, client), presence);
+                self.expiry_times_ns.push_back((now_ns + ANSWER_LIFETIME_NS, (relay, client)));
+            }
+        }
+    }
+}

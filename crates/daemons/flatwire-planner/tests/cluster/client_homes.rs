@@ -1,0 +1,202 @@
+//! No placement, drain, repair or version takes a flow from the only home that its client reaches.
+
+use flatwire_config::{KeyKind, SecretKey};
+use flatwire_control::messages::{ClientKey, Operation};
+use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_model::{
+    AdminState, EndpointId, FlowClass, FlowId, FlowSpec, Network, NodeId, Protection, RelayId,
+    Route,
+};
+
+use crate::circuits::create_circuit;
+use crate::harness::Cluster;
+use crate::network::{call_leader, create_next_version, create_stage, update_relays};
+use crate::workload::*;
+
+const SECOND_INGRESS: RelayId = RelayId(7);
+const SECOND_EGRESS: RelayId = RelayId(4);
+
+fn create_unprotected_spec() -> FlowSpec {
+    FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) }
+}
+
+/// Starts a cluster in which both endpoints of [`create_spec`] have two homes.
+async fn start_dual_homed_cluster(has_circuit: bool) -> (Cluster, SecretKey) {
+    let (mut network, key) = (create_network(1, 16), SecretKey::generate(KeyKind::Authority));
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    network.endpoints[INGRESS.to_index()].home_relays.push(SECOND_INGRESS);
+    network.endpoints[EGRESS.to_index()].home_relays.push(SECOND_EGRESS);
+    if has_circuit {
+        network.circuits.set_circuits(vec![create_circuit("a", create_unprotected_spec(), 7)]);
+    }
+    (Cluster::start(network, 1).await, key)
+}
+
+async fn publish_change(
+    cluster: &mut Cluster,
+    key: &SecretKey,
+    apply_change: impl FnOnce(&mut Network),
+) {
+    let next = create_next_version(cluster, key, apply_change);
+    assert_eq!(call_leader(cluster, create_stage(&next, false)).await, OperatorReply::Done);
+    update_relays(cluster, &next);
+    let completion = OperatorRequest::CompleteNetwork { version: cluster.network.version };
+    assert_eq!(call_leader(cluster, completion).await, OperatorReply::Done);
+    cluster.advance_time(3_000).await;
+}
+
+fn attach_client(cluster: &mut Cluster, client: ClientKey, home: RelayId) {
+    cluster.relays.get_mut(&home).unwrap().clients.insert(client);
+}
+
+fn read_routes(cluster: &Cluster) -> Vec<Route> {
+    cluster.read_leader_records()[0].grant.legs[0].routes.clone()
+}
+
+fn read_ends(cluster: &Cluster) -> Vec<[RelayId; 2]> {
+    read_routes(cluster).iter().map(|route| [route.ingress, route.egress]).collect()
+}
+
+fn read_version(cluster: &Cluster) -> u32 {
+    cluster.read_leader_records()[0].grant.version
+}
+
+async fn count_flows_to_drain(cluster: &mut Cluster) -> u64 {
+    match call_leader(cluster, OperatorRequest::ListFlowsToDrain).await {
+        OperatorReply::Flows { flow_count, .. } => flow_count,
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+/// Returns the sender (`side` 0) or the receiver (1) of `flow`, its endpoint and its homes.
+fn get_client(flow: FlowId, side: usize) -> (ClientKey, EndpointId, [RelayId; 2]) {
+    let FlowSpec { source, destinations, .. } = create_unprotected_spec();
+    [
+        (ClientKey::Sender(flow), source, [INGRESS, SECOND_INGRESS]),
+        (ClientKey::Receiver(destinations[0]), destinations[0], [EGRESS, SECOND_EGRESS]),
+    ][side]
+}
+
+async fn open_unprotected_flow(cluster: &mut Cluster) -> FlowId {
+    let open = create_open_with_spec("a", create_unprotected_spec());
+    expect_grant(cluster.run_operation(INGRESS, open).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn unprotected_flow_is_placed_at_the_sole_home_of_its_receiver() {
+    let (receiver, _, homes) = get_client(FlowId(0), 1);
+    for home in homes {
+        let (mut cluster, _) = start_dual_homed_cluster(false).await;
+        attach_client(&mut cluster, receiver, home);
+        open_unprotected_flow(&mut cluster).await;
+        assert_eq!((read_ends(&cluster)[0][1], read_version(&cluster)), (home, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_is_granted_although_an_unused_home_is_silent() {
+    let (mut cluster, _) = start_dual_homed_cluster(false).await;
+    cluster.partitioned.insert(NodeId::Relay(SECOND_EGRESS));
+    let start_ms = cluster.now_ms;
+    open_unprotected_flow(&mut cluster).await;
+    assert!(cluster.now_ms - start_ms < 600);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unprotected_flow_keeps_both_homes_when_its_transit_drains_or_fails() {
+    for is_drain in [true, false] {
+        let (mut cluster, key) = start_dual_homed_cluster(false).await;
+        let flow = open_unprotected_flow(&mut cluster).await;
+        let (_, endpoint, [_, home]) = get_client(flow, 1);
+        cluster.run_operation(home, Operation::MoveFlow { flow, endpoint, home }).await;
+        cluster.advance_time(1_000).await;
+        let (route, ends) = (read_routes(&cluster).remove(0), read_ends(&cluster));
+        assert_eq!((route.iter_hops().count(), route.egress), (2, home));
+        let transit = cluster.network.get_receiver(route.paths[0].hops[0].direction);
+        if is_drain {
+            let drain = |network: &mut Network| {
+                network.relays[transit.to_index()].state = AdminState::Draining
+            };
+            publish_change(&mut cluster, &key, drain).await;
+        } else {
+            cluster.crash_relay(transit);
+            cluster.advance_time(1_000).await;
+        }
+        assert_ne!(read_routes(&cluster), [route]);
+        assert_eq!(read_ends(&cluster), ends);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unprotected_flow_leaves_a_draining_home_once_its_client_reaches_the_other() {
+    for (side, has_circuit) in [(0, false), (1, false), (0, true), (1, true)] {
+        let (mut cluster, key) = start_dual_homed_cluster(has_circuit).await;
+        let (client, _, homes) = get_client(open_unprotected_flow(&mut cluster).await, side);
+        let home = read_ends(&cluster)[0][side];
+        attach_client(&mut cluster, client, home);
+        let drain =
+            |network: &mut Network| network.relays[home.to_index()].state = AdminState::Draining;
+        publish_change(&mut cluster, &key, drain).await;
+        cluster.advance_time(5_000).await;
+        assert_eq!((read_version(&cluster), count_flows_to_drain(&mut cluster).await), (1, 1));
+        homes.into_iter().for_each(|home| attach_client(&mut cluster, client, home));
+        cluster.advance_time(2_000).await;
+        assert_ne!(read_ends(&cluster)[0][side], home);
+        assert_eq!(count_flows_to_drain(&mut cluster).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unprotected_circuit_stays_at_the_sole_home_of_its_client_until_that_reaches_the_other() {
+    for side in 0..2 {
+        let (mut cluster, key) = start_dual_homed_cluster(true).await;
+        let flow = cluster.network.circuits.get_entries()[0].flow;
+        let (client, endpoint, [own_home, home]) = get_client(flow, side);
+        attach_client(&mut cluster, client, home);
+        let read_state = |cluster: &Cluster| (read_ends(cluster)[0][side], read_version(cluster));
+        // Relay 3 is no home of `endpoint`.
+        for (requester, expected) in [(RelayId(3), (own_home, 1)), (home, (home, 2))] {
+            for _ in 0..3 {
+                cluster
+                    .run_operation(requester, Operation::MoveFlow { flow, endpoint, home })
+                    .await;
+                cluster.advance_time(1_000).await;
+                assert_eq!(read_state(&cluster), expected);
+            }
+        }
+        cluster.stall_planners(4_500).await;
+        cluster.advance_time(5_000).await;
+        assert_eq!(read_state(&cluster), (home, 2));
+        let circuit = create_circuit("a", create_unprotected_spec(), 3);
+        let own_routes = circuit.legs[0].routes.clone();
+        publish_change(&mut cluster, &key, |network| network.circuits.set_circuits(vec![circuit]))
+            .await;
+        assert_eq!(read_state(&cluster), (home, 3));
+        attach_client(&mut cluster, client, own_home);
+        cluster.advance_time(1_200).await;
+        assert_eq!((read_routes(&cluster), read_version(&cluster)), (own_routes, 4));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn protected_flow_has_a_route_between_the_sole_homes_of_its_clients_while_they_need_it() {
+    let (mut cluster, _) = start_dual_homed_cluster(false).await;
+    let flow = cluster.open_flow("a").await;
+    let pair_ends = read_ends(&cluster);
+    let ends @ [home, egress] =
+        [pair_ends[0][0], pair_ends[1][1]].max([pair_ends[1][0], pair_ends[0][1]]);
+    let [(sender, endpoint, _), (receiver, ..)] = [0, 1].map(|side| get_client(flow, side));
+    for (client, relay, route_count) in [(sender, home, 2), (receiver, egress, 3)] {
+        attach_client(&mut cluster, client, relay);
+        for _ in 0..2 {
+            cluster.run_operation(home, Operation::MoveFlow { flow, endpoint, home }).await;
+            cluster.advance_time(1_000).await;
+        }
+        assert_eq!(read_routes(&cluster).len(), route_count);
+    }
+    cluster.advance_time(6_000).await;
+    assert_eq!(read_ends(&cluster)[2..], [ends]);
+    attach_client(&mut cluster, sender, INGRESS);
+    cluster.advance_time(1_200).await;
+    assert_eq!(read_ends(&cluster), pair_ends);
+}
