@@ -20,4 +20,8 @@ route's ends, so an ordinary crash leaves no third route. Of two working routes 
 
 **Cost.** Such a flow holds three routes until it closes. A circuit's pair is not planned, so it needs free capacity, and a leader after a restart of its ingress.
 
-**Still open.** A third route that a drain or repair has removed does not return, since the ledger does not record its ends: `route_between_the_first_homes_returns_after_a_drain`.
+**Third fix.** A drain or repair that removed the third route was final. A draining third route now gets a replacement between the same homes, and otherwise stays while
+[clients need it](../client-homes.md). If it is gone all the same, the sender's home requests it after the first discarded message, or at once if the sender has no route.
+That also repairs a tester's lead, in which one cut of a ring left such a sender `down` for good.
+The tests are `route_between_the_first_homes_returns_after_a_drain`, `clients_at_one_home_each_get_a_route_after_a_cut_of_a_ring` and
+`protected_flow_has_a_route_between_the_sole_homes_of_its_clients_while_they_need_it`.

@@ -11,11 +11,15 @@
 
 **Cost.** Format 4 has the further command `StageNetworkWithQuotas`, since stored entries must keep their results. It parses a version once more.
 
-## Open: two drained homes
+## Two drained homes
 
 With the routes d>f and e>g, draining d and g exits 1 although e>f fits. A protected flow keeps its route at a draining home, so no repair starts.
 
 **Failed attempt.** A repair added e>f as a third route, since the crossed pair is not disjoint. On real processes three of four flows got it, and no message was lost.
 The route stayed after `--undo`, held its capacity, and kept the later drain of e and f from adding d>g. A fix must tell such a route from the third route of O2, and release it.
 
-**Expected failure.** `drained_homes_on_both_routes_add_a_route_between_the_active_homes`.
+**Fix.** The repair adds that route. A third route that no drain needs is released unless it joins the first homes, or the homes report [clients that need it](../client-homes.md). A later drain may replace it.
+
+**Test.** `drained_homes_on_both_routes_add_a_route_between_the_active_homes`, which now also drains the other two homes and undoes both drains.
+
+**Cost.** A third route between the first homes outlasts the drain.

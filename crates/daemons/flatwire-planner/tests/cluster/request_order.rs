@@ -144,7 +144,7 @@ async fn close_that_races_an_abort_reports_no_flow_that_the_open_never_got() {
         let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
         let open =
             cluster.submit_operation(INGRESS, set_epoch(create_open_with_spec("a", spec), epoch));
-        cluster.advance_time(500).await;
+        cluster.advance_time(1_000).await;
         let egress = cluster.read_leader_records()[0].grant.legs[0].routes[0].egress;
         cluster.crash_relay(egress);
         cluster.partitioned.clear();
