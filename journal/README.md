@@ -16,6 +16,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [choosing-schedules.md](choosing-schedules.md) | Sizing each link's cover for a forecast |
 | [standing-plan.md](standing-plan.md) | Solving routes, budgets and schedules of standing flows together |
 | [standing-circuits.md](standing-circuits.md) | Running flows without a planner, safely with old disks |
+| [client-homes.md](client-homes.md) | Keeping flows at the homes that their clients reach |
 
 ## Links, pacer and leaks
 
