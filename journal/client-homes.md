@@ -3,12 +3,12 @@
 I8, M9, TA5, Y7, O2 and the limit of D1 had one cause: whatever chose routes took an endpoint's two homes for equivalent, and a relay corrected that afterwards.
 
 **The rule.** No reroute takes a working route from a home that may be the only one of a client. `ClientHomes` holds it, and every search takes one. Its value is `Unknown`, which fixes both ends,
-until both homes have answered `QueryClients`. So the first repair after a failure and the moves for a new trip wait for nothing, and a stalled or new leader can only leave a flow where it is.
+until both homes have answered `QueryClients`. So a repair after a failure and the moves for a new trip need no answer, and a stalled or new leader can only leave a flow where it is.
 
 | Who chooses routes | What it does |
 |---|---|
 | Open without protection | Waits up to 500 ms for the receiver's homes |
-| Repair of a failed route | Prefers the same ends, then the same ingress, then the same egress |
+| Repair of a failed route | Prefers the same ends, then the same ingress, then the same egress. A circuit waits up to 75 ms for the answers, so that it can take a planned replacement with other ends |
 | Drain, a circuit's return, release of a third route | Asks, and asks again each second while a client has one home |
 | Version that changes a circuit's ends | Holds the circuit on its route, from which it returns at once if the answers allow |
 | `configure` | Keeps the previous circuit's homes |

@@ -12,7 +12,7 @@ use super::Context;
 pub(crate) const CLIENT_QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const ANSWER_LIFETIME_NS: u64 = 500 * NS_PER_MS;
 /// The interval at which a reroute checks whether its answers have arrived.
-pub(super) const ANSWER_POLL_INTERVAL_NS: u64 = 25 * NS_PER_MS;
+pub(super) const ANSWER_POLL_INTERVAL_NS: u64 = 15 * NS_PER_MS;
 /// The interval at which a reroute that a client's only home prevents is tried again.
 pub(super) const SOLE_HOME_POLL_INTERVAL_NS: u64 = NS_PER_S;
 const MAX_QUERY_CLIENT_COUNT: usize = 128;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::{ClientHomes, Outages, SoleHome, needs_client_homes, needs_repair};
-use flatwire_model::{FlowClass, FlowId, FlowState, Grant, Protection, assess_flow};
+use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_MS, Protection, assess_flow};
 
 use super::Context;
 use super::circuits::ReturningCircuits;
@@ -16,6 +16,8 @@ use super::settling::SettlingFlows;
 use super::trip_priority::TripPriority;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
+/// How long after a change of the outages a failed circuit may wait for the homes of its clients.
+const REPAIR_ANSWER_TIMEOUT_NS: u64 = 75 * NS_PER_MS;
 const MAX_JOB_REPAIR_COUNT: usize = 128;
 /// Most uncommitted repairs without precedence. More would queue ahead of the commits of new flows.
 const MAX_SHARED_REPAIR_COUNT: usize = 64;
@@ -147,7 +149,7 @@ impl RepairQueue {
     }
 
     /// Returns the `clients` and `unserved_clients` of the task for `grant`, or `None` while it must wait
-    /// for the homes' answers. The first search after a failure does not wait.
+    /// for the homes' answers.
     fn request_clients(
         &mut self,
         context: &Context,
@@ -159,7 +161,17 @@ impl RepairQueue {
             || self.presence.request_client_homes(context, &grant.spec, Some(grant.flow));
         let network = context.state.get_committed_network();
         let needs_answers = !is_urgent && needs_client_homes(network, context.outages, grant);
-        let clients = if needs_answers { request()? } else { ClientHomes::Unknown };
+        let clients = if needs_answers {
+            request()?
+        } else if grant.flow.is_circuit() && grant.spec.protection == Protection::None && is_urgent
+        {
+            // Its planned replacement may join other homes.
+            let has_timed_out =
+                context.now_ns >= context.outage_change_ns + REPAIR_ANSWER_TIMEOUT_NS;
+            request().or(has_timed_out.then_some(ClientHomes::Unknown))?
+        } else {
+            ClientHomes::Unknown
+        };
         let unserved_clients = match self.home_moves.get(&grant.flow) {
             Some(&home) if grant.spec.protection == Protection::None => {
                 Some(ClientHomes::Known(vec![home]))

@@ -6,6 +6,7 @@ use flatwire_admission::{
     ClientHomes, Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome,
     check_bound, find_fallback_repair, find_home_move, find_moves, find_placement_from,
     find_planned_repair, find_repair_for_clients, has_idle_repair, keeps_homes_in_service,
+    needs_client_homes,
 };
 use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Leg, Refusal, Route};
 
@@ -141,7 +142,9 @@ impl RepairTask {
         }
         match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
             Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),
-            None if matches!(clients, ClientHomes::Known(homes) if !homes.is_empty()) => {
+            None if matches!(clients, ClientHomes::Known(homes) if !homes.is_empty())
+                && needs_client_homes(network, outages, grant) =>
+            {
                 SearchResult::Unrepaired(grant.clone(), RepairFailure::SoleHome)
             }
             None => SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity),
