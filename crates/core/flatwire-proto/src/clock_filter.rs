@@ -11,6 +11,7 @@ use flatwire_model::timing::{
 };
 
 use crate::offset_fall::OffsetFall;
+use crate::round_trip_limit::RoundTripLimit;
 
 /// Timely samples after which the minimum is taken to be the link's delay, and not a stall.
 const SETTLED_SAMPLE_COUNT: u8 = 16;
@@ -19,7 +20,7 @@ const MIN_SAMPLE_SPACING_NS: u64 = SEND_JITTER_NS;
 /// What the hosts add to a round trip.
 const ROUND_TRIP_MARGIN_NS: i64 = 2 * HOST_LATENCY_NS as i64;
 /// How fast an earlier, shorter round trip loses its weight.
-const RELAXATION_PPM: u64 = 20;
+pub(crate) const RELAXATION_PPM: u64 = 20;
 /// The filter slews by more than its error in a longer gap between two cells or reports.
 const MIN_OUTAGE_NS: u64 = FILTER_ERROR_NS * 1_000_000 / FILTER_SLEW_PPM;
 /// A minimum that falls faster than this shows a stopped clock, and not a wrong rate.
@@ -92,9 +93,8 @@ pub(crate) struct ClockFilter {
     higher_report: Option<(Report, u64)>,
     /// The least round trip. It rises only by [`RELAXATION_PPM`], and only with timely cells.
     least_round_trip_ns: i64,
-    /// The largest round trip of a timely cell, and when it was set. It is below the declared one
-    /// on a fast link, where a rise by more than the declared jitter also proves a violation.
-    round_trip_limit: Option<(i64, u64)>,
+    /// `None` until the first timely cell.
+    round_trip_limit: Option<RoundTripLimit>,
     declared: DeclaredDelay,
     fall: OffsetFall,
     /// No cell has arrived since `minimum_ns` was adjusted to another cell size.
@@ -185,8 +185,9 @@ impl ClockFilter {
         verdict
     }
 
-    /// Stores the outbound offset that the neighbor reported at `peer_time_ns`.
-    pub(crate) fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64) {
+    /// Stores the outbound offset that the neighbor reported at `peer_time_ns`. `has_cells` is whether
+    /// it was receiving cells then.
+    pub(crate) fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64, has_cells: bool) {
         // Only a step of the neighbor's filter raises its report this fast.
         let has_step = self.report.is_some_and(|report| {
             let slew_ns = scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), FILTER_SLEW_PPM);
@@ -211,6 +212,14 @@ impl ClockFilter {
             });
             self.higher_report =
                 Some((recent.map_or(report, |(earlier, _)| earlier), peer_time_ns));
+        }
+        let max_round_trip_ns = self.declared.max_round_trip_ns() as u64;
+        match &mut self.round_trip_limit {
+            Some(limit) if has_cells => {
+                limit.add_report(self.updated_ns, offset_ns, peer_time_ns, max_round_trip_ns)
+            }
+            Some(limit) => limit.clear_intervals(),
+            None => {}
         }
         self.report = Some(Report { offset_ns, peer_time_ns });
         self.update_least_round_trip();
@@ -309,10 +318,8 @@ impl ClockFilter {
     /// Lets the limit follow an offset that slewed by `rise_ns` during an outage of `gap_ns`. After
     /// a clock fault the filtered round trip is too short, and no timely cell has moved the limit.
     fn relax_limit(&mut self, gap_ns: u64, rise_ns: i64) {
-        if let Some((limit_ns, _)) =
-            self.round_trip_limit.as_mut().filter(|_| gap_ns > MIN_OUTAGE_NS)
-        {
-            *limit_ns += rise_ns.max(0);
+        if let Some(limit) = self.round_trip_limit.as_mut().filter(|_| gap_ns > MIN_OUTAGE_NS) {
+            limit.raise_limit(rise_ns.max(0));
         }
     }
 
@@ -337,15 +344,15 @@ impl ClockFilter {
     /// timely. Only such a cell moves the limit, so the filter's slew cannot absorb a lasting delay.
     fn check_round_trip(&mut self, round_trip_ns: i64, excess_ns: i64) -> bool {
         let declared_ns = self.declared.max_round_trip_ns();
-        let limit_ns = self.round_trip_limit.map_or(declared_ns, |(limit_ns, set_ns)| {
-            declared_ns.min(limit_ns + scale_by_ppm(self.updated_ns - set_ns, RELAXATION_PPM))
-        });
+        let limit_ns = self
+            .round_trip_limit
+            .map_or(declared_ns, |limit| declared_ns.min(limit.get_limit_ns(self.updated_ns)));
         let is_timely = round_trip_ns + excess_ns <= limit_ns;
         let next_ns =
             round_trip_ns + self.declared.latency.jitter_ns() as i64 + ROUND_TRIP_MARGIN_NS;
-        // A minimum far below the cells is outdated, and must not lower the limit.
-        if is_timely && (next_ns > limit_ns || excess_ns <= FILTER_ERROR_NS as i64) {
-            self.round_trip_limit = Some((next_ns, self.updated_ns));
+        if is_timely {
+            let limit = self.round_trip_limit.get_or_insert(RoundTripLimit::new(self.updated_ns));
+            limit.add_cell(self.updated_ns, next_ns, excess_ns <= FILTER_ERROR_NS as i64);
         }
         is_timely
     }

@@ -82,12 +82,6 @@ fn ledger_follows_an_ingress_that_returns_to_a_draining_route() {
 
 /// In this seed, the clocks at both ends of a link are 0.5% slow in turn.
 #[test]
-#[should_panic(expected = "known issue S5")]
 fn link_returns_to_service_after_slow_clocks_at_both_ends() {
-    let failures = simulate_seed(721_029, None).unwrap().list_failures();
-    assert!(
-        failures.iter().all(|(_, detail)| detail.contains("stays out of service")),
-        "{failures:?}"
-    );
-    assert_eq!(failures, [], "known issue S5");
+    assert_eq!(simulate_seed(721_029, None).unwrap().list_failures(), []);
 }

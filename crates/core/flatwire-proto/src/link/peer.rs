@@ -118,7 +118,11 @@ impl Peer {
 
     /// Handles a status that the neighbor sent at `peer_time_ns`.
     pub(crate) fn handle_status(&mut self, status: Status, peer_time_ns: u64) {
-        self.filter.add_report(status.offset_ns, peer_time_ns);
+        self.filter.add_report(
+            status.offset_ns,
+            peer_time_ns,
+            status.is_receiving && !status.is_interrupted,
+        );
         self.stated_revision.add_statement(status.known_revision, peer_time_ns);
         self.is_receiving = status.is_receiving;
         self.is_delayed = status.is_delayed;

@@ -88,6 +88,50 @@ fn link_that_is_cut_after_a_short_pause_returns_to_service() {
     harness.assert_in_service(0, 1);
 }
 
+/// Runs the clock of `relay` at `drift_ppm` for `duration_ms`, without a step.
+fn run_with_drift(harness: &mut Harness, relay: usize, drift_ppm: i64, duration_ms: u64) {
+    for (drift_ppm, duration_ms) in [(drift_ppm, duration_ms), (0, 0)] {
+        let node = &mut harness.nodes[relay];
+        let local_ns = node.to_local_ns(harness.now_ns);
+        node.drift_ppm = drift_ppm;
+        node.clock_offset_ns = node.clock_offset_ns + local_ns - node.to_local_ns(harness.now_ns);
+        harness.run_for(duration_ms * MS);
+    }
+}
+
+#[test]
+fn link_without_jitter_is_in_service_after_any_two_clock_faults() {
+    let schedule = Schedule { period_us: 4_000, ..Schedule::default() };
+    let mut network = create_line(2, schedule, 100_000_000);
+    network.links[0].min_latency_ns = network.links[0].latency_ns;
+    let faults = [(0, -5_000), (0, 5_000), (1, -5_000), (1, 5_000), (1, -50_000)];
+    for (first_relay, first_ppm) in faults[2..].iter().copied() {
+        for (relay, drift_ppm) in faults {
+            for gap_ms in [0, 130, 500] {
+                let mut harness = Harness::connect_network(network.clone());
+                run_with_drift(
+                    &mut harness,
+                    first_relay,
+                    first_ppm,
+                    2_000_000 / first_ppm.unsigned_abs(),
+                );
+                harness.run_for(gap_ms * MS);
+                run_with_drift(
+                    &mut harness,
+                    relay,
+                    drift_ppm,
+                    1_000_000 / drift_ppm.unsigned_abs(),
+                );
+                harness.run_for(8_000 * MS);
+                assert!(
+                    harness.get_statistics(0, 1).state.is_in_service(),
+                    "first_ppm = {first_ppm}, gap_ms = {gap_ms}, relay = {relay}, drift_ppm = {drift_ppm}"
+                );
+            }
+        }
+    }
+}
+
 /// Starts a line whose relay 1 reads `cell_budget` cells of a backlog for each slot.
 fn connect_with_cell_budget(relay_count: usize, cell_budget: usize) -> Harness {
     let mut harness = Harness::connect_line(relay_count);
