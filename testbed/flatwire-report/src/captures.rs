@@ -18,7 +18,7 @@ use flatwire_scenario::FileError;
 use flatwire_scenario::table::{parse_table, read_table, read_text, write_table};
 use rayon::prelude::*;
 
-/// Reads `schedule.csv`, keyed by the capture name `A__B`.
+/// Reads `schedule.csv` and any `line_rates.csv` beside it, keyed by the capture name `A__B`.
 pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileError> {
     let rows = read_table(path, &["a", "b", "cell_bytes", "period_us", "cells_per_slot"], |row| {
         let get_positive = |column| row.get_integer(column, 1..=u32::MAX.into());
@@ -26,10 +26,30 @@ pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileErr
             cell_bytes: get_positive("cell_bytes")?,
             period_ns: get_positive("period_us")? * NS_PER_US,
             cells_per_slot: get_positive("cells_per_slot")?,
+            serialization_ns: 0,
         };
         Ok((format!("{}__{}", row.get_text("a")?, row.get_text("b")?), schedule))
     })?;
-    Ok(rows.into_iter().collect())
+    let mut schedules = BTreeMap::from_iter(rows);
+    let rates_path = path.with_file_name("line_rates.csv");
+    if rates_path.exists() {
+        read_table(&rates_path, &["a", "b", "capacity_bps"], |row| {
+            let capacity_bps = row.get_integer("capacity_bps", 1..=u64::MAX)?;
+            let name = format!("{}__{}", row.get_text("a")?, row.get_text("b")?);
+            if let Some(schedule) = schedules.get_mut(&name) {
+                schedule.serialization_ns =
+                    compute_cell_ns(schedule, capacity_bps).saturating_mul(schedule.cells_per_slot);
+            }
+            Ok(())
+        })?;
+    }
+    Ok(schedules)
+}
+
+/// Returns the time that one cell takes on a line.
+fn compute_cell_ns(schedule: &Schedule, line_rate_bps: u64) -> u64 {
+    8 * (schedule.cell_bytes.min(u16::MAX.into()) + PACKET_OVERHEAD_BYTES) * NS_PER_S
+        / line_rate_bps
 }
 
 /// Reads `windows.csv`, which has no header.
@@ -160,9 +180,7 @@ pub fn audit_capture_files_with_outages(
             let (report, _) =
                 audit_capture_with_outages(&capture, schedule, windows, outages_ns.as_deref());
             if let Some(line_rate_bps) = line_rate_bps {
-                let bit_count =
-                    8 * (schedule.cell_bytes.min(u16::MAX.into()) + PACKET_OVERHEAD_BYTES);
-                serialize_cells(&mut capture.cells, bit_count * NS_PER_S / line_rate_bps);
+                serialize_cells(&mut capture.cells, compute_cell_ns(schedule, line_rate_bps));
             }
             (report, Trace::new(name.to_owned(), *schedule, capture.cells))
         },

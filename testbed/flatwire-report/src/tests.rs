@@ -15,7 +15,8 @@ use crate::{
 };
 
 const MS: u64 = 1_000_000;
-const SCHEDULE: Schedule = Schedule { cell_bytes: 512, period_ns: MS, cells_per_slot: 1 };
+const SCHEDULE: Schedule =
+    Schedule { cell_bytes: 512, period_ns: MS, cells_per_slot: 1, serialization_ns: 0 };
 
 /// The index of a host, a core, and the start and end of its stall in milliseconds.
 type Stall = (usize, usize, u64, u64);
@@ -156,6 +157,45 @@ fn only_an_outage_of_the_sender_excuses_its_silence() {
 }
 
 #[test]
+fn catch_up_takes_no_longer_than_its_line_requires() {
+    // The sender resumes 50 ms late, and then sends a slot every `interval_us`.
+    for (serialization_us, interval_us, expected) in [
+        (0, 700, Verdict::Held),
+        (0, 800, Verdict::Violated),
+        (750, 800, Verdict::Violated),
+        (800, 800, Verdict::Held),
+        // This takes 450 ms, so the sender had to skip slots.
+        (900, 900, Verdict::Violated),
+    ] {
+        let create_cell = |cell_index: u64| {
+            let release_ns = cell_index
+                .checked_sub(550)
+                .map_or(0, |count| 600 * MS + count * interval_us * 1_000);
+            Cell {
+                time_ns: release_ns.max(cell_index * MS),
+                cell_index,
+                size_bytes: 512,
+                ..Cell::default()
+            }
+        };
+        let cells = (0..100).chain(550..10_000).map(create_cell).collect();
+        let link = LinkReport::new(
+            "a__b",
+            &Capture { cells, ..Capture::default() },
+            &Schedule { serialization_ns: serialization_us * 1_000, ..SCHEDULE },
+            &[Window { start_ns: 0, end_ns: 10_000 * MS, is_storm: true }],
+            &[RelayOutage { relay: "a".to_owned(), time_ns: 99 * MS..599 * MS }],
+            &RunInfo::default(),
+        );
+        assert_eq!(
+            link.get_verdict(),
+            expected,
+            "serialization_us = {serialization_us}, interval_us = {interval_us}"
+        );
+    }
+}
+
+#[test]
 fn catch_up_belongs_to_the_pause_that_caused_it() {
     // Slots 550 to 599 are 50 ms old at most, and leave at twice the scheduled rate.
     let get_time_ms = |index: u64| match index {
@@ -168,7 +208,7 @@ fn catch_up_belongs_to_the_pause_that_caused_it() {
     let delay_later_cell =
         |index| if (700..703).contains(&index) { Some(703) } else { get_time_ms(index) };
     assert_eq!(audit_link(delay_later_cell, &[], &outages).get_verdict(), Verdict::Violated);
-    // A lateness of 3 ms takes at most 60 ms to catch up, not 150 ms.
+    // A lateness of 3 ms takes at most 7 ms to catch up, not 150 ms.
     let delay_catch_up = |index: u64| match index {
         100..597 => None,
         597..750 => Some((index + 3).min(750)),

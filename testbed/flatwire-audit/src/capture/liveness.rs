@@ -8,10 +8,10 @@ use super::{Capture, Cell, MAX_SCHEDULE_ERROR_NS, Schedule, Segment, Window};
 const MAX_INJECTION_DELAY_NS: u64 = 100_000_000;
 /// Longest time from the end of an outage to the sender's first cell.
 const MAX_START_DELAY_NS: u64 = 5_000_000_000;
-/// Longest time in which a resumed sender catches up: 50 ms of slots on a line that is 95% full.
-const MAX_CATCH_UP_NS: u64 = 1_000_000_000;
-/// The time that a sender on such a line needs for each unit of lateness.
-const CATCH_UP_FACTOR: u64 = 20;
+/// A resumed sender skips the slots that its line cannot clear within this time.
+const MAX_CATCH_UP_NS: u64 = 250_000_000;
+/// The largest part of a period that a sender needs for a slot, however fast its line is.
+const MAX_SENDER_LOAD: f64 = 0.7;
 /// Random loss before the capture point can remove this many consecutive slots.
 const MAX_LOST_SLOT_COUNT: u64 = 2;
 /// Limits the allowance for lost slots on a link with a long period.
@@ -79,7 +79,9 @@ impl Liveness {
         let mut excused_ns: Vec<_> = match outages_ns {
             Some(outages_ns) => {
                 let extended_ns = outages_ns.iter().map(|ns| extend_outage(ns, &gaps_ns));
-                extended_ns.map(|ns| ns.start..find_catch_up_end_ns(segments, ns.end)).collect()
+                extended_ns
+                    .map(|ns| ns.start..find_catch_up_end_ns(segments, schedule, ns.end))
+                    .collect()
             }
             None => restarts_ns.filter(|gap_ns| !covers_window(gap_ns)).collect(),
         };
@@ -107,17 +109,23 @@ impl Liveness {
     }
 }
 
-/// Returns the time from which a sender that resumed before `resume_ns` is on schedule again.
-fn find_catch_up_end_ns(segments: &[Segment<'_>], resume_ns: u64) -> u64 {
+/// Returns the time from which a sender that resumed before `resume_ns` is on schedule again, or
+/// at which the unused part of its line has cleared the lateness of its first cell.
+fn find_catch_up_end_ns(segments: &[Segment<'_>], schedule: &Schedule, resume_ns: u64) -> u64 {
     let later_cells = segments.iter().flat_map(|Segment { cells, residuals_ns, .. }| {
         let index = cells.partition_point(|cell| cell.time_ns < resume_ns);
         cells[index..].iter().zip(&residuals_ns[index..])
     });
-    let mut limit_ns = 0;
+    let Some((first_cell, lateness_ns)) = later_cells.clone().next() else { return resume_ns };
+    let load =
+        (schedule.serialization_ns as f64 / schedule.period_ns as f64).clamp(MAX_SENDER_LOAD, 1.0);
+    let duration_ns = (lateness_ns * load / (1.0 - load)) as u64;
+    let end_ns = first_cell
+        .time_ns
+        .saturating_add(duration_ns)
+        .min(resume_ns.saturating_add(MAX_CATCH_UP_NS));
     let late_cells = later_cells.take_while(|(cell, residual_ns)| {
-        limit_ns =
-            (**residual_ns as u64).saturating_mul(CATCH_UP_FACTOR).clamp(limit_ns, MAX_CATCH_UP_NS);
-        **residual_ns > MAX_SCHEDULE_ERROR_NS as f64 && cell.time_ns - resume_ns < limit_ns
+        **residual_ns > MAX_SCHEDULE_ERROR_NS as f64 && cell.time_ns < end_ns
     });
     late_cells.last().map_or(resume_ns, |(cell, _)| cell.time_ns + 1)
 }

@@ -16,7 +16,7 @@ pub use report::{
     CaptureReport, MAX_SCHEDULE_ERROR_NS, PeriodReport, audit_capture, audit_capture_with_outages,
 };
 
-/// A row of `schedule.csv`. Every field is positive.
+/// A row of `schedule.csv`. Each of its columns is positive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Schedule {
     /// The UDP payload of each cell.
@@ -25,6 +25,9 @@ pub struct Schedule {
     pub period_ns: u64,
     /// The cells that each slot sends.
     pub cells_per_slot: u64,
+    /// The time that a slot takes on its line, from `line_rates.csv`. 0 if the rate is unknown.
+    #[serde(default)]
+    pub serialization_ns: u64,
 }
 
 /// A row of `windows.csv`, in capture time.

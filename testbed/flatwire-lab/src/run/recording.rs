@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use flatwire_model::Network;
 use flatwire_replay::{Observation, write_results};
 use flatwire_report::{ProbeResult, Report, RunInfo, write_report};
 use flatwire_scenario::output::{WindowRow, write_schedule, write_windows};
@@ -19,13 +20,14 @@ pub struct Recording {
 }
 
 impl Recording {
-    /// Writes `schedule.csv`, `windows.csv`, `admissions.csv` and `history.csv`.
+    /// Writes `schedule.csv`, `line_rates.csv`, `windows.csv`, `admissions.csv` and `history.csv`.
     pub fn write_tables(
         &mut self,
         scenario: &Scenario,
         output_directory: &Path,
     ) -> anyhow::Result<()> {
         write_schedule(output_directory, &scenario.network)?;
+        write_line_rates(output_directory, &scenario.network)?;
         write_windows(output_directory, &create_windows(&scenario.manifest, self.start_ns))?;
         Ok(write_results(output_directory, scenario, &mut self.observations)?)
     }
@@ -40,6 +42,15 @@ impl Recording {
         drop(self.observations);
         Ok(write_report(scenario, output_directory, self.run_info)?)
     }
+}
+
+fn write_line_rates(output_directory: &Path, network: &Network) -> Result<(), FileError> {
+    let rows = network.iter_directions().map(|direction| {
+        let [sender, receiver] = [network.get_sender(direction), network.get_receiver(direction)]
+            .map(|relay| &network.get_relay(relay).name);
+        (sender, receiver, network.get_link(direction).capacity_bps)
+    });
+    write_table(&output_directory.join("line_rates.csv"), &["a", "b", "capacity_bps"], rows)
 }
 
 /// Writes `stalls.csv` from each host's timer probe.

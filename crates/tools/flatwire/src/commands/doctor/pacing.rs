@@ -97,6 +97,7 @@ pub(crate) fn measure_pacing(
         cell_bytes: schedule.cell_bytes.into(),
         period_ns: schedule.period_ns(),
         cells_per_slot: cells_per_slot.into(),
+        serialization_ns: 0,
     };
     let peak_percent =
         flatwire_relay::measure_core_speed()? * flatwire_relay::compute_core_share(&pacer);
