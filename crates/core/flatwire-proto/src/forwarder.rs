@@ -16,6 +16,7 @@ use crate::queue::{HopTimes, RecordClass};
 use crate::route_source::KnownRevision;
 use crate::session::PlaintextBuffer;
 use crate::slot_clock::has_slot_expired;
+use crate::slot_offsets::{LinkSlots, list_window_schedules, select_offset_ns};
 use crate::wire::record::{CopyRoute, Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
 
@@ -47,6 +48,10 @@ impl LinkTable {
 
     pub(crate) fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
         self.0.iter_mut().filter_map(Option::as_deref_mut)
+    }
+
+    fn list_slots(&self) -> Vec<LinkSlots> {
+        self.0.iter().flatten().map(|link| link.get_slots()).collect()
     }
 
     /// Queues `record` on the first port of its path. Returns `false` if there is no such link.
@@ -174,6 +179,12 @@ impl Forwarder {
     /// Iterates over the published outbound and inbound schedule of each link.
     pub fn iter_schedules(&self) -> impl Iterator<Item = [Schedule; 2]> {
         self.links.0.iter().flatten().map(|link| link.get_schedules())
+    }
+
+    /// Returns the outbound and inbound schedules of the links in the relay's fullest window. If there
+    /// are several windows, no outbound period exceeds the time between two.
+    pub fn list_window_schedules(&self) -> Vec<[Schedule; 2]> {
+        list_window_schedules(&self.links.list_slots())
     }
 
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.
@@ -515,12 +526,14 @@ impl Forwarder {
         self.copies.set_network(network);
         let directions = &network.get_relay(self.relay).ports;
         self.links.0.resize_with(directions.len(), || None);
-        for (index, entry) in self.links.0.iter_mut().enumerate() {
-            let port = PortIndex::from_index(index);
-            match (entry.as_mut(), LinkConfig::new(network, directions[index])) {
+        for (index, &direction) in directions.iter().enumerate() {
+            let (port, entry) = (PortIndex::from_index(index), &mut self.links.0[index]);
+            match (entry.as_mut(), LinkConfig::new(network, direction)) {
                 (Some(link), Some(config)) => link.set_config(config),
-                (None, Some(config)) => {
-                    *entry = Some(Box::new(Link::new(now_ns, port, config)));
+                (None, Some(mut config)) => {
+                    let schedules = [config.schedule, config.inbound_schedule];
+                    config.offset_ns = select_offset_ns(schedules, &self.links.list_slots());
+                    self.links.0[index] = Some(Box::new(Link::new(now_ns, port, config)));
                 }
                 (Some(_), None) => {
                     *entry = None;

@@ -25,6 +25,7 @@ mod round_trip_limit;
 mod route_source;
 mod session;
 mod slot_clock;
+pub mod slot_offsets;
 mod wire;
 
 pub use api::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};

@@ -7,6 +7,9 @@
 
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{NS_PER_US, Schedule};
+use flatwire_proto::slot_offsets::{
+    LINK_COST_NS, SEND_CALL_COST_NS, estimate_fill_ns, estimate_send_ns,
+};
 
 use crate::masking::MAX_DELAY_FACTOR;
 
@@ -15,16 +18,11 @@ const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
 /// The range of the secret part of the lead. A core that the load keeps awake oversleeps less, so
 /// the share of oversleeps that outlast the lead must not be constant.
 const LEAD_RANGE_NS: u64 = 200 * NS_PER_US;
-/// Upper estimates for a read or a fill: for each link, and for each KiB of full cells.
-const LINK_COST_NS: u64 = 5 * NS_PER_US;
+/// An upper estimate for the read of each KiB of full cells.
 const READ_KIB_COST_NS: u64 = 2_000;
-const FILL_KIB_COST_NS: u64 = 1_000;
 /// [`LINK_COST_NS`] covers this many bytes of local records, however small a link's slots are.
 const MIN_COMMAND_BYTES: u64 = 1_024;
-/// Estimates for a send call, and for each cell in it.
-const SEND_CALL_COST_NS: u64 = 10 * NS_PER_US;
-const SEND_CELL_COST_NS: u64 = NS_PER_US;
-/// Replaces the costs for each link and call above in a link's further slots of one window.
+/// Replaces the costs for each link and call in a link's further slots of one window.
 const EXTRA_SLOT_COST_NS: u64 = 2 * NS_PER_US;
 /// The further slots of a late window delay its first ones by at most this much.
 const MAX_EXTRA_WORK_NS: u64 = 300 * NS_PER_US;
@@ -55,17 +53,9 @@ fn estimate_read_ns(schedule: Schedule) -> u64 {
     LINK_COST_NS + schedule.slot_bytes() * READ_KIB_COST_NS / 1_024
 }
 
-fn estimate_fill_ns(schedule: Schedule) -> u64 {
-    LINK_COST_NS + schedule.slot_bytes() * FILL_KIB_COST_NS / 1_024
-}
-
 /// Returns the part of an upper estimate that covers full cells on a host at its usual speed.
 fn to_usual_cost_ns(estimate_ns: u64) -> u64 {
     estimate_ns * 3 / 5
-}
-
-fn estimate_send_ns(schedule: Schedule) -> u64 {
-    SEND_CALL_COST_NS + u64::from(schedule.cells_per_slot) * SEND_CELL_COST_NS
 }
 
 /// The timing of a relay's windows.

@@ -362,11 +362,10 @@ impl Worker {
     }
 
     fn handle_link_change(&mut self) {
-        let schedules = Vec::from_iter(self.forwarder.iter_schedules());
-        let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
+        let slot_sizes = self.forwarder.iter_schedules().map(|[_, inbound]| inbound.slot_bytes());
         self.max_datagram_bytes = slot_sizes.max().unwrap_or(0) as usize;
         self.is_reserving = true;
-        self.planned_window = Window::new(&schedules);
+        self.planned_window = Window::new(&self.forwarder.list_window_schedules());
         self.reserve_send_buffers();
         self.lead_ns = self.planned_window.lead_ns;
         self.channels.load.set_busy_fraction(self.planned_window.busy_fraction);

@@ -255,17 +255,18 @@ fn refused_version_leaves_no_trace_in_the_next_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K20")]
 fn written_schedule_gives_no_slot_over_one_millisecond_of_its_line() {
     let workspace = Workspace::create();
-    let row = "a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,1472,20000,16\n";
-    fs::write(workspace.directory.path().join("schedule.csv"), row).unwrap();
-    let signed = workspace.configure_network().unwrap().network;
-    let network = signed.get_network();
-    for direction in network.iter_directions() {
-        let slot_ns = flatwire_model::timing::HopTiming::new(network, direction).serialization_ns;
-        let is_single_cell = network.get_schedule(direction).cells_per_slot == 1;
-        assert!(is_single_cell || slot_ns <= flatwire_model::NS_PER_MS, "known issue K20");
+    let configure_schedule = |values: &str| {
+        let row = format!("a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,{values}\n");
+        fs::write(workspace.directory.path().join("schedule.csv"), row).unwrap();
+        workspace.configure_network().map(|_| ())
+    };
+    // The first round has no previous version.
+    for _ in 0..2 {
+        let error = configure_schedule("1472,20000,16").unwrap_err().to_string();
+        assert!(error.contains("last cell of each slot of center-1>north-1"), "{error}");
+        configure_schedule("1472,2500,1").unwrap();
     }
 }
 

@@ -10,8 +10,9 @@ pub(crate) struct LinkConfig {
     pub inbound_schedule: Schedule,
     pub latency: LinkLatency,
     pub capacity_bps: u64,
-    /// Slot times are congruent to this modulo the period.
+    /// Slot times are congruent to the sum of the relay's phase and the link's offset, modulo the period.
     pub phase_ns: u64,
+    pub offset_ns: u64,
     /// Whether this end starts the handshakes.
     pub is_initiator: bool,
 }
@@ -30,6 +31,7 @@ impl LinkConfig {
             latency: LinkLatency::new(link),
             capacity_bps: link.capacity_bps,
             phase_ns: phase_ns.into(),
+            offset_ns: 0,
             is_initiator: direction.to_side() == 0,
         })
     }
@@ -37,7 +39,7 @@ impl LinkConfig {
     /// Returns the first slot time at or after `time_ns`.
     pub(crate) fn align_slot_time_ns(&self, time_ns: u64) -> u64 {
         let period_ns = self.schedule.period_ns();
-        time_ns + (self.phase_ns + period_ns - time_ns % period_ns) % period_ns
+        time_ns + (self.phase_ns + self.offset_ns + period_ns - time_ns % period_ns) % period_ns
     }
 
     /// Returns how long the link takes to transmit one slot of `schedule`.

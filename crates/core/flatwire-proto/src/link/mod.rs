@@ -25,6 +25,7 @@ use crate::reassembly::Reassembler;
 use crate::route_source::KnownRevision;
 use crate::session::SessionTable;
 use crate::slot_clock::SlotClock;
+use crate::slot_offsets::LinkSlots;
 use crate::wire::cell::Stream;
 use crate::{ForwarderEvent, LinkState, LinkStatistics};
 
@@ -81,8 +82,10 @@ impl Link {
         }
     }
 
-    /// Applies `config` from the next slot on. The session and the queues are kept.
+    /// Applies `config` from the next slot on. The session and the queues are kept, and so is the
+    /// offset, since a change would leave a gap in the supply.
     pub(crate) fn set_config(&mut self, config: LinkConfig) {
+        let config = LinkConfig { offset_ns: self.config.offset_ns, ..config };
         if config.schedule != self.config.schedule {
             self.queue.raise_limit(config.schedule);
         }
@@ -95,6 +98,10 @@ impl Link {
 
     pub(crate) fn get_schedules(&self) -> [Schedule; 2] {
         [self.config.schedule, self.config.inbound_schedule]
+    }
+
+    pub(crate) fn get_slots(&self) -> LinkSlots {
+        LinkSlots { schedules: self.get_schedules(), offset_ns: self.config.offset_ns }
     }
 
     pub(crate) fn get_statistics(&self) -> LinkStatistics {

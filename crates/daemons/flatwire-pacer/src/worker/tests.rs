@@ -75,14 +75,15 @@ fn create_worker_with_links(schedule: Schedule, link_count: usize, sink: &UdpSoc
 /// Runs the phases of one step with their costs, and appends its send calls to `calls`.
 fn simulate_step(worker: &mut Worker, fill_cell_ns: u64, calls: &mut Vec<SendCall>) {
     let Some(cutoff_ns) = worker.wait_for_cutoff() else { return };
-    let slot = worker.forwarder.get_next_slot(PortIndex(0)).unwrap();
-    let cell_count = u64::from(slot.schedule.cells_per_slot);
+    let slots = Vec::from_iter(worker.forwarder.iter_slots());
+    let cell_count = u64::from(slots[0].schedule.cells_per_slot);
     worker.fill_slots(cutoff_ns);
     let slot_count = worker.pending_sends.iter().map(|send| send.slot_count).sum::<u64>();
     advance_time(fill_cell_ns * cell_count * slot_count);
-    let next_time_ns = worker.forwarder.get_next_slot(PortIndex(0)).unwrap().slot_time_ns;
     let mut ready_ns = cutoff_ns + worker.window.guard_ns;
     for send in worker.pending_sends.clone() {
+        let slot = slots[send.port_index];
+        let next_time_ns = worker.forwarder.get_next_slot(slot.port).unwrap().slot_time_ns;
         ready_ns = worker.send_slot(ready_ns, send);
         let slot_times_ns =
             (slot.slot_time_ns..next_time_ns).step_by(slot.schedule.period_ns() as usize);
@@ -308,7 +309,8 @@ fn send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard() {
 
 #[test]
 fn guard_of_large_slots_makes_no_cell_late() {
-    let schedule = Schedule { cell_bytes: 1_472, period_us: 4_000, cells_per_slot: 40 };
+    // The period is too short for a second window.
+    let schedule = Schedule { cell_bytes: 1_472, period_us: 3_000, cells_per_slot: 40 };
     let [empty, full] =
         [EMPTY_CELL_NS, FULL_CELL_NS].map(|cell_ns| simulate_relay(schedule, cell_ns, &[0; 3]));
     assert!(full.len() > 300 && empty == full);
@@ -316,12 +318,32 @@ fn guard_of_large_slots_makes_no_cell_late() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K20")]
 fn no_cell_is_late_if_the_slots_of_all_links_take_over_one_millisecond() {
-    // 96,000 cells a second.
+    // 8,000 cells a second on each link.
     let schedule = Schedule { cell_bytes: 512, period_us: 8_000, cells_per_slot: 64 };
-    let calls = simulate_links(schedule, 12, FULL_CELL_NS, &[0]);
-    assert!(calls.len() > 100);
+    for link_count in [12, 24] {
+        let calls = simulate_links(schedule, link_count, FULL_CELL_NS, &[0]);
+        assert!(calls.len() > 12 * link_count);
+        assert_eq!(count_late_calls(&calls), 0, "link_count = {link_count}");
+        let empty_calls = simulate_links(schedule, link_count, EMPTY_CELL_NS, &[0]);
+        assert_eq!(calls.iter().zip(&empty_calls).find(|(full, empty)| full != empty), None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K20")]
+fn no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut worker = create_worker_with_links(SLOW_SLOTS, 12, &sink);
+    let schedule = Schedule { cell_bytes: 512, period_us: 8_000, cells_per_slot: 64 };
+    let command = ForwarderCommand::SetNetwork(create_network(schedule, 12).into());
+    worker.forwarder.handle_command(worker.clock.now_ns(), command);
+    worker.handle_link_change();
+    let mut calls = Vec::new();
+    while calls.len() < 100 {
+        simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
+    }
     assert_eq!(count_late_calls(&calls), 0, "known issue K20");
 }
 

@@ -1,0 +1,82 @@
+//! Spreads a relay's links over several windows if one cannot send all of their slots in time.
+
+use flatwire_model::{NS_PER_MS, NS_PER_US, Schedule};
+
+/// The fills and send calls of one window. The rest of the send jitter is for the masking delay.
+const MAX_WINDOW_WORK_NS: u64 = 700 * NS_PER_US;
+/// An upper estimate for the read or fill of one link, without its cells.
+pub const LINK_COST_NS: u64 = 5 * NS_PER_US;
+/// An estimate for a send call, without its cells.
+pub const SEND_CALL_COST_NS: u64 = 10 * NS_PER_US;
+const FILL_KIB_COST_NS: u64 = 1_000;
+const SEND_CELL_COST_NS: u64 = NS_PER_US;
+/// Slots that are this far apart have separate windows, each with its own lead.
+const WINDOW_SPACING_NS: u64 = 2 * NS_PER_MS;
+
+/// Returns an upper estimate of the time to fill one slot with full cells.
+pub fn estimate_fill_ns(schedule: Schedule) -> u64 {
+    LINK_COST_NS + schedule.slot_bytes() * FILL_KIB_COST_NS / 1_024
+}
+
+/// Estimates the time of the send call of one slot.
+pub fn estimate_send_ns(schedule: Schedule) -> u64 {
+    SEND_CALL_COST_NS + u64::from(schedule.cells_per_slot) * SEND_CELL_COST_NS
+}
+
+/// The slots of one link, which follow the relay's phase by `offset_ns`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LinkSlots {
+    /// Outbound and inbound.
+    pub schedules: [Schedule; 2],
+    pub offset_ns: u64,
+}
+
+impl LinkSlots {
+    fn estimate_work_ns(&self) -> u64 {
+        estimate_fill_ns(self.schedules[0]) + estimate_send_ns(self.schedules[0])
+    }
+
+    fn may_share_window(&self, other: &Self) -> bool {
+        // The distances between their slots repeat with the greatest common divisor of the periods.
+        let [mut divisor_ns, mut remainder_ns] =
+            [self, other].map(|link| link.schedules[0].period_ns());
+        while remainder_ns > 0 {
+            (divisor_ns, remainder_ns) = (remainder_ns, divisor_ns % remainder_ns);
+        }
+        let distance_ns = self.offset_ns.abs_diff(other.offset_ns) % divisor_ns;
+        distance_ns.min(divisor_ns - distance_ns) < WINDOW_SPACING_NS
+    }
+
+    fn sum_shared_work_ns(&self, links: &[Self]) -> u64 {
+        links.iter().filter(|link| self.may_share_window(link)).map(Self::estimate_work_ns).sum()
+    }
+}
+
+/// Returns the offset of a new link: that of the first window with room beside `links`, or else of
+/// the one with the least work.
+pub(crate) fn select_offset_ns(schedules: [Schedule; 2], links: &[LinkSlots]) -> u64 {
+    let offsets_ns = (0..schedules[0].period_ns()).step_by(WINDOW_SPACING_NS as usize);
+    let compute_work_ns = |&offset_ns: &u64| {
+        let link = LinkSlots { schedules, offset_ns };
+        MAX_WINDOW_WORK_NS.max(link.estimate_work_ns() + link.sum_shared_work_ns(links))
+    };
+    offsets_ns.min_by_key(compute_work_ns).unwrap_or(0)
+}
+
+/// Implements [`Forwarder::list_window_schedules`](crate::Forwarder::list_window_schedules).
+pub(crate) fn list_window_schedules(links: &[LinkSlots]) -> Vec<[Schedule; 2]> {
+    // A link with a short period is in several windows, so each is represented with the longest one.
+    let slowest = links.iter().max_by_key(|link| link.schedules[0].period_us);
+    let windows =
+        links.iter().filter_map(|link| Some(LinkSlots { offset_ns: link.offset_ns, ..*slowest? }));
+    let fullest = windows.max_by_key(|window| window.sum_shared_work_ns(links));
+    let shared =
+        links.iter().filter(|link| fullest.is_some_and(|window| link.may_share_window(&window)));
+    let mut schedules = Vec::from_iter(shared.map(|link| link.schedules));
+    if links.iter().any(|link| link.offset_ns > 0) {
+        for [outbound, _] in &mut schedules {
+            outbound.period_us = outbound.period_us.min((WINDOW_SPACING_NS / NS_PER_US) as u32);
+        }
+    }
+    schedules
+}
