@@ -11,6 +11,7 @@ use flatwire_model::timing::{
 };
 
 use crate::offset_fall::OffsetFall;
+use crate::report_fall::ReportFall;
 use crate::round_trip_limit::RoundTripLimit;
 
 /// Timely samples after which the minimum is taken to be the link's delay, and not a stall.
@@ -97,6 +98,7 @@ pub(crate) struct ClockFilter {
     round_trip_limit: Option<RoundTripLimit>,
     declared: DeclaredDelay,
     fall: OffsetFall,
+    report_fall: ReportFall,
     /// No cell has arrived since `minimum_ns` was adjusted to another cell size.
     is_minimum_estimated: bool,
     timely_sample_count: u8,
@@ -118,6 +120,7 @@ impl ClockFilter {
             round_trip_limit: None,
             declared: DeclaredDelay::default(),
             fall: OffsetFall::default(),
+            report_fall: ReportFall::default(),
             is_minimum_estimated: false,
             timely_sample_count: 0,
             timely_sample_ns: 0,
@@ -145,9 +148,9 @@ impl ClockFilter {
         slot_time_ns: u64,
         send_delay_ns: u64,
     ) -> SampleVerdict {
-        if send_delay_ns <= SEND_JITTER_NS
-            && arrival_ns >= self.timely_sample_ns + MIN_SAMPLE_SPACING_NS
-        {
+        let is_timely_sample = send_delay_ns <= SEND_JITTER_NS
+            && arrival_ns >= self.timely_sample_ns + MIN_SAMPLE_SPACING_NS;
+        if is_timely_sample {
             self.timely_sample_count = self.timely_sample_count.saturating_add(1);
             self.timely_sample_ns = arrival_ns;
         }
@@ -158,9 +161,16 @@ impl ClockFilter {
             // Every age allows for a small fall. The minimum can also rise to a sample, which undoes one.
             if fall_ns > FILTER_ERROR_NS as i64 || self.has_negative_round_trip() {
                 self.fall.add_fall(arrival_ns, fall_ns);
+                if elapsed_ns > MIN_OUTAGE_NS {
+                    self.fall.add_outage(elapsed_ns, fall_ns);
+                }
             }
         }
         self.update_offsets(elapsed_ns, sample_ns);
+        // The slew would take 2 s for each millisecond of a pause of the neighbor's clock.
+        let step_ns = self.report_fall.add_cell(sample_ns - self.minimum_ns, is_timely_sample);
+        self.minimum_ns += step_ns;
+        self.least_round_trip_ns = self.least_round_trip_ns.saturating_add(step_ns);
         let excess_ns = sample_ns - self.minimum_ns;
         let verdict = match self.round_trip_ns() {
             Some(round_trip_ns) => {
@@ -181,27 +191,32 @@ impl ClockFilter {
             let relaxation_ns = scale_by_ppm(elapsed_ns, RELAXATION_PPM);
             self.least_round_trip_ns = self.least_round_trip_ns.saturating_add(relaxation_ns);
         }
-        self.update_least_round_trip();
+        // A report from before an outage lacks the drift since then.
+        let max_report_age_ns = 2 * self.declared.report_interval_ns;
+        if self.report.is_some_and(|report| slot_time_ns <= report.peer_time_ns + max_report_age_ns)
+        {
+            self.update_least_round_trip();
+        }
         verdict
     }
 
     /// Stores the outbound offset that the neighbor reported at `peer_time_ns`. `has_cells` is whether
     /// it was receiving cells then.
     pub(crate) fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64, has_cells: bool) {
-        // Only a step of the neighbor's filter raises its report this fast.
-        let has_step = self.report.is_some_and(|report| {
-            let slew_ns = scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), FILTER_SLEW_PPM);
-            offset_ns > report.offset_ns + slew_ns + FILTER_ERROR_NS as i64
-        });
         if let Some(report) = self.report {
-            self.relax_limit(
-                peer_time_ns.saturating_sub(report.peer_time_ns),
-                offset_ns - report.offset_ns,
-            );
-        }
-        if has_step {
-            self.fall.clear_unreported();
-            self.clear_round_trips();
+            let (gap_ns, rise_ns) =
+                (peer_time_ns.abs_diff(report.peer_time_ns), offset_ns - report.offset_ns);
+            let slew_ns = scale_by_ppm(gap_ns, FILTER_SLEW_PPM);
+            self.relax_limit(gap_ns, rise_ns);
+            self.report_fall.add_fall(-rise_ns);
+            if gap_ns > 2 * self.declared.report_interval_ns {
+                self.fall.add_outage_rise(rise_ns.min(slew_ns));
+            }
+            // Only a step of the neighbor's filter raises its report this fast.
+            if rise_ns > slew_ns + FILTER_ERROR_NS as i64 {
+                self.fall.reduce_unreported(rise_ns - slew_ns);
+                self.clear_round_trips();
+            }
         }
         if let Some(report) =
             self.report.filter(|report| offset_ns + (FILTER_ERROR_NS as i64) < report.offset_ns)
@@ -288,7 +303,11 @@ impl ClockFilter {
         let missing_ns = (self.declared.max_round_trip_ns() - self.round_trip_ns()?).max(0);
         let paused_ns = self.fall.get_unreported_ns(self.updated_ns).min(missing_ns);
         let higher_report = self.higher_report.filter(|&(_, fall_ns)| peer_time_ns < fall_ns);
-        let report = higher_report.map(|(report, _)| report).or(self.report)?;
+        let report = higher_report
+            .map(|(report, _)| report)
+            .into_iter()
+            .chain(self.report)
+            .max_by_key(|report| report.offset_ns)?;
         let drift_ns =
             scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), 2 * CLOCK_DRIFT_PPM);
         let clock_difference_ns =

@@ -21,6 +21,7 @@ mod pause_backlog;
 mod prefault;
 mod queue;
 mod reassembly;
+mod report_fall;
 mod round_trip_limit;
 mod route_source;
 mod session;

@@ -17,6 +17,16 @@ pub(crate) struct OffsetFall {
     /// The part of the pauses that the neighbor's report still lacks, as of `paused_ns`.
     unreported_ns: i64,
     paused_ns: u64,
+    outage: OutageDrift,
+}
+
+/// Drift during an outage lowers the inbound offset like a pause, and raises the report by as much.
+#[derive(Debug, Default)]
+struct OutageDrift {
+    /// The parts of the fall that drift can explain: still in `unexplained_ns`, and taken for a pause.
+    unexplained_ns: i64,
+    charged_ns: i64,
+    report_rise_ns: i64,
 }
 
 impl OffsetFall {
@@ -30,6 +40,32 @@ impl OffsetFall {
         self.unreported_ns =
             max_unreported_ns.min(self.get_unreported_ns(now_ns) + length_ns as i64);
         self.paused_ns = now_ns;
+        let charged_ns = (self.outage.unexplained_ns - self.unexplained_ns.max(0)).max(0);
+        self.outage.unexplained_ns -= charged_ns;
+        self.outage.charged_ns += charged_ns;
+        self.refund_drift();
+    }
+
+    /// Records that the first cell after an outage of `gap_ns` has caused the latest fall, of `fall_ns`.
+    pub(crate) fn add_outage(&mut self, gap_ns: u64, fall_ns: i64) {
+        let max_drift_ns = scale_by_ppm(gap_ns, 2 * CLOCK_DRIFT_PPM).min(self.unexplained_ns);
+        self.outage = OutageDrift {
+            unexplained_ns: fall_ns.min(max_drift_ns).max(0),
+            ..OutageDrift::default()
+        };
+    }
+
+    /// Records that the neighbor's report rose by `rise_ns` during that outage.
+    pub(crate) fn add_outage_rise(&mut self, rise_ns: i64) {
+        self.outage.report_rise_ns = rise_ns.max(0);
+        self.refund_drift();
+    }
+
+    fn refund_drift(&mut self) {
+        let refund_ns = self.outage.charged_ns.min(self.outage.report_rise_ns);
+        self.outage.charged_ns -= refund_ns;
+        self.outage.report_rise_ns -= refund_ns;
+        self.reduce_unreported(refund_ns);
     }
 
     pub(crate) fn get_unreported_ns(&self, now_ns: u64) -> i64 {
@@ -40,15 +76,16 @@ impl OffsetFall {
             .max(0)
     }
 
-    /// Records that the neighbor's filter has started again.
-    pub(crate) fn clear_unreported(&mut self) {
-        self.unreported_ns = 0;
+    /// Records that the neighbor's report has risen by `rise_ns` beyond the assumed recovery.
+    pub(crate) fn reduce_unreported(&mut self, rise_ns: i64) {
+        self.unreported_ns = (self.unreported_ns - rise_ns).max(0);
     }
 
     /// Records that a cell lowered the minimum by `fall_ns`, or raised it if that is negative.
     pub(crate) fn add_fall(&mut self, now_ns: u64, fall_ns: i64) {
         if now_ns >= self.expiry_ns {
             (self.unexplained_ns, self.expiry_ns) = (0, now_ns + PAUSE_BACKLOG_NS);
+            self.outage.unexplained_ns = 0;
         }
         self.unexplained_ns += fall_ns;
     }

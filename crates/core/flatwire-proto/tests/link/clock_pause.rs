@@ -132,6 +132,84 @@ fn link_without_jitter_is_in_service_after_any_two_clock_faults() {
     }
 }
 
+/// Checks that a stream in each direction of the line has nearly its true ages, and is not overdue.
+#[track_caller]
+fn assert_precise_ages(harness: &mut Harness) {
+    let mut route = Vec::from_iter(0..harness.nodes.len());
+    for _ in 0..2 {
+        route.reverse();
+        let [.., sender, egress] = route[..] else { unreachable!() };
+        harness.nodes[egress].deliveries.clear();
+        let overdue_count = harness.get_statistics(sender, egress).overdue_records;
+        harness.send_stream(&route, 0..50, 2 * MS);
+        assert!(harness.nodes[egress].deliveries.len() > 20);
+        for delivery in &harness.nodes[egress].deliveries {
+            assert!(delivery.reported_age_ns < delivery.true_age_ns + 3 * MS / 2, "{delivery:?}");
+        }
+        assert_eq!(harness.get_statistics(sender, egress).overdue_records, overdue_count);
+    }
+}
+
+fn connect_with_least_latency(relay_count: usize, latency_ns: u64) -> Harness {
+    let mut network = create_line(relay_count, Schedule::default(), 100_000_000);
+    for link in &mut network.links {
+        (link.min_latency_ns, link.latency_ns) = (latency_ns, latency_ns);
+    }
+    let mut harness = Harness::new(network);
+    harness.run_for(400 * MS);
+    harness
+}
+
+#[test]
+fn pause_below_the_round_trip_does_not_disprove_the_least_latency() {
+    for (relay, pause_ms) in [(0, 2), (0, 20), (1, 5), (1, 27)] {
+        let mut harness = connect_with_least_latency(3, 14 * MS);
+        harness.pause_with_clock(relay, pause_ms * MS);
+        harness.run_for(pause_ms * MS);
+        // The harness checks that no age is too low while the filters follow.
+        for tag in 0..200 {
+            harness.send_stream(&[0, 1, 2], tag..tag + 1, MS / 4);
+            harness.send_stream(&[2, 1, 0], tag..tag + 1, MS / 4);
+        }
+        harness.run_for(50 * MS);
+        assert_precise_ages(&mut harness);
+    }
+}
+
+/// Cuts the link for 20 s, in which the clocks drift apart by 3.6 ms.
+fn drift_during_outage(harness: &mut Harness, first_restored: (usize, usize)) {
+    harness.get_channel(0, 1).loss_rate = 1.0;
+    harness.get_channel(1, 0).loss_rate = 1.0;
+    run_with_drift(harness, 1, -180, 20_000);
+    for (sender, receiver) in [first_restored, (first_restored.1, first_restored.0)] {
+        harness.get_channel(sender, receiver).loss_rate = 0.0;
+        harness.run_for(300 * MS);
+    }
+}
+
+#[test]
+fn drift_during_an_outage_does_not_disprove_the_least_latency() {
+    for first_restored in [(0, 1), (1, 0)] {
+        let mut harness = connect_with_least_latency(2, 14 * MS);
+        drift_during_outage(&mut harness, first_restored);
+        assert_precise_ages(&mut harness);
+    }
+}
+
+#[test]
+fn drift_during_an_outage_of_all_links_adds_no_lasting_age() {
+    for first_restored in [(0, 1), (1, 0)] {
+        let mut network = create_line(2, Schedule::default(), 100_000_000);
+        network.links[0].latency_ns = 25 * MS;
+        let mut harness = Harness::new(network);
+        harness.get_channel(0, 1).extra_latency_ns = -25 * MS as i64;
+        harness.get_channel(1, 0).extra_latency_ns = -25 * MS as i64;
+        harness.run_for(200 * MS);
+        drift_during_outage(&mut harness, first_restored);
+        assert_precise_ages(&mut harness);
+    }
+}
+
 /// Starts a line whose relay 1 reads `cell_budget` cells of a backlog for each slot.
 fn connect_with_cell_budget(relay_count: usize, cell_budget: usize) -> Harness {
     let mut harness = Harness::connect_line(relay_count);
