@@ -15,8 +15,13 @@ use pcap_file::pcapng::blocks::interface_description::InterfaceDescriptionBlock;
 
 const MS: u64 = 1_000_000;
 const START_NS: u64 = 1_800_000_000_000 * MS;
-const SCHEDULE: Schedule =
-    Schedule { cell_bytes: 256, period_ns: 5 * MS, cells_per_slot: 2, serialization_ns: 0 };
+const SCHEDULE: Schedule = Schedule {
+    cell_bytes: 256,
+    period_ns: 5 * MS,
+    cells_per_slot: 2,
+    serialization_ns: 0,
+    sender_address: None,
+};
 const CELL_COUNT: u64 = 8_000;
 
 /// The capture time and the Ethernet frame.

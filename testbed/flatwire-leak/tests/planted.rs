@@ -9,8 +9,13 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const SCHEDULE: Schedule =
-    Schedule { cell_bytes: 512, period_ns: 2_000_000, cells_per_slot: 2, serialization_ns: 0 };
+const SCHEDULE: Schedule = Schedule {
+    cell_bytes: 512,
+    period_ns: 2_000_000,
+    cells_per_slot: 2,
+    serialization_ns: 0,
+    sender_address: None,
+};
 const BLOCK_NS: u64 = 200_000_000;
 
 fn create_blocks(block_count: u64, seed: u64) -> Vec<Window> {

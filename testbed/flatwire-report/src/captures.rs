@@ -22,12 +22,20 @@ use rayon::prelude::*;
 pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileError> {
     let rows = read_table(path, &["a", "b", "cell_bytes", "period_us", "cells_per_slot"], |row| {
         let get_positive = |column| row.get_integer(column, 1..=u32::MAX.into());
-        let schedule = Schedule {
+        let mut schedule = Schedule {
             cell_bytes: get_positive("cell_bytes")?,
             period_ns: get_positive("period_us")? * NS_PER_US,
             cells_per_slot: get_positive("cells_per_slot")?,
             serialization_ns: 0,
+            sender_address: row
+                .get_optional_text("sender_address")
+                .map(str::parse)
+                .transpose()
+                .map_err(|_| row.create_error("sender_address is not ADDRESS:PORT"))?,
         };
+        if row.get_optional_text("capacity_bps").is_some() {
+            set_line_rate(&mut schedule, row.get_integer("capacity_bps", 1..=u64::MAX)?);
+        }
         Ok((format!("{}__{}", row.get_text("a")?, row.get_text("b")?), schedule))
     })?;
     let mut schedules = BTreeMap::from_iter(rows);
@@ -37,13 +45,17 @@ pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileErr
             let capacity_bps = row.get_integer("capacity_bps", 1..=u64::MAX)?;
             let name = format!("{}__{}", row.get_text("a")?, row.get_text("b")?);
             if let Some(schedule) = schedules.get_mut(&name) {
-                schedule.serialization_ns =
-                    compute_cell_ns(schedule, capacity_bps).saturating_mul(schedule.cells_per_slot);
+                set_line_rate(schedule, capacity_bps);
             }
             Ok(())
         })?;
     }
     Ok(schedules)
+}
+
+fn set_line_rate(schedule: &mut Schedule, line_rate_bps: u64) {
+    schedule.serialization_ns =
+        compute_cell_ns(schedule, line_rate_bps).saturating_mul(schedule.cells_per_slot);
 }
 
 /// Returns the time that one cell takes on a line.
@@ -102,16 +114,29 @@ pub(crate) fn select_outages_ns(outages: &[RelayOutage], capture_name: &str) -> 
     selected.map(|outage| outage.time_ns.clone()).collect()
 }
 
-/// Lists the `.pcap` and `.pcapng` files in `directory`, sorted.
+/// Lists the `.pcap` and `.pcapng` files in `directory`, sorted. A rotated or compressed one is an
+/// error, since a verdict without it would cover only a part of the capture.
 pub fn list_captures(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     let mut paths: Vec<PathBuf> = std::fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
         .map_err(|error| FileError::new(directory, error))?;
-    paths.retain(|path| {
-        let extension = path.extension().unwrap_or_default();
-        extension.eq_ignore_ascii_case("pcap") || extension.eq_ignore_ascii_case("pcapng")
-    });
     paths.sort();
+    let get_suffix = |path: &Path| {
+        let name = path.file_name()?.to_string_lossy().to_lowercase();
+        Some(name.rsplit_once(".pcap")?.1.trim_start_matches("ng").to_owned())
+    };
+    let is_unreadable = |suffix: String| {
+        let extension = suffix
+            .trim_start_matches(|character: char| character.is_ascii_digit() || character == '.');
+        !suffix.is_empty() && ["", "gz", "bz2", "xz", "zst", "lz4"].contains(&extension)
+    };
+    if let Some(path) = paths.iter().find(|path| get_suffix(path).is_some_and(is_unreadable)) {
+        return Err(FileError::new(
+            path,
+            "the capture is rotated or compressed; merge its parts into one A__B.pcap with mergecap",
+        ));
+    }
+    paths.retain(|path| get_suffix(path).is_some_and(|suffix| suffix.is_empty()));
     Ok(paths)
 }
 
@@ -214,21 +239,26 @@ fn read_directions<'a>(
     })?;
     let file = File::open(path).map_err(|error| FileError::new(path, error))?;
     let (mut capture, reverse) = read_capture(file).map_err(|error| FileError::new(path, error))?;
+    let reverse_row = name.match_indices("__").find_map(|(index, _)| {
+        schedules.get_key_value(&format!("{}__{}", &name[index + 2..], &name[..index]))
+    });
+    let is_reversed = capture.source.is_some()
+        && reverse_row.is_some_and(|(_, other)| other.sender_address == capture.source);
+    // Without a cell of the named direction, its sender was silent throughout.
+    let reverse = reverse.or_else(|| is_reversed.then(|| capture.create_silent_reverse()));
     let Some(mut reverse) = reverse else { return Ok(vec![(name, capture, schedule)]) };
-    let reverse_names = name
-        .match_indices("__")
-        .map(|(index, _)| format!("{}__{}", &name[index + 2..], &name[..index]));
-    let (reverse_name, reverse_schedule) = reverse_names
-        .filter_map(|name| schedules.get_key_value(&name))
-        .next()
-        .ok_or_else(|| {
-            FileError::new(path, "the file holds both directions, and schedule.csv lists only one")
-        })?;
+    let (reverse_name, reverse_schedule) = reverse_row.ok_or_else(|| {
+        FileError::new(path, "the file holds both directions, and schedule.csv lists only one")
+    })?;
     let compute_mismatch = |forward: &Capture, reverse: &Capture| {
         forward.compute_mismatch(schedule, &select_outages_ns(outages, &name))
             + reverse.compute_mismatch(reverse_schedule, &select_outages_ns(outages, reverse_name))
     };
-    if compute_mismatch(&capture, &reverse) > compute_mismatch(&reverse, &capture) {
+    let is_identified = capture.source == schedule.sender_address;
+    if is_reversed
+        || !is_identified
+            && compute_mismatch(&capture, &reverse) > compute_mismatch(&reverse, &capture)
+    {
         std::mem::swap(&mut capture, &mut reverse);
     }
     Ok(vec![(name, capture, schedule), (reverse_name.clone(), reverse, reverse_schedule)])

@@ -15,8 +15,13 @@ use crate::{
 };
 
 const MS: u64 = 1_000_000;
-const SCHEDULE: Schedule =
-    Schedule { cell_bytes: 512, period_ns: MS, cells_per_slot: 1, serialization_ns: 0 };
+const SCHEDULE: Schedule = Schedule {
+    cell_bytes: 512,
+    period_ns: MS,
+    cells_per_slot: 1,
+    serialization_ns: 0,
+    sender_address: None,
+};
 
 /// The index of a host, a core, and the start and end of its stall in milliseconds.
 type Stall = (usize, usize, u64, u64);

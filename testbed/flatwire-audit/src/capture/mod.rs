@@ -25,9 +25,12 @@ pub struct Schedule {
     pub period_ns: u64,
     /// The cells that each slot sends.
     pub cells_per_slot: u64,
-    /// The time that a slot takes on its line, from `line_rates.csv`. 0 if the rate is unknown.
+    /// The time that a slot takes on its line. 0 if the rate is unknown.
     #[serde(default)]
     pub serialization_ns: u64,
+    /// The sender's socket, if the row states it.
+    #[serde(default)]
+    pub sender_address: Option<std::net::SocketAddr>,
 }
 
 /// A row of `windows.csv`, in capture time.

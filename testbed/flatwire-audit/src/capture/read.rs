@@ -48,6 +48,11 @@ impl Capture {
         Some(self.cells.first()?.time_ns..self.cells.last()?.time_ns)
     }
 
+    /// Returns the opposite direction of a file that has none of its cells.
+    pub fn create_silent_reverse(&self) -> Self {
+        Self { reverse_span_ns: self.get_span_ns(), ..Self::default() }
+    }
+
     fn get_duration_ns(&self) -> u64 {
         self.get_span_ns().map_or(0, |span_ns| span_ns.end - span_ns.start)
     }

@@ -96,6 +96,7 @@ struct ScheduleRow<'a> {
     cells_per_slot: u16,
     cover_bps: u64,
     capacity_bps: u64,
+    sender_address: Option<std::net::SocketAddr>,
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -178,6 +179,10 @@ fn print_schedule(network: &Network, json: bool, csv: bool) -> anyhow::Result<()
             cells_per_slot: schedule.cells_per_slot,
             cover_bps: schedule.wire_bps(),
             capacity_bps: network.get_link(direction).capacity_bps,
+            sender_address: network
+                .get_link(direction)
+                .addresses
+                .map(|ends| ends[direction.to_side()]),
         }
     });
     if json {
