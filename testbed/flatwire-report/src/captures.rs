@@ -226,7 +226,7 @@ fn get_capture_name(path: &Path) -> String {
     path.file_stem().unwrap_or_default().to_string_lossy().into_owned()
 }
 
-/// Reads one or both directions of a link. Addresses do not name relays, so two directions are
+/// Reads one or both directions of a link. Without a `sender_address`, two directions are
 /// assigned to the schedules and outages that they match best.
 fn read_directions<'a>(
     path: &Path,

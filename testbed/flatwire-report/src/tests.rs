@@ -8,6 +8,7 @@ use flatwire_audit::history::{
 };
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 
+use crate::captures::{LeakTestOptions, audit_capture_files, list_captures, read_schedules};
 use crate::html::render_page;
 use crate::{
     CoreProbe, LinkReport, ProbeResult, RelayTiming, Report, RunInfo, RunQueueWait, Verdict,
@@ -326,5 +327,55 @@ fn untested_leaks_are_reported_with_their_cause() {
         let [_, (verdict, sentence)] = create_report(0, shares_cores).create_headline();
         assert_eq!(verdict, Verdict::NotChecked);
         assert!(sentence.contains("was not tested") && sentence.contains(expected), "{sentence}");
+    }
+}
+
+/// Returns a raw-IP capture of 1 s of [`SCHEDULE`], from 10.0.0.2:7 to 10.0.0.1:7.
+fn create_pcap() -> Vec<u8> {
+    let mut bytes = [0xa1b2_c3d4_u32, 0x4_0002, 0, 0, 36, 101].map(u32::to_le_bytes).concat();
+    for index in 0..1_000 {
+        bytes.extend([1, 1_000 * index, 36, 540].map(u32::to_le_bytes).concat());
+        bytes.extend([0x45, 0, 2, 28, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 2, 10, 0, 0, 1]);
+        bytes.extend([0, 7, 0, 7, 2, 8, 0, 0]);
+        bytes.extend(u64::from(index).to_be_bytes());
+    }
+    bytes
+}
+
+#[test]
+fn capture_of_only_the_opposite_direction_shows_a_silent_sender() {
+    let directory = tempfile::tempdir().unwrap();
+    let schedule_file = directory.path().join("schedule.csv");
+    let rows = "a,b,cell_bytes,period_us,cells_per_slot,sender_address\na,b,512,1000,1,10.0.0.1:7\nb,a,512,1000,1,10.0.0.2:7\n";
+    std::fs::write(&schedule_file, rows).unwrap();
+    std::fs::write(directory.path().join("line_rates.csv"), "a,b,capacity_bps\na,b,8000000\n")
+        .unwrap();
+    let schedules = read_schedules(&schedule_file).unwrap();
+    assert!((512_000..600_000).contains(&schedules["a__b"].serialization_ns));
+    for (name, expected) in [("b__a.pcap", true), ("a__b.pcap", false)] {
+        let paths = [directory.path().join(name)];
+        std::fs::write(&paths[0], create_pcap()).unwrap();
+        let options = LeakTestOptions { measures_sensitivity: false, line_rate_bps: None };
+        let audit = audit_capture_files(&paths, &schedules, &[], options).unwrap();
+        assert!(audit.captures["b__a"].has_passed());
+        assert_eq!(audit.has_passed(), expected, "{audit}");
+    }
+}
+
+#[test]
+fn rotated_or_compressed_capture_is_refused() {
+    for (name, expected) in [
+        ("a__b.PCAPNG", Some(1)),
+        ("a__b.pcap.txt", Some(0)),
+        ("a__b.pcap1", None),
+        ("a__b.pcap.gz", None),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join(name), []).unwrap();
+        assert_eq!(
+            list_captures(directory.path()).ok().map(|paths| paths.len()),
+            expected,
+            "{name}"
+        );
     }
 }
