@@ -16,4 +16,5 @@
 A bucket of one cell alone would lose the kernel timer's latency on every cell. The tests are `netns_link_spaces_cells_at_the_line_rate` and `loopback_capture_spaces_cells_at_the_line_rate`.
 A slot that exceeds the bucket now costs the lab its segmentation and a timer for each further cell.
 
-**Still open.** A schedule that the operator writes, or that replanning keeps, is not checked. The README lists that under K20, and `written_schedule_gives_no_slot_over_one_millisecond_of_its_line` is its expected failure.
+**Written schedules.** `configure` refuses a slot whose last cell starts over 1 ms after its first (`written_schedule_gives_no_slot_over_one_millisecond_of_its_line`).
+One that is already running gets only a warning, so that it cannot block a revocation. Splitting it automatically would raise the control share, and could break bookings. The README lists it under K20.

@@ -34,5 +34,19 @@ every wake-up on all cores was about 1 ms late meanwhile, so I infer that the pr
 
 Five demos on four cores, where pacers are not pinned, exited 0. They missed no trip, and had a matching stall for every late cell.
 
-**Still open.** The demo and the storms were not measured again on 32 idle cores. If the slots of all links take over 1 ms to fill and send, the last are late; the expected failure is
-`no_cell_is_late_if_the_slots_of_all_links_take_over_one_millisecond`. The 400-relay plan needs about half of that time. Separate phases would fix it, but need a window for each phase and must not move a running link. That was not built.
+## Slots that exceed one window
+
+**Cause.** All links of a relay had one phase. If their fills and send calls took over 1 ms, the last were late.
+
+**Fix.** A new link gets the first offset, in steps of 2 ms, at which the estimated work stays within 700 µs (`slot_offsets.rs`). The window is planned for the fullest offset.
+Relays below that work are unchanged.
+
+**Test.** `no_cell_is_late_if_the_slots_of_all_links_take_over_one_millisecond`, which was the expected failure. It now also has 24 links, and compares empty with full cells.
+`guard_of_large_slots_makes_no_cell_late` has a period of 3 ms in place of 4, so that it still tests one window.
+
+**Failed attempt.** With 900 µs, no cell was late, but the guard was 200 ns short of a full fill.
+
+**Cost.** A further lead for each window, and such a relay counts as busy. It was tested in virtual time only.
+
+**Still open.** A running link keeps its offset, since a move would leave a gap in its supply. So a version that enlarges the slots needs a restart of the relay:
+`no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links`. The demo and the storms were not measured again on 32 idle cores.

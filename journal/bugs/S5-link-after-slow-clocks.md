@@ -1,6 +1,10 @@
-# S5: a link stayed out of service after slow clocks (open)
+# S5: a link stayed out of service after slow clocks
 
 - **Found by** the simulator's sweep, seed 721029. Release 0.6.0 fails it too.
-- **How it showed.** The clocks of a link's ends ran 0.5% slow in turn, for 397 and 66 ms. The link was still out of service at the end of the run.
-- **Cause.** Not traced, and no fix was tried, for lack of time.
-- **Test.** `link_returns_to_service_after_slow_clocks_at_both_ends`, an expected failure.
+- **How it showed.** The clocks of a link's ends ran 0.5% slow in turn, for 397 and 66 ms. The link stayed `high_latency`.
+- **Cause.** A slow clock lowers its own inbound offset at once, while the neighbor's report rises only by the slew. The limit of a timely cell followed that false
+  round trip down. It rises only with timely cells, and after the second fault there were none.
+- **Fix.** The limit falls only after two intervals in which the local minimum matched a cell and the report did not slew (`round_trip_limit.rs`).
+- **Tests.** `link_returns_to_service_after_slow_clocks_at_both_ends`, which was the expected failure, and `link_without_jitter_is_in_service_after_any_two_clock_faults`.
+- **Cost.** A link that gets faster is judged by its earlier round trip for a few hundred milliseconds.
+- **Rejected.** Letting the limit follow each rise of the report leaves it short by the second fault. A flag in the status arrives after the limit has fallen.

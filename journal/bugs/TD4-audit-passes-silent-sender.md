@@ -1,0 +1,13 @@
+# TD4: the capture audit passed a silent sender, and excused too much catch-up
+
+**Found by** a model tester on release 0.7.0; the last row by a model's review of the checks.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A two-way capture of a dead relay's link passed | The only direction in a file got the file's name | `schedule --csv` states each sender's address, and the audit uses it | `capture_of_only_the_opposite_direction_shows_a_silent_sender` |
+| A silence in `A__B.pcap1` passed | Other extensions were skipped | Rotated and compressed captures are refused | `rotated_or_compressed_capture_is_refused` |
+| After an outage, cells could be late for 1 s | The allowance assumed that every line is 95% full | It follows from the line rate and the first cell's lateness, up to the pacer's 250 ms | `catch_up_takes_no_longer_than_its_line_requires` |
+
+Release 0.5.0 had no allowance, and so [failed healthy runs](4.8-lab-and-audit-verdicts.md). On a fast line, 50 ms of lateness now get 117 ms, which a pacer that is 70% busy needs.
+
+**Limit.** A `schedule.csv` without addresses cannot identify a sender.
