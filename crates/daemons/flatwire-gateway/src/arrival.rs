@@ -102,11 +102,12 @@ pub(crate) async fn monitor_clocks() {
     }
 }
 
-/// Returns the time since the start of a stall that has just ended.
-pub(crate) fn measure_recent_stall() -> Option<Duration> {
+/// Returns the length of the latest stall, if data that the kernel stamped `age` ago may have waited for it.
+pub(crate) fn measure_recent_stall(age: Duration) -> Option<Duration> {
     let ClockHistory { latest, stall, .. } = update_history(|_| {});
-    let stall = stall.filter(|stall| latest.time_ns <= stall.window_ns.1)?;
-    Some(Duration::from_nanos((latest.time_ns - stall.start_ns) as u64))
+    let Stall { start_ns, window_ns: (_, last_ns) } = stall?;
+    (latest.time_ns - age.as_nanos() as i64 <= last_ns)
+        .then(|| Duration::from_nanos((latest.time_ns.min(last_ns) - start_ns) as u64))
 }
 
 /// The ages of one socket's packets.

@@ -1,13 +1,14 @@
 //! Keeps a service's flow open, and replaces it when the configuration has changed.
 //!
 //! An endpoint has one flow of each name, so the old flow must close before the new one can open.
-//! A probe, which is a reservation under another name, first shows that the new one will fit.
+//! A probe, which is a reservation under another name, first shows that the new one fits beside it.
+//! The old flow's own capacity does not count: it stays booked after the close, and any open can then take it.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flatwire_client::{Client, FlowInfo, FlowOptions, FlowState, OperationError, Refusal};
+use flatwire_client::{Client, FlowInfo, FlowOptions, FlowSender, FlowState, OperationError, Refusal};
 use flatwire_model::{FlowSpec, NS_PER_S};
 use tokio::time::sleep;
 
@@ -18,9 +19,9 @@ use crate::uplink::Uplink;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while the old flow carries the traffic.
 const OUTDATED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
-/// How often the flows are listed while one of them is not a circuit.
+/// How often the flows are listed to find new circuits.
 const CIRCUIT_POLL_INTERVAL: Duration = Duration::from_secs(10);
-/// How often an online flow is checked for being down.
+/// How often a flow is checked for being down.
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_PREFIX: &str = "~gateway-probe-";
 /// A closed flow's capacity is usually free after twice its deadline and this margin.
@@ -62,20 +63,22 @@ pub(crate) async fn maintain_flow(uplink: Arc<Uplink>, client: Client, options: 
     }
 }
 
-/// Moves each service to its circuit once that is published. Never returns.
+/// Moves each service to its latest circuit once that is published. Never returns.
 pub(crate) async fn adopt_circuits(client: Client, uplinks: Vec<Arc<Uplink>>) {
     loop {
         sleep(CIRCUIT_POLL_INTERVAL).await;
-        let mut online_uplinks = uplinks.clone();
-        online_uplinks.retain(|uplink| get_online_state(uplink).is_some());
-        if online_uplinks.is_empty() {
+        if uplinks.iter().all(|uplink| uplink.get_open_sender().is_none()) {
             continue;
         }
-        let mut circuits = client.list_flows().await.unwrap_or_default();
-        circuits.retain(|info| info.flow.is_circuit());
-        for uplink in online_uplinks {
+        let flows = client.list_flows().await.unwrap_or_default();
+        for uplink in &uplinks {
             let Service { name, flow: Some(options), .. } = &uplink.service else { continue };
-            if circuits.iter().any(|info| info.name == *name && matches_spec(options, &info.spec))
+            let is_successor = |info: &FlowInfo| {
+                info.name == *name
+                    && matches_spec(options, &info.spec)
+                    && is_later_circuit(uplink, info)
+            };
+            if flows.iter().any(is_successor)
                 && let Ok(sender) = client.open_flow(name, options.clone()).await
             {
                 uplink.set_sender(sender);
@@ -84,26 +87,30 @@ pub(crate) async fn adopt_circuits(client: Client, uplinks: Vec<Arc<Uplink>>) {
     }
 }
 
-/// Does the same without a planner, while the online flow of `uplink` is down. Never returns.
+/// Does the same without a planner, while the flow of `uplink` is down. Never returns.
 pub(crate) async fn replace_down_flow(uplink: Arc<Uplink>, client: Client, options: FlowOptions) {
     loop {
         sleep(DOWN_POLL_INTERVAL).await;
-        if get_online_state(&uplink) != Some(FlowState::Down) || !client.is_responsive() {
+        let state = uplink.get_sender().and_then(|sender| sender.get_state());
+        if state != Some(FlowState::Down) || !client.is_responsive() {
             continue;
         }
+        let retry_timer = sleep(RETRY_INTERVAL);
         // A home answers at once if it has a circuit with `options`. `attach_flow` would take any.
         if let Ok(sender) = client.open_flow(&uplink.service.name, options.clone()).await
-            && sender.get_info().flow.is_circuit()
+            && is_later_circuit(&uplink, sender.get_info())
         {
             uplink.set_sender(sender);
         }
-        sleep(RETRY_INTERVAL).await;
+        retry_timer.await;
     }
 }
 
-/// Returns the state of the open flow of `uplink`, unless that is a circuit.
-fn get_online_state(uplink: &Uplink) -> Option<FlowState> {
-    uplink.get_sender().filter(|sender| !sender.get_info().flow.is_circuit())?.get_state()
+/// Returns whether `info` is a circuit that supersedes the open flow of `uplink`. That can be an
+/// earlier circuit with the same parameters, which a change of its row has made an online flow.
+fn is_later_circuit(uplink: &Uplink, info: &FlowInfo) -> bool {
+    info.flow.is_circuit()
+        && uplink.get_open_sender().is_none_or(|sender| sender.get_info().flow < info.flow)
 }
 
 fn matches_spec(options: &FlowOptions, spec: &FlowSpec<String>) -> bool {
@@ -142,7 +149,7 @@ impl FlowManager {
         if result == Err(OperationError::Refused(Refusal::Conflict))
             && let Some(sender) = self.uplink.get_open_sender()
         {
-            result = self.replace_flow(sender.get_info()).await;
+            result = self.replace_flow(&sender).await;
         }
         match &self.fallback_options {
             _ if result.is_ok() => self.fallback_options = None,
@@ -158,24 +165,16 @@ impl FlowManager {
         Ok(())
     }
 
-    async fn replace_flow(&mut self, old_info: &FlowInfo) -> Result<(), OperationError> {
-        let old_options = convert_spec(&old_info.spec);
-        if let Err(error) = self.probe_capacity(self.options.clone()).await {
-            // The new flow may fit only without the old one. That is tried once, since a failure
-            // interrupts the service.
-            let is_worth_trying = self.fallback_options.is_none()
-                && matches!(
-                    error,
-                    OperationError::Refused(
-                        Refusal::Capacity { .. } | Refusal::RelayCapacity { .. }
-                    )
-                )
-                && self.probe_increment(&old_options, old_info).await;
-            if !is_worth_trying {
-                return Err(error);
+    async fn replace_flow(&mut self, sender: &FlowSender) -> Result<(), OperationError> {
+        // A relay or link that fails during the probe's hold time invalidates its result.
+        loop {
+            let health = sender.get_health();
+            self.probe_capacity().await?;
+            if sender.get_health() == health {
+                break;
             }
         }
-        self.fallback_options = Some(old_options);
+        self.fallback_options = Some(convert_spec(&sender.get_info().spec));
         self.client.close_flow(&self.uplink.service.name).await?;
         let start = Instant::now();
         loop {
@@ -188,35 +187,13 @@ impl FlowManager {
         }
     }
 
-    /// Returns whether the new flow's demand beyond that of `old` fits on the old routes, if those
-    /// would serve it. A flow that shrinks is probed too: trips may have taken the capacity that its
-    /// class must leave free, and then no flow of that class is admitted.
-    async fn probe_increment(&self, old: &FlowOptions, old_info: &FlowInfo) -> bool {
-        let new = &self.options;
-        let keeps_routes = new.destinations.iter().all(|peer| old.destinations.contains(peer))
-            && new.class == old.class
-            && new.deadline >= old.deadline
-            && new.protection <= old.protection;
-        let size_ratio = f64::from(old.max_message_bytes) / f64::from(new.max_message_bytes);
-        let burst = f64::from(new.burst_messages) - f64::from(old.burst_messages) * size_ratio;
-        let rate = new.peak_messages_per_second - old.peak_messages_per_second * size_ratio;
-        let increment = FlowOptions {
-            burst_messages: burst.ceil().max(1.0) as u32,
-            peak_messages_per_second: rate.max(1.0),
-            ..new.clone()
-        };
-        let uses_old_routes =
-            |probe: Arc<FlowInfo>| probe.routes.iter().all(|route| old_info.routes.contains(route));
-        keeps_routes && self.probe_capacity(increment).await.is_ok_and(uses_old_routes)
-    }
-
     /// Reserves a flow with `options` beside the old one, and releases it again.
-    async fn probe_capacity(&self, options: FlowOptions) -> Result<Arc<FlowInfo>, OperationError> {
+    async fn probe_capacity(&self) -> Result<(), OperationError> {
         let mut hasher = DefaultHasher::new();
         self.uplink.service.name.hash(&mut hasher);
         let name = format!("{PROBE_PREFIX}{:016x}", hasher.finish());
-        let hold_time = 2 * options.deadline + HOLD_MARGIN;
-        let result = self.client.reserve_flow(&name, options).await;
+        let hold_time = 2 * self.options.deadline + HOLD_MARGIN;
+        let result = self.client.reserve_flow(&name, self.options.clone()).await.map(drop);
         if !matches!(&result, Err(OperationError::Refused(refusal)) if *refusal != Refusal::Conflict)
         {
             self.client.close_flow(&name).await?;

@@ -96,7 +96,7 @@ struct Observation {
     defers: bool,
     /// Whether the relays serve a receiver of the endpoint, if they can tell.
     has_receiver: Option<bool>,
-    /// Whether a relay answers, once this gateway has begun to ask them.
+    /// Whether a relay answers, if that is known.
     has_relay: Option<bool>,
 }
 
@@ -186,6 +186,8 @@ pub(crate) struct Partner {
     silent_count: u32,
     /// Whether this gateway has resigned since it lost most of its LAN.
     has_resigned: bool,
+    /// Whether no relay answered at the latest resignation.
+    has_resigned_without_relay: bool,
     lan: Arc<LanMonitor>,
     alarms: Arc<Alarms>,
 }
@@ -213,6 +215,7 @@ impl Partner {
             last_heartbeat: None,
             silent_count: 0,
             has_resigned: false,
+            has_resigned_without_relay: false,
             lan,
             alarms,
         }
@@ -235,6 +238,7 @@ impl Partner {
         let (mut timer, mut serving_time) =
             (TakeoverTimer { silence, ..TakeoverTimer::default() }, Instant::now());
         let (mut options, mut observer, start) = (Some(observer_options), None, Instant::now());
+        let had_relay = std::mem::take(&mut self.has_resigned_without_relay).then_some(false);
         loop {
             if let Some(options) =
                 options.take_if(|_| self.needs_key || start.elapsed() >= OBSERVER_DELAY)
@@ -265,7 +269,7 @@ impl Partner {
                 has_lost_majority: self.lan.has_lost_majority()
                     || self.lan.get_expired_frame_window().is_some(),
                 may_be_isolated: self.lan.may_be_isolated() && !self.lan.is_isolated(),
-                has_relay: observer.as_ref().map(Client::is_responsive),
+                has_relay: observer.as_ref().map(Client::is_responsive).or(had_relay),
                 has_receiver: observer.as_ref().and_then(Client::has_receiver),
             };
             if timer.advance_interval(observation) {
@@ -304,6 +308,7 @@ impl Partner {
             if !has_lost_lan {
                 self.has_resigned = false;
             } else if self.is_partner_lost() && !std::mem::replace(&mut self.has_resigned, true) {
+                self.has_resigned_without_relay = !client.is_responsive();
                 return StandbyCause::Resigned;
             }
         }
@@ -446,6 +451,22 @@ mod tests {
             };
             assert_eq!(count_intervals(&mut TakeoverTimer::default(), observation), expected);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue K4")]
+    fn wildcard_standby_replaces_a_partner_that_lost_power_within_120_ms() {
+        // The direct cable of the heartbeats has lost its carrier. The relays keep a receiver for 1 s.
+        let mut timer = TakeoverTimer::default();
+        let interval_count = (1..=RESIGNED_INTERVAL_COUNT).find(|&count| {
+            timer.advance_interval(Observation {
+                may_be_isolated: true,
+                has_relay: Some(true),
+                has_receiver: Some(count * HEARTBEAT_INTERVAL < Duration::from_secs(1)),
+                ..Observation::default()
+            })
+        });
+        assert_eq!(interval_count.unwrap(), TAKEOVER_INTERVAL_COUNT, "known issue K4");
     }
 
     #[test]

@@ -62,7 +62,7 @@ impl RunningService {
         let expiry = now + Duration::from_nanos(flow.bound_ns).saturating_sub(age);
         self.received_count.inc();
         let mut order = self.order.lock().expect("no holder of the lock panics");
-        if !order.admit_message(now, &flow.source, flow.flow.is_circuit(), age) {
+        if !order.admit_message(now, &flow.source, flow.flow, age) {
             let detail =
                 format_args!("a later message of peer {:?} has overtaken this one", flow.source);
             self.uplink.raise_alarm(AlarmKind::MessageFailed, detail);

@@ -1,5 +1,6 @@
 //! A service's outgoing flow, and the alarms about it.
 
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -14,6 +15,8 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::Service;
 use crate::recent::{MessageRange, RecentMessages};
 
+const ROUND_TRIP_SAMPLE_COUNT: usize = 8;
+
 pub(crate) struct Uplink {
     pub service: Service,
     /// The configured interface or address, for alarms that concern no single device.
@@ -24,8 +27,7 @@ pub(crate) struct Uplink {
     outstanding_count: watch::Sender<usize>,
     /// When the bound of the latest message ends.
     latest_expiry: watch::Sender<Option<Instant>>,
-    /// How long the latest confirmation took.
-    round_trip_time: watch::Sender<Duration>,
+    round_trip_times: watch::Sender<RoundTripTimes>,
     /// Until when messages wait for those of the previous flow.
     drain_deadline: watch::Sender<Option<Instant>>,
     flow_closed: Notify,
@@ -44,7 +46,7 @@ impl Uplink {
             sender: watch::Sender::new(None),
             outstanding_count: watch::Sender::new(0),
             latest_expiry: watch::Sender::new(None),
-            round_trip_time: watch::Sender::default(),
+            round_trip_times: watch::Sender::default(),
             drain_deadline: watch::Sender::new(None),
             flow_closed: Notify::new(),
             sent_count,
@@ -193,7 +195,7 @@ impl Uplink {
         if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
             let state = sender.get_state().unwrap_or(FlowState::Down);
             let bound = Duration::from_nanos(sender.get_info().bound_ns);
-            let limit = Instant::now() + compute_drain_limit(bound, *self.round_trip_time.borrow());
+            let limit = Instant::now() + self.round_trip_times.borrow().compute_drain_limit(bound);
             self.sender.send_replace(Some(Arc::new(sender)));
             self.drain_deadline
                 .send_replace(self.latest_expiry.borrow().map(|expiry| expiry.min(limit)));
@@ -223,7 +225,7 @@ impl Uplink {
                         .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
                         .collect();
                 if failures.is_empty() {
-                    self.round_trip_time.send_replace(start.elapsed());
+                    self.round_trip_times.send_modify(|times| times.add_sample(start.elapsed()));
                 } else {
                     let detail = append_frame_identity(failures.join(", "), &payload);
                     self.raise_device_alarm(AlarmKind::MessageFailed, device, detail);
@@ -233,11 +235,22 @@ impl Uplink {
     }
 }
 
-/// Returns how long a message can wait, and still arrive within `bound` on a route like the one that
-/// has `round_trip_time`.
-fn compute_drain_limit(bound: Duration, round_trip_time: Duration) -> Duration {
-    let slack = bound.saturating_sub(round_trip_time / 2);
-    (slack * 2 / 3).min(bound / 2)
+/// How long the latest confirmations took.
+#[derive(Default)]
+struct RoundTripTimes(VecDeque<Duration>);
+
+impl RoundTripTimes {
+    fn add_sample(&mut self, round_trip_time: Duration) {
+        self.0.push_front(round_trip_time);
+        self.0.truncate(ROUND_TRIP_SAMPLE_COUNT);
+    }
+
+    /// Returns how long a message can wait, and still arrive within `bound` on a similar route. The
+    /// shortest sample counts, since a receipt has no bound.
+    fn compute_drain_limit(&self, bound: Duration) -> Duration {
+        let slack = bound.saturating_sub(self.0.iter().copied().min().unwrap_or_default() / 2);
+        (slack * 2 / 3).min(bound / 2)
+    }
 }
 
 /// Returns `detail`, followed by the identity of `payload` if that is a GOOSE frame.
@@ -257,9 +270,20 @@ mod tests {
     fn wait_for_the_previous_flow_leaves_time_for_the_route() {
         let bound = Duration::from_millis(40);
         for delay in (0..40).map(Duration::from_millis) {
-            let limit = compute_drain_limit(bound, 2 * delay);
+            let limit = RoundTripTimes([2 * delay].into()).compute_drain_limit(bound);
             assert!(!limit.is_zero() && limit + delay < bound, "delay = {delay:?}");
         }
+    }
+
+    #[test]
+    fn only_a_lasting_delay_shortens_the_wait_for_the_previous_flow() {
+        let (bound, mut times) = (Duration::from_millis(40), RoundTripTimes::default());
+        times.add_sample(Duration::from_millis(10));
+        for _ in 0..ROUND_TRIP_SAMPLE_COUNT {
+            assert_eq!(times.compute_drain_limit(bound), bound / 2);
+            times.add_sample(2 * bound);
+        }
+        assert_eq!(times.compute_drain_limit(bound), Duration::ZERO);
     }
 
     #[tokio::test]

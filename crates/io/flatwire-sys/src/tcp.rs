@@ -26,6 +26,8 @@ pub struct TcpState {
     pub idle_time: Duration,
     /// Whether data was sent or retransmitted after that acknowledgement.
     pub is_answer_due: bool,
+    /// The time since the peer's latest data arrived.
+    pub data_age: Duration,
 }
 
 /// Reads the state of `socket`, which must not be listening.
@@ -51,5 +53,6 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
         round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
         idle_time: Duration::from_millis(info.tcpi_last_ack_recv.into()),
         is_answer_due: info.tcpi_last_data_sent < info.tcpi_last_ack_recv,
+        data_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
     })
 }

@@ -54,8 +54,9 @@ pub(crate) trait MessageSink: Send + Sync + 'static {
     fn send_message(&self, payload: Bytes) -> Result<(), Rejection>;
     /// Returns the limit of the open flow, which may be older than the configuration.
     fn get_max_message_bytes(&self) -> usize;
-    /// Returns whether this thread has just resumed from a stall that outlasted the flow's bound.
-    fn has_stalled(&self) -> bool;
+    /// Returns whether data that arrived `data_age` ago may have waited for a stall of this thread
+    /// that outlasted the flow's bound.
+    fn has_stalled(&self, data_age: Duration) -> bool;
     fn report_reset(&self, cause: anyhow::Error);
     fn report_device_error(&self, device: SocketAddr, detail: impl Display);
 }
@@ -73,12 +74,12 @@ impl MessageSink for Arc<Uplink> {
         self.get_sender().map_or(0, |sender| sender.get_info().spec.max_message_bytes as usize)
     }
 
-    fn has_stalled(&self) -> bool {
+    fn has_stalled(&self, data_age: Duration) -> bool {
         let is_over_bound = |stall| {
             self.get_sender()
                 .is_some_and(|sender| stall >= Duration::from_nanos(sender.get_info().bound_ns))
         };
-        measure_recent_stall().is_some_and(is_over_bound)
+        measure_recent_stall(data_age).is_some_and(is_over_bound)
     }
 
     fn report_reset(&self, cause: anyhow::Error) {

@@ -30,7 +30,7 @@ pub(super) struct Stream<'a, 'b, S> {
     /// How many of the sent segments the peer has consumed.
     acknowledged_count: u16,
     has_sent_end: bool,
-    /// Whether the last read filled its buffer, so that the device is writing ahead of the flow.
+    /// Whether the last read filled its buffer or the window, so that the device is writing ahead of the flow.
     has_backlog: bool,
     reported_count: u16,
     is_peer_closed: bool,
@@ -186,6 +186,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             (segment.kind, segment.payload) = (Kind::Data, payload);
             (self.sent_count, self.last_progress) =
                 (self.sent_count.wrapping_add(1), Instant::now());
+            self.has_backlog |= !self.can_send_data();
         } else {
             self.connection.poll_error();
             if !self.needs_report() && self.last_sent.elapsed() < KEEPALIVE_INTERVAL {
@@ -208,7 +209,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             Ok(None) => return Ok(None),
             Ok(Some(read_bytes)) => {
                 ensure!(
-                    read_bytes == 0 || had_backlog || !self.adapter.sink.has_stalled(),
+                    read_bytes == 0 || had_backlog || !self.adapter.sink.has_stalled(self.connection.get_state()?.data_age),
                     "data arrived during a stall of this gateway that outlasted the bound"
                 );
                 self.has_backlog = read_bytes == buffer.len();

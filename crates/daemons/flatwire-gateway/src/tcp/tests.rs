@@ -28,7 +28,7 @@ impl MessageSink for MemorySink {
         256
     }
 
-    fn has_stalled(&self) -> bool {
+    fn has_stalled(&self, _data_age: Duration) -> bool {
         false
     }
 

@@ -91,29 +91,41 @@ def test_gateways_attach_to_their_circuits_and_keep_them_after_a_change() -> Non
 
 
 def test_running_gateway_moves_to_its_published_circuit() -> None:
+    """West starts on an online flow, and east on a circuit whose row is changed and restored."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        table = format_service("east", 2_000, listen=f"127.0.0.1:{next(PORTS)}")
-        rows = list_standing_rows(directory, "west", table)
+        tables = {
+            endpoint: format_service(peer, 2_000, listen=f"127.0.0.1:{next(PORTS)}")
+            for endpoint, peer in [("west", "east"), ("east", "west")]
+        }
+        (header, west_row), (_, east_row) = (
+            list_standing_rows(directory, *item) for item in tables.items()
+        )
         cluster = InventoryCluster(
-            directory, [rows[0], rows[1].replace("true", "false")]
+            directory, [header, west_row.replace("true", "false"), east_row]
         )
         stack.callback(cluster.close)
         cluster.start_nodes()
-        west = Gateway(cluster, "west", table)
-        stack.callback(west.close)
-        west.wait_until_protected()
-        [online_flow] = cluster.list_flows("west")
-        cluster.publish_flows(rows)
-        wait_until(
-            lambda: (
-                online_flow["flow"]
-                not in [flow["flow"] for flow in cluster.list_flows("west")]
-            ),
-            timeout_s=40,
-        )
-        west.wait_until_protected()
-        assert west.count_alarms("active") == 1
+        gateways = [
+            stack.enter_context(contextlib.closing(Gateway(cluster, *item)))
+            for item in tables.items()
+        ]
+        for gateway in gateways:
+            gateway.wait_until_protected()
+
+        def list_flows() -> set[int]:
+            return {
+                flow["flow"] for name in tables for flow in cluster.list_flows(name)
+            }
+
+        old_flows = list_flows()
+        assert len(old_flows) == 2
+        cluster.publish_flows([header, west_row, east_row.replace("2000", "2100")])
+        cluster.publish_flows([header, west_row, east_row])
+        wait_until(lambda: old_flows.isdisjoint(list_flows()), timeout_s=40)
+        for gateway in gateways:
+            gateway.wait_until_protected()
+            assert gateway.count_alarms("active") == 1
 
 
 def test_outage_does_not_move_a_service_to_a_circuit_with_other_parameters() -> None:

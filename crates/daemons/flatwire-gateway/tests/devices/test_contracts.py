@@ -183,7 +183,7 @@ def test_old_flow_stays_if_the_new_one_does_not_fit(
     wait_until(lambda: link.raw.send(frame) and frame in link.received)
 
 
-def test_flow_that_fits_only_without_the_old_one_replaces_it(
+def test_flow_that_fits_only_without_the_old_one_replaces_it_after_a_close(
     cluster: Cluster, start_gateway: StartGateway
 ) -> None:
     link = GooseLink(start_gateway, "")
@@ -203,7 +203,11 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it(
     try:
         assert 0 < len(fillers) < 200
         cluster.close_flow("west", fillers.pop())
-        start_gateway("west", link.table + "flow.peak_messages_per_second = 110")
+        old_flows = [flow["flow"] for flow in cluster.list_flows("west")]
+        west = start_gateway("west", link.table + "flow.peak_messages_per_second = 110")
+        west.read_alarm("flow_outdated", "refused")
+        assert [flow["flow"] for flow in cluster.list_flows("west")] == old_flows
+        cluster.close_flow("west", SERVICE)
         wait_until(
             lambda: (
                 [
@@ -245,6 +249,20 @@ def test_shrinking_flow_stays_open_on_links_that_trips_have_filled(
     finally:
         for name in fillers:
             cluster.close_flow("west", name)
+
+
+def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    link = GooseLink(start_gateway)
+    link.west.close()
+    west = start_gateway("west", link.table + "flow.deadline_ms = 2001")
+    west.wait_until_protected()
+    # The probe's capacity stays booked for 4.5 s.
+    time.sleep(0.5)
+    cluster.crash_relay()
+    wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable)"))
+    assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
 
 
 def test_abandoned_probe_is_closed(

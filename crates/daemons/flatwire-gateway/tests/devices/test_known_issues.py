@@ -1,5 +1,7 @@
 """Expected failures for the gateway's rows of the README's known issues."""
 
+import itertools
+import signal
 import socket
 import subprocess
 import time
@@ -10,7 +12,7 @@ from device_host import DeviceHost
 from test_lan_faults import format_udp
 from test_pairs import isolate_standby
 
-from testbed import FLATWIRE, Cluster, wait_until
+from testbed import FLATWIRE, PORTS, Cluster, format_table, wait_until
 
 
 class KnownIssueError(Exception):
@@ -54,3 +56,42 @@ def test_standby_behind_a_failed_switch_never_takes_over(
     while time.monotonic() < deadline:
         if standby.read_metric("active"):
             raise KnownIssueError("a gateway without a LAN replaced its partner")
+
+
+@pytest.mark.xfail(reason="known issue TE1", raises=KnownIssueError, strict=True)
+def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    table = format_table(
+        "[[udp]]",
+        name=SERVICE,
+        profile="dnp3",
+        peers=["east"],
+        listen=f"127.0.0.1:{next(PORTS)}",
+    )
+    table += "flow = {{ deadline_ms = 1000, max_message_bytes = {} }}"
+    options = ["--burst-messages", "1", "--peak-messages-per-second", "100"]
+    names = (f"filler-{index}" for index in range(200))
+    west = start_gateway("west", table.format(100))
+    west.wait_until_protected()
+    # A host stall can put the stop before the probe or after the switch.
+    for max_message_bytes in range(101, 106):
+        west.close()
+        west = start_gateway("west", table.format(max_message_bytes))
+        west.wait_until_protected()
+        time.sleep(1.2)
+        west.process.send_signal(signal.SIGSTOP)
+        time.sleep(1.5)
+        fillers = list(
+            itertools.takewhile(
+                lambda name: cluster.reserve_flow(name, *options), names
+            )
+        )
+        try:
+            west.process.send_signal(signal.SIGCONT)
+            time.sleep(1)
+            if SERVICE not in [flow["name"] for flow in cluster.list_flows("west")]:
+                raise KnownIssueError("the old flow closed, and the new one is refused")
+        finally:
+            for name in fillers:
+                cluster.close_flow("west", name)

@@ -11,7 +11,7 @@ import pytest
 from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
 from test_datagrams import WEST_GROUP, format_goose
-from test_lan_faults import format_udp
+from test_lan_faults import format_udp, wait_for_lan
 
 from testbed import (
     PORTS,
@@ -158,15 +158,44 @@ def test_wildcard_standby_without_its_heartbeat_interface_asks_the_relays(
     standby.wait_until_protected()
 
 
-def test_gateway_whose_relays_fall_silent_yields_to_its_partner(
-    cluster: Cluster, start_gateway: StartGateway
-) -> None:
+def start_relay_proxies(cluster: Cluster) -> tuple[list[RelayProxy], Cluster]:
+    """Return a proxy for each home of endpoint west, and a `cluster` that uses them."""
     proxies = [
         RelayProxy(f"{cluster.directory}/proxy-{next(PORTS)}", relay)
         for relay in cluster.summary["endpoints"]["west"]
     ]
     proxied_cluster = copy.copy(cluster)
     proxied_cluster.summary = {"endpoints": {"west": [proxy.path for proxy in proxies]}}
+    return proxies, proxied_cluster
+
+
+def test_resigned_gateway_does_not_return_before_a_relay_answers(
+    cluster: Cluster,
+) -> None:
+    (proxies, proxied_cluster), [interface] = start_relay_proxies(cluster), create_lan(1)
+    tables = HeartbeatProxy().tables[0] + format_goose(interface, ["east"], WEST_GROUP)
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.close_flow, "west", SERVICE)
+        gateway = Gateway(proxied_cluster, "west", tables)
+        stack.callback(gateway.close)
+        gateway.wait_until_protected()
+        gateway.read_alarm("partner_lost")
+        for proxy in proxies:
+            proxy.is_running = False
+        time.sleep(1)
+        wait_until(lambda: gateway.read_metric("flow_state") == 2)
+        run_ip(f"link set {interface}s down")
+        wait_until(lambda: gateway.read_metric("active") == 0)
+        run_ip(f"link set {interface}s up")
+        wait_for_lan(gateway, True)
+        time.sleep(0.2)
+        assert gateway.count_alarms("active") == 1
+
+
+def test_gateway_whose_relays_fall_silent_yields_to_its_partner(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    proxies, proxied_cluster = start_relay_proxies(cluster)
     ports = [next(PORTS), next(PORTS)]
     with contextlib.closing(
         Gateway(proxied_cluster, "west", format_member(*ports))

@@ -111,6 +111,30 @@ def test_command_that_waits_in_a_paused_gateway_is_discarded(
         remote.recv(16)
 
 
+def test_command_that_waits_for_a_token_after_a_pause_is_discarded(
+    start_gateway: StartGateway,
+) -> None:
+    listen = ("127.0.0.1", next(PORTS))
+    table = format_table(
+        "[[tcp]]",
+        name=SERVICE,
+        profile="iec104",
+        peer="east",
+        listen="{}:{}".format(*listen),
+    )
+    flow = "deadline_ms = 500, burst_messages = 1, peak_messages_per_second = 2"
+    gateway = start_gateway("west", table + f"flow = {{ {flow} }}\n")
+    gateway.wait_until_protected()
+    gateway.process.send_signal(signal.SIGSTOP)
+    os.waitpid(gateway.process.pid, os.WUNTRACED)
+    with socket.create_connection(listen, 20) as device:
+        device.sendall(b"operate")
+        time.sleep(0.6)
+        # The announcement of the connection takes the only token.
+        gateway.process.send_signal(signal.SIGCONT)
+        gateway.read_alarm("stream_reset", "during a stall")
+
+
 def test_reset_reaches_an_idle_device_after_a_lan_outage(
     start_gateway: StartGateway, host: DeviceHost
 ) -> None:
