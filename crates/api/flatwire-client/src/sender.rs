@@ -37,7 +37,6 @@ impl FlowSender {
     }
 
     /// Like [`Self::send_tracked`], for a message that has already used `age` of its bound.
-    /// The contract applies to the origins, so [`Self::wait_for_capacity`] covers only an `age` of zero.
     pub fn send_aged(
         &self,
         payload: impl Into<Bytes>,
@@ -50,8 +49,8 @@ impl FlowSender {
             self.report_rejection(&payload, age, Rejection::Expired);
             return Err(Rejection::Expired);
         }
-        self.client.get_shared().update_state(|state, _| {
-            let sequence = self.submit_message(state, origin_ns, payload)?;
+        self.client.get_shared().update_state(|state, now_ns| {
+            let sequence = self.submit_message(state, now_ns, origin_ns, payload)?;
             let (collector, pending) =
                 OutcomeCollector::new(sequence, self.info.spec.destinations.len());
             state.collectors.insert((self.info.flow, sequence), collector);
@@ -63,11 +62,11 @@ impl FlowSender {
     /// the outcomes come from [`Client::next_event`], which the application must keep calling.
     pub fn send(&self, payload: impl Into<Bytes>) -> Result<u64, SendError> {
         let (origin_ns, payload) = (read_unslewed_time_ns(), payload.into());
-        self.client.get_shared().update_state(|state, _| {
+        self.client.get_shared().update_state(|state, now_ns| {
             if state.events.len() >= EVENT_QUEUE_CAPACITY {
                 return Err(SendError::EventQueueFull);
             }
-            Ok(self.submit_message(state, origin_ns, payload)?)
+            Ok(self.submit_message(state, now_ns, origin_ns, payload)?)
         })
     }
 
@@ -113,6 +112,7 @@ impl FlowSender {
         &self,
         state: &mut State,
         now_ns: u64,
+        origin_ns: u64,
         payload: Bytes,
     ) -> Result<u64, Rejection> {
         if state.is_closed {
@@ -120,9 +120,9 @@ impl FlowSender {
         }
         let flow = self.info.flow;
         let trip_payload = (self.info.spec.class == FlowClass::Trip).then(|| payload.clone());
-        state.core.send(now_ns, flow, payload).inspect_err(|&rejection| {
+        state.core.send_aged(now_ns, origin_ns, flow, payload).inspect_err(|&rejection| {
             if let Some(payload) = &trip_payload {
-                state.core.report_rejection(flow, now_ns, payload, rejection);
+                state.core.report_rejection(flow, origin_ns, payload, rejection);
             }
         })
     }

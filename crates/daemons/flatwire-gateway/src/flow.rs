@@ -8,7 +8,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flatwire_client::{Client, FlowInfo, FlowOptions, FlowSender, FlowState, OperationError, Refusal};
+use flatwire_client::{
+    Client, FlowInfo, FlowOptions, FlowSender, FlowState, OperationError, Refusal,
+};
 use flatwire_model::{FlowSpec, NS_PER_S};
 use tokio::time::sleep;
 

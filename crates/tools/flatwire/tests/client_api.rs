@@ -219,7 +219,6 @@ async fn age_includes_a_stall_inside_the_call_that_sends() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue U12")]
 async fn aged_message_conforms_after_wait_for_capacity() {
     let ring = Ring::start().await;
     let sender = ring.connect_sender("scada").await;
@@ -234,5 +233,5 @@ async fn aged_message_conforms_after_wait_for_capacity() {
     flow.send("first").unwrap();
     flow.wait_for_capacity().await;
     let result = flow.send_aged("second", Duration::from_millis(3_900));
-    assert_ne!(result.err(), Some(Rejection::RateExceeded), "known issue U12");
+    assert_ne!(result.unwrap().await, Err(Rejection::RateExceeded));
 }

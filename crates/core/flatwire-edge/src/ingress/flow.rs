@@ -349,12 +349,10 @@ impl IngressFlow {
         rival_mask: u64,
         local_fragments: &mut Vec<LocalFragment>,
     ) -> Result<u64, Rejection> {
-        // A pause's notice overstates its length, and a ping may have corrected the origin already.
-        let latest_origin_ns =
-            message.origin_ns + context.clock_pauses.get_lost_ns(message.origin_ns);
+        // A sender may have waited for its token after the origin.
         let arrival_ns = self.rate_limiter.admit_message(
             context.pause_totals,
-            message.origin_ns..=latest_origin_ns.min(now_ns),
+            message.origin_ns..=now_ns,
             (message.origin_ns + INGRESS_ALLOWANCE_NS).max(now_ns + HANDOFF_NS),
         );
         let arrival_ns = arrival_ns.ok_or(Rejection::RateExceeded)?;

@@ -144,7 +144,18 @@ impl EndpointCore {
     /// Sends a message whose age is zero at `now_ns`, and returns its sequence number. No event
     /// follows an error.
     pub fn send(&mut self, now_ns: u64, flow: FlowId, payload: Bytes) -> Result<u64, Rejection> {
-        self.sender.send(&mut self.context, now_ns, flow, payload)
+        self.send_aged(now_ns, now_ns, flow, payload)
+    }
+
+    /// Like `send`, for a message whose age was zero at `origin_ns`.
+    pub fn send_aged(
+        &mut self,
+        now_ns: u64,
+        origin_ns: u64,
+        flow: FlowId,
+        payload: Bytes,
+    ) -> Result<u64, Rejection> {
+        self.sender.send(&mut self.context, now_ns, origin_ns, flow, payload)
     }
 
     /// Notifies the home relays of a trip from `origin_ns` that was not sent. Other classes are ignored.

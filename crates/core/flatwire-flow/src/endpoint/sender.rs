@@ -186,6 +186,7 @@ impl Sender {
         &mut self,
         context: &mut Context,
         now_ns: u64,
+        origin_ns: u64,
         flow: FlowId,
         payload: Bytes,
     ) -> Result<u64, Rejection> {
@@ -204,12 +205,13 @@ impl Sender {
         if context.iter_attached().next().is_none() {
             return Err(Rejection::Disconnected);
         }
-        session.policer.take_token(now_ns);
-        session.last_origin_ns = session.last_origin_ns.max(now_ns);
+        // Tokens count from the origins, so that the backlog of a stalled application conforms.
+        session.policer.take_token(origin_ns);
+        session.last_origin_ns = session.last_origin_ns.max(origin_ns);
         context.expect_replies(now_ns);
         let sequence = session.next_sequence;
         session.next_sequence += 1;
-        self.outcomes.send(context, now_ns, session, sequence, payload);
+        self.outcomes.send(context, origin_ns, session, sequence, payload);
         Ok(sequence)
     }
 

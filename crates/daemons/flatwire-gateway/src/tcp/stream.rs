@@ -209,7 +209,9 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             Ok(None) => return Ok(None),
             Ok(Some(read_bytes)) => {
                 ensure!(
-                    read_bytes == 0 || had_backlog || !self.adapter.sink.has_stalled(self.connection.get_state()?.data_age),
+                    read_bytes == 0
+                        || had_backlog
+                        || !self.adapter.sink.has_stalled(self.connection.get_state()?.data_age),
                     "data arrived during a stall of this gateway that outlasted the bound"
                 );
                 self.has_backlog = read_bytes == buffer.len();
