@@ -1,5 +1,6 @@
 """Expected failures for the gateway's rows of the README's known issues."""
 
+import contextlib
 import itertools
 import signal
 import socket
@@ -12,7 +13,7 @@ from device_host import DeviceHost
 from test_lan_faults import format_udp
 from test_pairs import isolate_standby
 
-from testbed import FLATWIRE, PORTS, Cluster, format_table, wait_until
+from testbed import FLATWIRE, PORTS, Cluster, Gateway, format_table, wait_until
 
 
 class KnownIssueError(Exception):
@@ -70,14 +71,13 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
         listen=f"127.0.0.1:{next(PORTS)}",
     )
     table += "flow = {{ deadline_ms = 1000, max_message_bytes = {} }}"
-    options = ["--burst-messages", "1", "--peak-messages-per-second", "100"]
+    options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
     names = (f"filler-{index}" for index in range(200))
-    west = start_gateway("west", table.format(100))
-    west.wait_until_protected()
     # A host stall can put the stop before the probe or after the switch.
-    for max_message_bytes in range(101, 106):
-        west.close()
-        west = start_gateway("west", table.format(max_message_bytes))
+    for _ in range(5):
+        with contextlib.closing(Gateway(cluster, "west", table.format(10))) as west:
+            west.wait_until_protected()
+        west = start_gateway("west", table.format(1_200))
         west.wait_until_protected()
         time.sleep(1.2)
         west.process.send_signal(signal.SIGSTOP)
@@ -93,5 +93,6 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
             if SERVICE not in [flow["name"] for flow in cluster.list_flows("west")]:
                 raise KnownIssueError("the old flow closed, and the new one is refused")
         finally:
-            for name in fillers:
+            west.close()
+            for name in [*fillers, SERVICE]:
                 cluster.close_flow("west", name)

@@ -172,7 +172,10 @@ def start_relay_proxies(cluster: Cluster) -> tuple[list[RelayProxy], Cluster]:
 def test_resigned_gateway_does_not_return_before_a_relay_answers(
     cluster: Cluster,
 ) -> None:
-    (proxies, proxied_cluster), [interface] = start_relay_proxies(cluster), create_lan(1)
+    (proxies, proxied_cluster), [interface] = (
+        start_relay_proxies(cluster),
+        create_lan(1),
+    )
     tables = HeartbeatProxy().tables[0] + format_goose(interface, ["east"], WEST_GROUP)
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.close_flow, "west", SERVICE)
