@@ -188,6 +188,8 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it_after_a_close(
 ) -> None:
     link = GooseLink(start_gateway, "")
     link.west.close()
+    # The previous test's flows must release their capacity before the links are filled.
+    time.sleep(1)
     options = [
         "--max-message-bytes",
         "512",
@@ -261,7 +263,7 @@ def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
     # The probe's capacity stays booked for 4.5 s.
     time.sleep(0.5)
     cluster.crash_relay()
-    wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable)"))
+    wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable|protected)") > 1)
     assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
 
 

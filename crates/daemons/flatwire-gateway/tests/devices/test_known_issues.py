@@ -75,7 +75,7 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
     names = (f"filler-{index}" for index in range(200))
     # A host stall can put the stop before the probe or after the switch.
     for _ in range(5):
-        with contextlib.closing(Gateway(cluster, "west", table.format(10))) as west:
+        with contextlib.closing(Gateway(cluster, "west", table.format(100))) as west:
             west.wait_until_protected()
         west = start_gateway("west", table.format(1_200))
         west.wait_until_protected()
