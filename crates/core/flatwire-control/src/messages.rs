@@ -315,6 +315,8 @@ pub enum RelayRequest {
         /// Increases with each dropped flow. The relay ignores a value that it has already seen.
         sequence: u64,
     },
+    /// Answered with [`RelayReply::AppliedVersion`].
+    AppliedVersion,
     /// Describes to a starting egress the circuits that a version has replaced, and on which the
     /// requesting relay still sends. Answered with [`RelayReply::AcceptedCircuits`].
     ReplacedCircuits(Vec<Arc<Grant>>),
@@ -341,6 +343,8 @@ pub enum RelayReply {
     ReroutedGrants(EarlierFlows),
     /// Whether a leader may have enabled the flow's ingress on this relay, in this boot or an earlier one.
     MayBeGranted(bool),
+    /// The latest ledger state from which the relay has applied instructions.
+    AppliedVersion(LedgerVersion),
     /// The flows of a [`RelayRequest::ReplacedCircuits`] that the relay's boot `boot_id` delivers.
     AcceptedCircuits { boot_id: u64, flows: Vec<FlowId> },
     /// One entry for each client of a [`RelayRequest::QueryClients`].

@@ -25,8 +25,8 @@ use crate::epoch::FirstFlow;
 use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
-    ElectionDelay, Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine,
-    compute_heartbeat_interval_ms, list_members, wait_for_changed_round_trip,
+    ElectionDelay, Failover, LogStore, PeerServer, Raft, RollbackCheck, Runtime, SharedReplica,
+    StateMachine, compute_heartbeat_interval_ms, list_members, wait_for_changed_round_trip,
     wait_for_read_barrier, wait_for_slower_network,
 };
 use crate::rpc::{RpcClient, RpcDriver};
@@ -210,9 +210,10 @@ pub fn start_planner(
     let (reachability, election_delay) =
         (failover.reachability.clone(), failover.election_delay.clone());
     let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
+    let rollback_check = RollbackCheck::new(rpc.clone(), replica.clone(), lost_planners.clone());
     tasks.spawn(Runtime::scope(rng.random(), async move {
         tokio::join!(
-            serve_peers(failover.clone(), peer_requests),
+            serve_peers(failover.clone(), rollback_check, peer_requests),
             failover.clone().run(hint_receiver),
             failover.hand_over_when_isolated()
         );
@@ -281,8 +282,12 @@ fn connect_transport(
     transport
 }
 
-async fn serve_peers(failover: Failover, mut requests: mpsc::Receiver<(ReplyHandle, Vec<u8>)>) {
-    let (server, rpc) = (&PeerServer::new(failover.clone()), &failover.rpc);
+async fn serve_peers(
+    failover: Failover,
+    rollback_check: RollbackCheck,
+    mut requests: mpsc::Receiver<(ReplyHandle, Vec<u8>)>,
+) {
+    let (server, rpc) = (&PeerServer::new(failover.clone(), rollback_check), &failover.rpc);
     stream::poll_fn(|context| requests.poll_recv(context))
         .for_each_concurrent(MAX_CONCURRENT_PEER_REQUEST_COUNT, |(handle, body)| async move {
             rpc.send_reply(handle, server.serve_request(&body).await);

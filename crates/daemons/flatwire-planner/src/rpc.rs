@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::boot::Watermark;
 use crate::clock::Clock;
+use crate::raft::LastContact;
 use crate::raft::transfer_timeout::TransferTimeouts;
 
 /// Most inputs of one kind that are handled before datagrams are sent.
@@ -41,6 +42,7 @@ pub(crate) struct RpcClient {
     pub transfer_timeouts: TransferTimeouts,
     /// When a follower last acknowledged a chunk of a snapshot.
     pub last_chunk_time: Arc<Mutex<Option<Instant>>>,
+    pub last_contact: LastContact,
     pub watermark: Watermark,
 }
 
@@ -110,6 +112,7 @@ impl RpcDriver {
             actions: sender,
             transfer_timeouts: transfer_timeouts.clone(),
             last_chunk_time: Arc::default(),
+            last_contact: LastContact::new(),
             watermark: Watermark::default(),
         };
         let watermark = client.watermark.clone();

@@ -27,8 +27,8 @@ use self::replaced_circuits::CircuitOffers;
 use self::requests::{OutstandingRequest, Registration};
 use crate::identifiers::IdentifierDigest;
 use crate::messages::{
-    EPOCH_SHIFT, EarlierFlows, Instruction, InstructionBatch, OperationResult, OperationToken,
-    PlannerNotification, RelayPosition, RelayReply, encode,
+    EPOCH_SHIFT, EarlierFlows, Instruction, InstructionBatch, LedgerVersion, OperationResult,
+    OperationToken, PlannerNotification, RelayPosition, RelayReply, encode,
 };
 use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
 
@@ -139,6 +139,10 @@ impl Agent {
             Some(Instruction::Install { is_ingress_enabled: true, .. })
         );
         RelayReply::MayBeGranted(is_enabled || !self.is_registered())
+    }
+
+    pub(crate) fn get_applied_version(&self) -> LedgerVersion {
+        self.fence.applied_version
     }
 
     pub(crate) fn is_registered(&self) -> bool {

@@ -343,6 +343,10 @@ impl RelayControl {
                 let reply = self.agent.check_grant(planner, term, flow);
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
+            (Some(RelayRequest::AppliedVersion), NodeId::Planner(_)) => {
+                let reply = RelayReply::AppliedVersion(self.agent.get_applied_version());
+                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
+            }
             (Some(RelayRequest::RereadFlows { sequence }), NodeId::Planner(_)) => {
                 self.agent.reread_flows(sequence);
                 self.agent.transport.send_reply(now_ns, handle, encode(&RelayReply::Applied));

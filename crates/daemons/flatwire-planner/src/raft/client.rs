@@ -38,7 +38,11 @@ pub(crate) enum PeerRequest {
         is_pipelined: bool,
     },
     /// [`VoteResponse`].
-    Vote(VoteRequest<Types>),
+    Vote {
+        request: VoteRequest<Types>,
+        /// The time since the candidate last led or followed.
+        silence_ms: u64,
+    },
     /// [`VoteResponse`].
     PreVote(VoteRequest<Types>),
     /// An `Option` of [`SnapshotResponse`], present after the last chunk.
@@ -53,6 +57,8 @@ pub(crate) enum PeerRequest {
     CountReachableRelays,
     /// `()`, once the planner campaigns. The leader of the vote sends it with the end of its log.
     TakeOver(Vote, Option<LogId>),
+    /// The [`LedgerVersion`](flatwire_control::messages::LedgerVersion) that a rollback check compares.
+    Position,
 }
 
 /// The serializable form of an [`AppendResult`].
@@ -124,10 +130,10 @@ impl PeerClient {
     ) -> Result<T, PeerError> {
         let base_timeout = match request {
             PeerRequest::Append { is_pipelined: true, .. } => BASE_TIMEOUT * PIPELINE_DEPTH,
-            PeerRequest::Vote(_) => VOTE_TIMEOUT,
+            PeerRequest::Vote { .. } => VOTE_TIMEOUT,
             _ => BASE_TIMEOUT,
         };
-        let is_election = matches!(request, PeerRequest::Vote(_) | PeerRequest::PreVote(_));
+        let is_election = matches!(request, PeerRequest::Vote { .. } | PeerRequest::PreVote(_));
         let priority = if is_election { ControlPriority::Consensus } else { self.priority };
         let body = encode(&request);
         let (node, byte_count) = (NodeId::Planner(self.peer), body.len());
@@ -144,10 +150,12 @@ impl PeerClient {
         request: AppendEntriesRequest<Types>,
         is_pipelined: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self
-            .call_peer::<AppendReply>(PeerRequest::Append { request, is_pipelined })
-            .await?
-            .into_result())
+        let reply: AppendReply =
+            self.call_peer(PeerRequest::Append { request, is_pipelined }).await?;
+        if !matches!(reply, AppendReply::HigherVote(_)) {
+            self.rpc.last_contact.record_contact();
+        }
+        Ok(reply.into_result())
     }
 
     async fn send_snapshot(
@@ -221,7 +229,8 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call_peer(PeerRequest::Vote(request)).await?)
+        let silence_ms = self.rpc.last_contact.get_silence_ms();
+        Ok(self.call_peer(PeerRequest::Vote { request, silence_ms }).await?)
     }
 
     async fn pre_vote(

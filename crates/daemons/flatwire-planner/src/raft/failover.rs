@@ -46,7 +46,7 @@ pub(crate) struct Failover {
     pub reachability: Arc<parking_lot::Mutex<Reachability>>,
 }
 
-fn read_vote(raft: &Raft) -> Vote {
+pub(super) fn read_vote(raft: &Raft) -> Vote {
     raft.server_metrics().borrow_watched().vote
 }
 

@@ -7,6 +7,7 @@ mod handover;
 mod log_store;
 pub(crate) mod membership;
 mod read_barrier;
+mod rollback_check;
 mod runtime;
 mod server;
 mod snapshot;
@@ -29,6 +30,7 @@ pub(crate) use failover::{Failover, HintKind};
 pub(crate) use handover::Reachability;
 pub(crate) use log_store::LogStore;
 pub(crate) use read_barrier::wait_for_read_barrier;
+pub(crate) use rollback_check::{LastContact, RollbackCheck};
 pub(crate) use server::PeerServer;
 pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};
 pub(crate) use timing::{

@@ -11,7 +11,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::client::{AppendReply, PeerRequest, SnapshotChunk};
-use super::{Failover, LeaderId, LogId, Snapshot, Types, Vote};
+use super::rollback_check::read_position;
+use super::{Failover, LeaderId, LogId, RollbackCheck, Snapshot, Types, Vote};
 use crate::boot::BootGate;
 
 const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,6 +27,7 @@ struct PartialSnapshot {
 pub(crate) struct PeerServer {
     gate: BootGate,
     failover: Failover,
+    rollback_check: RollbackCheck,
     partial_snapshot: Mutex<PartialSnapshot>,
     /// The greatest vote and last log identifier of the append requests passed to Raft.
     submitted: Mutex<Option<(LeaderId, Option<LogId>)>>,
@@ -33,10 +35,11 @@ pub(crate) struct PeerServer {
 }
 
 impl PeerServer {
-    pub(crate) fn new(failover: Failover) -> Self {
+    pub(crate) fn new(failover: Failover, rollback_check: RollbackCheck) -> Self {
         Self {
             gate: failover.gate.clone(),
             failover,
+            rollback_check,
             partial_snapshot: Mutex::default(),
             submitted: Mutex::default(),
             submission: Notify::new(),
@@ -58,20 +61,37 @@ impl PeerServer {
                 encode(&self.failover.take_over(vote, last_log_id).await)
             }
             (Some(PeerRequest::Append { request, is_pipelined }), Some(raft)) => {
+                if !self.rollback_check.check_leader(&raft, request.vote).await {
+                    return encode(&None::<AppendReply>);
+                }
                 self.gate.has_followed.store(true, Ordering::Relaxed);
                 if is_pipelined {
                     self.wait_for_predecessor(&request).await;
                 }
                 self.record_submission(&request);
-                encode(&raft.append_entries(request).await.ok().map(AppendReply::from_result))
+                let reply = raft.append_entries(request).await.ok().map(AppendReply::from_result);
+                if !matches!(reply, None | Some(AppendReply::HigherVote(_))) {
+                    self.failover.rpc.last_contact.record_contact();
+                }
+                encode(&reply)
             }
-            (Some(PeerRequest::Vote(request)), Some(raft)) if self.may_support(&request) => {
+            (Some(PeerRequest::Position), Some(raft)) => encode(&read_position(&raft).await),
+            (Some(PeerRequest::Vote { request, silence_ms }), Some(raft))
+                if self.may_support(&request) =>
+            {
+                let VoteRequest { vote, last_log_id, .. } = request;
+                if !self.rollback_check.check_candidate(&raft, vote, last_log_id, silence_ms).await
+                {
+                    return encode(&None::<VoteResponse<Types>>);
+                }
                 encode(&raft.vote(request).await.ok())
             }
             (Some(PeerRequest::PreVote(request)), Some(raft)) if self.may_support(&request) => {
                 // Raft answers only after the write of a vote that is in progress.
                 let response = raft.pre_vote(request).await.ok();
-                encode(&response.filter(|_| self.failover.election_delay.has_expired()))
+                encode(&response.filter(|_| {
+                    self.failover.election_delay.has_expired() && !self.rollback_check.is_running()
+                }))
             }
             (Some(PeerRequest::Snapshot(chunk)), Some(_)) => {
                 encode(&self.receive_chunk(chunk).await)

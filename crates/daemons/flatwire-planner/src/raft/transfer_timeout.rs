@@ -34,7 +34,7 @@ pub(crate) struct TransferTimeouts(Arc<Mutex<BTreeMap<PlannerId, PeerState>>>);
 
 impl TransferTimeouts {
     /// Notes a datagram from `peer`. The timeouts during an outage show nothing about the rate, and
-    /// its replies may be lost, so its end cancels the requests that wait longer than the least time.
+    /// its replies may be lost, so its end cancels the transfers from before it, and those with a doubled timeout.
     pub(crate) fn record_datagram(&self, peer: PlannerId) {
         let mut peers = self.0.lock();
         let state = peers.entry(peer).or_default();
@@ -62,10 +62,16 @@ impl TransferTimeouts {
         };
         let timeout = MIN_TIMEOUT_PER_BYTE * byte_count as u32 * (1 << doubling_count);
         let start = Instant::now();
+        let wait_for_outage_end = async {
+            if doubling_count == 0 {
+                tokio::time::sleep(MIN_OUTAGE_DURATION).await;
+            }
+            outage_end.notified().await
+        };
         let result = tokio::select! {
             biased;
             result = send_request(timeout) => result,
-            () = outage_end.notified(), if doubling_count > 0 => return Err(RequestError::Timeout),
+            () = wait_for_outage_end, if priority != ControlPriority::Consensus => return Err(RequestError::Timeout),
         };
         let doubling_count = match result {
             _ if priority == ControlPriority::Consensus => return result,

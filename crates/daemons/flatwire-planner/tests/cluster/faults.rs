@@ -313,25 +313,3 @@ async fn snapshot_of_a_host_with_its_memory_does_not_erase_a_grant() {
     cluster.start_planner(leader);
     cluster.assert_converged([flow]).await;
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K28")]
-async fn snapshot_of_a_running_planner_does_not_erase_a_grant() {
-    let mut cluster = start_cluster(2).await;
-    cluster.advance_time(1_000).await;
-    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
-    let snapshot = cluster.planners.remove(&followers[0]).unwrap();
-    cluster.crash_planner(followers[0]);
-    cluster.start_planner(followers[0]);
-    cluster.advance_time(1_000).await;
-    cluster.partitioned.insert(NodeId::Planner(followers[1]));
-    cluster.open_flow("a").await;
-    cluster.crash_planner(leader);
-    cluster.planners.insert(followers[0], snapshot);
-    cluster.advance_time(100).await;
-    cluster.partitioned.clear();
-    cluster.advance_time(20_000).await;
-    cluster.start_planner(leader);
-    cluster.advance_time(3_000).await;
-    assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");
-}

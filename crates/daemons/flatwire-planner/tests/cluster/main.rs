@@ -14,6 +14,7 @@ mod flows;
 mod full_links;
 mod harness;
 mod installation;
+mod memory_snapshots;
 mod network;
 mod outdated_rule;
 mod overload;
