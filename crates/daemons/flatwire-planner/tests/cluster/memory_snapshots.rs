@@ -84,3 +84,15 @@ async fn admission_resumes_after_a_partition_while_another_host_is_down() {
         cluster.assert_converged(flows).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K28")]
+async fn snapshot_does_not_erase_a_grant_whose_relays_are_down() {
+    let mut cluster = start_cluster(2).await;
+    let (_, stopped) = roll_back_grant(&mut cluster, false).await;
+    [INGRESS, EGRESS].into_iter().for_each(|relay| cluster.crash_relay(relay));
+    cluster.advance_time(20_000).await;
+    stopped.into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.advance_time(3_000).await;
+    assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");
+}
