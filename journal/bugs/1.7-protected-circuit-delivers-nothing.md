@@ -37,3 +37,8 @@ leader. Its routes are still booked then.
 **Still open: the ingress restarts.** It cannot know whether its previous boot confirmed a close, after which the routes were released, and
 the egress may have missed that close. Listing the old circuit in the version would keep its capacity until another version, and no client could close it.
 The expected failure is `replaced_circuit_delivers_after_a_restart_of_its_ingress_without_a_planner`.
+
+No rule at the restarted ingress can be both safe and live. Take two runs, which both end with the planners stopped and the ingress restarted from the same disk.
+In the first, the flow is open. In the second, the ingress confirmed its close while the other home and the egress were cut off, and the capacity went to another flow.
+Transit relays hold no flows, so every relay that knows the circuit gives the same answers in both. A record of the close on the ingress's disk would separate them,
+but an old disk would then overload a link. The state `down` is true, and the same holds for every online flow.

@@ -26,3 +26,8 @@ An ingress now holds such a flow's records until they are at most 500 ms ahead.
 - If the bucket refills more slowly, a second burst would exceed the booking and delay other flows. Starting with an empty bucket would instead reject
   messages within the contract of a flow that reports `protected`.
 - A new sender's first message could overtake its predecessor's last one, which is deliverable for a whole bound.
+
+Two runs show that no rule at the ingress helps. In one, the sender was idle before the crash and sends a burst 1 s after the restart. In the other, a faulty sender has also sent one just before the crash, and its
+records still wait in transit. The ingress and the egress see the same in both. The first burst is within its contract; the second would delay other flows.
+
+**Rejected.** Booking one more burst covers one restart but not the next. Booking one for every possible restart would multiply the demand of a flow with one message in 10 s by about 20.

@@ -12,3 +12,6 @@
 - **Fix.** That answer also waits, until 400 ms after the session's start. The ingress reports the state.
 - **Tests.** `legacy_receiver_that_starts_in_a_partition_gets_its_first_trips` and the next one.
 - **Cost.** While a home is down, a receiver of 0.5.0 or without a library starts up to 400 ms later.
+
+**Still open.** Both routes could serve such a receiver only if each message named its session, since a home may have admitted another after its advertisement. The header has no room for that.
+Binding the session into the tag would need trial decryptions, for programs of earlier releases only. It was not built: the state is true, and `confirms_subscription` gives both routes.

@@ -526,7 +526,7 @@ fn open_completes_only_after_the_fence_and_the_last_trip_at_a_home_that_falls_si
         let mut harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
         // Without a wall clock, the predecessor may have the higher rank.
         harness.has_wall_clock = seed % 2 == 0;
-        (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (Some(150), Some(150));
+        (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (Some(1), Some(150));
         harness.conditions[0][2].delay_ms = 30;
         harness.disconnect(SENDER, 1);
         let successor = harness.start_client(harness.grant.spec.source, false);

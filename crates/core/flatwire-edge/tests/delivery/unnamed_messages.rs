@@ -115,6 +115,27 @@ fn restarted_home_keeps_the_restriction_that_its_previous_boot_granted() {
 }
 
 #[test]
+fn lease_covers_no_trip_that_the_grantor_had_already_sent() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.has_unranked_senders = true;
+    let sender = harness.start_sender();
+    (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (None, None);
+    harness.isolate_relay(3);
+    harness.disconnect(RECEIVER, 0);
+    let successor = start_receiver_at(&mut harness, 0);
+    harness.run_ms(1_500);
+    (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (Some(1), Some(1));
+    for _ in 0..20 {
+        harness.send(sender, "trip").unwrap();
+        harness.delay_requests(0, 25);
+        harness.run_ms(25);
+    }
+    harness.run_until_outcomes();
+    check_results(&harness, sender, "stall");
+    assert!([RECEIVER, successor].iter().all(|&index| !harness.get_payloads(index).is_empty()));
+}
+
+#[test]
 fn flow_is_degraded_until_the_restriction_of_a_silent_holder_ends() {
     let (mut harness, sender) = start_with_unnamed_messages(0, false);
     harness.isolate_relay(3);
