@@ -340,6 +340,20 @@ fn pause_of_the_sender_shifts_its_token_bucket() {
 }
 
 #[test]
+fn only_a_planner_outage_before_a_message_exercises_p4() {
+    for (time_ms, fault, expected) in [
+        (0, "crash_planner x", true),
+        (60_000, "crash_planner x", false),
+        (0, "copy_planner_disk x", false),
+        (0, "heal_planner x", false),
+    ] {
+        let mut run = Run::new();
+        run.add_event(time_ms, Event::Fault, fault);
+        assert_eq!(run.audit_history().has_planner_fault, expected, "{fault} at {time_ms} ms");
+    }
+}
+
+#[test]
 fn planner_faults_are_detected() {
     assert_violations(&[DuplicatedFlow], |run| run.admissions.push(run.admissions[0].clone()));
     assert_violations(&[DroppedFlow], |run| run.add_event(9_000, Event::Down, ""));

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use flatwire_inventory::normalize_group_name;
 use flatwire_inventory::{MAX_LATENCY_MS, resolve_relay};
 use flatwire_model::{DirectedLinkId, EndpointId, Network, PlannerId, RelayId, SiteId};
 
@@ -160,7 +161,7 @@ fn parse_action(network: &Network, row: &Row<'_>) -> Result<FaultAction, FileErr
     let get_group = || {
         let mut groups = network.links.iter().flat_map(|link| &link.shared_risk_groups);
         row.resolve_name("shared-risk group", target, |name| {
-            groups.find(|group| *group == name).cloned()
+            groups.find(|group| normalize_group_name(group) == normalize_group_name(name)).cloned()
         })
     };
     let get_value = |range| row.get_number("value", range);

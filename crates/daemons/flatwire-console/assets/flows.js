@@ -33,24 +33,35 @@ export async function renderFlows({ overview }, parameters) {
   return { content };
 }
 
-/** The identifier of the flow last shown. It saves a search, but changes when the flow is reopened. */
-let lastFlow = null;
+/** The identifiers last shown. They save a search, but change when the flow is reopened. */
+let lastFlows = [];
 
-async function fetchFlow({ source, name }) {
+/** Returns the flows of one source and name: several while a sender still uses a replaced circuit. */
+async function fetchFlows({ source, name }) {
   const isRequested = (flow) => flow?.name === name && (!source || flow.source === source);
-  if (isRequested(lastFlow)) {
-    const flow = await fetchJson(`flows/${lastFlow.flow}`, QUERY_TIMEOUT_MS).catch(() => null);
-    if (isRequested(flow)) return flow;
+  const fetchDetails = () => Promise.all(lastFlows.map(({ flow }) => fetchJson(`flows/${flow}`, QUERY_TIMEOUT_MS)));
+  if (isRequested(lastFlows[0])) {
+    const flows = await fetchDetails().catch(() => null);
+    if (flows?.every(isRequested)) return flows;
   }
   const { rows } = await fetchJson(`flows?${formatQuery({ source, name })}`, QUERY_TIMEOUT_MS);
-  if (rows.length > 1) throw new Error(`several endpoints have a flow "${name}"; add source to the address`);
+  if (rows.some((row) => row.source !== rows[0].source)) {
+    throw new Error(`several endpoints have a flow "${name}"; add source to the address`);
+  }
   if (!rows.length) throw new Error(`no flow "${name}"${source ? ` from "${source}"` : ""} is open`);
-  [lastFlow] = rows;
-  return fetchJson(`flows/${lastFlow.flow}`, QUERY_TIMEOUT_MS);
+  lastFlows = rows;
+  return fetchDetails();
 }
 
-export async function renderFlow({ topology, overview }, parameters) {
-  const flow = await fetchFlow(parameters);
+export async function renderFlow(state, parameters) {
+  const views = (await fetchFlows(parameters)).map((flow) => renderDetails(state, flow));
+  const note = views.length > 1
+    && createNote(`${views.length} specifications are open until the sender attaches to the newest.`);
+  const links = views.flatMap((view) => view.selection.links);
+  return { content: [note, ...views.flatMap((view) => view.content)], selection: { links } };
+}
+
+function renderDetails({ topology, overview }, flow) {
   const { spec, routes } = flow;
   const content = [
     createTitle(flow.name, flow.state),

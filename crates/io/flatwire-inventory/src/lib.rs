@@ -16,4 +16,8 @@ pub use flatwire_text::FileError;
 pub use inventory::{Inventory, MAX_LATENCY_MS, add_planners, resolve_relay, write_inventory};
 pub use plan::{PlanArguments, read_previous_plan, resolve_protection, write_plan};
 pub use schedule_file::read_schedule_file;
-pub use workload::{Flow, MAX_SCENARIO_MESSAGE_BYTES, create_forecast, read_flows, write_flows};
+pub use shared_risk::normalize_group_name;
+pub use workload::{
+    Flow, MAX_SCENARIO_MESSAGE_BYTES, create_forecast, read_deployment_flows, read_flows,
+    write_flows,
+};

@@ -3,6 +3,8 @@
 
 use std::collections::HashMap;
 
+use flatwire_model::Network;
+
 use crate::FileError;
 use crate::table::Row;
 
@@ -13,13 +15,14 @@ const SIMILAR_WORDS: [&str; 7] = ["shared", "risk", "group", "srg", "srlg", "con
 /// The groups of the rows read so far. The keys are in lower case, with single spaces.
 #[derive(Default)]
 pub(crate) struct GroupNames {
-    first_spellings: HashMap<String, String>,
+    /// The least spelling of each group, which does not depend on the row order.
+    spellings: HashMap<String, String>,
     /// For each word of a name that has several, that name.
     names_by_word: HashMap<String, String>,
 }
 
 impl GroupNames {
-    /// Returns the groups of `row`, each in its first spelling. A comma within one name yields two
+    /// Returns the groups of `row`, as they are written. A comma within one name yields two
     /// groups, which can only overstate the shared risk.
     pub(crate) fn read_field(&mut self, row: &Row<'_>) -> Result<Vec<String>, FileError> {
         check_header(&row.to_header())?;
@@ -30,7 +33,17 @@ impl GroupNames {
 
     /// Refuses a name that may be a list with another separator, such as `duct-1 / duct-2` beside `duct-1`.
     fn insert_name(&mut self, name: &str) -> Result<String, String> {
-        let key = Vec::from_iter(name.split_whitespace()).join(" ").to_lowercase();
+        let key = normalize_group_name(name);
+        // A typographic dash or an invisible character would split one group in two.
+        let is_valid = |character: char| {
+            character.is_alphanumeric() || character.is_ascii_punctuation() || character == ' '
+        };
+        if let Some(character) = key.chars().find(|&character| !is_valid(character)) {
+            return Err(format!(
+                "{COLUMN} {name:?} contains U+{:04X}; use only letters, digits, spaces and ASCII punctuation",
+                u32::from(character)
+            ));
+        }
         let describe_ambiguity = |list: &str, group: &str| {
             format!(
                 "{COLUMN} {list:?} contains the group {group:?}; separate groups with ';', or rename one"
@@ -42,25 +55,47 @@ impl GroupNames {
         let words =
             key.split(['/', '+', '&']).chain(key.split([' ', '/', '+', '&'])).map(str::trim);
         for word in words.filter(|word| *word != key) {
-            if let Some(group) = self.first_spellings.get(word) {
+            if let Some(group) = self.spellings.get(word) {
                 return Err(describe_ambiguity(name, group));
             }
             self.names_by_word.insert(word.to_owned(), name.to_owned());
         }
-        Ok(self.first_spellings.entry(key).or_insert_with(|| name.to_owned()).clone())
+        let spelling = self.spellings.entry(key).or_insert_with(|| name.to_owned());
+        *spelling = name.min(spelling).to_owned();
+        Ok(name.to_owned())
+    }
+
+    /// Gives each group of `network`, whose links have all been read, one spelling.
+    pub(crate) fn unify_spellings(&self, network: &mut Network) {
+        for name in network.links.iter_mut().flat_map(|link| &mut link.shared_risk_groups) {
+            name.clone_from(&self.spellings[&normalize_group_name(name)]);
+        }
     }
 }
 
-/// The column is optional, and other columns are ignored, so a misnamed one would hide every group.
+/// Returns `name` in the form in which shared-risk groups are compared.
+pub fn normalize_group_name(name: &str) -> String {
+    Vec::from_iter(name.split_whitespace()).join(" ").to_lowercase()
+}
+
+/// The column is optional, and other columns are ignored, so a misnamed or second one would hide groups.
 fn check_header(header: &Row<'_>) -> Result<(), FileError> {
     let columns = header.get_columns();
     let is_similar = |column: &&String| {
         column.split('_').any(|word| SIMILAR_WORDS.iter().any(|similar| word.starts_with(similar)))
     };
+    let is_second_column = |column: &&String| {
+        *column != COLUMN
+            && ["shared_risk", "risk_group", "srg", "srlg"].iter().any(|part| column.contains(part))
+    };
     match columns.iter().find(is_similar) {
         Some(column) if !columns.iter().any(|column| column == COLUMN) => {
             Err(header.create_similar_column_error(COLUMN, column))
         }
-        _ => Ok(()),
+        _ => columns.iter().find(is_second_column).map_or(Ok(()), |column| {
+            Err(header.create_error(format!(
+                "column {column} is not read; list all groups in {COLUMN}, separated by ';', or rename it"
+            )))
+        }),
     }
 }

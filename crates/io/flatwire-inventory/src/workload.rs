@@ -59,10 +59,23 @@ pub fn create_forecast(flows: &[Flow]) -> Vec<ForecastFlow> {
 
 /// Reads `flows.csv` in `directory`, which holds a scenario or an inventory.
 pub fn read_flows(directory: &Path, network: &Network) -> Result<Vec<Flow>, FileError> {
+    read_flow_table(directory, network, false)
+}
+
+/// Like [`read_flows`], but refuses a row whose meaning depends on whether `directory` has a `messages.csv`.
+pub fn read_deployment_flows(directory: &Path, network: &Network) -> Result<Vec<Flow>, FileError> {
+    read_flow_table(directory, network, true)
+}
+
+fn read_flow_table(
+    directory: &Path,
+    network: &Network,
+    is_deployment: bool,
+) -> Result<Vec<Flow>, FileError> {
     let is_scenario = directory.join("messages.csv").exists();
     let mut names = HashSet::new();
     read_table(&directory.join("flows.csv"), &Flow::REQUIRED_COLUMNS, |row| {
-        let flow = parse_flow(network, row, is_scenario)?;
+        let flow = parse_flow(network, row, is_scenario, is_deployment)?;
         // Messages refer to a flow by its name alone.
         if !names.insert(((!is_scenario).then_some(flow.spec.source), flow.name.clone())) {
             return Err(row.create_error(format!("flow name {:?} is already defined", flow.name)));
@@ -71,7 +84,12 @@ pub fn read_flows(directory: &Path, network: &Network) -> Result<Vec<Flow>, File
     })
 }
 
-fn parse_flow(network: &Network, row: &Row<'_>, is_scenario: bool) -> Result<Flow, FileError> {
+fn parse_flow(
+    network: &Network,
+    row: &Row<'_>,
+    is_scenario: bool,
+    is_deployment: bool,
+) -> Result<Flow, FileError> {
     let name = row.get_text("name")?;
     flatwire_model::validate_name("flow", name).map_err(|error| row.create_error(error))?;
     let resolve_endpoint =
@@ -84,7 +102,10 @@ fn parse_flow(network: &Network, row: &Row<'_>, is_scenario: bool) -> Result<Flo
     let protection = row.get_optional_text("protection").map(parse_protection).transpose()?;
     let label = row.get_text("class")?;
     // A scenario may label its flows freely.
-    let class = normalize_keyword(label).parse().ok().or(is_scenario.then_some(FlowClass::Other));
+    let class = normalize_keyword(label)
+        .parse()
+        .ok()
+        .or((is_scenario && !is_deployment).then_some(FlowClass::Other));
     let class = class.ok_or_else(|| {
         row.create_error(format!("class {label:?} is not trip, alarm, control, telemetry or other"))
     })?;
@@ -108,7 +129,12 @@ fn parse_flow(network: &Network, row: &Row<'_>, is_scenario: bool) -> Result<Flo
     let open_time_s = row.get_optional_number("open_time_s", 0.0..=MAX_TIME_S)?.unwrap_or(0.0);
     let close_time_s = row.get_optional_number("close_time_s", open_time_s..=f64::INFINITY)?;
     let is_permanent = open_time_s == 0.0 && close_time_s.is_none();
-    let is_standing = row.get_optional_boolean("standing")?.unwrap_or(is_scenario && is_permanent);
+    let is_standing_by_default = is_scenario && is_permanent;
+    let is_standing = row.get_optional_boolean("standing")?;
+    if is_standing.is_none() && is_standing_by_default && is_deployment {
+        return Err(row.create_error("standing is empty, which means true beside a messages.csv and false without one; state true or false"));
+    }
+    let is_standing = is_standing.unwrap_or(is_standing_by_default);
     if is_standing && close_time_s.is_some() {
         return Err(row.create_error("a standing flow cannot have a close_time_s"));
     }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::Context;
 use flatwire_inventory::table::{Row, read_table};
-use flatwire_inventory::{FileError, Flow, Inventory, read_flows};
+use flatwire_inventory::{FileError, Flow, Inventory, read_deployment_flows};
 use flatwire_model::{AdminState, Network, Planner};
 
 use crate::access::{UnixUser, read_rules, read_users};
@@ -41,7 +41,7 @@ impl DeploymentInventory {
         let unix_users = read_users(&directory.join("users.csv"), &mut network)?;
         let is_scheduled = read_schedules(&directory.join("schedule.csv"), &mut network)?;
         let has_forecast = directory.join("flows.csv").exists();
-        let flows = has_forecast.then(|| read_flows(directory, &network)).transpose()?;
+        let flows = has_forecast.then(|| read_deployment_flows(directory, &network)).transpose()?;
         Ok(Self { network, planners, relay_settings, interfaces, is_scheduled, unix_users, flows })
     }
 

@@ -77,6 +77,8 @@ pub(super) struct FaultTimeline {
     /// The times of relay crashes, site crashes and cuts, in order.
     pub crash_times_ns: Vec<u64>,
     pub first_planner_fault_ns: Option<u64>,
+    /// The first fault that harms a planner, unlike a recovery or a copy of its disk.
+    pub first_planner_outage_ns: Option<u64>,
     /// The planners that are known to be crashed (`true`) or partitioned (`false`).
     failed_planners: BTreeSet<(usize, bool)>,
 }
@@ -259,6 +261,11 @@ impl FaultTimeline {
             let is_selected = fault.target == "all" || fault.target == *name;
             if is_selected || fault.target == "leader" {
                 self.first_planner_fault_ns.get_or_insert(fault.time_ns);
+                if is_failure
+                    || matches!(action, "pause_planner_ms" | "wipe_planner" | "revert_planner_disk")
+                {
+                    self.first_planner_outage_ns.get_or_insert(fault.time_ns);
+                }
                 if !is_failure {
                     self.failed_planners.remove(&(index, is_crash));
                 } else if is_selected {

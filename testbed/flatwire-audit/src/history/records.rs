@@ -260,13 +260,16 @@ impl<'a> HistoryAuditor<'a> {
             audit.check_flow(&mut violations, &mut statistics);
             audit.check_messages(&mut violations, &mut statistics);
         }
+        let mut offers = self.messages.iter().filter_map(|record| record.offer);
         HistoryReport {
             row_count: self.row_count,
             replay_start_ns,
             violations,
             rejection_counts: self.rejection_counts,
             relay_outages: timeline.list_relay_outages(self.scenario),
-            has_planner_fault: timeline.first_planner_fault_ns.is_some(),
+            has_planner_fault: timeline
+                .first_planner_outage_ns
+                .is_some_and(|outage_ns| offers.any(|offer| offer.time_ns >= outage_ns)),
             ..statistics.into_report()
         }
     }

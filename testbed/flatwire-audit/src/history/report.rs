@@ -146,7 +146,7 @@ pub struct HistoryReport {
     pub slowest_trips: Vec<TripSample>,
     /// The crashes and pauses of relays.
     pub relay_outages: Vec<RelayOutage>,
-    /// Whether a fault was applied to a planner.
+    /// Whether a message was offered after a fault had harmed a planner.
     pub has_planner_fault: bool,
 }
 

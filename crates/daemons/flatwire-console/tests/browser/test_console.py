@@ -167,6 +167,24 @@ def check_unanswered_flow_query(page: Page) -> None:
     expect(page.locator("#panel h2 .badge")).to_have_count(1)
 
 
+def check_replaced_circuit(page: Page) -> None:
+    """The panel shows both flows if a search finds two of one source and name."""
+
+    def duplicate_rows(route):
+        listing = route.fetch().json()
+        route.fulfill(json={**listing, "rows": listing["rows"] * 2})
+
+    def is_search(url):
+        return "/api/flows?" in url
+
+    page.route(is_search, duplicate_rows)
+    page.reload()
+    expect(page.locator("#panel h2 .badge")).to_have_count(2)
+    page.unroute(is_search)
+    page.reload()
+    expect(page.locator("#panel h2 .badge")).to_have_count(1)
+
+
 def check_console_stop(page: Page, console: subprocess.Popen[str]) -> None:
     expect(page.locator(HEALTHY_ELEMENTS)).not_to_have_count(0)
     console.terminate()
@@ -216,6 +234,7 @@ def test_real_cluster_through_crashes(
     with open_page(url) as page:
         check_healthy_cluster(page, prometheus)
         check_unanswered_flow_query(page)
+        check_replaced_circuit(page)
         receiver.terminate()
         receiver.wait()
         check_failed_trip(page, cluster)

@@ -47,7 +47,11 @@ pub(crate) fn check_pacing(links: &[CaptureReport]) -> [Finding; 2] {
     let cell_count: u64 = totals.clone().map(|total| total.cell_count).sum();
     let late_count: u64 = totals.clone().map(|total| total.off_schedule_count).sum();
     let p99_error_ns = totals.clone().map(|total| total.schedule_error.p99_ns).max().unwrap_or(0);
-    let max_error_ns = totals.clone().map(|total| total.schedule_error.max_ns).max().unwrap_or(0);
+    // A stall that lasts to the end of the run has no late cell, and shows only as a silence.
+    let stalls_ns =
+        links.iter().map(|link| link.max_silence_ns.saturating_sub(link.schedule.period_ns));
+    let errors_ns = totals.clone().map(|total| total.schedule_error.max_ns);
+    let max_error_ns = errors_ns.chain(stalls_ns).max().unwrap_or(0);
     let has_rate = links.iter().all(|link| link.has_only_cells() && link.has_constant_rate());
     [
         Finding {
@@ -135,7 +139,23 @@ pub(crate) fn check_host(pacer: PacerStatus) -> anyhow::Result<Vec<Finding>> {
 
 #[cfg(test)]
 mod tests {
+    use flatwire_audit::capture::{Capture, Schedule, Window, audit_capture};
+
     use super::*;
+
+    #[test]
+    fn stall_without_a_late_cell_fails_the_jitter_check() {
+        let schedule = Schedule {
+            cell_bytes: 512,
+            period_ns: 1_000_000,
+            cells_per_slot: 1,
+            serialization_ns: 0,
+            sender_address: None,
+        };
+        let window = Window { start_ns: 0, end_ns: 360_000_000, is_storm: false };
+        let [_, jitter] = check_pacing(&[audit_capture(&Capture::default(), &schedule, &[window])]);
+        assert_eq!(jitter.severity, Severity::Failure, "{}", jitter.detail);
+    }
 
     #[test]
     fn long_or_frequent_stalls_fail_and_rare_short_ones_warn() {

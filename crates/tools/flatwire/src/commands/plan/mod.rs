@@ -48,6 +48,13 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Plan(arguments) = command;
     let mut network = Inventory::read(&arguments.scenario)?.network;
     let mut flows = read_flows(&arguments.scenario, &network)?;
+    for table in ["schedule.csv", "policy.csv"] {
+        if arguments.scenario.join(table).exists() {
+            eprintln!(
+                "note: the plan is for new schedules and any policy; `configure` also applies the inventory's {table}"
+            );
+        }
+    }
     resolve_protection(&network, &mut flows);
     let forecast = create_forecast(&flows);
 

@@ -1,0 +1,65 @@
+//! Inventories whose meaning must not depend on spelling, row order or other files.
+
+use flatwire_inventory::{Flow, Inventory, read_deployment_flows, read_flows};
+use tempfile::TempDir;
+
+/// Writes two links, which end in `fields` under `columns`.
+fn write_inventory(columns: &str, fields: [&str; 2]) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] = fields;
+    let links =
+        format!("a,b,latency_ms,capacity_bps,{columns}\na,b,1,1e8,{first}\na,c,1,1e8,{second}\n");
+    for (name, text) in [
+        ("sites.csv", "name,kind\nwest,control_center\n"),
+        ("relays.csv", "name,site\na,west\nb,west\nc,west\n"),
+        ("links.csv", &links),
+        ("endpoints.csv", "name,home_relays\nx,a\ny,b\n"),
+    ] {
+        std::fs::write(directory.path().join(name), text).unwrap();
+    }
+    directory
+}
+
+#[test]
+fn no_shared_risk_is_lost_in_a_second_column_or_a_pasted_character() {
+    for (columns, field, expected) in [
+        (
+            "shared_risk_group,Shared risk group 2",
+            "bridge,duct-7",
+            "line 1: column shared_risk_group_2",
+        ),
+        ("shared_risk_group", "duct\u{2013}7", "contains U+2013"),
+        ("shared_risk_group", "duct-7\u{200b}", "contains U+200B"),
+    ] {
+        let directory = write_inventory(columns, ["duct-7", field]);
+        let error = Inventory::read(directory.path()).map(drop).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn spelling_of_a_group_does_not_depend_on_the_row_order() {
+    for fields in [["brücke 7", "Brücke 7"], ["Brücke 7", "brücke 7"]] {
+        let inventory = Inventory::read(write_inventory("shared_risk_group", fields).path());
+        for link in inventory.unwrap().network.links {
+            assert_eq!(link.shared_risk_groups, ["Brücke 7"]);
+        }
+    }
+}
+
+#[test]
+fn deployment_refuses_a_flow_whose_meaning_depends_on_messages_csv() {
+    let directory = write_inventory("shared_risk_group", ["", ""]);
+    let directory = directory.path();
+    let network = Inventory::read(directory).unwrap().network;
+    std::fs::write(directory.join("messages.csv"), "time_s,flow,bytes\n").unwrap();
+    for (class, standing, expected) in
+        [("trip", "", false), ("tripp", "true", false), ("trip", "false", true)]
+    {
+        let header = Flow::REQUIRED_COLUMNS.join(",");
+        let text = format!("{header},standing\nopen,x,y,{class},40,100,3,10,{standing}\n");
+        std::fs::write(directory.join("flows.csv"), &text).unwrap();
+        assert_eq!(read_flows(directory, &network).unwrap().len(), 1);
+        assert_eq!(read_deployment_flows(directory, &network).is_ok(), expected, "{text}");
+    }
+}
