@@ -120,6 +120,8 @@ fn lease_covers_no_trip_that_the_grantor_had_already_sent() {
     harness.has_unranked_senders = true;
     let sender = harness.start_sender();
     (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (None, None);
+    // Relay 1 knows of no unconfirmed receiver, and sends on its route until it grants the lease.
+    harness.peer_delays_ms[2][1] = None;
     harness.isolate_relay(3);
     harness.disconnect(RECEIVER, 0);
     let successor = start_receiver_at(&mut harness, 0);
