@@ -191,6 +191,12 @@ impl Client {
         self.get_shared().lock_state().core.has_receiver()
     }
 
+    /// For a receiver, returns whether the endpoint had another live client at the latest pings.
+    /// Returns `None` if the home relays that answer cannot tell.
+    pub fn has_other_client(&self) -> Option<bool> {
+        self.get_shared().lock_state().core.has_other_client()
+    }
+
     /// Returns the secret that each attached home last gave to the endpoint's clients, and asks
     /// again at most four times a second. The homes differ only while their keys change.
     pub fn poll_endpoint_keys(&self) -> Vec<[u8; 32]> {

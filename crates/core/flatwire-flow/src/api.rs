@@ -143,7 +143,13 @@ pub enum RelayEvent {
     Detached { reason: String },
     /// Answers `Ping`. `has_receiver` is whether a receiver of the endpoint is connected to this
     /// relay and has pinged it within a second. Relays before release 0.6.0 omit it.
-    Pong { client_ns: u64, relay_ns: u64, has_receiver: Option<bool> },
+    /// `has_other_client` is the same for the endpoint's other clients, from release 0.8.0.
+    Pong {
+        client_ns: u64,
+        relay_ns: u64,
+        has_receiver: Option<bool>,
+        has_other_client: Option<bool>,
+    },
     /// The relay's clock was stopped for `length_ns`. No earlier `Deliver` allows for that.
     ClockPaused { length_ns: u64 },
     /// Answers `GetEndpointKey` with a secret that every home gives to every client of the endpoint.

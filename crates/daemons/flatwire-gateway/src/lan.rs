@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::Path;
@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig};
 use crate::device_socket::convert_address;
+use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::route::{RouteSocket, build_message, encode_address};
 
 /// Longest time between two updates if the kernel announces no change.
@@ -268,6 +269,23 @@ impl LanMonitor {
     /// Returns the time in which the GOOSE publishers fell silent, if all have.
     pub(crate) fn get_expired_frame_window(&self) -> Option<Range<Instant>> {
         self.frame_window.borrow().clone().filter(|window| window.end <= Instant::now())
+    }
+
+    /// Returns whether the services connect to devices, none of which has a resolved address, and no
+    /// GOOSE publisher is being received.
+    pub(crate) fn are_devices_unreachable(&self) -> bool {
+        let get_device = |port: &Port| match port.device {
+            Device::Udp { connect, .. } => connect.filter(|_| !port.service.is_empty()),
+            Device::TcpConnect(address) => Some(address),
+            _ => None,
+        };
+        let mut devices = self.ports.iter().filter_map(get_device).peekable();
+        self.frame_window.borrow().as_ref().is_none_or(|window| window.end <= Instant::now())
+            && devices.peek().is_some()
+            && devices.all(|device| {
+                let resolution = resolve_neighbor(Ipv4Addr::UNSPECIFIED.into(), device);
+                matches!(resolution, Resolution::Started | Resolution::Unanswered)
+            })
     }
 
     /// Returns whether the services with a fault outweigh the others.

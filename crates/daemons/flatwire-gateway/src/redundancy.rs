@@ -33,10 +33,16 @@ const QUERY_INTERVAL_COUNT: u32 = 18;
 /// Intervals for which a partner claims to be active before a gateway without relays yields. That
 /// is longer than a partner claims it without having attached.
 const REPLACED_INTERVAL_COUNT: u32 = 75;
+/// Intervals between two checks of the devices' addresses while the partner is lost.
+const DEVICE_CHECK_INTERVAL_COUNT: u32 = 25;
+/// Consecutive failures of that check that show a lost LAN.
+const FAILED_DEVICE_CHECK_COUNT: u32 = 3;
 /// How long a gateway that has just taken over counts as active without an attached relay.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a standby waits before it asks the relays for a receiver, so that its own has ended.
 const OBSERVER_DELAY: Duration = Duration::from_millis(500);
+/// How long after a takeover the relays may still report a failed partner as a client.
+const PARTNER_QUERY_DELAY: Duration = Duration::from_millis(1_500);
 const HEARTBEAT_PREFIX: &str = "flatwire-gateway 1 ";
 
 /// After the prefix come `active` or `standby` and, unless it is zero, the fault weight.
@@ -88,7 +94,7 @@ struct Observation {
     needs_key: bool,
     /// Whether a heartbeat of unknown age has arrived.
     is_one_way: bool,
-    /// Whether the services with a fault outweigh the others, or every GOOSE publisher is silent.
+    /// Whether the services with a fault outweigh the others, or the devices are silent.
     has_lost_majority: bool,
     /// Whether this gateway may have lost its LAN, but cannot tell.
     may_be_isolated: bool,
@@ -188,6 +194,8 @@ pub(crate) struct Partner {
     has_resigned: bool,
     /// Whether no relay answered at the latest resignation.
     has_resigned_without_relay: bool,
+    /// Consecutive results of [`LanMonitor::are_devices_unreachable`] that were true.
+    failed_device_check_count: u32,
     lan: Arc<LanMonitor>,
     alarms: Arc<Alarms>,
 }
@@ -216,6 +224,7 @@ impl Partner {
             silent_count: 0,
             has_resigned: false,
             has_resigned_without_relay: false,
+            failed_device_check_count: 0,
             lan,
             alarms,
         }
@@ -267,7 +276,8 @@ impl Partner {
                 needs_key: self.needs_key,
                 is_one_way,
                 has_lost_majority: self.lan.has_lost_majority()
-                    || self.lan.get_expired_frame_window().is_some(),
+                    || self.lan.get_expired_frame_window().is_some()
+                    || self.has_lost_devices(),
                 may_be_isolated: self.lan.may_be_isolated() && !self.lan.is_isolated(),
                 has_relay: observer.as_ref().map(Client::is_responsive).or(had_relay),
                 has_receiver: observer.as_ref().and_then(Client::has_receiver),
@@ -288,6 +298,7 @@ impl Partner {
         let (mut replaced_count, start) = (0, Instant::now());
         // A takeover that knew of the heartbeats' fault has asked the relays for the partner.
         let mut is_role_verified = self.lan.may_be_isolated();
+        let mut was_partner_absent = false;
         loop {
             let is_active = client.is_responsive() || start.elapsed() < ATTACH_TIMEOUT;
             self.exchange_heartbeats(is_active, Some(client)).await;
@@ -298,16 +309,24 @@ impl Partner {
                 return StandbyCause::Replaced;
             }
             is_role_verified |= self.lan.has_working_service();
-            // Publishers that fall silent together with the partner show a fault that keeps the carrier.
-            let has_lost_lan = self.lan.has_lost_majority()
-                || !is_role_verified && self.lan.may_be_isolated()
-                || self
-                    .lan
-                    .get_expired_frame_window()
-                    .is_some_and(|window| window.contains(&start));
-            if !has_lost_lan {
+            let has_lost_lan =
+                self.lan.has_lost_majority() || !is_role_verified && self.lan.may_be_isolated();
+            // Devices that fall silent together with the partner show a fault that keeps the carrier,
+            // unless the relays have lost the partner too.
+            let are_publishers_silent =
+                self.lan.get_expired_frame_window().is_some_and(|window| window.contains(&start));
+            let has_partner = client.has_other_client();
+            was_partner_absent |= has_partner == Some(false);
+            let is_cut_off = match has_partner {
+                Some(true) => are_publishers_silent || self.has_lost_devices(),
+                _ => are_publishers_silent && !was_partner_absent,
+            };
+            if !(has_lost_lan || are_publishers_silent || self.has_lost_devices()) {
                 self.has_resigned = false;
-            } else if self.is_partner_lost() && !std::mem::replace(&mut self.has_resigned, true) {
+            } else if (has_lost_lan || is_cut_off && start.elapsed() >= PARTNER_QUERY_DELAY)
+                && self.is_partner_lost()
+                && !std::mem::replace(&mut self.has_resigned, true)
+            {
                 self.has_resigned_without_relay = !client.is_responsive();
                 return StandbyCause::Resigned;
             }
@@ -316,6 +335,10 @@ impl Partner {
 
     fn get_recent_heartbeat(&self) -> Option<Heartbeat> {
         self.last_heartbeat.filter(|_| self.silent_count < TAKEOVER_INTERVAL_COUNT)
+    }
+
+    fn has_lost_devices(&self) -> bool {
+        self.failed_device_check_count >= FAILED_DEVICE_CHECK_COUNT
     }
 
     fn is_partner_lost(&self) -> bool {
@@ -361,6 +384,11 @@ impl Partner {
                 Err(OpenError::UnknownAge) => is_one_way = true,
                 Ok(None) | Err(OpenError::Invalid) => {}
             }
+        }
+        if self.silent_count.is_multiple_of(DEVICE_CHECK_INTERVAL_COUNT) {
+            let has_failed = self.is_partner_lost() && self.lan.are_devices_unreachable();
+            self.failed_device_check_count =
+                if has_failed { self.failed_device_check_count.saturating_add(1) } else { 0 };
         }
         match (was_lost, self.is_partner_lost()) {
             (false, true) if self.needs_key => self

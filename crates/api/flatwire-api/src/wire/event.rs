@@ -28,8 +28,8 @@ impl From<RelayEvent> for proto::Event {
             RelayEvent::Detached { reason } => Kind::Detached(reason),
             RelayEvent::EndpointKey(key) => Kind::EndpointKey(key.to_vec().into()),
             RelayEvent::ClockPaused { length_ns } => Kind::ClockPaused(length_ns),
-            RelayEvent::Pong { client_ns, relay_ns, has_receiver } => {
-                Kind::Pong(Pong { client_ns, relay_ns, has_receiver })
+            RelayEvent::Pong { client_ns, relay_ns, has_receiver, has_other_client } => {
+                Kind::Pong(Pong { client_ns, relay_ns, has_receiver, has_other_client })
             }
             RelayEvent::Reply { request, reply } => {
                 Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
@@ -99,8 +99,8 @@ impl TryFrom<proto::Event> for RelayEvent {
             Kind::Detached(reason) => Self::Detached { reason },
             Kind::EndpointKey(key) => Self::EndpointKey(convert_field(&key[..], "endpoint_key")?),
             Kind::ClockPaused(length_ns) => Self::ClockPaused { length_ns },
-            Kind::Pong(Pong { client_ns, relay_ns, has_receiver }) => {
-                Self::Pong { client_ns, relay_ns, has_receiver }
+            Kind::Pong(Pong { client_ns, relay_ns, has_receiver, has_other_client }) => {
+                Self::Pong { client_ns, relay_ns, has_receiver, has_other_client }
             }
             Kind::Reply(reply) => Self::Reply {
                 request: RequestId(reply.request),

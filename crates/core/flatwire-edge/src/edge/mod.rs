@@ -378,7 +378,13 @@ impl Edge {
             ClientRequest::Ping { client_ns } => {
                 ingress.unserved_senders.record_ping(now_ns, client);
                 let has_receiver = Some(egress.handle_ping(now_ns, client));
-                let pong = RelayEvent::Pong { client_ns, relay_ns: now_ns, has_receiver };
+                let has_other_client = egress.has_other_client(now_ns, client.endpoint);
+                let pong = RelayEvent::Pong {
+                    client_ns,
+                    relay_ns: now_ns,
+                    has_receiver,
+                    has_other_client,
+                };
                 context.send_event(client.connection, pong)
             }
             ClientRequest::GetEndpointKey => context.send_endpoint_key(client),

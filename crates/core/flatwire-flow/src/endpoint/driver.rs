@@ -84,8 +84,8 @@ impl EndpointCore {
                 self.context.events.push_back(EndpointEvent::Detached { home_index, reason });
                 self.handle_disconnected(now_ns, home_index);
             }
-            RelayEvent::Pong { client_ns, relay_ns, has_receiver } => {
-                self.context.record_receiver(home_index, has_receiver);
+            RelayEvent::Pong { client_ns, relay_ns, has_receiver, has_other_client } => {
+                self.context.record_receiver(home_index, has_receiver, has_other_client);
                 let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
                 let offset = self.context.get_offset(home_index);
                 if let Some(length_ns) =

@@ -44,6 +44,8 @@ pub(super) struct Connection {
     timeout_count: u8,
     /// The latest `Pong`'s statement about the endpoint's receiver.
     has_receiver: Option<bool>,
+    /// The same about its other clients.
+    has_other_client: Option<bool>,
     /// Whether any `Pong` of this connection has reported a receiver.
     had_receiver: bool,
     endpoint_key: Option<[u8; 32]>,
@@ -144,6 +146,7 @@ impl Context {
             ping_phase_ns: 0,
             timeout_count: 0,
             has_receiver: None,
+            has_other_client: None,
             had_receiver: false,
             endpoint_key: None,
             next_key_request_ns: 0,
@@ -275,9 +278,15 @@ impl Context {
         keys
     }
 
-    pub(crate) fn record_receiver(&mut self, home_index: usize, has_receiver: Option<bool>) {
+    pub(crate) fn record_receiver(
+        &mut self,
+        home_index: usize,
+        has_receiver: Option<bool>,
+        has_other_client: Option<bool>,
+    ) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
             connection.has_receiver = has_receiver;
+            connection.has_other_client = has_other_client;
             connection.had_receiver |= has_receiver == Some(true);
         }
     }
@@ -298,6 +307,18 @@ impl Context {
             }
         }
         (has_left || absent_count == self.homes.len()).then_some(false)
+    }
+
+    /// Combines the statements of the responsive homes. An absence needs one from each home.
+    pub(crate) fn has_other_client(&self) -> Option<bool> {
+        let mut statements = self.homes.iter().enumerate().map(|(home_index, home)| match home {
+            Home::Connected(connection) if self.is_responsive(home_index) => {
+                connection.has_other_client
+            }
+            _ => None,
+        });
+        let is_present = statements.clone().any(|statement| statement == Some(true));
+        (is_present || statements.all(|statement| statement.is_some())).then_some(is_present)
     }
 
     /// Starts the reply timeout of each connection on which it is not running.

@@ -205,6 +205,12 @@ impl EndpointCore {
         self.context.has_receiver()
     }
 
+    /// For a receiver, returns whether the endpoint had another live client at the latest pings.
+    /// Returns `None` if the home relays that answer cannot tell.
+    pub fn has_other_client(&self) -> Option<bool> {
+        self.context.has_other_client()
+    }
+
     /// Returns whether `take_delivery` may return a message.
     pub fn has_delivery(&self) -> bool {
         self.receiver.as_ref().is_some_and(Receiver::has_message)

@@ -138,6 +138,34 @@ def test_standby_behind_a_failed_switch_returns_the_role(
     )
 
 
+def test_survivor_stays_active_if_its_partner_and_the_publishers_fail_together(
+    start_gateway: StartGateway,
+) -> None:
+    active, standby = isolate_standby(start_gateway)
+    active.close()
+    wait_until(lambda: standby.read_metric("active"))
+    standby_count = standby.count_alarms("standby")
+    time.sleep(3.5)
+    assert standby.count_alarms("standby") == standby_count
+
+
+def test_standby_that_reaches_no_device_returns_the_role(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    proxy = HeartbeatProxy()
+    host.set_device_cable(False)
+    services = [
+        format_udp("east", connect=f"{address}:{next(PORTS)}")
+        for address in ["127.0.0.1", host.device_ip]
+    ]
+    connected, isolated = proxy.start_pair(start_gateway, services)
+    proxy.is_running = False
+    isolated.read_alarm("standby", "most of the LAN is down")
+    wait_until(
+        lambda: connected.read_metric("active") and not isolated.read_metric("active")
+    )
+
+
 def test_wildcard_standby_without_its_heartbeat_interface_asks_the_relays(
     start_gateway: StartGateway, host: DeviceHost
 ) -> None:
