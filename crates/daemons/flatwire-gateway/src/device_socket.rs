@@ -1,7 +1,7 @@
 //! A UDP or raw Ethernet socket that reports how long each packet waited in the kernel.
 
-use std::io::{self, IoSliceMut};
-use std::net::SocketAddr;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +10,8 @@ use std::time::Duration;
 use flatwire_sys::ethernet::get_drop_count;
 use nix::libc;
 use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
+    sockopt,
 };
 use socket2::{SockRef, Socket};
 use tokio::io::Interest;
@@ -32,6 +33,10 @@ pub(crate) struct PacketInfo {
     pub length: usize,
     pub age: Duration,
     pub source: Option<SocketAddr>,
+    /// The unicast address at which a datagram arrived, if the socket requests it.
+    pub local_address: Option<IpAddr>,
+    /// Whether this host sent the frame, which then does not show that the LAN works.
+    pub is_outgoing: bool,
     /// The tag that the kernel removed from an Ethernet frame.
     pub vlan_tag: Option<[u8; 4]>,
 }
@@ -91,6 +96,41 @@ impl DeviceSocket {
         send().or_else(|_| send()).map(drop)
     }
 
+    /// Sends a datagram from `source`, or from the kernel's choice if that fails.
+    pub(crate) fn send_reply(
+        &self,
+        packet: &[u8],
+        source: IpAddr,
+        destination: SocketAddr,
+    ) -> io::Result<()> {
+        let (ipv4_info, ipv6_info);
+        let control = match source {
+            IpAddr::V4(address) => {
+                ipv4_info = libc::in_pktinfo {
+                    ipi_ifindex: 0,
+                    ipi_spec_dst: libc::in_addr { s_addr: address.to_bits().to_be() },
+                    ipi_addr: libc::in_addr { s_addr: 0 },
+                };
+                ControlMessage::Ipv4PacketInfo(&ipv4_info)
+            }
+            IpAddr::V6(address) => {
+                ipv6_info = libc::in6_pktinfo {
+                    ipi6_ifindex: 0,
+                    ipi6_addr: libc::in6_addr { s6_addr: address.octets() },
+                };
+                ControlMessage::Ipv6PacketInfo(&ipv6_info)
+            }
+        };
+        let (slices, address) = ([IoSlice::new(packet)], SockaddrStorage::from(destination));
+        let send = || {
+            sendmsg(self.socket.as_raw_fd(), &slices, &[control], MsgFlags::empty(), Some(&address))
+        };
+        send()
+            .or_else(|_| send())
+            .map(drop)
+            .or_else(|_| self.send_packet(packet, Some(destination)))
+    }
+
     /// Raises alarms for the packets that overflowed the receive buffer, and for the datagrams that
     /// an ICMP error or a failed address resolution shows to be lost.
     pub(crate) fn report_losses(&self, uplink: &Uplink) {
@@ -113,8 +153,13 @@ impl DeviceSocket {
 
 /// Takes a datagram's destination and error from the queue that `IP_RECVERR` enables.
 fn read_error(socket: &UdpSocket) -> Option<(SockaddrStorage, io::Error)> {
-    let mut control_buffer =
-        nix::cmsg_space!(libc::timespec, libc::sock_extended_err, libc::sockaddr_in6);
+    let mut control_buffer = nix::cmsg_space!(
+        libc::timespec,
+        libc::in_pktinfo,
+        libc::in6_pktinfo,
+        libc::sock_extended_err,
+        libc::sockaddr_in6
+    );
     let flags = MsgFlags::MSG_ERRQUEUE;
     let message = recvmsg(socket.as_raw_fd(), &mut [], Some(&mut control_buffer), flags).ok()?;
     let code = message.cmsgs().ok()?.find_map(|control| match control {
@@ -137,7 +182,12 @@ fn read_packet(
     buffer: &mut [u8],
     clock: &mut ArrivalClock,
 ) -> io::Result<PacketInfo> {
-    let mut control_buffer = nix::cmsg_space!(libc::timespec, libc::tpacket_auxdata);
+    let mut control_buffer = nix::cmsg_space!(
+        libc::timespec,
+        libc::tpacket_auxdata,
+        libc::in_pktinfo,
+        libc::in6_pktinfo
+    );
     let mut slices = [IoSliceMut::new(buffer)];
     let message = recvmsg::<SockaddrStorage>(
         socket.as_raw_fd(),
@@ -146,11 +196,24 @@ fn read_packet(
         MsgFlags::empty(),
     )?;
     let source = message.address.as_ref().and_then(convert_address);
-    let mut info = PacketInfo { length: message.bytes, source, ..PacketInfo::default() };
+    let link_address = message.address.as_ref().and_then(SockaddrStorage::as_link_addr);
+    let is_outgoing =
+        link_address.is_some_and(|address| address.pkttype() == libc::PACKET_OUTGOING);
+    let mut info =
+        PacketInfo { length: message.bytes, source, is_outgoing, ..PacketInfo::default() };
     for control in message.cmsgs()? {
         match control {
             ControlMessageOwned::ScmTimestampns(time) => {
                 info.age = clock.measure_age(time.into());
+            }
+            ControlMessageOwned::Ipv4PacketInfo(packet) => {
+                info.local_address = Some(packet.ipi_spec_dst.s_addr.to_ne_bytes().into());
+            }
+            ControlMessageOwned::Ipv6PacketInfo(packet) => {
+                let address = IpAddr::from(packet.ipi6_addr.s6_addr).to_canonical();
+                if address.is_ipv6() && !address.is_multicast() {
+                    info.local_address = Some(address);
+                }
             }
             ControlMessageOwned::Unknown(control)
                 if control.cmsg_header.cmsg_level == libc::SOL_PACKET =>

@@ -26,6 +26,8 @@ pub(crate) struct UdpAdapter {
     local_address: IpAddr,
     connect: Option<SocketAddr>,
     last_source: watch::Sender<Option<SocketAddr>>,
+    /// The address to which the device last sent, if `local_address` is a wildcard.
+    reply_address: watch::Sender<Option<IpAddr>>,
     uplink: Arc<Uplink>,
 }
 
@@ -42,7 +44,10 @@ impl UdpAdapter {
         let socket = UdpSocket::bind(address)
             .and_then(|socket| {
                 setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
+                let is_wildcard = address.ip().is_unspecified();
+                setsockopt(&socket, sockopt::Ipv4PacketInfo, &is_wildcard)?;
                 if address.is_ipv6() {
+                    setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &is_wildcard)?;
                     setsockopt(&socket, sockopt::Ipv6RecvErr, &true)?;
                 }
                 DeviceSocket::new(socket.into())
@@ -53,6 +58,7 @@ impl UdpAdapter {
             local_address: address.ip(),
             connect,
             last_source: watch::Sender::new(None),
+            reply_address: watch::Sender::new(None),
             uplink,
         })
     }
@@ -71,13 +77,16 @@ impl UdpAdapter {
                     resolve_neighbor(self.local_address, source);
                 }
             }
+            let is_device = self
+                .connect
+                .is_none_or(|device| device.ip().to_canonical() == source.ip().to_canonical());
+            if is_device {
+                self.reply_address.send_replace(info.local_address);
+            }
             if self.uplink.service.flow.is_none() {
                 continue;
             }
-            if self
-                .connect
-                .is_some_and(|device| device.ip().to_canonical() != source.ip().to_canonical())
-            {
+            if !is_device {
                 let detail = "the sender is not the configured device";
                 self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
                 continue;
@@ -118,7 +127,10 @@ impl UdpAdapter {
         };
         ensure!(can_send, "the device does not answer address resolution");
         ensure!(Instant::now() < expiry, "its bound has ended");
-        self.socket.send_packet(payload, Some(device))?;
+        match *self.reply_address.borrow() {
+            Some(source) => self.socket.send_reply(payload, source, device)?,
+            None => self.socket.send_packet(payload, Some(device))?,
+        }
         if resolution == Resolution::Blocked && !self.wait_for_resolution(device, expiry) {
             let detail = "a datagram waits for address resolution, and may reach the device late; permit UDP port 9 in this host's firewall";
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);

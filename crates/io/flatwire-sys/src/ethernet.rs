@@ -6,8 +6,9 @@ use std::os::fd::AsRawFd;
 use nix::errno::Errno;
 use socket2::{Domain, SockAddr, SockAddrStorage, SockFilter, Socket, Type};
 
-/// Opens a socket that sends on `interface_index` and receives its incoming frames for the
-/// multicast `groups`, which it joins. The kernel reports VLAN tags in `PACKET_AUXDATA`.
+/// Opens a socket that sends on `interface_index` and receives its frames for the multicast
+/// `groups`, which it joins. That includes the frames that other sockets of this host send.
+/// The kernel reports VLAN tags in `PACKET_AUXDATA`.
 ///
 /// Unless `groups` is empty, the interface is promiscuous while the socket is open, because an
 /// adapter's VLAN filter otherwise discards tagged frames. Only the last 4 bytes of the destination
@@ -17,7 +18,6 @@ pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Res
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
     socket.attach_filter(&build_group_filter(groups))?;
     set_packet_option(&socket, libc::PACKET_AUXDATA, &1i32)?;
-    set_packet_option(&socket, libc::PACKET_IGNORE_OUTGOING, &1i32)?;
     let multicast = groups.iter().map(|group| (libc::PACKET_MR_MULTICAST as u16, group));
     let promiscuous = groups.first().map(|_| (libc::PACKET_MR_PROMISC as u16, &[0; 6]));
     for (mr_type, group) in multicast.chain(promiscuous) {

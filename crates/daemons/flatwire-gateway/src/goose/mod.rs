@@ -98,7 +98,7 @@ impl GooseAdapter {
             if !self.filter.matches(frame) {
                 continue;
             }
-            if split_header(frame).is_some() {
+            if split_header(frame).is_some() && !info.is_outgoing {
                 lan.expect_frame(parse_time_to_live(frame).unwrap_or(DEFAULT_TIME_TO_LIVE));
             }
             if self.uplink.record_standby_frame(frame) {

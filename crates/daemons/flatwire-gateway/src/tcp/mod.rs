@@ -10,19 +10,21 @@ mod timer;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use flatwire_client::{Bytes, Rejection};
-use socket2::{SockRef, TcpKeepalive};
+use nix::libc;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use self::connection::DeviceConnection;
+use self::connection::{DeviceConnection, ignore_would_block};
 use self::reset::register_listener;
 use self::segment::{Kind, Segment};
 use self::stream::{Stream, WINDOW_SEGMENTS};
@@ -43,6 +45,8 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Detects a device that lost power, whose connection would otherwise occupy a stream for ever.
 const DEVICE_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+/// How long a connection waits for a permit before it checks whether any stream waits for the flow.
+const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// A segment, and the end of its bound.
@@ -178,7 +182,7 @@ impl<S: MessageSink> TcpAdapter<S> {
         let permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
         loop {
             let (socket, device) = self.accept_connection().await;
-            let Ok(permit) = permits.clone().try_acquire_owned() else {
+            let Some(permit) = self.acquire_permit(&permits).await else {
                 self.sink.report_reset(anyhow!(
                     "the service exceeds the limit of {MAX_STREAM_COUNT} connections"
                 ));
@@ -187,6 +191,20 @@ impl<S: MessageSink> TcpAdapter<S> {
             let socket = self.clone().announce_stream(id, socket);
             self.start_stream(&mut lock_streams(&streams), id, device, socket, Some(permit));
             id = id.wrapping_add(1);
+        }
+    }
+
+    /// Waits while streams are queued for the flow, since their devices may have closed them already.
+    async fn acquire_permit(&self, permits: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+        let start = Instant::now();
+        loop {
+            let result = timeout(PERMIT_POLL_INTERVAL, permits.clone().acquire_owned()).await;
+            if result.is_ok()
+                || self.send_lock.try_lock().is_ok()
+                || start.elapsed() >= SETUP_TIMEOUT
+            {
+                return result.ok()?.ok();
+            }
         }
     }
 
@@ -291,8 +309,17 @@ pub(crate) async fn open_listener(address: SocketAddr) -> std::io::Result<Arc<Tc
 }
 
 async fn connect_device(address: SocketAddr) -> anyhow::Result<TcpStream> {
-    let connect =
-        async { configure_socket(timeout(SETUP_TIMEOUT, TcpStream::connect(address)).await??) };
+    let connect = async {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        if let Err(error) = socket.connect(&address.into()) {
+            ensure!(error.raw_os_error() == Some(libc::EINPROGRESS), error);
+        }
+        let socket = configure_socket(TcpStream::from_std(socket.into())?)?;
+        timeout(SETUP_TIMEOUT, socket.writable()).await??;
+        // Unlike `SO_ERROR`, this reports a reset only if no data precedes it.
+        ignore_would_block(SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]))?;
+        Ok(socket)
+    };
     connect.await.with_context(|| format!("cannot connect to {address}"))
 }
 

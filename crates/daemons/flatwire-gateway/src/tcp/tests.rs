@@ -179,3 +179,33 @@ async fn limit_counts_only_connections_in_which_no_direction_has_ended() {
     let exchange = async { TcpStream::connect(adapters.0).await?.read_u8().await };
     assert_eq!(exchange.await.unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
+
+#[tokio::test]
+async fn limit_does_not_count_connections_whose_end_is_still_unread() {
+    let (address, server) = start_adapters().await;
+    // The adapters run on this thread, so they see all connections at once.
+    for _ in 0..2 * MAX_STREAM_COUNT {
+        std::io::Write::write_all(&mut std::net::TcpStream::connect(address).unwrap(), b"7")
+            .unwrap();
+    }
+    for _ in 0..2 * MAX_STREAM_COUNT {
+        let (mut connection, _) =
+            timeout(4 * SETUP_TIMEOUT, server.accept()).await.unwrap().unwrap();
+        assert_eq!(connection.read_u8().await.unwrap(), b'7');
+    }
+}
+
+#[tokio::test]
+async fn connect_keeps_the_bytes_that_precede_an_immediate_reset() {
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = server.local_addr().unwrap();
+    let write_and_reset = async move {
+        let (mut connection, _) = server.accept().unwrap();
+        std::io::Write::write_all(&mut connection, b"7").unwrap();
+        SockRef::from(&connection).set_linger(Some(Duration::ZERO)).unwrap();
+    };
+    let (socket, ()) = tokio::join!(connect_device(address), write_and_reset);
+    let mut socket = socket.unwrap();
+    assert_eq!(socket.read_u8().await.unwrap(), b'7');
+    assert_eq!(socket.read_u8().await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}

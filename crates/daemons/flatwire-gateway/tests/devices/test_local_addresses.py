@@ -1,0 +1,56 @@
+"""Devices on the gateway's own host, and hosts with several addresses."""
+
+import select
+import socket
+
+import pytest
+from conftest import StartGateway
+from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
+from test_lan_faults import LONG_DEADLINE, format_udp
+
+from testbed import PORTS, build_frame, create_lan, open_raw_socket, run_ip, wait_until
+
+
+def test_frame_of_a_publisher_on_the_interface_of_the_gateway_is_carried(
+    start_gateway: StartGateway,
+) -> None:
+    [interface], east_lan = create_lan(1), create_lan(2)
+    start_gateway("east", format_goose(east_lan[0], ["west"], EAST_GROUP))
+    start_gateway("west", format_goose(interface, ["east"], WEST_GROUP) + LONG_DEADLINE)
+    raw, received = open_raw_socket(interface), collect_frames(east_lan[1])
+    untagged = build_frame(WEST_GROUP, 0)
+    for frame in [untagged, untagged[:12] + bytes.fromhex("81008005") + untagged[12:]]:
+        wait_until(lambda frame=frame: raw.send(frame) and frame in received)
+
+
+@pytest.mark.parametrize(
+    ("wildcard", "master_ip", "gateway_ip"),
+    [
+        ("0.0.0.0", "127.0.0.1", "127.0.0.2"),
+        ("[::]", "127.0.0.1", "127.0.0.2"),
+        ("[::]", "::1", "fd00::2"),
+    ],
+)
+def test_wildcard_udp_service_replies_from_the_address_that_was_polled(
+    start_gateway: StartGateway, wildcard: str, master_ip: str, gateway_ip: str
+) -> None:
+    run_ip("address replace fd00::2 dev lo nodad")
+    family = socket.AF_INET6 if ":" in master_ip else socket.AF_INET
+    master = socket.socket(family, socket.SOCK_DGRAM)
+    device, port = socket.socket(type=socket.SOCK_DGRAM), next(PORTS)
+    master.bind((master_ip, next(PORTS)))
+    device.bind(("127.0.0.1", next(PORTS)))
+    connect = "{}:{}".format(*device.getsockname())
+    start_gateway("east", format_udp("west", connect=connect))
+    start_gateway("west", format_udp("east", listen=f"{wildcard}:{port}"))
+    wait_until(
+        lambda: (
+            master.sendto(b"poll", (gateway_ip, port))
+            and select.select([device], [], [], 0.1)[0]
+        )
+    )
+    reply = device.recvfrom(16)
+    wait_until(
+        lambda: device.sendto(*reply) and select.select([master], [], [], 0.1)[0]
+    )
+    assert master.recvfrom(16)[1][:2] == (gateway_ip, port)
