@@ -79,7 +79,7 @@ impl FlowSender {
         });
     }
 
-    /// Waits until the flow's burst and rate allow one more message.
+    /// Waits until the flow's burst and rate allow one more message, or the client is closed.
     pub async fn wait_for_capacity(&self) {
         let get_next_send_ns =
             || self.client.get_shared().lock_state().core.get_next_send_ns(self.info.flow);
@@ -87,7 +87,10 @@ impl FlowSender {
         while let Some(delay_ns) =
             get_next_send_ns().and_then(|next_ns| next_ns.checked_sub(read_unslewed_time_ns()))
         {
-            tokio::time::sleep(Duration::from_nanos(delay_ns)).await;
+            let delay = tokio::time::sleep(Duration::from_nanos(delay_ns));
+            if self.client.get_shared().closed.run_until_cancelled(delay).await.is_none() {
+                return;
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! The sending side of a flow.
 
 use flatwire_client::{FlowSender, MessageResult, Outcome};
+use futures_util::future::{BoxFuture, FutureExt, Shared};
 use pyo3::prelude::*;
-use tokio::sync::{Mutex, OnceCell};
 
 use crate::blocking::run_future;
 use crate::errors::convert_rejection;
@@ -29,13 +29,11 @@ impl Flow {
         health.into_iter().flat_map(|health| health.tolerance.iter_survived_failures()).collect()
     }
 
-    fn send(&self, payload: &[u8]) -> PyResult<PendingMessage> {
-        let future = self.0.send_tracked(payload.to_vec()).map_err(convert_rejection)?;
-        Ok(PendingMessage {
-            sequence: future.sequence,
-            future: future.into(),
-            result: OnceCell::new(),
-        })
+    fn send(flow: Py<Self>, payload: &[u8]) -> PyResult<PendingMessage> {
+        let future = flow.get().0.send_tracked(payload.to_vec()).map_err(convert_rejection)?;
+        let sequence = future.sequence;
+        // The reference to `flow` keeps the session open until the result is read.
+        Ok(PendingMessage { sequence, result: future.inspect(|_| drop(flow)).boxed().shared() })
     }
 
     #[pyo3(signature = (timeout_s=None))]
@@ -48,15 +46,14 @@ impl Flow {
 pub struct PendingMessage {
     #[pyo3(get)]
     sequence: u64,
-    future: Mutex<flatwire_client::PendingMessage>,
-    result: OnceCell<MessageResult>,
+    /// Holds no lock during a wait, since a signal handler may wait on the same thread.
+    result: Shared<BoxFuture<'static, MessageResult>>,
 }
 
 #[pymethods]
 impl PendingMessage {
     fn wait_for_outcomes(&self, python: Python<'_>) -> PyResult<Vec<&'static str>> {
-        let result = self.result.get_or_init(|| async { (&mut *self.future.lock().await).await });
-        let outcomes = run_future(python, None, result)?.clone().map_err(convert_rejection)?;
+        let outcomes = run_future(python, None, self.result.clone())?.map_err(convert_rejection)?;
         Ok(outcomes.into_iter().map(Outcome::as_str).collect())
     }
 }

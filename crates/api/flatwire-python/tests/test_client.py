@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -82,6 +83,43 @@ def test_threads_share_a_pending_message(sender):
         results = [executor.submit(pending.wait_for_outcomes) for _ in range(2)]
         assert pending.sequence >= 0
         assert results[0].result() == results[1].result() != ["confirmed"]
+
+
+def test_signal_handler_waits_for_the_outcome_that_it_interrupted(sender, receiver):
+    pending, results = open_trip_flow(sender, "handler").send(b"unread"), []
+    signal.signal(
+        signal.SIGUSR1, lambda *_: results.append(pending.wait_for_outcomes())
+    )
+    timer = threading.Timer(0.05, os.kill, [os.getpid(), signal.SIGUSR1])
+    timer.start()
+    outcomes = pending.wait_for_outcomes()
+    timer.join()
+    while not results:
+        time.sleep(0.01)
+    assert results == [outcomes]
+
+
+def test_close_ends_a_wait_for_capacity(sender):
+    flow = sender.open_flow(
+        "slow",
+        [RECEIVER],
+        flow_class="control",
+        deadline_ms=1000,
+        burst_messages=1,
+        peak_messages_per_second=0.01,
+    )
+    flow.send(b"first")
+    threading.Timer(0.1, sender.close).start()
+    flow.wait_for_capacity(timeout_s=20)
+
+
+def test_pending_message_keeps_its_client_open(cluster, receiver):
+    client = flatwire.Client(SENDER, cluster["endpoints"][SENDER])
+    flow = open_trip_flow(client, "temporary", deadline_ms=4000)
+    pending = flow.send(b"OPEN")
+    del client, flow
+    assert receiver.receive(timeout_s=5).payload == b"OPEN"
+    assert pending.wait_for_outcomes() == ["confirmed"]
 
 
 def test_stale_message_is_not_delivered(sender, receiver):

@@ -14,14 +14,22 @@ pub(crate) fn print_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> io::Result<()> {
+    print!("{}", format_table(header, rows)?);
+    Ok(())
+}
+
+/// Returns the text that [`print_table`] prints.
+pub(crate) fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> io::Result<String> {
     let mut text = Vec::new();
     let mut writer = TabWriter::new(&mut text);
     for row in [header.map(str::to_owned)].into_iter().chain(rows) {
         writeln!(writer, "{}", row.join("\t"))?;
     }
     writer.flush()?;
-    print!("{}", String::from_utf8_lossy(&text));
-    Ok(())
+    Ok(String::from_utf8_lossy(&text).into_owned())
 }
 
 /// Formats a duration as milliseconds.

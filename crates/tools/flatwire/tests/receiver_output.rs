@@ -145,3 +145,13 @@ async fn each_poll_of_a_periodic_receiver_returns_a_waiting_message() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn flow_list_exits_141_for_a_closed_pipe() {
+    let ring = Ring::start().await;
+    open_flow(&ring.connect_sender("scada").await, "trip", create_flow_options(&["breaker"])).await;
+    let (_, pipe) = std::io::pipe().unwrap();
+    let status =
+        ring.create_client_command(2, "flow list --endpoint breaker").stdout(pipe).status();
+    assert_eq!(status.unwrap().code(), Some(141));
+}

@@ -12,7 +12,7 @@ use flatwire_client::{
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::connection::{EndpointArguments, RelayArguments};
-use crate::output::{format_ms, print_json, print_table};
+use crate::output::{format_ms, format_table, print_json};
 
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(1);
 const SETTLING_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -179,7 +179,7 @@ fn print_flows(flows: &[FlowInfo]) -> std::io::Result<()> {
             health.to_label().to_string(),
         ]
     });
-    print_table(
+    let table = format_table(
         [
             "SOURCE",
             "FLOW",
@@ -191,5 +191,6 @@ fn print_flows(flows: &[FlowInfo]) -> std::io::Result<()> {
             "STATE",
         ],
         rows,
-    )
+    )?;
+    write!(stdout(), "{table}")
 }
