@@ -14,3 +14,6 @@ With five publishers and one storm, another's seventh new state of eight was rej
 | A larger default | Any fixed burst fails at some count, and every existing gateway circuit would become outdated |
 | Enlarge the flow when a control block appears | A standing circuit changes only with a signed version, and the switch of an online flow loses frames |
 | Queue new states until the bucket refills | At 100 a second it carries at most three more within 40 ms, and they would leave with most of their bound used |
+
+**No fix covers every count.** A flow is admitted for a burst `b` and a rate `r` before any frame is seen, so at most `b + r × bound` frames that arrive together can be delivered in time.
+The configuration names addresses, and one address can carry any number of control blocks. Only the operator knows that number, and `burst_messages` states it.

@@ -7,7 +7,11 @@
 **Failed attempt.** With batches of 4 KiB, and a request window of 64, 16 or 4 KiB at the relay, the trip failed each time. Its result took at least 1.6 s, since the gRPC encoder
 still queues 32 KiB at once. No size of these buffers is a fix: one message of 16 KiB takes 330 ms of that line.
 
-**What a fix needs.** Either messages that are sent in interleaved parts, or a second connection for urgent items. Both change the API's order, on which leases and the confirmation
-of pauses rely: no other item may overtake an urgent one. Neither was built. A program can send its trips through a second `Client`.
+**No rule in the library covers every line.** On a fast line, an admitted burst must reach the relay within the client hop's 1 ms, so the library must write it before any answer can return.
+It cannot know that the line has just become slow, so it writes the burst there too. If the bottleneck is a FIFO outside the host, such as a modem's queue, no later byte overtakes, even on a second connection.
+A window that is small enough for the slow line makes the burst late on the fast one.
+
+**Not built.** Interleaved parts with a measured window, or a second connection, would help on a line that is steadily slow or queues fairly. The second changes the API's order, on which leases and the confirmation
+of pauses rely. A program gets that effect by sending its trips through a second `Client`.
 
 **Test.** `trip_overtakes_a_burst_on_a_slow_connection` is an expected failure.

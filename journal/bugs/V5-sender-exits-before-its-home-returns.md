@@ -4,4 +4,6 @@
 - **How it shows.** A trip is lost in a crash of its source's only home. The sender gets `unconfirmed`, and exits before the home restarts. The event log has only the `gap` row, and `FlatwireTripFailed` does not fire.
 - **Cause.** The pending report exists only in the sender's memory.
 - **Fix.** None. The report needs durable storage, or a recipient other than the home.
+- **No exact fix exists with a library that stores nothing.** Take two runs with the same crash and exit. In one the sender wrote a trip that the home never read, and in the other it wrote none.
+  The home is the sender's only peer, so afterwards all disks and surviving processes are equal in both. An alert for the first also fires for the second, and so for every crash of a home. The `gap` row records just that much.
 - **Test.** `lost_trip_is_reported_although_its_sender_exits_before_the_home_restarts` is the expected failure. It checks the reports of all clients, since its harness has no event log. A fix in the relay alone needs another test.
