@@ -1,6 +1,6 @@
 //! Capacity for the flows that are admitted online, and a replay that shows whether it suffices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS, Network, Route, SiteId};
 use rayon::prelude::*;
@@ -39,28 +39,50 @@ pub(super) fn select_peak_flows(
     for index in indices {
         groups.entry(find_group(network, &forecast[index].spec)).or_default().push(index);
     }
+    groups.into_values().map(|indices| retain_peak_flows(forecast, indices)).collect()
+}
+
+/// Selects the flows at `indices` that are booked when their class has the largest bursts at one of their
+/// home relays. That time can be outside the peaks of all their groups.
+pub(super) fn select_home_peak_flows(
+    network: &Network,
+    forecast: &[ForecastFlow],
+    indices: impl Iterator<Item = usize>,
+) -> BTreeSet<usize> {
+    let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+    for index in indices {
+        let spec = &forecast[index].spec;
+        let ends = spec.destinations.iter().map(|&id| (id, false)).chain([(spec.source, true)]);
+        for (endpoint, is_source) in ends {
+            for &home in &network.get_endpoint(endpoint).home_relays {
+                groups.entry((home, is_source, spec.class)).or_default().push(index);
+            }
+        }
+    }
+    groups.into_values().flat_map(|indices| retain_peak_flows(forecast, indices)).collect()
+}
+
+/// Keeps the flows at `indices` that are booked when their bursts together are largest.
+fn retain_peak_flows(forecast: &[ForecastFlow], mut indices: Vec<usize>) -> Vec<usize> {
     let get_booked_ns = |index: usize| {
         let ForecastFlow { spec, open_ns, close_ns, .. } = &forecast[index];
         let hold_ns = STOP_DELAY_NS + 2 * Traffic::new(spec, 1).bound_ns;
         *open_ns..close_ns.unwrap_or(u64::MAX).saturating_add(hold_ns)
     };
-    let select_in_group = |mut indices: Vec<usize>| {
-        let mut changes = Vec::from_iter(indices.iter().flat_map(|&index| {
-            let traffic = Traffic::new(&forecast[index].spec, 1);
-            let bytes = (traffic.count_records(0) * traffic.body_bytes as u64) as i64;
-            [(get_booked_ns(index).start, bytes), (get_booked_ns(index).end, -bytes)]
-        }));
-        changes.sort_unstable();
-        let mut booked_bytes = 0;
-        let totals = changes.into_iter().map(|(time_ns, bytes)| {
-            booked_bytes += bytes;
-            (booked_bytes, time_ns)
-        });
-        let (_, peak_ns) = totals.max().unwrap_or_default();
-        indices.retain(|&index| get_booked_ns(index).contains(&peak_ns));
-        indices
-    };
-    groups.into_values().map(select_in_group).collect()
+    let mut changes = Vec::from_iter(indices.iter().flat_map(|&index| {
+        let traffic = Traffic::new(&forecast[index].spec, 1);
+        let bytes = (traffic.count_records(0) * traffic.body_bytes as u64) as i64;
+        [(get_booked_ns(index).start, bytes), (get_booked_ns(index).end, -bytes)]
+    }));
+    changes.sort_unstable();
+    let mut booked_bytes = 0;
+    let totals = changes.into_iter().map(|(time_ns, bytes)| {
+        booked_bytes += bytes;
+        (booked_bytes, time_ns)
+    });
+    let (_, peak_ns) = totals.max().unwrap_or_default();
+    indices.retain(|&index| get_booked_ns(index).contains(&peak_ns));
+    indices
 }
 
 /// Selects the flows of a `group` that get capacity twice. The online search sees one request at a

@@ -11,7 +11,9 @@ use flatwire_model::{
 use super::candidates::{Choice, RouteFinder};
 use super::control::estimate_control_rates;
 use super::flows::{FlowState, LegState, Role};
-use super::online::{Group, find_group, select_margin_flows, select_peak_flows};
+use super::online::{
+    Group, find_group, select_home_peak_flows, select_margin_flows, select_peak_flows,
+};
 use super::optimizer::keeps_bound;
 use super::periods::{PERIOD_STEP_US, list_live_ports};
 use super::slots::{MAX_CAPACITY_PERCENT, SlotRule};
@@ -219,13 +221,16 @@ impl<'a> Problem<'a> {
             }
             flow
         }));
+        let mut home_peak_indices =
+            select_home_peak_flows(self.network, self.forecast, self.iter_routable(false));
         for group in select_peak_flows(self.network, self.forecast, self.iter_routable(false)) {
+            group.iter().for_each(|index| _ = home_peak_indices.remove(index));
             flows.extend(group.iter().map(|&index| self.create_flow(index, Role::Online)));
             let margin_indices = select_margin_flows(self.forecast, &group);
             flows.extend(margin_indices.map(|index| self.create_flow(index, Role::Margin)));
         }
-        flows
-            .extend(self.iter_reserve_indices().map(|index| self.create_flow(index, Role::Margin)));
+        let margin_indices = self.iter_reserve_indices().chain(home_peak_indices);
+        flows.extend(margin_indices.map(|index| self.create_flow(index, Role::Margin)));
         flows
     }
 

@@ -4,7 +4,7 @@ use flatwire_model::{
     EndpointId, FlowSpec, Grant, Leg, Network, Protection, RelayId, Route, is_route_intact,
 };
 
-use super::third_route::find_third_route;
+use super::third_route::uses_four_homes;
 use crate::topology::Outages;
 
 /// The ingress and the egress of a route.
@@ -81,16 +81,18 @@ impl ClientHomes {
         [old, new]: [&Leg; 2],
     ) -> bool {
         let spec = &grant.spec;
-        let needed = match spec.protection {
-            Protection::None => old.routes.first(),
-            _ => find_third_route(network, grant, old)
-                .filter(|route| self.may_need_route(spec, old, route)),
+        // A pair that shares a home must give up one route to regain its protection.
+        let is_needed = |route: &&Route| {
+            spec.protection == Protection::None
+                || uses_four_homes(&old.routes) && self.may_need_route(spec, old, route)
         };
-        needed.filter(|route| is_route_working(network, outages, spec, old, route)).is_none_or(
-            |route| {
-                new.routes.iter().any(|other| self.allows_move(spec, old, route, get_ends(other)))
-            },
-        )
+        old.routes.iter().filter(is_needed).all(|route| {
+            !is_route_working(network, outages, spec, old, route)
+                || new
+                    .routes
+                    .iter()
+                    .any(|other| self.allows_move(spec, old, route, get_ends(other)))
+        })
     }
 }
 

@@ -9,9 +9,15 @@ use crate::bound::compute_route_uncertainty_ns;
 use crate::search::routes::RouteRequest;
 use crate::search::view::View;
 
+/// Returns whether the first two of `routes` use two homes at each end.
+pub(super) fn uses_four_homes(routes: &[Route]) -> bool {
+    matches!(routes, [first, second, ..] if first.ingress != second.ingress && first.egress != second.egress)
+}
+
 /// Returns whether `pair` uses two homes at each end, and `route` joins two that the pair does not.
 pub(super) fn has_other_ends(pair: &[Route], route: &Route) -> bool {
-    matches!(pair, [first, second] if first.ingress != second.ingress && first.egress != second.egress)
+    pair.len() == 2
+        && uses_four_homes(pair)
         && pair.iter().all(|other| get_ends(other) != get_ends(route))
 }
 

@@ -82,7 +82,6 @@ fn setups_of_one_relay_outside_the_peak_of_its_site_outlast_a_relay_failure() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K24")]
 fn setups_of_one_relay_beyond_the_margin_of_its_links_outlast_a_relay_failure() {
-    assert_eq!(count_refusals_before_site_peak(100), 0, "known issue K24");
+    assert_eq!(count_refusals_before_site_peak(100), 0);
 }
