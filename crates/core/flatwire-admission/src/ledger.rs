@@ -13,6 +13,7 @@ use crate::demand::{HopDemand, Traffic, iter_route_demands};
 use crate::edge_load::EdgeLoads;
 use crate::link::{LinkLedger, Share};
 use crate::price::Pricing;
+use crate::receipt_load::ReceiptLoads;
 use crate::repair::Repair;
 use crate::topology::Topology;
 use crate::validation::{validate_route, validate_traffic};
@@ -43,6 +44,7 @@ pub struct Ledger {
     pub(crate) topology: Arc<Topology>,
     pub(crate) links: Vec<Arc<LinkLedger>>,
     pub(crate) edge_loads: EdgeLoads,
+    pub(crate) receipt_loads: ReceiptLoads,
     /// The demand of [`Self::hold_capacity`].
     holds: Arc<BTreeMap<FlowId, Vec<(Hop, HopDemand)>>>,
 }
@@ -61,10 +63,12 @@ impl Ledger {
         };
         let links: Vec<_> = network.iter_directions().map(create_link).collect();
         let edge_loads = EdgeLoads::new(&network);
+        let receipt_loads = ReceiptLoads::default().with_network(&network);
         Self {
             topology: Arc::new(Topology::new(network, links.clone())),
             links,
             edge_loads,
+            receipt_loads,
             holds: Arc::default(),
         }
     }
@@ -86,6 +90,7 @@ impl Ledger {
             let link = ledger.links.get_mut(direction.to_index()).ok_or_else(refuse)?;
             *link = Arc::new(link.with_demand_of(old_link).ok_or_else(refuse)?);
         }
+        ledger.receipt_loads = self.receipt_loads.with_network(ledger.network());
         Ok(ledger)
     }
 
@@ -99,6 +104,9 @@ impl Ledger {
         let routes = Vec::from_iter(routes);
         let demands = self.list_demands(spec, &routes)?;
         self.check_edge_loads(spec, &routes, purpose)?;
+        if purpose == Purpose::Setup {
+            self.check_receipt_loads(spec, &routes)?;
+        }
         let share = purpose.to_share(spec.class);
         for (booked_count, (hop, demand)) in demands.iter().enumerate() {
             let link = &mut self.links[hop.direction.to_index()];
@@ -107,7 +115,7 @@ impl Ledger {
                 return Err(self.topology.refuse_capacity(hop.direction));
             }
         }
-        routes.iter().for_each(|route| self.edge_loads.add_route(spec, route));
+        routes.iter().for_each(|route| self.add_route_ends(spec, route));
         Ok(())
     }
 
@@ -146,7 +154,7 @@ impl Ledger {
             Arc::make_mut(&mut self.links[hop.direction.to_index()])
                 .add_demand(&demand, hop.budget.0.into());
         }
-        routes.iter().for_each(|route| self.edge_loads.add_route(spec, route));
+        routes.iter().for_each(|route| self.add_route_ends(spec, route));
         Ok(())
     }
 
@@ -162,6 +170,11 @@ impl Ledger {
         };
         let overbooked = routes.into_iter().flat_map(Route::iter_hops).find(is_overbooked);
         overbooked.map_or(Ok(()), |hop| Err(self.topology.refuse_capacity(hop.direction)))
+    }
+
+    fn add_route_ends(&mut self, spec: &FlowSpec, route: &Route) {
+        self.edge_loads.add_route(spec, route);
+        self.receipt_loads.add_route(&self.topology.network, route);
     }
 
     fn list_demands(
@@ -190,6 +203,7 @@ impl Ledger {
         for route in routes {
             self.subtract_demands(iter_route_demands(spec, route));
             self.edge_loads.subtract_route(spec, route);
+            self.receipt_loads.subtract_route(&self.topology.network, route);
         }
     }
 

@@ -15,6 +15,7 @@ mod link;
 mod moves;
 mod plan;
 mod price;
+mod receipt_load;
 mod repair;
 mod reserve;
 mod search;

@@ -4,6 +4,7 @@ pub mod budget;
 pub mod circuit;
 pub mod circuit_table;
 pub mod clock_pauses;
+pub mod control_cost;
 pub mod datagram;
 pub mod envelope;
 pub mod flow;

@@ -144,20 +144,49 @@ fn storm_on_2_mbit_links_delays_no_outcome_and_keeps_the_leader() {
     assert!(measure_admission_gap_ms(&result, 500) <= 1_000);
 }
 
-#[test]
-#[should_panic(expected = "known issue A3")]
-fn admitted_flows_get_their_receipts_over_a_slow_reverse_path() {
+/// Offers 600 alarm flows between sites `c` and `d`, and gives `slow_directions` 7.7 kB/s of cells.
+fn create_slow_reverse_grid(
+    [source, destination]: [&str; 2],
+    protection: Protection,
+    slow_directions: &[[&str; 2]],
+) -> Grid {
     let mut grid = Grid::create_line(4, FAST, 3.0);
-    for (sender, receiver) in [("d0", "c0"), ("d1", "c1")] {
+    for [sender, receiver] in slow_directions {
         let link_index = grid.get_direction(sender, receiver).to_link().to_index();
         grid.scenario.network.links[link_index].schedules[1] =
             Schedule { cell_bytes: 192, period_us: 25_000, cells_per_slot: 1 };
     }
     for _ in 0..600 {
-        let spec = &mut grid.add_flow("c0", "d0", 250).spec;
-        (spec.class, spec.protection) = (FlowClass::Alarm, Protection::None);
-        spec.deadline_ns = 200 * MS;
+        let spec = &mut grid.add_flow(source, destination, 250).spec;
+        (spec.class, spec.protection, spec.deadline_ns) = (FlowClass::Alarm, protection, 200 * MS);
     }
+    grid
+}
+
+#[test]
+fn admitted_flows_get_their_receipts_over_a_slow_reverse_path() {
+    for (endpoints, protection) in [
+        (["c0", "d0"], Protection::None),
+        (["c", "d"], Protection::None),
+        (["c0", "d0"], Protection::Full),
+        (["c", "d"], Protection::Full),
+    ] {
+        let grid = create_slow_reverse_grid(endpoints, protection, &[["d0", "c0"], ["d1", "c1"]]);
+        let result = grid.start_simulation().finish_replay();
+        let admitted_count = result.admissions.iter().filter(|row| row.bound_us.is_some()).count();
+        let alarms = result.history.get_class("alarm");
+        assert!(admitted_count >= 100, "admitted_count = {admitted_count}");
+        // The messages of refused flows count as missed.
+        let confirmed_count = alarms.conforming_count - alarms.missed_count;
+        assert_eq!(confirmed_count, 12 * admitted_count as u64, "{endpoints:?}, {protection}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn receipts_fit_the_reverse_path_that_remains_after_a_failure() {
+    let mut grid = create_slow_reverse_grid(["c0", "d0"], Protection::Full, &[["d1", "c1"]]);
+    grid.add_fault(500, FaultAction::CutGroup("c0".into()));
     let result = grid.start_simulation().finish_replay();
     let alarms = result.history.get_class("alarm");
     assert!(alarms.conforming_count > 0);

@@ -63,6 +63,9 @@ fn book_legs(ledger: &mut Ledger, flow: &FlowState, legs: Vec<Leg>) -> Result<Ve
         ledger.book_routes(flow.spec, iter_routes(&legs), purpose)?;
         return Ok(legs);
     }
+    if !flow.is_kept {
+        ledger.check_receipt_loads(flow.spec, &Vec::from_iter(iter_routes(&legs)))?;
+    }
     let (spec, bound_ns) = (flow.spec.clone(), flow.traffic.bound_ns);
     let circuit = Circuit { name: String::new(), spec, bound_ns, legs, replacements: Vec::new() };
     ledger.book_circuit(

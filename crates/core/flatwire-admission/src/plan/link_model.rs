@@ -28,6 +28,8 @@ pub(super) struct LinkModel {
     pub max_slot_bytes: u64,
     /// The rate that the direction has without any flow.
     pub min_rate: f64,
+    /// The rate that its receipts need beside its records, or 0 if they fit in the control share.
+    pub receipt_rate: f64,
     pub max_rate: f64,
     /// The cost of one byte a second.
     pub weight: f64,
@@ -53,6 +55,7 @@ impl LinkModel {
             uncertainty_ns: 0,
             max_slot_bytes: 0,
             min_rate: 0.0,
+            receipt_rate: 0.0,
             max_rate: f64::MAX,
             weight,
             reserve_ratio: 0.0,

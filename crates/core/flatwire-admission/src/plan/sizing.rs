@@ -1,5 +1,6 @@
 //! Sizes each direction's slot to its load, within the link's capacity and the relay's cell rate.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_model::budget::BUDGET_GRID_NS;
@@ -21,12 +22,15 @@ use super::slots::{
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
+use crate::receipt_load::{ReceiptLoads, compute_excess_rate};
 use crate::topology::is_leased;
 
 /// Every direction has this many bytes a second for control traffic and unforecast flows.
 const IDLE_RATE: f64 = 225_000.0;
 /// Receipts and acknowledgments take up to this fraction of the opposite direction's rate.
 const REVERSE_RATE_FRACTION: f64 = 1.0 / 16.0;
+/// Covers the reserved share, of which `update_slots` lets a schedule in use lack half.
+const RECEIPT_RATE_FACTOR: f64 = 1.18;
 /// Traffic without a booking gets at most this part of a slow line, since a larger slot takes
 /// longer to serialize.
 const MAX_UNBOOKED_FRACTION: f64 = 0.7;
@@ -119,11 +123,35 @@ impl Optimizer<'_> {
         }
     }
 
+    fn update_receipt_rates(&mut self) {
+        let legs = self.flows.iter().filter(|flow| flow.is_active).flat_map(|flow| &flow.legs);
+        let ends =
+            legs.flat_map(|leg| leg.get_choice().iter()).map(|path| [path.egress, path.ingress]);
+        let retired = self
+            .retired_indices
+            .iter()
+            .flat_map(|&index| self.problem.previous[index].circuit.iter_routes());
+        let mut route_counts = BTreeMap::new();
+        for ends in ends.chain(retired.map(|route| [route.egress, route.ingress])) {
+            *route_counts.entry(ends).or_default() += 1;
+        }
+        let rates = ReceiptLoads::compute_rates(&self.network, route_counts);
+        for (link, rate) in self.links.iter_mut().zip(rates) {
+            link.receipt_rate = match compute_excess_rate(link.schedule, rate) {
+                0 => 0.0,
+                _ => (link.load.to_curve()[RATE_COLUMN] + rate as f64) * RECEIPT_RATE_FACTOR,
+            };
+        }
+    }
+
     /// Gives each direction the slot that its load needs, times `slot_margin`, and updates the
     /// delays that depend on it. Unless `may_shrink`, a slot that suffices stays as it is.
     pub(crate) fn update_slots(&mut self, may_shrink: bool) {
-        let needed_rates: Vec<f64> =
-            self.links.par_iter().map(LinkModel::compute_needed_rate).collect();
+        if may_shrink {
+            self.update_receipt_rates();
+        }
+        let compute_rate = |link: &LinkModel| link.compute_needed_rate().max(link.receipt_rate);
+        let needed_rates: Vec<f64> = self.links.par_iter().map(compute_rate).collect();
         if may_shrink {
             self.update_limits(&needed_rates);
         }
@@ -285,7 +313,8 @@ impl Optimizer<'_> {
             let (period_us, max_bytes) =
                 (link.schedule.period_us, link.schedule.slot_payload_bytes());
             let unbooked_bytes =
-                size_schedule(period_us, model.min_rate, max_bytes).slot_payload_bytes();
+                size_schedule(period_us, model.min_rate.max(model.receipt_rate), max_bytes)
+                    .slot_payload_bytes();
             let slot_bytes = booked_bytes.max(least_bytes[index]).max(unbooked_bytes);
             let trimmed =
                 self.rules[index].constrain_schedule(create_schedule(period_us, slot_bytes));

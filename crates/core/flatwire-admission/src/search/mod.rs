@@ -145,7 +145,9 @@ fn check_edge_loads(
     spec: &FlowSpec,
     placement: Placement,
 ) -> Result<Placement, Refusal> {
-    ledger.check_edge_loads(spec, &Vec::from_iter(placement.iter_routes()), Purpose::Setup)?;
+    let routes = Vec::from_iter(placement.iter_routes());
+    ledger.check_edge_loads(spec, &routes, Purpose::Setup)?;
+    ledger.check_receipt_loads(spec, &routes)?;
     Ok(placement)
 }
 

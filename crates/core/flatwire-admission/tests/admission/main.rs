@@ -10,6 +10,7 @@ mod ladder;
 mod moves;
 mod oracle;
 mod planning;
+mod receipts;
 mod repair;
 mod routes;
 mod scarcity;

@@ -4,9 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use arrayvec::ArrayVec;
+use flatwire_model::control_cost::compute_control_cost_ns;
 use flatwire_model::{
-    AdminState, DirectedLinkId, LinkId, MAX_CONTROL_HOP_COUNT, NS_PER_MS, NS_PER_S, Network,
-    PortIndex, RelayId,
+    AdminState, DirectedLinkId, LinkId, MAX_CONTROL_HOP_COUNT, NS_PER_S, Network, PortIndex,
+    RelayId,
 };
 
 pub(crate) type ControlPath = ArrayVec<PortIndex, MAX_CONTROL_HOP_COUNT>;
@@ -15,9 +16,6 @@ pub(crate) type ControlPath = ArrayVec<PortIndex, MAX_CONTROL_HOP_COUNT>;
 const DOWN_LINK_COST_NS: u64 = 1_000 * NS_PER_S;
 /// Added for each link, shared-risk group or transit relay that an earlier route uses.
 const OVERLAP_COST_NS: u64 = NS_PER_S;
-const DRAINING_COST_NS: u64 = 100 * NS_PER_MS;
-/// A link's cost includes the time to send this many bytes, so that routes prefer fast links.
-const REFERENCE_BYTES: u64 = 1_024;
 
 /// For each relay, the last link of its cheapest path from the root.
 type Tree = Vec<Option<DirectedLinkId>>;
@@ -128,19 +126,8 @@ impl Routes {
     }
 
     fn compute_cost_ns(&self, network: &Network, direction: DirectedLinkId) -> Option<u64> {
-        let link = network.get_link(direction);
-        let receiver = network.get_receiver(direction);
-        let schedule = network.get_schedule(direction);
         let is_down = self.down_links.binary_search(&direction.to_link()).is_ok();
-        let is_draining =
-            [link.state, network.get_relay(receiver).state].contains(&AdminState::Draining);
-        (link.state != AdminState::Removed).then(|| {
-            link.latency_ns
-                + schedule.period_ns()
-                + schedule.period_ns() * REFERENCE_BYTES / schedule.slot_payload_bytes().max(1)
-                + u64::from(is_down) * DOWN_LINK_COST_NS
-                + u64::from(is_draining) * DRAINING_COST_NS
-        })
+        Some(compute_control_cost_ns(network, direction)? + u64::from(is_down) * DOWN_LINK_COST_NS)
     }
 }
 

@@ -1,0 +1,195 @@
+//! The capacity that receipts take on the cheapest control route from each egress to each ingress.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use flatwire_model::control_cost::compute_control_cost_ns;
+use flatwire_model::{
+    AdminState, DirectedLinkId, FlowClass, FlowSpec, NS_PER_S, Network, Refusal, RelayId, Route,
+    Schedule,
+};
+use pathfinding::directed::dijkstra::dijkstra_all;
+
+use crate::demand::iter_route_demands;
+use crate::ledger::Ledger;
+use crate::link::RESERVED_PERCENT;
+
+/// On a busy path, an egress merges a route's receipts into one entry of 8 bytes every 500 ms. At this
+/// rate the entry, with its share of the packet headers, leaves in about 400 ms.
+const ROUTE_BYTES_PER_SECOND: u64 = 24;
+/// The packet headers of one egress's batches to one ingress, if those are small.
+const PAIR_BYTES_PER_SECOND: u64 = 96;
+
+/// For each relay, the last link of its control route from one root.
+type Tree = Vec<Option<DirectedLinkId>>;
+
+/// Of equally cheap routes, this takes the one that a relay's own search finds first.
+fn build_tree(network: &Network, root: RelayId) -> Tree {
+    let iter_links = |id: RelayId| {
+        let relay = network.get_relay(id);
+        let may_forward = id == root || relay.transit && relay.state != AdminState::Removed;
+        let directions = relay.ports.iter().filter(move |_| may_forward);
+        directions.filter_map(|&id| Some((id, compute_control_cost_ns(network, id)?)))
+    };
+    let parents = dijkstra_all(&root, |&relay| {
+        iter_links(relay).map(|(direction, cost_ns)| (network.get_receiver(direction), cost_ns))
+    });
+    let mut senders =
+        Vec::from_iter(parents.iter().map(|(&relay, &(_, cost_ns))| (cost_ns, relay)));
+    senders.push((0, root));
+    senders.sort_unstable();
+    let mut tree = vec![None; network.relays.len()];
+    for (sender_cost_ns, sender) in senders {
+        for (direction, cost_ns) in iter_links(sender) {
+            let receiver = network.get_receiver(direction);
+            if parents.get(&receiver).is_some_and(|parent| parent.1 == sender_cost_ns + cost_ns) {
+                tree[receiver.to_index()].get_or_insert(direction);
+            }
+        }
+    }
+    tree
+}
+
+fn compute_pair_rate(route_count: u64) -> u64 {
+    route_count * ROUTE_BYTES_PER_SECOND + route_count.min(1) * PAIR_BYTES_PER_SECOND
+}
+
+/// The receipts of all booked routes. A clone shares the egresses that do not change.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReceiptLoads {
+    /// For each egress, the number of routes from each ingress.
+    route_counts: Vec<Arc<BTreeMap<RelayId, u64>>>,
+    /// For each link direction, in bytes a second.
+    rates: Vec<u64>,
+    /// For each egress, computed on first use.
+    trees: Arc<[OnceLock<Tree>]>,
+}
+
+impl ReceiptLoads {
+    /// Returns the rate on each direction for the given number of routes to each egress from each ingress.
+    pub(crate) fn compute_rates(
+        network: &Network,
+        route_counts: BTreeMap<[RelayId; 2], u64>,
+    ) -> Vec<u64> {
+        let mut loads = Self::default().with_network(network);
+        for (ends, route_count) in route_counts {
+            loads.update_route_count(network, ends, |_| route_count);
+        }
+        loads.rates
+    }
+
+    /// Returns the same receipts on the control routes of a later version of the network.
+    pub(crate) fn with_network(&self, network: &Network) -> Self {
+        let mut loads = Self {
+            route_counts: vec![Arc::default(); network.relays.len()],
+            rates: vec![0; 2 * network.links.len()],
+            trees: network.relays.iter().map(|_| OnceLock::new()).collect(),
+        };
+        for (egress_index, counts) in self.route_counts.iter().enumerate() {
+            for (&ingress, &route_count) in counts.iter() {
+                let ends = [RelayId::from_index(egress_index), ingress];
+                loads.update_route_count(network, ends, |_| route_count);
+            }
+        }
+        loads
+    }
+
+    pub(crate) fn add_route(&mut self, network: &Network, route: &Route) {
+        self.update_route_count(network, [route.egress, route.ingress], |count| count + 1);
+    }
+
+    /// Subtracts a route that was added before.
+    pub(crate) fn subtract_route(&mut self, network: &Network, route: &Route) {
+        self.update_route_count(network, [route.egress, route.ingress], |count| {
+            count.strict_sub(1)
+        });
+    }
+
+    fn update_route_count(
+        &mut self,
+        network: &Network,
+        [egress, ingress]: [RelayId; 2],
+        update: impl Fn(u64) -> u64,
+    ) {
+        let directions = self.list_directions(network, [egress, ingress]);
+        let counts = Arc::make_mut(&mut self.route_counts[egress.to_index()]);
+        let route_count = counts.entry(ingress).or_default();
+        let previous_rate = compute_pair_rate(*route_count);
+        *route_count = update(*route_count);
+        for direction in directions {
+            let rate = &mut self.rates[direction.to_index()];
+            *rate = *rate - previous_rate + compute_pair_rate(*route_count);
+        }
+    }
+
+    fn list_directions(
+        &self,
+        network: &Network,
+        [egress, ingress]: [RelayId; 2],
+    ) -> Vec<DirectedLinkId> {
+        let tree = self.trees[egress.to_index()].get_or_init(|| build_tree(network, egress));
+        let get_previous = |&direction: &_| tree[network.get_sender(direction).to_index()];
+        std::iter::successors(tree[ingress.to_index()], get_previous).collect()
+    }
+
+    /// Returns what `route` would add to each direction of its control route.
+    fn compute_added_rate(&self, route: &Route) -> u64 {
+        let counts = &self.route_counts[route.egress.to_index()];
+        let route_count = counts.get(&route.ingress).copied().unwrap_or(0);
+        compute_pair_rate(route_count + 1) - compute_pair_rate(route_count)
+    }
+}
+
+/// Returns the part of `receipt_rate` that needs guaranteed capacity. Half of the control share is free.
+pub(crate) fn compute_excess_rate(schedule: Schedule, receipt_rate: u64) -> u64 {
+    let share_bytes = schedule.slot_payload_bytes() - schedule.slot_guaranteed_bytes();
+    receipt_rate.saturating_sub(share_bytes * NS_PER_S / schedule.period_ns() / 2)
+}
+
+impl Ledger {
+    /// Names a link direction whose guaranteed rate would not cover its booked records and its receipts
+    /// with `routes`, which are valid. No replica applies this test, so stored commands keep their outcomes.
+    pub(crate) fn check_receipt_loads(
+        &self,
+        spec: &FlowSpec,
+        routes: &[&Route],
+    ) -> Result<(), Refusal> {
+        let (network, loads) = (self.network(), &self.receipt_loads);
+        let mut added_rates = Vec::new();
+        for route in routes {
+            let directions = loads.list_directions(network, [route.egress, route.ingress]);
+            let receipt_rate = loads.compute_added_rate(route);
+            added_rates
+                .extend(directions.into_iter().map(|direction| (direction, [receipt_rate, 0])));
+            let demands = iter_route_demands(spec, route);
+            added_rates.extend(
+                demands
+                    .map(|(hop, demand)| (hop.direction, [0, demand.compute_bytes_per_second()])),
+            );
+        }
+        added_rates.sort_unstable();
+        for entries in added_rates.chunk_by(|left, right| left.0 == right.0) {
+            let (direction, _) = entries[0];
+            let link = &self.links[direction.to_index()];
+            let [receipt_rate, record_rate] =
+                [0, 1].map(|index| entries.iter().map(|(_, rates)| rates[index]).sum::<u64>());
+            let compute_excess = |added_rate| {
+                compute_excess_rate(link.schedule, loads.rates[direction.to_index()] + added_rate)
+            };
+            let (booked_rate, excess_rate) =
+                (link.booked_bytes_per_second(), compute_excess(receipt_rate));
+            let supply_rate =
+                link.schedule.slot_guaranteed_bytes() * NS_PER_S / link.schedule.period_ns();
+            let max_rate = match spec.class {
+                // An earlier release or a new control route can overbook receipts. That stops no trip.
+                FlowClass::Trip if booked_rate + compute_excess(0) > supply_rate => continue,
+                FlowClass::Trip => supply_rate,
+                _ => supply_rate * (100 - RESERVED_PERCENT) / 100,
+            };
+            if excess_rate > 0 && booked_rate + record_rate + excess_rate > max_rate {
+                return Err(self.topology.refuse_capacity(direction));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! The capacity for receipts, on the control route from each egress to each ingress.
+
+use flatwire_admission::{
+    Ledger, Outages, PlanOptions, Purpose, choose_schedules, find_restored_placement,
+};
+use flatwire_model::*;
+
+use crate::planning::{count_admitted, create_flows, replan};
+use crate::support::*;
+
+fn create_telemetry_spec() -> FlowSpec {
+    let spec = create_spec(0, 1, Protection::None);
+    FlowSpec { class: FlowClass::Telemetry, deadline_ns: NS_PER_S, max_message_bytes: 16, ..spec }
+}
+
+/// Admits telemetry from relay 0 until its receipts fill the slow direction from relay 1.
+fn fill_reverse_direction() -> (Ledger, Grant) {
+    let mut network = create_network(&[(0, 1, 0)]);
+    network.links[0].schedules[1] =
+        Schedule { cell_bytes: 400, period_us: 10_000, cells_per_slot: 1 };
+    let (mut ledger, spec) = (create_ledger(&network), create_telemetry_spec());
+    let grant = std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok()).last().unwrap();
+    assert_eq!(admit_flow(&mut ledger, &spec), Err(Refusal::Capacity { link: "r1>r0".into() }));
+    (ledger, grant)
+}
+
+fn assert_trips_are_admitted(ledger: &mut Ledger) {
+    for (source, destination) in [(0, 1), (1, 0)] {
+        let spec = create_spec(source, destination, Protection::None);
+        admit_flow(ledger, &FlowSpec { deadline_ns: 100 * NS_PER_MS, ..spec }).unwrap();
+    }
+}
+
+#[test]
+fn receipts_of_other_classes_leave_the_reserved_share_to_trips() {
+    assert_trips_are_admitted(&mut fill_reverse_direction().0);
+}
+
+#[test]
+fn overbooked_receipts_refuse_neither_a_trip_nor_a_restored_flow() {
+    let (mut ledger, grant) = fill_reverse_direction();
+    for _ in 0..300 {
+        ledger.book_routes(&grant.spec, grant.iter_routes(), Purpose::Restoration).unwrap();
+    }
+    assert_trips_are_admitted(&mut ledger);
+    assert!(find_restored_placement(&ledger, &Outages::default(), &grant.spec).is_some());
+}
+
+#[test]
+fn plan_sizes_the_reverse_direction_for_receipts() {
+    let network = create_network(&[(0, 1, 0)]);
+    let mut forecast = create_flows(FlowClass::Telemetry, [0, 1], 12_000);
+    forecast.iter_mut().for_each(|flow| flow.spec = create_telemetry_spec());
+    let plan =
+        |flow_count| choose_schedules(&network, &forecast[..flow_count], &PlanOptions::default());
+    for plan in [plan(12_000).unwrap(), replan(&plan(10).unwrap().network, &forecast)] {
+        assert_eq!(count_admitted(&plan), 12_000);
+        assert!(plan.network.links[0].schedules[1].wire_bps() > 12_000 * 24 * 8);
+    }
+}
