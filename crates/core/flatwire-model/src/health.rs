@@ -171,7 +171,11 @@ pub fn assess_leg(
     };
     let [survives_source_home, survives_destination_home] =
         endpoints.map(|endpoint| !iter_home_relays(network, endpoint).any(is_common));
-    let protection = compute_joint_protection(network, endpoints, first, others.clone());
+    // A stub relay forwards neither receipts nor keys, so a route through one depends on the other.
+    let protection = match [first, second].iter().any(|route| passes_stub_relay(network, route)) {
+        true => Protection::None,
+        false => compute_joint_protection(network, endpoints, first, others.clone()),
+    };
 
     // No choice of routes avoids an endpoint's only home relay.
     let is_only_home =
@@ -183,6 +187,12 @@ pub fn assess_leg(
         state: if is_as_requested { FlowState::Protected } else { FlowState::Degraded },
         tolerance: FaultTolerance { protection, survives_source_home, survives_destination_home },
     }
+}
+
+/// Returns whether a transit relay of `route` has become a stub in `network`.
+pub fn passes_stub_relay(network: &Network, route: &Route) -> bool {
+    let mut relays = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
+    relays.any(|relay| relay != route.egress && !network.get_relay(relay).transit)
 }
 
 /// Returns whether `network` has every link and relay of `route`, and lists its ends as home relays

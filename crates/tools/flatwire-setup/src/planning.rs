@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use anyhow::Context;
-use flatwire_admission::{PlanOptions, ScheduleOrigin, choose_schedules, keeps_circuit_bound};
+use flatwire_admission::{
+    PlanOptions, ScheduleOrigin, check_joint_supply, choose_schedules, keeps_circuit_bound,
+};
 use flatwire_inventory::{Flow, create_forecast, resolve_protection};
 use flatwire_model::{AdminState, Circuit, EndpointId, Network, Protection, Relay};
 
@@ -44,12 +46,36 @@ pub(crate) fn plan_version(
         }
         (*network, warnings) = (next, next_warnings);
     }
-    for circuit in
-        previous.circuits.iter_circuits().filter(|old| !keeps_circuit_bound(network, old))
-    {
-        warnings.push(format!("flows.csv: the running routes of flow {:?} exceed its bound on this version's links, so publish requires --force", circuit.name));
-    }
+    warnings.extend(list_transition_warnings(network, previous));
     Ok(warnings)
+}
+
+/// Lists the reasons for which a leader would refuse the switch from the circuits of `previous`.
+fn list_transition_warnings(network: &Network, previous: &Network) -> Vec<String> {
+    let (mut warnings, mut circuits) =
+        (Vec::new(), Vec::from_iter(network.circuits.iter_circuits()));
+    for entry in previous.circuits.get_entries() {
+        let (mut circuit, next) = (entry.to_circuit(), network.circuits.find_entry(entry.flow));
+        if !keeps_circuit_bound(network, &circuit) {
+            let effect = match next == Some(entry) {
+                true => "refuses it; raise that deadline or delete the row",
+                false => "requires --force",
+            };
+            warnings.push(format!("flows.csv: the running routes of flow {:?} exceed its bound on this version's links, so publish {effect}", circuit.name));
+        }
+        for (leg, next_leg) in
+            circuit.legs.iter_mut().zip(next.map_or(Vec::new(), |next| next.to_circuit().legs))
+        {
+            leg.routes.retain(|route| !next_leg.routes.contains(route));
+        }
+        circuits.push(circuit);
+    }
+    if let Err(refusal) =
+        check_joint_supply(network, circuits.iter().map(|circuit| (&circuit.spec, &circuit.legs)))
+    {
+        warnings.push(format!("the running circuits do not fit this version's schedules ({refusal}), so publish refuses it; publish their removal or their new routes first"));
+    }
+    warnings
 }
 
 /// Runs one round of [`plan_version`].

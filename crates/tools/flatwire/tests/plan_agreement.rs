@@ -239,3 +239,58 @@ fn key_that_others_can_read_is_refused_with_the_remedy() {
     let output = workspace.run_flatwire(CONFIGURE, 2);
     assert!(output.contains("authority.key") && output.contains("chmod 600"), "{output}");
 }
+
+#[test]
+fn configure_keeps_the_capacity_and_the_bounds_of_running_circuits_when_a_link_drains() {
+    for (seed, link_index) in [(502, 5), (301, 6)] {
+        let workspace = Workspace::create(seed);
+        workspace.run_flatwire(CONFIGURE, 0);
+        workspace.edit_rows("links.csv", |links| {
+            let state_index = find_column(links, "state");
+            links[1 + link_index][state_index] = "draining".into();
+        });
+        let output = workspace.run_flatwire(CONFIGURE, 0);
+        assert!(output.contains("version 2") && !output.contains("publish refuses"), "{output}");
+    }
+}
+
+#[test]
+fn dry_run_leaves_the_capacity_for_replacement_routes_and_names_a_link() {
+    let workspace = Workspace(TempDir::new().unwrap());
+    let relays = ["north", "a", "east", "b", "center", "c"];
+    let links = [
+        "north,a",
+        "a,east",
+        "north,b",
+        "b,east",
+        "north,center",
+        "center,c",
+        "c,east",
+        "center,a",
+        "center,b",
+    ];
+    let write_table = |name, header, rows: &[String]| {
+        workspace.write_file(name, &format!("{header}\n{}\n", rows.join("\n")))
+    };
+    write_table("sites.csv", "name,kind", &relays.map(|name| format!("{name},substation")));
+    write_table("relays.csv", "name,site", &relays.map(|name| format!("{name},{name}")));
+    write_table(
+        "links.csv",
+        "a,b,latency_ms,capacity_bps",
+        &links.map(|ends| format!("{ends},2,100000000")),
+    );
+    workspace.write_file("endpoints.csv", "name,home_relays\nx,north\ny,east\nz,center\n");
+    let header = "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing";
+    write_table(
+        "flows.csv",
+        header,
+        &Vec::from_iter((0..20).map(|index| format!("trip-{index},x,y,trip,40,250,3,10,true"))),
+    );
+    for class in ["trip", "control"] {
+        let request = format!(
+            "plan . --dry-run --source z --destinations y --class {class} --burst-messages 45 --protection none"
+        );
+        let output = workspace.run_flatwire(&request, 1);
+        assert!(output.contains("unreserved capacity"), "{output}");
+    }
+}

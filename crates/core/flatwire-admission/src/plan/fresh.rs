@@ -1,17 +1,13 @@
 //! Compares a plan that builds on schedules or circuits with the plan of a new network. The search
 //! is a heuristic, so the former can refuse flows that the latter, which `flatwire plan` shows, admits.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use flatwire_model::{Circuit, Network};
+use flatwire_model::Network;
 
 use super::flows::Role;
 use super::problem::Problem;
 use super::slots::SlotRule;
 use super::solution::Admissions;
 use super::{Plan, PlanError, PlanOptions, ScheduleOrigin};
-use crate::ledger::Ledger;
 
 impl<'a> Problem<'a> {
     /// Returns `plan`, unless the plan of a new network leads to one that admits more.
@@ -35,10 +31,16 @@ impl<'a> Problem<'a> {
             return Ok(plan);
         };
         let admissions = self.count_plan_admissions(&plan);
-        if self.count_plan_admissions(&fresh) <= admissions {
+        let fresh_admissions = self.count_plan_admissions(&fresh);
+        // The adapted plan may pass the checks that the fresh one fails.
+        if (Admissions { transition_checks: admissions.transition_checks, ..fresh_admissions })
+            <= admissions
+        {
             return Ok(plan);
         }
-        if self.keeps_fixed_schedules(&fresh.network) && self.holds_transition(&fresh.network) {
+        if self.keeps_fixed_schedules(&fresh.network)
+            && fresh_admissions.transition_checks == [true; 2]
+        {
             return Ok(fresh);
         }
         let adapted = self.adapt_plan(&fresh)?;
@@ -46,7 +48,7 @@ impl<'a> Problem<'a> {
     }
 
     fn count_plan_admissions(&self, plan: &Plan) -> Admissions {
-        self.count_admissions(&plan.outcomes.iter().cloned().enumerate().collect())
+        self.count_admissions(&plan.network, &plan.outcomes.iter().cloned().enumerate().collect())
     }
 
     fn keeps_fixed_schedules(&self, planned: &Network) -> bool {
@@ -55,25 +57,6 @@ impl<'a> Problem<'a> {
             origin != ScheduleOrigin::Fixed
                 || planned.get_schedule(id) == self.network.get_schedule(id)
         })
-    }
-
-    /// Returns whether the schedules of `planned` hold its circuits beside those that they replace.
-    fn holds_transition(&self, planned: &Network) -> bool {
-        let circuits = Vec::from_iter(planned.circuits.iter_circuits());
-        let by_name = BTreeMap::from_iter(
-            circuits.iter().map(|circuit| ((circuit.spec.source, &circuit.name), circuit)),
-        );
-        let is_kept = |old: &Circuit| {
-            let new = by_name.get(&(old.spec.source, &old.name));
-            new.is_some_and(|new| new.spec == old.spec && new.legs == old.legs)
-        };
-        let previous = self.previous.iter().map(|previous| &previous.circuit);
-        let booked = Vec::from_iter(previous.filter(|old| !is_kept(old)).chain(&circuits));
-        let mut ledger = Ledger::new(Arc::new(planned.clone()));
-        booked
-            .iter()
-            .all(|circuit| ledger.overbook_routes(&circuit.spec, circuit.iter_routes()).is_ok())
-            && ledger.check_supply(booked.iter().flat_map(|circuit| circuit.iter_routes())).is_ok()
     }
 
     /// Plans with the routes of `fresh`, on its schedules as far as they are not fixed. Those may

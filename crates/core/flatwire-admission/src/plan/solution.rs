@@ -22,6 +22,8 @@ use crate::topology::is_leased;
 /// How much a solution admits. Larger is better, and earlier fields matter more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Admissions {
+    /// See [`Problem::check_transition`].
+    pub transition_checks: [bool; 2],
     /// The flows that the previous plan admitted too: those that stay open, and all. A short-lived
     /// flow's outcome is that of one replay, so no number of them outweighs a permanent flow.
     pub kept_counts: [usize; 2],
@@ -84,7 +86,7 @@ impl Solution {
         let report =
             |count| problem.report_progress("replaying setups", count, online_indices.len());
         outcomes.extend(replay_setups(ledger, forecast, &online_indices, report));
-        let admissions = problem.count_admissions(&outcomes);
+        let admissions = problem.count_admissions(&network, &outcomes);
         Self { network, bookings, outcomes, gaps, admissions }
     }
 
@@ -139,7 +141,11 @@ impl Solution {
 }
 
 impl Problem<'_> {
-    pub(crate) fn count_admissions(&self, outcomes: &BTreeMap<usize, Outcome>) -> Admissions {
+    pub(crate) fn count_admissions(
+        &self,
+        planned: &Network,
+        outcomes: &BTreeMap<usize, Outcome>,
+    ) -> Admissions {
         let admitted = outcomes.iter().filter(|entry| entry.1.is_ok()).map(|entry| *entry.0);
         let iter_specs = |class| {
             let specs = admitted.clone().map(|index| &self.forecast[index].spec);
@@ -150,6 +156,7 @@ impl Problem<'_> {
         let kept = admitted.clone().filter(|index| self.kept_indices.contains(index));
         let permanent = kept.clone().filter(|&index| self.forecast[index].close_ns.is_none());
         Admissions {
+            transition_checks: self.check_transition(planned, outcomes),
             kept_counts: [permanent.count(), kept.count()],
             trip_count: iter_specs(FlowClass::Trip).count(),
             alarm_site_count: BTreeSet::from_iter(alarm_sites).len(),

@@ -1,8 +1,12 @@
 //! Capacity for the switch from the previous plan. A circuit changes make-before-break, so the old
 //! routes of a changed or removed circuit stay booked beside all new ones.
 
-use flatwire_model::{Circuit, DirectedLinkId, Network, Route, Schedule};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use flatwire_model::{Circuit, DirectedLinkId, FlowSpec, Leg, Network, Refusal, Route, Schedule};
+
+use super::Outcome;
 use super::flows::{FlowState, Role};
 use super::load::list_hop_loads;
 use super::optimizer::{Optimizer, keeps_bound};
@@ -23,7 +27,44 @@ pub fn keeps_circuit_bound(network: &Network, circuit: &Circuit) -> bool {
     circuit.legs.iter().all(|leg| keeps_bound(network, &circuit.spec, leg))
 }
 
+/// Names a link of `network` whose schedule does not hold all of `flows` together.
+pub fn check_joint_supply<'a>(
+    network: &Network,
+    flows: impl Iterator<Item = (&'a FlowSpec, &'a Vec<Leg>)> + Clone,
+) -> Result<(), Refusal> {
+    let iter_routes = |legs: &'a Vec<Leg>| legs.iter().flat_map(|leg| &leg.routes);
+    let mut ledger = Ledger::new(Arc::new(network.clone()));
+    flows.clone().try_for_each(|(spec, legs)| ledger.overbook_routes(spec, iter_routes(legs)))?;
+    ledger.check_supply(flows.flat_map(|(_, legs)| iter_routes(legs)))
+}
+
 impl Problem<'_> {
+    /// Returns whether `planned` holds the previous circuits beside the new ones in `outcomes`, and
+    /// whether it keeps the bounds of those that stay because their rows are refused. A leader
+    /// accepts no version without both.
+    pub(crate) fn check_transition(
+        &self,
+        planned: &Network,
+        outcomes: &BTreeMap<usize, Outcome>,
+    ) -> [bool; 2] {
+        if self.previous.is_empty() {
+            return [true; 2];
+        }
+        let added = outcomes.iter().filter_map(|(&index, outcome)| {
+            let (flow, legs) = (&self.forecast[index], &outcome.as_ref().ok()?.legs);
+            let is_new = self.find_circuit(index).is_none_or(|old| old.legs != *legs);
+            (flow.is_standing && is_new).then_some((&flow.spec, legs))
+        });
+        let previous = self.previous.iter().map(|old| (&old.circuit.spec, &old.circuit.legs));
+        let keeps_bounds = self.predecessor_indices.iter().all(|(index, &previous_index)| {
+            let circuit = &self.previous[previous_index].circuit;
+            outcomes.get(index).is_some_and(Result::is_ok)
+                || keeps_circuit_bound(planned, circuit)
+                || !keeps_circuit_bound(self.network, circuit)
+        });
+        [check_joint_supply(planned, previous.chain(added)).is_ok(), keeps_bounds]
+    }
+
     /// Returns whether no schedule of `planned` breaks the bound of a previous circuit's routes.
     pub(crate) fn is_seamless(&self, planned: &Network) -> bool {
         self.list_delaying_directions(planned).is_empty()

@@ -1,7 +1,7 @@
 //! Finds out why a leg has no routes.
 
 use flatwire_model::timing::MAX_BOUND_NS;
-use flatwire_model::{NS_PER_US, Refusal};
+use flatwire_model::{NS_PER_US, Refusal, Route};
 
 use super::disjoint::Rejection;
 use super::paths::Candidate;
@@ -44,7 +44,19 @@ impl RouteRequest {
                 (Some((faster_paths, bound_ns)), _) => {
                     (paths, least_ns) = (faster_paths, Some(bound_ns));
                 }
-                (None, Some(least_feasible_ns)) => return Refusal::Deadline { least_feasible_ns },
+                (None, Some(least_feasible_ns)) => {
+                    // The search for faster paths is bounded, and tries no split route.
+                    let routes = self.find_routes(&idle_view).unwrap_or_default();
+                    let directions =
+                        routes.iter().flat_map(Route::iter_hops).map(|hop| hop.direction);
+                    let fullest = directions.max_by_key(|&direction| {
+                        let link = view.get_link(direction);
+                        ((link.profile().utilization * 1e3) as u64, link.has_reserve())
+                    });
+                    return fullest.map_or(Refusal::Deadline { least_feasible_ns }, |direction| {
+                        view.topology.refuse_capacity(direction)
+                    });
+                }
                 (None, None) => break,
             }
         }

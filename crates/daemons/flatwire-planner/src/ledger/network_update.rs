@@ -9,7 +9,7 @@ use flatwire_control::operator::{
 };
 use flatwire_model::{
     AdminState, CircuitEntry, FlowId, Grant, Network, Refusal, RelayId, Route, is_route_intact,
-    iter_home_relays,
+    iter_home_relays, passes_stub_relay,
 };
 use serde::{Deserialize, Serialize};
 
@@ -293,7 +293,7 @@ impl LedgerState {
         Ok(denied_flows)
     }
 
-    /// Iterates over the flows that hold capacity on a draining link or through a draining relay, and
+    /// Iterates over the flows that hold capacity on a draining link or through a draining or stub relay, and
     /// those that depend on a draining home relay under `outages`.
     pub(crate) fn iter_flows_to_drain(&self, outages: &Outages) -> impl Iterator<Item = &Grant> {
         let network = self.get_committed_network();
@@ -303,7 +303,7 @@ impl LedgerState {
                 network.get_link(hop.direction).state == AdminState::Draining
                     || relay != route.egress
                         && network.get_relay(relay).state == AdminState::Draining
-            })
+            }) || passes_stub_relay(network, route)
         };
         self.iter_flows()
             .filter(move |record| {

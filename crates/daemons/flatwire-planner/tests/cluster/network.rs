@@ -238,3 +238,19 @@ async fn added_planners_report_themselves_as_voters_only_once_they_can_elect_a_l
     cluster.crash_planner(ids[0]);
     cluster.open_flow("a").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn flow_that_cannot_leave_a_new_stub_relay_is_degraded_and_listed() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    cluster.open_flow("a").await;
+    let next = create_next_version(&cluster, &key, |network| {
+        [4, 6, 7].into_iter().for_each(|index| network.relays[index].transit = false)
+    });
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, true)).await, OperatorReply::Done);
+    cluster.advance_time(1_000).await;
+    let expected = OperatorReply::Flows { flow_count: 1, names: vec!["e1/a".into()] };
+    assert_eq!(call_leader(&mut cluster, OperatorRequest::ListFlowsToDrain).await, expected);
+    let grant = cluster.read_leader_records()[0].grant.clone();
+    let health = flatwire_model::assess_flow(next.get_network(), &grant, |_| true);
+    assert_eq!(health.state, flatwire_model::FlowState::Degraded);
+}

@@ -87,6 +87,7 @@ pub(crate) fn run_request(
                 ledger.book_routes(&flow.spec, placement.iter_routes(), Purpose::Restoration)?;
             }
         }
+        ledger.reserve_replacements(&Outages::default());
         let outcome = find_placement(&ledger, &Outages::default(), &spec);
         requests.push((spec, outcome));
     }
