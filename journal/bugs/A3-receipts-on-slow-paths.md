@@ -12,23 +12,24 @@
 
 **Cost.** On a congested or lossy path, an outcome can come up to 400 ms later.
 
-## Booking, which was undone
+## Booking
 
-Commit caaf543 has the attempt below. A model tester found that it was worse than the bug, so it was reverted before its release, and its test is an expected failure again:
+Commit caaf543 was a first attempt. A model tester found that it was worse than the bug, so it was reverted before its release:
 
 - **I7.** `configure` tested receipts but did not size slots for them, and refused 1,265 of 5,000 small circuits on idle 100 Mbit/s lines. After an upgrade, that grid admitted no new trip.
 - **I2.** Telemetry's receipts took the 10% that is reserved for trips, and the search tried no other route.
 
-Another attempt must size each direction for its receipts, and apply the reserve to them.
+The second sizes each direction for its receipts, and applies the reserve to them. It tests no link whose receipts fit in half its control share, no restored flow (I3), and no trip on a link that
+is overbooked already. It books 24 B/s for a route, not 32. The scripts of I2 and I7 pass, and `tests/admission/receipts.rs` has a test for each of the three.
 
 **How it showed.** With 600 flows and 7.7 kB/s of cells on each reverse link, 6,411 of 7,200 delivered alarms still ended `unconfirmed`.
 
-**Fix.** The ledger books each route's receipts on the control route that the egress takes, with the router's own metric. The leader refuses a flow if receipts and peak rates exceed a link's payload rate,
-and names that link. Of the 600 flows, 202 are admitted, and all their messages are confirmed. No replica applies the test, so stored logs and flows keep their outcomes.
+**Fix.** The ledger books each route's receipts on the control route that the egress takes, with the router's own metric. The leader refuses a flow if receipts and peak rates exceed a link's supply,
+and names that link. All messages of the admitted flows are confirmed. No replica applies the test, so stored logs and flows keep their outcomes.
 
 **Tests.** `admitted_flows_get_their_receipts_over_a_slow_reverse_path`, which was the expected failure.
 
-**Cost.** One shortest-path search for each egress and network version, and a walk of the control route for each booking.
+**Cost.** One shortest-path search for each egress and network version, and a walk of the control route for each booking. A protected flow between two single homes books twice what it sends.
 
 **Rejected.** Booking the reverse of each route's own hops: receipts do not take that path. Booking within the control share alone would refuse flows on nearly idle links.
 
