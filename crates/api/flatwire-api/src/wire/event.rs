@@ -238,3 +238,21 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rejection_without_a_wire_value_has_its_remedy_in_the_detail() {
+        for (rejection, expected) in [
+            (Rejection::UnnamedReceiver, proto::Rejection::NoRoute),
+            (Rejection::OverlappingSession, proto::Rejection::OutOfSequence),
+        ] {
+            let event = RelayEvent::Rejected { flow: FlowId(1), sequence: 2, rejection };
+            let detail = Some(rejection.to_string());
+            let expected = Rejected { flow: 1, sequence: 2, rejection: expected.into(), detail };
+            assert_eq!(proto::Event::from(event).kind, Some(event::Kind::Rejected(expected)));
+        }
+    }
+}
