@@ -39,6 +39,9 @@ pub struct RelayCore {
     /// The latest value sent to the forwarder, or `None` before the first command.
     route_source: Option<RouteSource>,
     unannounced_revision: Option<u32>,
+    /// The forwarder's link state, once it has `link_changes`.
+    announced_down_links: Arc<[flatwire_model::LinkId]>,
+    link_changes: Vec<ForwarderCommand>,
 }
 
 impl RelayCore {
@@ -64,6 +67,8 @@ impl RelayCore {
             next_query_token: FIRST_QUERY_TOKEN,
             route_source: None,
             unannounced_revision: None,
+            announced_down_links: Arc::default(),
+            link_changes: Vec::new(),
         }
     }
 
@@ -205,12 +210,26 @@ impl RelayCore {
             }
             let Some(output) = self.control.poll_output(now_ns) else {
                 // The edge has now left the routes of the previous source.
-                return self.poll_route_source();
+                return self.poll_route_source().or_else(|| self.poll_link_change());
             };
             if let Some(output) = self.route_control_output(now_ns, output) {
                 return Some(output);
             }
         }
+    }
+
+    fn poll_link_change(&mut self) -> Option<RelayOutput> {
+        let current = self.edge.get_down_links();
+        if self.link_changes.is_empty() && !Arc::ptr_eq(current, &self.announced_down_links) {
+            let previous = &std::mem::replace(&mut self.announced_down_links, current.clone());
+            for (links, others, is_down) in [(current, previous, true), (previous, current, false)]
+            {
+                let changed = links.iter().filter(|link| others.binary_search(link).is_err());
+                self.link_changes
+                    .extend(changed.map(|&link| ForwarderCommand::SetLinkDown(link, is_down)));
+            }
+        }
+        self.link_changes.pop().map(RelayOutput::Forwarder)
     }
 
     /// Returns the next record or client event, without running the control layer.

@@ -23,6 +23,8 @@ pub enum ForwarderCommand {
     SetRouteSource(RouteSource),
     /// Reports the revision number of a committed circuit table, which the neighbors then learn.
     AnnounceRevision(u32),
+    /// Reports whether a link of the grid is out of service, so that spare copies avoid it.
+    SetLinkDown(flatwire_model::LinkId, bool),
     /// Requests one [`ForwarderEvent::Statistics`] per link.
     ReportStatistics,
 }

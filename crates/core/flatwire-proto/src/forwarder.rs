@@ -205,6 +205,9 @@ impl Forwarder {
                 self.announced_revision = self.announced_revision.max(revision);
                 self.revision_check_ns = 0;
             }
+            ForwarderCommand::SetLinkDown(link, is_down) => {
+                self.copies.set_link_down(link, is_down)
+            }
             ForwarderCommand::ReportStatistics => {
                 for port in (0..self.links.0.len()).map(PortIndex::from_index) {
                     if let Some(statistics) = self.get_statistics(port) {

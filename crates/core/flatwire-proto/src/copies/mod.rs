@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use duplicates::{DuplicateTable, FragmentTable};
-use flatwire_model::{CopyHeader, CopyPriority, Network, PortIndex, RecordBody, RelayId};
+use flatwire_model::{CopyHeader, CopyPriority, LinkId, Network, PortIndex, RecordBody, RelayId};
 use paths::{AvoidedLinks, PathFinder};
 
 use crate::forwarder::LinkTable;
@@ -105,7 +105,11 @@ impl CopyRouter {
     }
 
     pub(crate) fn set_network(&mut self, network: &Network) {
-        self.paths = PathFinder::new(network, self.relay);
+        self.paths = PathFinder::new(network, self.relay, std::mem::take(&mut self.paths));
+    }
+
+    pub(crate) fn set_link_down(&mut self, link: LinkId, is_down: bool) {
+        self.paths.set_link_down(link, is_down);
     }
 
     pub(crate) fn reserve_memory(&mut self) {
@@ -188,6 +192,9 @@ impl CopyRouter {
 
     /// Implements [`Forwarder::advance_rerouting`](crate::Forwarder::advance_rerouting).
     pub(crate) fn advance_rerouting(&mut self, links: &mut LinkTable, now_ns: u64) -> bool {
+        if self.paths.advance_refresh() {
+            return true;
+        }
         if !self.unscanned.is_empty() {
             self.scan_forwarded(links);
         } else if !self.blocked.is_empty() {

@@ -1,4 +1,4 @@
-//! The search for the paths of spare copies. It uses the network description and no link state, and
+//! The search for the paths of spare copies. It uses the network description and the link state, and
 //! allocates only when the network changes.
 
 use std::cmp::Reverse;
@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 
 use arrayvec::ArrayVec;
 use flatwire_model::{
-    AdminState, DirectedLinkId, MAX_HOP_COUNT, NS_PER_US, Network, PortIndex, RelayId,
+    AdminState, DirectedLinkId, LinkId, MAX_HOP_COUNT, NS_PER_US, Network, PortIndex, RelayId,
 };
 
 use crate::wire::record::{AvoidedLink, MAX_AVOIDED_COUNT};
@@ -30,6 +30,7 @@ pub(super) type CopyPath = ArrayVec<u8, MAX_HOP_COUNT>;
 #[derive(Clone, Copy, Debug)]
 struct Edge {
     link: AvoidedLink,
+    link_id: LinkId,
     receiver: RelayId,
     cost_us: u32,
 }
@@ -50,6 +51,12 @@ pub(super) struct PathFinder {
     /// The index of each relay's first edge, and then the edge count.
     first_edges: Vec<usize>,
     is_transit: Vec<bool>,
+    /// By link. A link that is down costs as much as an avoided one.
+    is_down: Vec<bool>,
+    /// `is_down` has changed since the latest search for the first tree started.
+    is_outdated: bool,
+    /// The latest search will replace the first tree.
+    is_refreshing: bool,
     trees: Vec<Tree>,
     /// The tree of the latest search. It is incomplete until `heap` is empty.
     searched_index: usize,
@@ -59,9 +66,12 @@ pub(super) struct PathFinder {
 }
 
 impl PathFinder {
-    pub(super) fn new(network: &Network, root: RelayId) -> Self {
+    /// Keeps the link state of `previous`.
+    pub(super) fn new(network: &Network, root: RelayId, previous: Self) -> Self {
         let relay_count = network.relays.len();
-        let mut finder = Self { root: root.to_index(), ..Self::default() };
+        let mut finder =
+            Self { root: root.to_index(), is_down: previous.is_down, ..Self::default() };
+        finder.is_down.resize(network.links.len(), false);
         for (index, relay) in network.relays.iter().enumerate() {
             finder.first_edges.push(finder.edges.len());
             finder.is_transit.push(relay.transit);
@@ -70,6 +80,7 @@ impl PathFinder {
                     sender: RelayId::from_index(index),
                     port: PortIndex::from_index(port),
                 },
+                link_id: direction.to_link(),
                 receiver: network.get_receiver(direction),
                 cost_us: compute_cost_us(network, direction),
             }));
@@ -86,6 +97,32 @@ impl PathFinder {
         finder.start_search();
         while finder.advance_search() {}
         finder
+    }
+
+    pub(super) fn set_link_down(&mut self, link: LinkId, is_down: bool) {
+        if let Some(entry) = self.is_down.get_mut(link.to_index()) {
+            self.is_outdated |= std::mem::replace(entry, is_down) != is_down;
+        }
+    }
+
+    /// Does one step of adapting the trees to the link state. Returns `false` if they are current,
+    /// which [`Self::prepare_tree`] requires.
+    pub(super) fn advance_refresh(&mut self) -> bool {
+        if self.is_refreshing {
+            self.is_refreshing = self.advance_search();
+            if !self.is_refreshing {
+                self.trees.swap(0, self.searched_index);
+            }
+        } else if std::mem::take(&mut self.is_outdated) {
+            // The first tree hides any other without avoided links.
+            self.trees.iter_mut().for_each(|tree| tree.avoided.clear());
+            self.heap.clear();
+            (self.searched_index, self.is_refreshing) = (1, true);
+            self.start_search();
+        } else {
+            return false;
+        }
+        true
     }
 
     /// Returns the relay at the other end of `link`.
@@ -150,7 +187,9 @@ impl PathFinder {
                 let edge = self.edges[edge_index];
                 let receiver = edge.receiver.to_index();
                 let mut extra_us = self.entry_costs_us[receiver];
-                if extra_us > 0 && avoided.contains(&edge.link) {
+                if self.is_down[edge.link_id.to_index()]
+                    || extra_us > 0 && avoided.contains(&edge.link)
+                {
                     extra_us += AVOIDED_COST_US;
                 }
                 let total_us = cost_us.saturating_add(edge.cost_us).saturating_add(extra_us);
@@ -195,7 +234,7 @@ mod tests {
             let link = Link::new(ends.map(RelayId::from_index), NS_PER_MS, 100_000_000);
             network.add_link(link).unwrap();
         }
-        let mut finder = PathFinder::new(&network, RelayId(0));
+        let mut finder = PathFinder::new(&network, RelayId(0), PathFinder::default());
         let avoided =
             AvoidedLinks::from_iter([AvoidedLink { sender: RelayId(0), port: PortIndex(1) }]);
         let mut step_count = 0;
