@@ -21,15 +21,20 @@ impl ClockPause {
     }
 }
 
-/// The recent pauses of one clock, latest first.
+/// The pauses of one clock.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ClockPauses([ClockPause; MAX_PAUSE_COUNT]);
+pub struct ClockPauses {
+    /// Latest first.
+    recent: [ClockPause; MAX_PAUSE_COUNT],
+    total_ns: u64,
+}
 
 impl ClockPauses {
     /// Adds `pause`, which must not precede an earlier one.
     pub fn add_pause(&mut self, pause: ClockPause) {
+        self.total_ns = self.total_ns.saturating_add(pause.length_ns);
         let mut pauses = [pause; MAX_PAUSE_COUNT + 1];
-        pauses[1..].copy_from_slice(&self.0);
+        pauses[1..].copy_from_slice(&self.recent);
         let oldest = pauses[MAX_PAUSE_COUNT];
         // No message is alive that the oldest pause could age, once it is a whole bound ago.
         if oldest.length_ns > 0 && oldest.until_ns + crate::timing::MAX_BOUND_NS > pause.until_ns {
@@ -40,18 +45,29 @@ impl ClockPauses {
                 pauses[index].length_ns.saturating_add(pauses[index + 1].length_ns);
             pauses.copy_within(index + 2.., index + 1);
         }
-        self.0.copy_from_slice(&pauses[..MAX_PAUSE_COUNT]);
+        self.recent.copy_from_slice(&pauses[..MAX_PAUSE_COUNT]);
     }
 
     /// Returns how long the clock may have stood still since it showed `time_ns`.
     pub fn get_lost_ns(&self, time_ns: u64) -> u64 {
-        let later_pauses = self.0.iter().take_while(|pause| time_ns <= pause.until_ns);
+        let later_pauses = self.recent.iter().take_while(|pause| time_ns <= pause.until_ns);
         later_pauses.fold(0, |sum_ns, pause| sum_ns.saturating_add(pause.length_ns))
     }
 
-    /// Returns the origin that gives a message from `origin_ns` its real age.
-    pub fn correct_origin(&self, origin_ns: u64) -> u64 {
-        origin_ns.saturating_sub(self.get_lost_ns(origin_ns))
+    /// Returns the sum of the lengths of all pauses.
+    pub fn get_total_ns(&self) -> u64 {
+        self.total_ns
+    }
+
+    /// Like [`Self::get_lost_ns`], but omits the first `included_pause_ns` of [`Self::get_total_ns`].
+    pub fn get_missing_ns(&self, time_ns: u64, included_pause_ns: u64) -> u64 {
+        self.get_lost_ns(time_ns).min(self.total_ns.saturating_sub(included_pause_ns))
+    }
+
+    /// Returns the origin that gives a message its real age, if `origin_ns` already allows for the
+    /// first `included_pause_ns` of [`Self::get_total_ns`].
+    pub fn correct_origin(&self, origin_ns: u64, included_pause_ns: u64) -> u64 {
+        origin_ns.saturating_sub(self.get_missing_ns(origin_ns, included_pause_ns))
     }
 }
 

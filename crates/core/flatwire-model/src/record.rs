@@ -100,6 +100,8 @@ pub enum OutboundRecord {
         path: ArrayVec<HopEntry, MAX_HOP_COUNT>,
         /// The local time at which the message's age was zero.
         origin_ns: u64,
+        /// The part of the relay's total pause time that `origin_ns` allows for.
+        included_pause_ns: u64,
         /// The spaced start time on the first hop.
         nominal_start_ns: u64,
         body: RecordBody,
@@ -108,6 +110,7 @@ pub enum OutboundRecord {
     Copy {
         header: CopyHeader,
         origin_ns: u64,
+        included_pause_ns: u64,
         /// The age at which relays drop the copy.
         max_age_ns: u64,
         body: RecordBody,
@@ -127,7 +130,7 @@ pub enum InboundRecord {
     /// A fragment of a message, from a booked route or a spare copy. The sealed body tells which.
     Guaranteed {
         /// A local time no later than the one at which the message's age was zero, or 0 if the age
-        /// is unknown or above every bound.
+        /// is unknown or above every bound. It allows for each pause that was reported before the record.
         origin_ns: u64,
         /// A fault on the path may have overstated the age by more than the delay bound allows for.
         is_age_imprecise: bool,

@@ -62,7 +62,13 @@ fn measure_search(network: &Network) -> [u64; 2] {
     forwarder.fill_slot(now_ns, PortIndex(0), &mut Vec::new());
     let header = CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip };
     let body = RecordBody::from_iter([1; BODY_BYTES]);
-    let copy = OutboundRecord::Copy { header, origin_ns: now_ns, max_age_ns: 38 * MS, body };
+    let copy = OutboundRecord::Copy {
+        header,
+        origin_ns: now_ns,
+        included_pause_ns: 0,
+        max_age_ns: 38 * MS,
+        body,
+    };
     forwarder.handle_command(now_ns, ForwarderCommand::Send(copy));
     let (mut total_ns, mut longest_ns, mut is_pending) = (0, 0, true);
     while is_pending {

@@ -15,8 +15,9 @@ const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
 
 #[derive(Debug, Default)]
 pub(crate) struct EventQueue {
-    /// The fragments of messages. They wait while their ages are unverified.
-    fragments: VecDeque<ForwarderEvent>,
+    /// The fragments of messages, each with the total pause time that its origin allows for. They
+    /// wait while their ages are unverified.
+    fragments: VecDeque<(ForwarderEvent, u64)>,
     others: VecDeque<ForwarderEvent>,
     resident_count: usize,
 }
@@ -30,26 +31,31 @@ impl EventQueue {
         }
         let resident_count = expected_count.min(self.resident_count + PREFAULT_STEP_COUNT);
         self.resident_count = resident_count;
-        for queue in [&mut self.fragments, &mut self.others] {
-            reserve_deque(queue, EVENT_LIMIT, resident_count, || create_removal(PortIndex(0)));
-        }
+        let create_event = || create_removal(PortIndex(0));
+        reserve_deque(&mut self.fragments, EVENT_LIMIT, resident_count, || (create_event(), 0));
+        reserve_deque(&mut self.others, EVENT_LIMIT, resident_count, create_event);
         true
     }
 
-    /// Returns `false` if the queue is full.
+    /// Queues any event but a fragment. Returns `false` if the queue is full.
     pub(crate) fn push_event(&mut self, event: ForwarderEvent) -> bool {
-        let (queue, limit) = match event {
-            ForwarderEvent::Record(InboundRecord::Guaranteed { .. }) => {
-                (&mut self.fragments, RECORD_EVENT_LIMIT)
-            }
-            ForwarderEvent::Record(_) => (&mut self.others, RECORD_EVENT_LIMIT),
-            _ => (&mut self.others, EVENT_LIMIT),
-        };
-        let has_space = queue.len() < limit;
-        if has_space {
-            queue.push_back(event);
+        let is_record = matches!(event, ForwarderEvent::Record(_));
+        push_bounded(
+            &mut self.others,
+            if is_record { RECORD_EVENT_LIMIT } else { EVENT_LIMIT },
+            event,
+        )
+    }
+
+    /// Returns `false` if the queue is full.
+    pub(crate) fn push_record(&mut self, record: InboundRecord, included_pause_ns: u64) -> bool {
+        let is_fragment = matches!(record, InboundRecord::Guaranteed { .. });
+        let event = ForwarderEvent::Record(record);
+        if is_fragment {
+            push_bounded(&mut self.fragments, RECORD_EVENT_LIMIT, (event, included_pause_ns))
+        } else {
+            self.push_event(event)
         }
-        has_space
     }
 
     pub(crate) fn has_space_for_copy(&self) -> bool {
@@ -61,20 +67,31 @@ impl EventQueue {
         self.others.push_back(create_removal(port));
     }
 
-    pub(crate) fn pop_event(&mut self, are_ages_verified: bool) -> Option<ForwarderEvent> {
-        let has_fragment = are_ages_verified && !self.fragments.is_empty();
-        let queue = if has_fragment && self.others.is_empty() {
-            &mut self.fragments
-        } else {
-            &mut self.others
-        };
-        let event = queue.pop_front();
-        if queue.is_empty() {
-            // Restarts the ring at its first entry, so that the rest never becomes resident.
-            queue.clear();
-        }
-        event
+    pub(crate) fn pop_event(&mut self) -> Option<ForwarderEvent> {
+        pop_front(&mut self.others)
     }
+
+    /// Also returns the `included_pause_ns` of the fragment.
+    pub(crate) fn pop_fragment(&mut self) -> Option<(ForwarderEvent, u64)> {
+        pop_front(&mut self.fragments)
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, limit: usize, item: T) -> bool {
+    let has_space = queue.len() < limit;
+    if has_space {
+        queue.push_back(item);
+    }
+    has_space
+}
+
+fn pop_front<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    let item = queue.pop_front();
+    if queue.is_empty() {
+        // Restarts the ring at its first entry, so that the rest never becomes resident.
+        queue.clear();
+    }
+    item
 }
 
 fn create_removal(port: PortIndex) -> ForwarderEvent {

@@ -3,8 +3,8 @@
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, HOST_LATENCY_NS, MAX_BOUND_NS, PAUSE_BACKLOG_NS};
 use flatwire_model::{
-    BudgetIndex, ClockPause, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT,
-    NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
+    BudgetIndex, ClockPause, ClockPauses, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT,
+    MAX_HOP_COUNT, NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
 };
 
 use crate::clock_filter::scale_by_ppm;
@@ -60,16 +60,18 @@ impl LinkTable {
             RoutedRecord::Guaranteed {
                 nominal_start_ns: eligible_ns,
                 origin_ns,
+                included_pause_ns,
                 is_age_imprecise,
                 source,
                 path: [port, budget, path @ ..],
                 body,
             } => {
+                let Some(link) = self.get_link(PortIndex(*port)) else { return false };
                 let class = RecordClass::Guaranteed(HopTimes {
                     eligible_ns,
                     budget: BudgetIndex(*budget),
                     was_held,
-                    origin_ns,
+                    shifted_origin_ns: link.queue.shift_origin(origin_ns, included_pause_ns),
                     is_age_imprecise,
                     source,
                 });
@@ -103,6 +105,8 @@ pub struct Forwarder {
     /// Records up to this origin may have waited while the local clock stood still, so their age is
     /// unknown.
     clock_pause_ns: u64,
+    /// The reported pauses. The queue of each link has a copy.
+    clock_pauses: ClockPauses,
     /// Until this time, a further fall of the offsets belongs to the latest pause.
     pause_window_end_ns: u64,
     /// The `until_ns` of the latest pause.
@@ -136,6 +140,7 @@ impl Forwarder {
             events: EventQueue::default(),
             plaintext: Box::new([0; _]),
             clock_pause_ns: 0,
+            clock_pauses: ClockPauses::default(),
             pause_window_end_ns: 0,
             reported_until_ns: 0,
             pause_backlog: PauseBacklog::default(),
@@ -247,8 +252,8 @@ impl Forwarder {
                 self.copies.record_booked_fragment(body, arrival_ns.saturating_sub(origin_ns));
             }
             match convert_to_inbound(record, arrival_ns, port) {
-                Some(inbound) => {
-                    dropped_count += u64::from(!events.push_event(ForwarderEvent::Record(inbound)));
+                Some((inbound, included_pause_ns)) => {
+                    dropped_count += u64::from(!events.push_record(inbound, included_pause_ns));
                 }
                 None => {
                     unroutable_count +=
@@ -307,11 +312,7 @@ impl Forwarder {
     fn add_clock_pause(&mut self, now_ns: u64, fall_ns: u64, margin_ns: u64, proven_ns: u64) {
         let until_ns = now_ns + PAUSE_BACKLOG_NS;
         let pause = ClockPause { until_ns, length_ns: fall_ns + margin_ns, proven_ns };
-        for link in self.links.iter_links_mut() {
-            link.queue.clock_pauses.add_pause(pause);
-            link.add_clock_pause(now_ns, fall_ns);
-        }
-        self.report_pause(pause);
+        self.report_pause(now_ns, pause, fall_ns);
     }
 
     /// Ends a hold for `fall_ns` on a current link once it has lasted that long, by assuming the pause.
@@ -325,7 +326,9 @@ impl Forwarder {
         }
     }
 
-    fn report_pause(&mut self, pause: ClockPause) {
+    fn report_pause(&mut self, now_ns: u64, pause: ClockPause, fall_ns: u64) {
+        self.clock_pauses.add_pause(pause);
+        self.links.iter_links_mut().for_each(|link| link.add_clock_pause(now_ns, pause, fall_ns));
         let earlier = self.unreported_pause.unwrap_or_default();
         self.unreported_pause = Some(ClockPause {
             until_ns: pause.until_ns,
@@ -374,7 +377,7 @@ impl Forwarder {
             // This length expires every message that the edge and its clients hold.
             let until_ns = self.reported_until_ns;
             self.clock_pause_ns = self.clock_pause_ns.max(until_ns);
-            self.report_pause(ClockPause::new(until_ns, MAX_BOUND_NS));
+            self.report_pause(now_ns, ClockPause::new(until_ns, MAX_BOUND_NS), 0);
         }
     }
 
@@ -467,11 +470,14 @@ impl Forwarder {
         if let Some(pause) = self.unreported_pause.take() {
             return Some(ForwarderEvent::ClockPause(pause));
         }
-        let mut event = self.events.pop_event(self.is_clock_verified)?;
-        if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, .. }) = &mut event
-            && *origin_ns <= self.clock_pause_ns
-        {
-            *origin_ns = 0;
+        let event = self.events.pop_event();
+        if event.is_some() || !self.is_clock_verified {
+            return event;
+        }
+        let (mut event, included_pause_ns) = self.events.pop_fragment()?;
+        if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, .. }) = &mut event {
+            let corrected_ns = self.clock_pauses.correct_origin(*origin_ns, included_pause_ns);
+            *origin_ns = if *origin_ns <= self.clock_pause_ns { 0 } else { corrected_ns };
         }
         Some(event)
     }
@@ -489,13 +495,20 @@ impl Forwarder {
         held_source: Option<RouteSource>,
     ) {
         match *record {
-            OutboundRecord::Guaranteed { ref path, origin_ns, nominal_start_ns, ref body } => {
+            OutboundRecord::Guaranteed {
+                ref path,
+                origin_ns,
+                included_pause_ns,
+                nominal_start_ns,
+                ref body,
+            } => {
                 let path: &ArrayVec<u8, { MAX_HOP_COUNT * HOP_ENTRY_BYTES }> =
                     &path.iter().flat_map(|hop| [hop.port.0, hop.budget.0]).collect();
                 let source = held_source.unwrap_or(self.route_source);
                 let record = RoutedRecord::Guaranteed {
                     nominal_start_ns,
                     origin_ns,
+                    included_pause_ns,
                     is_age_imprecise: false,
                     source,
                     path,
@@ -503,10 +516,11 @@ impl Forwarder {
                 };
                 self.links.forward_record(now_ns, record, held_source.is_some());
             }
-            OutboundRecord::Copy { header, origin_ns, max_age_ns, ref body } => {
+            OutboundRecord::Copy { header, origin_ns, included_pause_ns, max_age_ns, ref body } => {
                 let copy = SpareCopy {
                     header,
                     origin_ns,
+                    included_pause_ns,
                     expiry_ns: origin_ns + max_age_ns,
                     route: CopyRoute::default(),
                     body,
@@ -536,7 +550,8 @@ impl Forwarder {
                 (None, Some(mut config)) => {
                     let schedules = [config.schedule, config.inbound_schedule];
                     config.offset_ns = select_offset_ns(schedules, &self.links.list_slots());
-                    self.links.0[index] = Some(Box::new(Link::new(now_ns, port, config)));
+                    self.links.0[index] =
+                        Some(Box::new(Link::new(now_ns, port, config, self.clock_pauses)));
                 }
                 (Some(_), None) => {
                     *entry = None;
@@ -548,21 +563,29 @@ impl Forwarder {
     }
 }
 
-/// Returns the event for `record` if it ends at this relay.
-fn convert_to_inbound(record: RoutedRecord, now_ns: u64, port: PortIndex) -> Option<InboundRecord> {
+/// Returns the event for `record`, and its `included_pause_ns`, if it ends at this relay.
+fn convert_to_inbound(
+    record: RoutedRecord,
+    now_ns: u64,
+    port: PortIndex,
+) -> Option<(InboundRecord, u64)> {
     let copy_body = |body| RecordBody::try_from(body).expect("the decoder limits the body length");
     match record {
-        RoutedRecord::Guaranteed { origin_ns, path: [], body, .. }
-        | RoutedRecord::Copy(SpareCopy { origin_ns, body, .. }) => {
+        RoutedRecord::Guaranteed { origin_ns, included_pause_ns, path: [], body, .. }
+        | RoutedRecord::Copy(SpareCopy { origin_ns, included_pause_ns, body, .. }) => {
             // Each relay measured its part of the age on a clock that may be slower than this one.
             let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);
             let origin_ns = origin_ns.saturating_sub(drift_ns as u64);
             let is_age_imprecise =
                 !matches!(record, RoutedRecord::Guaranteed { is_age_imprecise: false, .. });
-            Some(InboundRecord::Guaranteed { origin_ns, is_age_imprecise, body: copy_body(body) })
+            let body = copy_body(body);
+            Some((
+                InboundRecord::Guaranteed { origin_ns, is_age_imprecise, body },
+                included_pause_ns,
+            ))
         }
         RoutedRecord::Control { priority, path: [], body } => {
-            Some(InboundRecord::Control { port, priority, body: copy_body(body) })
+            Some((InboundRecord::Control { port, priority, body: copy_body(body) }, 0))
         }
         _ => None,
     }

@@ -51,6 +51,7 @@ impl Node {
         let record = OutboundRecord::Guaranteed {
             path: [HopEntry { port: PortIndex(0), budget: BudgetIndex(20) }].into_iter().collect(),
             origin_ns: now_ns,
+            included_pause_ns: 0,
             nominal_start_ns: now_ns,
             body: now_ns.to_be_bytes().into_iter().collect(),
         };

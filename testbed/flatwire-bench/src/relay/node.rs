@@ -109,6 +109,7 @@ impl Node {
         let record = OutboundRecord::Guaranteed {
             path: path.into_iter().collect(),
             origin_ns: now_ns,
+            included_pause_ns: 0,
             nominal_start_ns: now_ns + 2 * NS_PER_MS,
             body: [0x5a; BODY_BYTES].into_iter().collect(),
         };

@@ -32,6 +32,7 @@ const STEP_COPY_COUNT: usize = 8;
 pub(crate) struct SpareCopy<'a> {
     pub header: CopyHeader,
     pub origin_ns: u64,
+    pub included_pause_ns: u64,
     pub expiry_ns: u64,
     /// Its path starts with the next hop.
     pub route: CopyRoute<'a>,
@@ -41,10 +42,15 @@ pub(crate) struct SpareCopy<'a> {
 impl SpareCopy<'_> {
     /// Queues the copy on `link`, the first of its path.
     fn push_to_link(&self, link: &mut Link) {
-        let Self { header, origin_ns, expiry_ns, route, body } = *self;
+        let Self { header, origin_ns, included_pause_ns, expiry_ns, route, body } = *self;
         let route = CopyRoute { path: &route.path[1..], ..route };
         let record = Record::Copy { timing: Timing::default(), header, route, body };
-        let class = CopyClass { origin_ns, expiry_ns, priority: header.priority };
+        let class = CopyClass {
+            shifted_origin_ns: link.queue.shift_origin(origin_ns, included_pause_ns),
+            max_age_ns: (expiry_ns - origin_ns).try_into().unwrap_or(u32::MAX),
+            expiry_ns,
+            priority: header.priority,
+        };
         link.queue.push_record(&record, RecordClass::Copy(class));
     }
 }
@@ -54,6 +60,7 @@ impl SpareCopy<'_> {
 struct StoredCopy {
     header: CopyHeader,
     origin_ns: u64,
+    included_pause_ns: u64,
     expiry_ns: u64,
     avoided: AvoidedLinks,
     body: RecordBody,
@@ -64,10 +71,10 @@ struct StoredCopy {
 
 impl StoredCopy {
     fn new(copy: &SpareCopy, port: PortIndex, release_ns: u64) -> Self {
-        let SpareCopy { header, origin_ns, expiry_ns, route, body } = *copy;
+        let SpareCopy { header, origin_ns, included_pause_ns, expiry_ns, route, body } = *copy;
         let avoided = route.avoided.iter().copied().map(AvoidedLink::decode).collect();
         let body = RecordBody::try_from(body).expect("the body is within its limit");
-        Self { header, origin_ns, expiry_ns, avoided, body, port, release_ns }
+        Self { header, origin_ns, included_pause_ns, expiry_ns, avoided, body, port, release_ns }
     }
 }
 
@@ -117,6 +124,7 @@ impl CopyRouter {
         let copy = SpareCopy {
             header,
             origin_ns: 0,
+            included_pause_ns: 0,
             expiry_ns: 0,
             route: CopyRoute::default(),
             body: &[],
@@ -228,7 +236,9 @@ impl CopyRouter {
             if !self.paths.prepare_tree(&avoided) {
                 return self.blocked.push_front(copy);
             }
-            let StoredCopy { mut header, origin_ns, expiry_ns, ref body, .. } = copy;
+            let StoredCopy {
+                mut header, origin_ns, included_pause_ns, expiry_ns, ref body, ..
+            } = copy;
             let leads_to_egress =
                 |link: &&AvoidedLink| self.paths.get_receiver(**link) == Some(header.egress);
             // This egress has probably failed, so its copies must not displace those for another.
@@ -242,7 +252,7 @@ impl CopyRouter {
             self.forward_copy(
                 links,
                 now_ns,
-                &SpareCopy { header, origin_ns, expiry_ns, route, body },
+                &SpareCopy { header, origin_ns, included_pause_ns, expiry_ns, route, body },
             );
         }
     }
@@ -281,6 +291,7 @@ mod tests {
             let copy = SpareCopy {
                 header,
                 origin_ns: 100,
+                included_pause_ns: 0,
                 expiry_ns: 138,
                 route: CopyRoute::default(),
                 body,

@@ -12,7 +12,7 @@ mod send;
 use backlog::Backlog;
 pub(crate) use config::LinkConfig;
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{PortIndex, Schedule};
+use flatwire_model::{ClockPause, ClockPauses, PortIndex, Schedule};
 use handshake_replay::HandshakeReplayFilter;
 use keys::HandshakeState;
 use peer::Peer;
@@ -46,6 +46,9 @@ pub(crate) struct Link {
     handshake: HandshakeState,
     handshake_replays: HandshakeReplayFilter,
     backlog: Backlog,
+    /// The parts of the pauses that this link's cells have not shown. The clock filter adds the
+    /// other parts to the ages of arriving records.
+    unmeasured_pauses: ClockPauses,
     health: LinkHealth,
     reassemblers: [Reassembler; Stream::ALL.len()],
     peer_boot_id: Option<u64>,
@@ -57,8 +60,14 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(now_ns: u64, port: PortIndex, config: LinkConfig) -> Self {
+    pub(crate) fn new(
+        now_ns: u64,
+        port: PortIndex,
+        config: LinkConfig,
+        clock_pauses: ClockPauses,
+    ) -> Self {
         let mut queue = SendQueue::default();
+        queue.clock_pauses = clock_pauses;
         queue.raise_limit(config.schedule);
         Self {
             clock: SlotClock::new(now_ns, port, &config),
@@ -73,6 +82,7 @@ impl Link {
             handshake: HandshakeState::default(),
             handshake_replays: HandshakeReplayFilter::default(),
             backlog: Backlog::default(),
+            unmeasured_pauses: clock_pauses,
             health: LinkHealth::default(),
             reassemblers: Default::default(),
             peer_boot_id: None,
@@ -126,9 +136,15 @@ impl Link {
         Some(peer.filter.get_fall_ns(now_ns))
     }
 
-    pub(crate) fn add_clock_pause(&mut self, now_ns: u64, length_ns: u64) {
-        if let Some(peer) = &mut self.peer {
-            peer.filter.add_pause(now_ns, length_ns);
+    /// Records `pause`, which explains `fall_ns` of the fall of each link's offset.
+    pub(crate) fn add_clock_pause(&mut self, now_ns: u64, pause: ClockPause, fall_ns: u64) {
+        self.queue.clock_pauses.add_pause(pause);
+        let length_ns = pause.length_ns - self.get_offset_fall_ns(now_ns).unwrap_or(0).min(fall_ns);
+        if length_ns > 0 {
+            self.unmeasured_pauses.add_pause(ClockPause::new(pause.until_ns, length_ns));
+        }
+        if let Some(peer) = self.peer.as_mut().filter(|_| fall_ns > 0) {
+            peer.filter.add_pause(now_ns, fall_ns);
         }
     }
 

@@ -23,6 +23,7 @@ pub(crate) enum RoutedRecord<'a> {
     Guaranteed {
         nominal_start_ns: u64,
         origin_ns: u64,
+        included_pause_ns: u64,
         is_age_imprecise: bool,
         source: RouteSource,
         path: &'a [u8],
@@ -143,6 +144,9 @@ impl Link {
     ) -> Result<(), Malformed> {
         let peer = self.peer.as_mut().expect("read_header creates the peer");
         let mut handshake_message = None;
+        let total_pause_ns = self.queue.clock_pauses.get_total_ns();
+        let compute_included_ns =
+            |origin_ns| total_pause_ns - self.unmeasured_pauses.get_lost_ns(origin_ns);
         let mut handle_record = |record: Record, start_ns| {
             match record {
                 Record::Guaranteed { mut timing, is_stored, path, body } => {
@@ -160,6 +164,7 @@ impl Link {
                         RoutedRecord::Guaranteed {
                             nominal_start_ns,
                             origin_ns,
+                            included_pause_ns: compute_included_ns(origin_ns),
                             is_age_imprecise,
                             source,
                             path,
@@ -172,7 +177,9 @@ impl Link {
                     self.statistics.received_copies += 1;
                     let (origin_ns, _) = peer.compute_origin_ns(timing, start_ns);
                     let expiry_ns = origin_ns + timing.slack_ns.max(0) as u64;
-                    let copy = SpareCopy { header, origin_ns, expiry_ns, route, body };
+                    let included_pause_ns = compute_included_ns(origin_ns);
+                    let copy =
+                        SpareCopy { header, origin_ns, included_pause_ns, expiry_ns, route, body };
                     route_record(RoutedRecord::Copy(copy), events);
                 }
                 Record::Control { priority, path, body } => {

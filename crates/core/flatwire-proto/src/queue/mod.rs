@@ -82,6 +82,12 @@ impl SendQueue {
         self.reservation_step = 0;
     }
 
+    /// Returns the `shifted_origin_ns` of a record that is queued now.
+    pub(crate) fn shift_origin(&self, origin_ns: u64, included_pause_ns: u64) -> u64 {
+        self.clock_pauses.correct_origin(origin_ns, included_pause_ns)
+            + self.clock_pauses.get_total_ns()
+    }
+
     pub(crate) fn push_record(&mut self, record: &Record, class: RecordClass) {
         let handle = self.pool.store_record(record, class);
         self.scheduler.push_record(handle, false, &mut self.pool);
@@ -274,19 +280,17 @@ impl SendQueue {
         let slot_time_ns = self.slot_time_ns as i64;
         let times = match record.class {
             RecordClass::Guaranteed(times) if times.source == RouteSource::Outdated => {
-                Some((OUTDATED_SLACK_NS, times.origin_ns))
+                Some((OUTDATED_SLACK_NS, times.shifted_origin_ns))
             }
             RecordClass::Guaranteed(times) => {
-                Some((times.get_deadline_ns() as i64 - slot_time_ns, times.origin_ns))
+                Some((times.get_deadline_ns() as i64 - slot_time_ns, times.shifted_origin_ns))
             }
-            RecordClass::Copy(copy) => {
-                Some(((copy.expiry_ns - copy.origin_ns) as i64, copy.origin_ns))
-            }
+            RecordClass::Copy(copy) => Some((copy.max_age_ns.into(), copy.shifted_origin_ns)),
             _ => None,
         };
-        if let Some((slack_ns, origin_ns)) = times {
-            let age_ns = (origin_ns > self.clock_pause_ns)
-                .then(|| slot_time_ns - self.clock_pauses.correct_origin(origin_ns) as i64);
+        if let Some((slack_ns, shifted_origin_ns)) = times {
+            let origin_ns = shifted_origin_ns.saturating_sub(self.clock_pauses.get_total_ns());
+            let age_ns = (origin_ns > self.clock_pause_ns).then(|| slot_time_ns - origin_ns as i64);
             let is_age_imprecise = self.clock_pauses.get_lost_ns(origin_ns) > 0
                 || matches!(record.class, RecordClass::Guaranteed(times) if times.is_age_imprecise);
             Timing { slack_ns, age_ns, is_age_imprecise }.write_into(&mut record.bytes);

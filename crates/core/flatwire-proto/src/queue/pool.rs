@@ -19,8 +19,8 @@ pub(crate) struct HopTimes {
     pub budget: BudgetIndex,
     /// The record reached this relay by its nominal start, and then waited in its feeder.
     pub was_held: bool,
-    /// Zero if the age is unknown.
-    pub origin_ns: u64,
+    /// The origin plus the relay's total pause time when the record was queued.
+    pub shifted_origin_ns: u64,
     pub is_age_imprecise: bool,
     pub source: RouteSource,
 }
@@ -34,7 +34,9 @@ impl HopTimes {
 /// The local times and the priority of a spare copy.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CopyClass {
-    pub origin_ns: u64,
+    /// As in [`HopTimes`].
+    pub shifted_origin_ns: u64,
+    pub max_age_ns: u32,
     pub expiry_ns: u64,
     pub priority: CopyPriority,
 }

@@ -30,6 +30,7 @@ fn feeder_keeps_the_link_busy_and_its_queue_short_and_delays_no_trip() {
         let record = OutboundRecord::Guaranteed {
             path: [HopEntry { port: PortIndex(0), budget }].into_iter().collect(),
             origin_ns: now_ns,
+            included_pause_ns: 0,
             nominal_start_ns: now_ns + 1,
             body: harness.create_body(tag, BODY_BYTES),
         };

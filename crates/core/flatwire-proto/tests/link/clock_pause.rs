@@ -402,6 +402,25 @@ fn real_pause_in_an_endless_backlog_hides_no_age_on_another_link() {
 }
 
 #[test]
+fn false_pause_adds_only_one_period_to_the_earlier_age_of_arriving_records() {
+    let mut network = create_line(2, Schedule::default(), 100_000_000);
+    network.links[0].latency_ns = 10 * MS;
+    let mut harness = Harness::connect_network(network);
+    harness.send_stream(&[0, 1], 0..50, MS);
+    let ages_ns = harness.nodes[1].deliveries.iter().map(|delivery| delivery.reported_age_ns);
+    let max_age_ns = ages_ns.max().unwrap() + Schedule::default().period_ns() + MS / 10;
+    harness.get_channel(0, 1).extra_latency_ns = -9 * MS as i64;
+    harness.send_stream(&[0, 1], 50..250, MS);
+    assert!(harness.nodes[1].clock_pauses.get_total_ns() >= 9 * MS);
+    // The records of the cells that the fall has bunched may have waited through a pause.
+    harness.nodes[1].deliveries.retain(|delivery| delivery.tag >= 60);
+    assert!(harness.nodes[1].deliveries.len() > 180);
+    for delivery in &harness.nodes[1].deliveries {
+        assert!(delivery.reported_age_ns <= max_age_ns, "{delivery:?}, max_age_ns = {max_age_ns}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue K12")]
 fn only_link_that_gets_faster_adds_no_age() {
     let mut harness = Harness::connect_line(2);

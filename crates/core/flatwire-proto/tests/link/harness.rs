@@ -206,6 +206,7 @@ impl Harness {
         let record = OutboundRecord::Guaranteed {
             path,
             origin_ns: now_ns,
+            included_pause_ns: self.nodes[relays[0]].clock_pauses.get_total_ns(),
             nominal_start_ns: now_ns + 1,
             body,
         };
@@ -222,7 +223,13 @@ impl Harness {
     /// Sends a spare copy from relay 0.
     pub(crate) fn send_copy(&mut self, header: CopyHeader, max_age_ms: u64, body: RecordBody) {
         let origin_ns = self.nodes[0].to_local_ns(self.now_ns);
-        let record = OutboundRecord::Copy { header, origin_ns, max_age_ns: max_age_ms * MS, body };
+        let record = OutboundRecord::Copy {
+            header,
+            origin_ns,
+            included_pause_ns: 0,
+            max_age_ns: max_age_ms * MS,
+            body,
+        };
         self.nodes[0].forwarder.handle_command(origin_ns, ForwarderCommand::Send(record));
     }
 
@@ -402,10 +409,8 @@ impl Harness {
                 }) => {
                     let [tag, sent_ns] =
                         [0, 1].map(|index| u64::from_be_bytes(body.as_chunks().0[index]));
-                    let (true_age_ns, reported_age_ns) = (
-                        self.now_ns - sent_ns,
-                        local_ns - node.clock_pauses.correct_origin(origin_ns),
-                    );
+                    let (true_age_ns, reported_age_ns) =
+                        (self.now_ns - sent_ns, local_ns - origin_ns);
                     assert!(
                         !self.verifies_bodies || body[16..].iter().all(|byte| *byte == tag as u8)
                     );

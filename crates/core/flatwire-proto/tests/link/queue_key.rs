@@ -35,6 +35,7 @@ fn send_burst(harness: &mut Harness, burst: &Burst) {
         let record = OutboundRecord::Guaranteed {
             path: hops[..].try_into().unwrap(),
             origin_ns: now_ns,
+            included_pause_ns: 0,
             nominal_start_ns: now_ns + 1,
             body: body[..].try_into().unwrap(),
         };

@@ -147,8 +147,13 @@ fn copies_are_rerouted_only_in_the_first_part_of_a_sleep() {
     let header = CopyHeader { egress: RelayId(1), priority: CopyPriority::FirstTrip };
     for tag in 0..500_u64 {
         let body = RecordBody::from_iter(tag.to_le_bytes());
-        let copy =
-            OutboundRecord::Copy { header, origin_ns: cutoff_ns, max_age_ns: NS_PER_S, body };
+        let copy = OutboundRecord::Copy {
+            header,
+            origin_ns: cutoff_ns,
+            included_pause_ns: 0,
+            max_age_ns: NS_PER_S,
+            body,
+        };
         worker.forwarder.handle_command(cutoff_ns, ForwarderCommand::Send(copy));
     }
     advance_time(NS_PER_MS);
@@ -232,7 +237,13 @@ fn send_times_are_the_same_for_an_empty_and_a_full_command_ring() {
         (commands, worker.channels.commands) = RingBuffer::new(4_096);
         let header = CopyHeader { egress: RelayId(1), priority: CopyPriority::Other };
         let body = RecordBody::from_iter([0; 291]);
-        let record = OutboundRecord::Copy { header, origin_ns: 1, max_age_ns: 1, body };
+        let record = OutboundRecord::Copy {
+            header,
+            origin_ns: 1,
+            included_pause_ns: 0,
+            max_age_ns: 1,
+            body,
+        };
         for _ in 0..50 {
             while is_loaded && commands.push(ForwarderCommand::Send(record.clone())).is_ok() {}
             simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
