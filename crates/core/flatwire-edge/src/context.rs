@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub is_registered: bool,
     pub clock_pauses: flatwire_model::ClockPauses,
     pub pause_totals: crate::ingress::PauseTotals,
+    /// Has an entry for each connection that takes notices of clock pauses.
+    pub pause_notices: BTreeMap<ConnectionId, crate::edge::clock_pause::PauseNotices>,
     /// In increasing order.
     pub down_links: Arc<[flatwire_model::LinkId]>,
     /// The relays that have restarted and cannot deliver yet, in increasing order.

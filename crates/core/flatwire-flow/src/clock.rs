@@ -15,7 +15,9 @@ pub(crate) struct ClockOffset {
     /// The latest origin that may precede the end of the relay's last pause, and `upper_ns` before it.
     pause: Option<(u64, i64)>,
     /// By how much the relay's notices have lowered `lower_ns` since the last round trip.
-    notified_pause_ns: u64,
+    pub notified_pause_ns: u64,
+    /// The sum of all notices on this connection.
+    total_pause_ns: u64,
     /// The client's clock was stopped since the last round trip, for an unknown time.
     pub is_outdated: bool,
 }
@@ -30,6 +32,7 @@ impl ClockOffset {
             measured_ns: received_ns,
             pause: None,
             notified_pause_ns: 0,
+            total_pause_ns: 0,
             is_outdated: false,
         }
     }
@@ -37,7 +40,8 @@ impl ClockOffset {
     /// Intersects with a newer `sample`. If they are disjoint, a clock has exceeded its drift limit
     /// and the sample replaces the interval.
     pub(crate) fn merge(&mut self, sample: Self) {
-        let mut sample = sample.inherit_pause(*self);
+        let mut sample =
+            Self { total_pause_ns: self.total_pause_ns, ..sample.inherit_pause(*self) };
         let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
         // A ping overtakes the messages that were sent during the pause, whose origins may follow it.
         if sample.shows_relay_pause(*self)
@@ -68,6 +72,18 @@ impl ClockOffset {
     pub(crate) fn add_relay_pause(&mut self, length_ns: u64) {
         self.lower_ns = self.lower_ns.saturating_sub_unsigned(length_ns);
         self.notified_pause_ns = self.notified_pause_ns.saturating_add(length_ns);
+        self.total_pause_ns = self.total_pause_ns.saturating_add(length_ns);
+    }
+
+    /// Converts the `included_pause_ns` of a delivery, which counts this connection's notices, to
+    /// the count of all pauses of the client's clock, whose sum is `client_total_ns`.
+    pub(crate) fn convert_included_pause_ns(
+        &self,
+        included_pause_ns: u64,
+        client_total_ns: u64,
+    ) -> u64 {
+        let sum_ns = client_total_ns.saturating_add(included_pause_ns);
+        if self.is_same_clock() { sum_ns.saturating_sub(self.total_pause_ns) } else { 0 }
     }
 
     /// Returns whether the client may read the relay's own clock, and so shares its pauses.
@@ -102,8 +118,11 @@ impl ClockOffset {
         upper_ns.abs_diff(lower_ns)
     }
 
+    /// Omits `notified_pause_ns`, which the relay subtracts until the client confirms it.
     pub(crate) fn to_earliest_relay_ns(self, client_ns: u64) -> u64 {
-        client_ns.saturating_add_signed(self.get_limits(client_ns).0)
+        client_ns
+            .saturating_add(self.notified_pause_ns)
+            .saturating_add_signed(self.get_limits(client_ns).0)
     }
 
     /// The limits are negative for an instant before the zero of the relay's clock.

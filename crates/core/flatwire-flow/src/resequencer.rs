@@ -27,6 +27,8 @@ pub(crate) struct Arrival {
     pub is_exclusive: bool,
     /// Whether `expiry_ns` may be far too early.
     pub is_provisional: bool,
+    /// The part of the inbox's total pause time that `expiry_ns` allows for.
+    pub included_pause_ns: u64,
     pub payload: Bytes,
 }
 

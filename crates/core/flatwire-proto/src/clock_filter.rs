@@ -366,11 +366,19 @@ impl ClockFilter {
         let limit_ns = self
             .round_trip_limit
             .map_or(declared_ns, |limit| declared_ns.min(limit.get_limit_ns(self.updated_ns)));
-        let is_timely = round_trip_ns + excess_ns <= limit_ns;
-        let next_ns =
-            round_trip_ns + self.declared.latency.jitter_ns() as i64 + ROUND_TRIP_MARGIN_NS;
+        let max_rise_ns = self.declared.latency.jitter_ns() as i64 + ROUND_TRIP_MARGIN_NS;
+        // The limit has not followed a rise of the outbound direction while no cell was timely.
+        let has_small_rise = |limit: RoundTripLimit| {
+            limit.compute_max_inbound_rise_ns(self.updated_ns, self.minimum_ns + excess_ns)
+                <= max_rise_ns
+        };
+        let is_timely = round_trip_ns + excess_ns <= limit_ns
+            || round_trip_ns + excess_ns <= declared_ns
+                && self.round_trip_limit.is_some_and(has_small_rise);
+        let next_ns = round_trip_ns + max_rise_ns;
         if is_timely {
             let limit = self.round_trip_limit.get_or_insert(RoundTripLimit::new(self.updated_ns));
+            limit.timely_minimum = (self.minimum_ns, self.updated_ns);
             limit.add_cell(self.updated_ns, next_ns, excess_ns <= FILTER_ERROR_NS as i64);
         }
         is_timely

@@ -27,6 +27,8 @@ pub(crate) struct RoundTripLimit {
     limit_ns: i64,
     /// The local time at which `limit_ns` was set.
     set_ns: u64,
+    /// The minimum inbound offset and the local time at the latest timely cell.
+    pub timely_minimum: (i64, u64),
     /// The offset and the neighbor's time of the report that started `interval`.
     start_report: Option<(i64, u64)>,
     interval: Interval,
@@ -40,6 +42,13 @@ impl RoundTripLimit {
 
     pub(crate) fn get_limit_ns(&self, now_ns: u64) -> i64 {
         self.limit_ns + scale_by_ppm(now_ns - self.set_ns, RELAXATION_PPM)
+    }
+
+    /// Returns the most by which a cell with the offset `sample_ns` can be slower than the minimum at
+    /// the latest timely cell, whatever the outbound direction has done since.
+    pub(crate) fn compute_max_inbound_rise_ns(&self, now_ns: u64, sample_ns: i64) -> i64 {
+        let (minimum_ns, time_ns) = self.timely_minimum;
+        sample_ns - minimum_ns + scale_by_ppm(now_ns - time_ns, 2 * CLOCK_DRIFT_PPM)
     }
 
     pub(crate) fn raise_limit(&mut self, rise_ns: i64) {

@@ -133,6 +133,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
             predecessor_distance: 0,
             predecessor_gap_ns: 0,
             is_provisional: false,
+            included_pause_ns: 0,
             receivers: Box::default(),
             is_sole_home: false,
             origin_ns: client.get_relay_ns(),

@@ -17,6 +17,7 @@ impl From<Message> for proto::Message {
             predecessor_gap_ns: message.predecessor_gap_ns,
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
+            included_pause_ns: message.included_pause_ns,
             is_sole_home: message.is_sole_home,
             receivers: encode_all(message.receivers.into_vec()),
             payload: message.payload,
@@ -39,6 +40,7 @@ impl TryFrom<proto::Message> for Message {
             predecessor_gap_ns: message.predecessor_gap_ns,
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
+            included_pause_ns: message.included_pause_ns,
             is_sole_home: message.is_sole_home,
             receivers: decode_all(message.receivers)?.into(),
             // A slice would keep the stream's whole receive buffer allocated.

@@ -1,6 +1,6 @@
 //! The composition of client connections, ingress and egress.
 
-mod clock_pause;
+pub(crate) mod clock_pause;
 mod lookahead;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -33,8 +33,6 @@ const STEP_INTERVAL_NS: u64 = NS_PER_US;
 pub struct Edge {
     context: Context,
     connections: BTreeMap<ConnectionId, EndpointId>,
-    /// For each connection that takes notices of clock pauses, the length of those not yet confirmed.
-    unconfirmed_pauses_ns: BTreeMap<ConnectionId, u64>,
     operations: Operations,
     ingress: Ingress,
     egress: Egress,
@@ -52,6 +50,7 @@ impl Edge {
             is_registered: false,
             clock_pauses: Default::default(),
             pause_totals: Default::default(),
+            pause_notices: Default::default(),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             starting_timeout_ns: None,
@@ -68,7 +67,6 @@ impl Edge {
         Self {
             context,
             connections: BTreeMap::new(),
-            unconfirmed_pauses_ns: BTreeMap::new(),
             operations: Operations::default(),
             ingress: Ingress::default(),
             egress: Egress::default(),
@@ -103,7 +101,7 @@ impl Edge {
     /// Reports that a connection has ended. Its flows stay open and its sessions may resume.
     pub fn handle_disconnect(&mut self, now_ns: u64, connection: ConnectionId) {
         if let Some(endpoint) = self.connections.remove(&connection) {
-            self.unconfirmed_pauses_ns.remove(&connection);
+            self.context.pause_notices.remove(&connection);
             self.ingress.handle_disconnect(Client { connection, endpoint });
             self.ingress.unserved_senders.record_disconnection(now_ns, connection);
             self.egress.handle_disconnect(now_ns, Client { connection, endpoint });
@@ -342,7 +340,9 @@ impl Edge {
         let relay = network.get_relay(self.context.relay).name.clone();
         let home_count = self.context.get_home_relays(endpoint).len() as u8;
         self.connections.insert(connection, endpoint);
-        self.unconfirmed_pauses_ns.extend(confirms_pauses.then_some((connection, 0)));
+        self.context
+            .pause_notices
+            .extend(confirms_pauses.then_some((connection, Default::default())));
         self.context.send_event(
             connection,
             RelayEvent::Attached { relay, home_count, client_ns, relay_ns: now_ns },
@@ -370,7 +370,7 @@ impl Edge {
         client: Client,
         request: ClientRequest,
     ) -> Result<(), String> {
-        let Self { context, ingress, egress, unconfirmed_pauses_ns, .. } = self;
+        let Self { context, ingress, egress, .. } = self;
         match request {
             ClientRequest::Attach { .. } => {
                 return Err("the connection is already attached".to_owned());
@@ -418,13 +418,13 @@ impl Edge {
             ClientRequest::ReportRejection { .. } | ClientRequest::ReportOutcome(_) => {}
             ClientRequest::Release { flow } => ingress.handle_release(client, flow),
             ClientRequest::ConfirmPause { length_ns } => {
-                if let Some(pause_ns) = unconfirmed_pauses_ns.get_mut(&client.connection) {
-                    *pause_ns = pause_ns.saturating_sub(length_ns);
+                if let Some(notices) = context.pause_notices.get_mut(&client.connection) {
+                    notices.unconfirmed_ns = notices.unconfirmed_ns.saturating_sub(length_ns);
                 }
             }
             ClientRequest::Send(mut message) => {
-                let pause_ns = unconfirmed_pauses_ns.get(&client.connection).unwrap_or(&0);
-                message.origin_ns = message.origin_ns.saturating_sub(*pause_ns);
+                message.origin_ns =
+                    context.correct_stated_origin(client.connection, message.origin_ns);
                 ingress.handle_send(context, now_ns, client, message);
                 for LocalFragment { flow, origin_ns, fragment, payload } in
                     ingress.local_fragments.drain(..)

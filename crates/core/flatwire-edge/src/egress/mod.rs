@@ -218,6 +218,7 @@ impl Egress {
             is_new = true;
             EgressMessage {
                 origin_ns,
+                included_pause_ns: context.clock_pauses.get_total_ns(),
                 arrival_ns: now_ns,
                 predecessor: fragment.predecessor,
                 receiver_session: self
@@ -234,7 +235,10 @@ impl Egress {
                 content: Content::EMPTY,
             }
         });
-        message.origin_ns = message.origin_ns.max(origin_ns);
+        let pauses = &context.clock_pauses;
+        message.origin_ns =
+            pauses.correct_origin(message.origin_ns, message.included_pause_ns).max(origin_ns);
+        message.included_pause_ns = pauses.get_total_ns();
         message.is_exclusive |= fragment.is_exclusive;
         message.is_booked |=
             kind == RecordKind::Booked && !is_provisional && origin_ns + bound_ns > now_ns;

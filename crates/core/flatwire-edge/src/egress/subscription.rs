@@ -423,8 +423,10 @@ impl Egress {
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock
         // that is up to 1.5% slow.
         let margin_ns = if was_stored { (now_ns - message.arrival_ns) / 64 } else { 0 };
-        let origin_ns =
-            context.clock_pauses.correct_origin(message.origin_ns).saturating_sub(margin_ns);
+        let origin_ns = context
+            .clock_pauses
+            .correct_origin(message.origin_ns, message.included_pause_ns)
+            .saturating_sub(margin_ns);
         let is_confirmed = subscription.confirmed_ns.is_some_and(|time_ns| time_ns <= origin_ns);
         if origin_ns + flow.bound_ns <= now_ns || !(message.is_exclusive || is_confirmed) {
             return None;
@@ -442,6 +444,7 @@ impl Egress {
             predecessor_distance,
             predecessor_gap_ns: message.predecessor.get_gap_ns(),
             origin_ns,
+            included_pause_ns: context.get_included_pause_ns(connection, origin_ns),
             is_provisional,
             receivers: Box::default(),
             is_sole_home: false,

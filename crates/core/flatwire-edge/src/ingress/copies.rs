@@ -83,6 +83,7 @@ impl SpareCopy {
     ) -> bool {
         let (header, output_count) = (self.header, context.outputs.len());
         let (relays, origin_ns) = ([context.relay, header.egress], message.origin_ns);
+        let included_pause_ns = context.clock_pauses.get_total_ns();
         let max_age_ns = grant.bound_ns.saturating_sub(EGRESS_ALLOWANCE_NS);
         for (fragment, range) in iter_fragments(grant, self.leg_index, message) {
             let payload = &message.payload[range];
@@ -93,8 +94,13 @@ impl SpareCopy {
                 fragment,
                 payload,
             );
-            let record =
-                body.map(|body| OutboundRecord::Copy { header, origin_ns, max_age_ns, body });
+            let record = body.map(|body| OutboundRecord::Copy {
+                header,
+                origin_ns,
+                included_pause_ns,
+                max_age_ns,
+                body,
+            });
             context.outputs.extend(record.map(EdgeOutput::Record));
         }
         let is_sent = context.outputs.len() > output_count;

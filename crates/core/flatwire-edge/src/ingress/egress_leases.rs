@@ -114,7 +114,7 @@ impl EgressLeases {
         flow: &IngressFlow,
         message: &mut Message,
     ) -> Result<u64, Rejection> {
-        let origin_ns = context.clock_pauses.correct_origin(message.origin_ns);
+        let origin_ns = context.clock_pauses.correct_origin(message.origin_ns, 0);
         let (mut excluded_mask, mut blocked_leg_count) = (0, 0);
         for leg_index in 0..flow.summary.leg_count as u8 {
             if message.receivers.iter().any(|receiver| receiver.leg_index == leg_index) {

@@ -155,6 +155,7 @@ impl LocalRoute {
             let record = OutboundRecord::Guaranteed {
                 path: path.clone(),
                 origin_ns,
+                included_pause_ns: context.clock_pauses.get_total_ns(),
                 nominal_start_ns,
                 body,
             };

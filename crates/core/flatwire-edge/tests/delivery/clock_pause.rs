@@ -155,6 +155,28 @@ fn message_that_waited_on_the_paused_host_of_its_receiver_is_not_delivered() {
 }
 
 #[test]
+fn ingress_egress_and_receiver_together_count_a_pause_once() {
+    // The bound of 40 ms allows for the shorter pause once, but not twice.
+    for (pause_ms, is_delivered) in [(25, true), (45, false)] {
+        // The message is on its way to the ingress, on its way to the receiver, or in its inbox.
+        for lead_ms in 0..4 {
+            let mut harness = start_with_receiver_on_relay_host();
+            harness.send(SENDER, "early").unwrap();
+            harness.run_ms(lead_ms);
+            report_pause(&mut harness, 0, pause_ms);
+            harness.run_ms(3);
+            harness.clients[RECEIVER].is_taking = true;
+            let expected = &["early", "fresh"][usize::from(!is_delivered)..];
+            assert_eq!(
+                send_fresh_message(&mut harness),
+                expected,
+                "pause_ms = {pause_ms}, lead_ms = {lead_ms}"
+            );
+        }
+    }
+}
+
+#[test]
 fn later_message_exposes_the_pause_of_a_remote_receiver_for_all_that_wait() {
     let mut harness = Harness::start(build_single_homed_grant());
     harness.run_ms(1_000);

@@ -43,6 +43,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         predecessor_distance: 1,
         predecessor_gap_ns: 0,
         is_provisional: false,
+        included_pause_ns: 0,
         receivers: Box::default(),
         is_sole_home: false,
         origin_ns,

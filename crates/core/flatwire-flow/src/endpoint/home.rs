@@ -184,6 +184,7 @@ impl Context {
         let last_offset = &mut self.last_offsets[home_index];
         let first_offset = last_offset.map_or(sample, |earlier| sample.inherit_pause(earlier));
         let offset = connection.offset.get_or_insert(first_offset);
+        let length_ns = offset.notified_pause_ns;
         offset.merge(sample);
         *last_offset = Some(*offset);
 
@@ -201,9 +202,12 @@ impl Context {
         // An answer that was read late must not postpone the renewal of a receiver's lease.
         connection.next_ping_ns =
             connection.next_ping_ns.min(connection.last_ping_ns + self.max_ping_interval_ns);
+        if length_ns > 0 {
+            self.send_request(home_index, ClientRequest::ConfirmPause { length_ns });
+        }
     }
 
-    /// Converts later origins so that they allow for a pause of a home's clock, and confirms that.
+    /// Widens the offset of a home by a pause of its clock. The next round trip confirms the pause.
     pub(crate) fn handle_relay_pause(&mut self, now_ns: u64, home_index: usize, length_ns: u64) {
         if let Home::Connected(Connection { offset: Some(offset), next_ping_ns, .. }) =
             &mut self.homes[home_index]
@@ -213,7 +217,6 @@ impl Context {
                 *next_ping_ns = now_ns;
             }
         }
-        self.send_request(home_index, ClientRequest::ConfirmPause { length_ns });
     }
 
     /// Distrusts every clock offset until a ping, which is sent now, has measured it again.

@@ -46,7 +46,9 @@ pub(super) struct Inbox {
 }
 
 fn compute_expiry_ns(clock_pauses: &ClockPauses, arrival: &Arrival) -> u64 {
-    arrival.expiry_ns.saturating_sub(clock_pauses.get_lost_ns(*arrival.origin_ns.end()))
+    let missing_ns =
+        clock_pauses.get_missing_ns(*arrival.origin_ns.end(), arrival.included_pause_ns);
+    arrival.expiry_ns.saturating_sub(missing_ns)
 }
 
 /// The application takes the messages of queue 0 before those of queue 1.

@@ -153,6 +153,7 @@ impl Outcomes {
                 predecessor_gap_ns,
                 origin_ns: now_ns,
                 is_provisional: false,
+                included_pause_ns: 0,
                 receivers: session.select_receivers(context),
                 is_sole_home: session.lacks_home(context),
                 payload,

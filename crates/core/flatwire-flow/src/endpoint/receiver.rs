@@ -231,6 +231,7 @@ impl Receiver {
             predecessor_gap_ns,
             origin_ns,
             is_provisional,
+            included_pause_ns,
             payload,
             ..
         } = message;
@@ -252,6 +253,10 @@ impl Receiver {
             expiry_ns,
             is_exclusive: origin_ns >= exclusive_ns,
             is_provisional,
+            included_pause_ns: offset.convert_included_pause_ns(
+                included_pause_ns,
+                self.inbox.clock_pauses.get_total_ns(),
+            ),
             payload,
         };
         // A copy that looks expired only because of an imprecise clock offset must not preempt the

@@ -99,6 +99,7 @@ mod tests {
             expiry_ns: expiry_ms * NS_PER_MS,
             is_exclusive: true,
             is_provisional,
+            included_pause_ns: 0,
             payload: Default::default(),
         };
         let (mut resequencer, mut releases) = (Resequencer::default(), Vec::new());

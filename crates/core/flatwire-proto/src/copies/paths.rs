@@ -245,5 +245,13 @@ mod tests {
         // One step starts the search, and relay 2 enters the heap twice.
         assert_eq!(step_count, 1 + (RELAY_COUNT + 1).div_ceil(STEP_ENTRY_COUNT));
         assert_eq!(*finder.find_path(RelayId(3), &avoided).unwrap(), [0, 1, 1]);
+
+        for (is_down, expected) in [(true, &[0, 1, 1][..]), (false, &[1, 1])] {
+            finder.set_link_down(LinkId::from_index(RELAY_COUNT - 1), is_down);
+            while finder.advance_refresh() {
+                assert!(finder.find_path(RelayId(3), &AvoidedLinks::new()).is_some());
+            }
+            assert_eq!(*finder.find_path(RelayId(3), &AvoidedLinks::new()).unwrap(), *expected);
+        }
     }
 }

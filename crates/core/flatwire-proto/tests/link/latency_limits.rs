@@ -107,6 +107,34 @@ fn cells_at_the_limit_arrive_by_their_next_nominal_start() {
 }
 
 #[test]
+fn link_returns_after_congestion_only_if_each_direction_keeps_its_limit() {
+    for (latencies_us, expected) in
+        [([4_500, 4_500], LinkState::InService), ([5_500, 3_500], LinkState::HighLatency)]
+    {
+        let mut harness = connect_pair([1_000, 5_000, 5_000], [1_000; 2]);
+        for [forward_us, reverse_us] in [[12_000; 2], latencies_us] {
+            set_latency(&mut harness, 0, 1, forward_us);
+            set_latency(&mut harness, 1, 0, reverse_us);
+            harness.run_for(3_000 * MS);
+        }
+        assert_eq!(harness.get_statistics(0, 1).state, expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue TC5")]
+fn link_within_its_limit_returns_after_long_congestion() {
+    let mut harness = connect_pair([1_000, 5_000, 5_000], [1_000; 2]);
+    harness.assert_in_service(0, 1);
+    for (latency_us, duration_ms) in [(12_000, 10_000), (4_500, 3_000)] {
+        set_latency(&mut harness, 0, 1, latency_us);
+        set_latency(&mut harness, 1, 0, latency_us);
+        harness.run_for(duration_ms * MS);
+    }
+    assert_eq!(harness.get_statistics(0, 1).state, LinkState::InService, "known issue TC5");
+}
+
+#[test]
 fn a_growing_carrier_queue_takes_the_link_out_of_service_within_a_second() {
     for declared_us in [[2_000; 3], [0, 2_000, 2_000], [0, 20_000, 20_000]] {
         let mut harness = connect_pair(declared_us, [declared_us[0] + 20; 2]);

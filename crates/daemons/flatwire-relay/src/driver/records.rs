@@ -37,6 +37,8 @@ impl RecordBatch {
 pub(crate) struct RecordQueue {
     batches: DeadlineQueue<RecordBatch>,
     spare_batch: Option<RecordBatch>,
+    /// The sum of the clock's pauses. A waiting record has its origin plus the sum at its arrival.
+    total_pause_ns: u64,
 }
 
 impl RecordQueue {
@@ -61,11 +63,20 @@ impl RecordQueue {
             ),
         };
         batch.bodies.extend_from_slice(body);
-        batch.headers.push((origin_ns, is_age_imprecise, body.len()));
+        batch.headers.push((origin_ns + self.total_pause_ns, is_age_imprecise, body.len()));
+    }
+
+    /// Adds `length_ns` to the age of each waiting record.
+    pub(crate) fn add_pause(&mut self, length_ns: u64) {
+        self.total_pause_ns += length_ns;
     }
 
     pub(crate) fn pop_batch(&mut self) -> Option<RecordBatch> {
-        self.batches.pop_item()
+        let mut batch = self.batches.pop_item()?;
+        for (origin_ns, ..) in &mut batch.headers {
+            *origin_ns = origin_ns.saturating_sub(self.total_pause_ns);
+        }
+        Some(batch)
     }
 
     /// Keeps the memory of `batch` for the next records.
@@ -79,6 +90,16 @@ impl RecordQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pause_ages_only_the_records_that_wait() {
+        let mut queue = RecordQueue::default();
+        queue.push_record(100, false, WaitLimit::MAX, &[]);
+        queue.add_pause(30);
+        queue.push_record(100, false, WaitLimit::MAX, &[]);
+        let batch = queue.pop_batch().unwrap();
+        assert!(batch.iter_records().map(|(origin_ns, ..)| origin_ns).eq([70, 100]));
+    }
 
     #[test]
     fn records_keep_their_order_and_content_across_recycled_batches() {

@@ -164,6 +164,9 @@ impl Driver {
     }
 
     fn handle_pacer_event(&mut self, event: ForwarderEvent) {
+        if let ForwarderEvent::ClockPause(pause) = event {
+            self.message_records.add_pause(pause.length_ns);
+        }
         match event {
             ForwarderEvent::Record(record @ InboundRecord::Control { .. }) => {
                 return self.control_records.push_back(record);

@@ -167,7 +167,7 @@ impl Harness {
     fn transmit_record(&mut self, ingress: usize, record: OutboundRecord) {
         let mut relays = vec![ingress];
         match record {
-            OutboundRecord::Guaranteed { path, origin_ns, nominal_start_ns, body } => {
+            OutboundRecord::Guaranteed { path, origin_ns, nominal_start_ns, body, .. } => {
                 for hop in path {
                     let ports = &self.network.relays[*relays.last().unwrap()].ports;
                     relays.push(self.network.get_receiver(ports[hop.port.to_index()]).to_index());
