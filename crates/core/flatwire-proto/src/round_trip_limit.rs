@@ -92,6 +92,6 @@ impl RoundTripLimit {
 
     /// Discards the intervals, since the report of a neighbor without cells does not slew.
     pub(crate) fn clear_intervals(&mut self) {
-        *self = Self { limit_ns: self.limit_ns, ..Self::new(self.set_ns) };
+        (self.start_report, self.interval, self.previous_interval) = Default::default();
     }
 }
