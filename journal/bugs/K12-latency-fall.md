@@ -1,19 +1,27 @@
-# K12: a fall in latency is taken for a pause (open)
+# K12: a fall in latency is taken for a pause (the undecidable part is open)
 
 **Found by** the analysis in [clock-pauses](../clock-pauses.md). A model tester reproduced it on release 0.5.0.
 
-**How it shows.** The only link of two relays falls from 28.8 ms to 0. Each relay adds a pause to the ages, and 12 trips with the least admissible bound of 94 ms fail.
+**How it showed.** The only link of two relays falls from 28.8 ms to 0. Each relay adds a pause to the ages, and 12 trips with the least admissible bound of 94 ms fail.
 
-**Why it stays.** A pause of the local clock and a fall of every inbound latency give the same cells until a round trip has passed. In one case a message is stale, and in
-the other it is owed. Waiting for the round trip takes longer than such a message has left, and P3 forbids the stale delivery.
+**Cause.** Each layer added the pause to every origin up to 50 ms after it. So it counted twice at the ingress (sender, forwarder), and up to three times at the egress (clock filter, egress, receiver).
 
-**Considered.** The pause is counted more than once: by the ingress and its forwarder, and by the egress's clock filter and forwarder. Counting it once at each relay still
-gives 29 + 2 × 31 ms in this case, which leaves no margin, and each count covers a different order of events. It was not changed.
+**Fix.** A message carries `included_pause_ns`, the total pause time that its origin allows for, and a layer adds only the rest. The library confirms a notice after its next round trip, so the
+ingress knows which origins it has corrected. A pause makes a delivery provisional only if another path can bring a better copy.
 
-**Attempted.** An arriving record gets the pause from the clock filter, and again from the forwarder if its origin is up to 50 ms after the pause. I took the first out wherever the second applies.
-With a fall of 9 ms on a 10 ms link, the largest overstatement was still 28.9 ms, and not 20: an origin within one fall of the end of those 50 ms gets both. It was reverted.
-Counting once needs each record to name the pauses that its age includes, in the forwarder, the egress and the sender, and would still leave one count at each end of the link.
+**Tests.** `false_pause_adds_only_one_period_to_the_earlier_age_of_arriving_records`, `ingress_egress_and_receiver_together_count_a_pause_once` and `pause_ages_only_the_records_that_wait`.
 
-**Rejected.** Booking a false pause at each relay in the bound adds each link's jitter once more, so eight jittery hops no longer fit 40 ms.
+**Runs.** With the single count alone, the reproduction still failed 5 of 30 runs on busy cores: the oldest message expired, and about ten provisional ones waited behind it. RESULT
 
-**Test.** `only_link_that_gets_faster_adds_no_age` is an expected failure.
+**Cost.** 8 bytes for each message at the egress and the receiver, and an optional field in `deliver`. Libraries of earlier releases can still count a pause twice.
+
+**Failed attempt.** Without the carried total, the filter's count was dropped wherever the forwarder's applies. An origin within one fall of the end of the 50 ms still got both.
+
+## Why one count must remain
+
+Take a run in which the relay's clock stops for `p`, and one in which all inbound latencies fall by `p` at that instant, within their declared range. The neighbors' cells arrive at the same
+local times with the same content, until an answer to a later cell returns. A waiting message with less than `p`, and less than that round trip, left of its bound is stale in the first run and timely
+in the second. The relay acts alike in both, and must not deliver a stale message.
+
+Only a bound that books a false pause at each relay avoids this. That adds each link's jitter once more, so eight jittery hops no longer fit 40 ms.
+`only_link_that_gets_faster_adds_no_age` is the expected failure.

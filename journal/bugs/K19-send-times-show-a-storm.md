@@ -25,3 +25,19 @@ Four earlier runs of 120 blocks, before the change of the guard, had p ≥ 0.18.
 [made small hosts worse](../pacer-core.md) when the pacer's core did that. No run here could have shown a gain.
 
 **Test.** `send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard` is the expected failure. It now has a host at half its speed.
+
+## The spacing within a slot is the host's
+
+`bench leak --network netns --snapshot-bytes 64 --watch ingress,control-center,transit,idle --blocks 190` ran six times on a quiet host with 32 cores. Every run found a leak (p = 0.001), always in
+`cell_spacing`, and no excess of late cells. The table has the highest z, and that row's AUC.
+
+| Release | Relay without any flow | Loaded relays |
+|---|---|---|
+| 0.5.0 | 4.7 (0.56); 4.8 (0.54); 6.0 (0.59) | 7.7 (0.60); 9.0 (0.65); 10.1 (0.65) |
+| 0.7.0 | 9.9 (0.66); 10.4 (0.70); 4.9 (0.60) | 7.7 (0.59); 10.0 (0.63); 8.5 (0.68) |
+
+A second control had none of the product. A C program sent 8 constant cells in one call every 4 ms over a veth pair, while three other cores copied memory in a random half of 600 blocks of 0.5 s.
+Its one run, on a busy host, leaked in `cell_spacing` too (z = 5.1, AUC 0.56, p = 0.001).
+
+So the host's load suffices: the spacing is the kernel's time for one segment, [as found earlier](../pacer-gaps.md). The runs do not exclude a further effect of a relay's own load, since the
+loaded relays scored higher in four of six, although as the maximum over three times as many links. A physical line removes the channel.

@@ -21,3 +21,6 @@ can also fill any link with records of its own. This was not reproduced on real 
 **Failed attempt.** We let a relay count only a revision whose version it has verified. The expected failure then passes, but a current flow misses its bound in
 `released_route_delays_no_flow_although_all_its_relays_are_old`: its first record arrives 2 ms after the revision, and before any version could. That would trade a promise about
 old disks for one about a compromised relay, so it is undone. A signed revision in the link status was not built.
+
+**A proof alone would not protect the circuits.** Transit relays keep no state for a flow, so a connected relay can send guaranteed records with the earliest deadlines along any path of 16 links.
+That delays every flow that its false revision can demote.

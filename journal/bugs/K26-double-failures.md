@@ -18,4 +18,9 @@ the remaining path. In two, the trip was sent up to 3 ms before its repair and n
 its padding holds, which `double_failure_costs_no_trip_on_a_remaining_path_of_slow_links` shows as an expected failure. The misses on small hosts need those hosts.
 
 The same 280 trials on 0.7.0 again cost trips in 3 (`FLATWIRE_SEED=4030 FLATWIRE_RUN_COUNT=7`; runs 4031 and 4035). Each had a crashed relay and a cut link, and the trips were sent
-163 to 292 ms after those. The link state is known by then, and the first path of a copy ignores it. Using it there was not tried.
+163 to 292 ms after those. The link state is known by then, and the paths of copies ignored it.
+
+**Link state.** The forwarder now gets each change, and searches its paths again in the pacer's sleep (`search_takes_bounded_steps_and_leaves_the_first_paths_usable`). The same 280 trials then cost
+a trip in 2, both in run 4035, about 163 ms after the failures. That gain is within chance. A change also discards the cached detours.
+
+**Why a rest must remain.** A path without a reservation has only its padding, and the schedule may not follow the load. If the trips of the failed routes exceed that padding, some miss under any routing.

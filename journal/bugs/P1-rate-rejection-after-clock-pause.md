@@ -21,3 +21,7 @@ Taking the pause from the client's pings lets a client exceed its contract.
 
 **Rerun.** With seed 7103, `clock-pauses` had no such rejection in 24 pauses. It failed `check_cell_rate`, on a busy host with stalls of up to 0.26 s.
 Seed 7104 had none either. It failed `check_owed_delivery` for two messages, 3.6 s after a pause. Their receiver took only about 25 messages in that half second, on saturated cores, so I infer that it was starved.
+
+**Why the rest has no fix.** Compare a conforming sender during a pause of `p` with a sender that, without any pause, advances the clock in its pings by `p` and sends its next burst at once.
+Until a link shows the pause, the relay has the same inputs at the same local times in both runs. It must reject the second burst, so it rejects the first. Waiting for the next cell would help
+only a relay with a live link, for at most a period, and would delay every rejection.

@@ -8,3 +8,4 @@
 - **Tests.** `link_returns_to_service_after_slow_clocks_at_both_ends`, which was the expected failure, and `link_without_jitter_is_in_service_after_any_two_clock_faults`.
 - **Cost.** A link that gets faster is judged by its earlier round trip for a few hundred milliseconds.
 - **Rejected.** Letting the limit follow each rise of the report leaves it short by the second fault. A flag in the status arrives after the limit has fallen.
+- **On real processes,** a model tester then found it with a pause of 5 ms at each end (TC4). That script now passes.

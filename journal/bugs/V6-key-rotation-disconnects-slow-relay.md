@@ -21,3 +21,5 @@
   each costs one decryption for each rejected cell, and a link can connect one retry (40 ms or 4 slots) later.
 - **Still open:** that `down`, in `flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down`. The link state has one bit for a link, which
   must also keep new routes off a relay that cannot install them.
+- **Considered for that, and not built.** Confirming the link if the versions differ only in keys lets the leader route to a relay that installs nothing, so a flow could be `protected` and deliver nothing.
+  Letting that relay install flows would give them to clients whose certificates the version revokes. A second bit, used only for reported states, is safe only if each egress confirms each flow to its ingress.

@@ -10,7 +10,7 @@ use flatwire_flow::api::{
 };
 use flatwire_model::{EndpointId, FlowClass, FlowId, NS_PER_S};
 
-use super::copies::has_route_in_service;
+use super::copies::{has_route_in_service, has_several_paths};
 use super::message::{Content, EgressMessage};
 use super::table::{EgressFlow, Source};
 use super::{Egress, MessageKey, Timer};
@@ -431,8 +431,9 @@ impl Egress {
         if origin_ns + flow.bound_ns <= now_ns || !(message.is_exclusive || is_confirmed) {
             return None;
         }
-        let is_precise =
-            message.is_booked && context.clock_pauses.get_lost_ns(message.origin_ns) == 0;
+        let is_precise = message.is_booked
+            && (context.clock_pauses.get_lost_ns(message.origin_ns) == 0
+                || !has_several_paths(&flow.grant, destination));
         let is_provisional = !is_precise && has_route_in_service(context, &flow.grant, destination);
         // A receiver without a rank may have no duplicate filter.
         let may_repeat = is_provisional && subscription.rank.generation > 0;
