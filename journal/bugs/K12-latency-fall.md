@@ -11,7 +11,8 @@ ingress knows which origins it has corrected. A pause makes a delivery provision
 
 **Tests.** `false_pause_adds_only_one_period_to_the_earlier_age_of_arriving_records`, `ingress_egress_and_receiver_together_count_a_pause_once` and `pause_ages_only_the_records_that_wait`.
 
-**Runs.** With the single count alone, the reproduction still failed 5 of 30 runs on busy cores: the oldest message expired, and about ten provisional ones waited behind it. RESULT
+**Runs.** With the single count alone, the reproduction still failed 5 of 30 runs on busy cores: the oldest message expired, and about ten provisional ones waited behind it.
+With the rule for provisional deliveries, 1 of 24 runs with one fall each failed, by that one message. It was 35 ms old on a 29 ms link.
 
 **Cost.** 8 bytes for each message at the egress and the receiver, and an optional field in `deliver`. Libraries of earlier releases can still count a pause twice.
 
