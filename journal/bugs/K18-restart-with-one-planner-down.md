@@ -1,4 +1,4 @@
-# K18, E6: a restart with another planner down stops admission (fixed for a process, open for a host)
+# K18, E6: a restart with another planner down stops admission (open for two hosts)
 
 - **Found** in the journal, and shown by a model tester (`recorder/known_k18_restart_with_one_planner_down`). Another showed it for five
   planners, with one down and two restarting together.
@@ -29,8 +29,21 @@ its synced log or its floor. That needs no round trip. A restarted planner whose
   `second_restart_on_an_old_disk_does_not_erase_a_grant`. The script passes.
 - **Cost.** One more local frame for each batch, and planner socket protocol 5. A snapshot of a virtual machine with its memory rolls the watermark back too;
   see [K28](K28-snapshot-with-memory.md).
-- **Still open.** If the relay restarts too, as with its host, nothing remembers. The argument above then applies. So it does if the planner dies while it
-  installs a snapshot. The expected failure is `admission_resumes_after_a_host_restart_while_another_planner_is_down`.
+
+## Fix: the stopped planner's relay as a witness
+
+If the restarted planner's relay has restarted too, it asks the stopped planner's relay for that one's last watermark. If a running planner's report reaches it, the missing report would add nothing.
+The relay answers only while the socket is closed, since a paused leader can still count an acknowledgement that the restarted planner has lost.
+
+- **Tests.** `admission_resumes_after_a_host_restart_while_another_planner_is_down`, `host_restart_on_an_old_disk_waits_for_a_stopped_or_paused_leader`.
+  The model has no step for this; a poll of a node that takes no further step covers it.
+- **Cost.** Such a start takes 1.4 s.
+
+## No fix exists for two hosts
+
+Let B's and C's hosts be cut off together in the second history, with the flow between their relays. They are a majority, so they must grant it. Then C's host dies, and B's restarts on an old disk.
+No running node has seen the grant, so every node has the same inputs as in a history without it. The expected failure is `admission_resumes_after_a_host_restart_while_another_host_is_down`.
+Neighbors that attest that C's links have been down throughout would narrow this further; that was not built.
 
 ## Model check
 

@@ -317,6 +317,8 @@ pub enum RelayRequest {
     },
     /// Answered with [`RelayReply::AppliedVersion`].
     AppliedVersion,
+    /// Queries the relay of this planner. Answered with [`RelayReply::FinalWatermark`].
+    FinalWatermark(PlannerId),
     /// Describes to a starting egress the circuits that a version has replaced, and on which the
     /// requesting relay still sends. Answered with [`RelayReply::AcceptedCircuits`].
     ReplacedCircuits(Vec<Arc<Grant>>),
@@ -345,6 +347,8 @@ pub enum RelayReply {
     MayBeGranted(bool),
     /// The latest ledger state from which the relay has applied instructions.
     AppliedVersion(LedgerVersion),
+    /// The last watermark of a planner whose socket has closed, or else no bytes.
+    FinalWatermark(Vec<u8>),
     /// The flows of a [`RelayRequest::ReplacedCircuits`] that the relay's boot `boot_id` delivers.
     AcceptedCircuits { boot_id: u64, flows: Vec<FlowId> },
     /// One entry for each client of a [`RelayRequest::QueryClients`].

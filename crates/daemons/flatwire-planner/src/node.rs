@@ -184,7 +184,10 @@ pub fn start_planner(
     let clock = Clock::new(search_thread_count.is_some());
     let executor = search_thread_count
         .map_or(Executor::without_threads(simulated_search_time), Executor::with_threads);
-    let transport = connect_transport(id, &network, private_key, rng.random());
+    let mut transport = connect_transport(id, &network, private_key, rng.random());
+    if let Some(config) = &node_config {
+        transport.set_alternate_keys(config.read_alternate_keys(&network, NodeId::Planner(id)));
+    }
     let (driver, rpc) = RpcDriver::new(transport, network.version, clock);
     let (gate, recorder, status) =
         (BootGate::default(), ActivityRecorder::default(), Arc::default());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flatwire_control::{ReplyHandle, RequestError, RequestId, Transport, TransportEvent};
@@ -42,6 +43,8 @@ pub(crate) struct RpcClient {
     pub transfer_timeouts: TransferTimeouts,
     /// When a follower last acknowledged a chunk of a snapshot.
     pub last_chunk_time: Arc<Mutex<Option<Instant>>>,
+    /// Whether the ledger has marked the relays as unverified since all planners were last stopped.
+    pub is_restart_recorded: Arc<AtomicBool>,
     pub last_contact: LastContact,
     pub watermark: Watermark,
 }
@@ -112,6 +115,7 @@ impl RpcDriver {
             actions: sender,
             transfer_timeouts: transfer_timeouts.clone(),
             last_chunk_time: Arc::default(),
+            is_restart_recorded: Arc::default(),
             last_contact: LastContact::new(),
             watermark: Watermark::default(),
         };

@@ -28,9 +28,7 @@ use crate::interfaces::check_neighbors_file;
 use crate::link_sockets::list_local_links;
 use crate::listener::bind_unix_listener;
 use crate::management::peer::serve_peer_requests;
-use crate::operations::{
-    NODE_KEY_RESOURCE, RestartRequest, UpdateState, read_alternate_keys, start_updates,
-};
+use crate::operations::{NODE_KEY_RESOURCE, RestartRequest, UpdateState, start_updates};
 use crate::pacer::Pacer;
 use crate::planner_socket::serve_planners;
 use crate::rejected_links::RejectedLinks;
@@ -127,7 +125,8 @@ fn start_driver(
     // Threads that start after the pacer inherit `pacer.other_cores`.
     let (entries, event_writer) = start_writer(&config.node.state_directory, &network)?;
     let recorder = Recorder::new(entries, relay, network.clone());
-    let alternate_keys = read_alternate_keys(&config.node, &network);
+    let alternate_keys =
+        config.node.read_alternate_keys(&network, flatwire_model::NodeId::Relay(relay));
     let mut core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
     core.set_alternate_keys(alternate_keys);
     tracing::info!(name, network_version = version, "relay started");

@@ -4,13 +4,17 @@ use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use flatwire_model::{AdminState, Network, PublicKey};
+use flatwire_crypto::PrivateKey;
+use flatwire_model::{AdminState, Network, NodeId, PlannerId, PublicKey, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
 use crate::file::{FormatVersion, get_parent_directory, read_toml, write_toml};
 use crate::keys::{KeyKind, SecretKey};
 use crate::signed::{SignedNetwork, UpdateError};
+
+/// Each key costs the pacer one decryption for each cell that is not authentic.
+const MAX_ALTERNATE_KEY_COUNT: usize = 8;
 
 /// What a committed version requires of a node that runs another or the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,6 +173,22 @@ impl NodeConfig {
     /// Lists the valid node keys in `key_directory`, the most recently modified first.
     pub fn list_keys(&self) -> Vec<SecretKey> {
         self.read_keys().into_iter().flatten().flatten().collect()
+    }
+
+    /// Reads the newest keys of `key_directory`, without those that `network` lists for other nodes than `node`.
+    pub fn read_alternate_keys(&self, network: &Network, node: NodeId) -> Vec<PrivateKey> {
+        let relays =
+            network.relays.iter().enumerate().map(|(index, relay)| {
+                (NodeId::Relay(RelayId::from_index(index)), relay.public_key)
+            });
+        let planners = network.planners.iter().enumerate().map(|(index, planner)| {
+            (NodeId::Planner(PlannerId::from_index(index)), planner.public_key)
+        });
+        let others = relays.chain(planners).filter(|(id, _)| *id != node);
+        let other_keys = Vec::from_iter(others.map(|(_, public_key)| public_key));
+        let mut keys = self.list_keys();
+        keys.retain(|key| !other_keys.contains(&key.to_public_key()));
+        keys.iter().take(MAX_ALTERNATE_KEY_COUNT).map(|key| key.to_private_key()).collect()
     }
 
     fn read_keys(&self) -> Result<impl Iterator<Item = Result<SecretKey, FileError>>, FileError> {

@@ -163,8 +163,9 @@ async fn a_version_that_would_end_the_quorum_is_refused_and_a_stop_names_its_rem
     .await;
     assert_refused(&ring, "lose their majority", remove_planners(&[1])).await;
 
-    // A restart of the whole host loses the watermark that shows the disk to be current.
+    // The restarts of both relays lose the watermarks that show no entry to be missing.
     ring.planners[1] = None;
+    ring.restart_relay(2);
     ring.restart_relay(1);
     ring.restart_planner_at(1, "");
     let result = wait_for_status(

@@ -42,6 +42,8 @@ pub struct RelayControl {
     backlog_peers: BTreeSet<RelayId>,
     /// The latest watermark of each local planner, which outlasts that planner's restart.
     watermarks: BTreeMap<NodeId, ControlDatagram>,
+    /// The local planners whose socket has closed since their latest watermark.
+    stopped_planners: BTreeSet<NodeId>,
 }
 
 impl RelayControl {
@@ -65,6 +67,7 @@ impl RelayControl {
             owner_requests: BTreeMap::new(),
             backlog_peers: BTreeSet::new(),
             watermarks: BTreeMap::new(),
+            stopped_planners: BTreeSet::new(),
         }
     }
 
@@ -116,6 +119,7 @@ impl RelayControl {
             let watermark = self.watermarks.get(&datagram.source).cloned().unwrap_or(datagram);
             self.agent.outputs.push_back(ControlOutput::PlannerDatagram(watermark));
         } else {
+            self.stopped_planners.remove(&datagram.source);
             self.watermarks.insert(datagram.source, datagram);
         }
     }
@@ -123,6 +127,7 @@ impl RelayControl {
     /// Notifies the other planners that the socket of the local `planner` has closed, so that they need
     /// not wait for an election timeout.
     pub fn handle_planner_disconnect(&mut self, now_ns: u64, planner: PlannerId) {
+        self.stopped_planners.insert(NodeId::Planner(planner));
         let planners = (0..self.network.planners.len()).map(PlannerId::from_index);
         for peer in planners.filter(|peer| *peer != planner).map(NodeId::Planner) {
             let body = encode(&PlannerRequest::Disconnected(planner));
@@ -346,6 +351,16 @@ impl RelayControl {
             (Some(RelayRequest::AppliedVersion), NodeId::Planner(_)) => {
                 let reply = RelayReply::AppliedVersion(self.agent.get_applied_version());
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
+            }
+            (Some(RelayRequest::FinalWatermark(planner)), NodeId::Planner(_)) => {
+                let stopped = self.stopped_planners.get(&NodeId::Planner(planner));
+                let watermark = stopped.and_then(|planner| self.watermarks.get(planner));
+                let bytes = watermark.map_or_else(Vec::new, |datagram| datagram.payload.clone());
+                self.agent.transport.send_reply(
+                    now_ns,
+                    handle,
+                    encode(&RelayReply::FinalWatermark(bytes)),
+                );
             }
             (Some(RelayRequest::RereadFlows { sequence }), NodeId::Planner(_)) => {
                 self.agent.reread_flows(sequence);

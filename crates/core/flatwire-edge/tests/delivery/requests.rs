@@ -369,3 +369,29 @@ fn home_that_was_never_cut_off_grants_a_flow_after_the_other_home_restarts() {
     harness.run_ms(6_000);
     assert!(harness.send(sender, "trip").is_ok());
 }
+
+#[test]
+fn close_that_waits_for_a_message_delays_no_close_of_another_flow() {
+    let grant = build_grant("dual_source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
+    let mut harness = Harness::start(grant);
+    let other = build_grant("dual_source", vec![("sink", vec![build_route(&[&[1, 2]])])]);
+    let flow = FlowId(FLOW.0 + 1);
+    install_grant(&mut harness, Grant { flow, name: "other".into(), ..other }.into());
+    harness.clients[SENDER].core.attach_flow(0, "other".into());
+    harness.run_ms(100);
+    assert!(harness.clients[SENDER].core.get_flow_state(flow).is_some());
+    harness.operations.clear();
+    // The attach has moved the requests to home 1.
+    harness.pause_relay(0, 300);
+    harness.send(SENDER, "last").unwrap();
+    let client = &mut harness.clients[SENDER];
+    for name in ["trip", "other"] {
+        client.core.close_flow(harness.now_ns - client.start_ns, name.into());
+    }
+    harness.run_ms(2);
+    let names = harness.operations.iter().map(|(_, operation)| match operation {
+        Operation::Close { name, .. } => name,
+        other => panic!("unexpected operation {other:?}"),
+    });
+    assert_eq!(Vec::from_iter(names), ["other"]);
+}

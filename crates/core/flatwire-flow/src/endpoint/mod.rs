@@ -259,7 +259,7 @@ impl EndpointCore {
         let find_hold_ns = |request| {
             self.sender.find_close_hold_ns(request).filter(|&expiry_ns| expiry_ns > now_ns)
         };
-        self.operations.release_closes(&mut self.context, find_hold_ns);
+        self.operations.release_closes(&mut self.context, now_ns, find_hold_ns);
     }
 
     fn finish_closes(&mut self, now_ns: u64) {

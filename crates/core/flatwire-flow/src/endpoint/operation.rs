@@ -13,6 +13,7 @@ use crate::api::{ClientRequest, FlowInfo, FlowOperation, OperationReply, Request
 
 /// The pause after an inconclusive reply.
 const RETRY_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+const CLOSE_SCAN_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 
 /// On the stream, the bits of a request's identifier from this one on number its attempts.
 const ATTEMPT_SHIFT: u32 = 48;
@@ -105,6 +106,8 @@ pub(super) struct Operations {
     pub finished_closes: Vec<(RequestId, bool)>,
     /// The closes that have not been sent, because messages of their flows await an answer.
     held_closes: BTreeSet<RequestId>,
+    /// The time from which the next call of `release_closes` checks all of `held_closes`.
+    close_scan_ns: u64,
     /// The core's own list request, and the flows that it checks.
     flow_check: Option<(RequestId, BTreeSet<FlowId>)>,
     /// The checked flows that the planners have not listed.
@@ -151,16 +154,24 @@ impl Operations {
     pub(crate) fn release_closes(
         &mut self,
         context: &mut Context,
+        now_ns: u64,
         find_hold_ns: impl Fn(RequestId) -> Option<u64>,
     ) {
-        // Only the first is checked, so the cost of an event does not grow with their number.
-        while let Some(&request) = self.held_closes.first() {
+        let Some((&first, &last)) = self.held_closes.first().zip(self.held_closes.last()) else {
+            return;
+        };
+        // Between scans, the cost of an event does not grow with the number of closes.
+        let mut requests = vec![first, last];
+        if self.close_scan_ns <= now_ns {
+            self.close_scan_ns = now_ns + CLOSE_SCAN_INTERVAL_NS;
+            requests = Vec::from_iter(self.held_closes.iter().copied());
+        }
+        for request in requests {
             if let Some(hold_ns) = find_hold_ns(request) {
-                self.timeouts.insert((hold_ns, request));
-                return;
+                self.timeouts.insert((hold_ns.min(self.close_scan_ns), request));
+            } else if self.held_closes.remove(&request) {
+                self.send_attempt(context, request);
             }
-            self.held_closes.remove(&request);
-            self.send_attempt(context, request);
         }
     }
 

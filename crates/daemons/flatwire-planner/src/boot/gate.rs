@@ -1,7 +1,6 @@
 //! What a planner exposes to its peers before and after it has a clearance.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use openraft::type_config::alias::MembershipStateOf;
 use parking_lot::Mutex;
@@ -35,8 +34,6 @@ pub(super) enum Stage {
 #[derive(Clone, Default)]
 pub(crate) struct BootGate {
     stage: Arc<Mutex<Stage>>,
-    /// Whether another leader has contacted this boot. If none has, every disk may be an old copy.
-    pub has_followed: Arc<AtomicBool>,
 }
 
 impl BootGate {

@@ -63,6 +63,7 @@ pub(crate) async fn start_raft(
     if Some(clearance.vote) > vote {
         log_store.save_vote(&Vote { leader_id: clearance.vote, committed: false }).await?;
     }
+    state_machine.set_boot_vote(clearance.vote);
     let config = create_config(compute_heartbeat_interval_ms(&poller.network));
     let raft = Raft::new(poller.id, config, poller.rpc.clone(), log_store, state_machine);
     let raft = raft.await.map_err(PlannerError::from_consensus)?;

@@ -5,13 +5,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_model::{ControlPriority, Network, PlannerId};
+use flatwire_control::messages::{RelayReply, RelayRequest, decode, encode};
+use flatwire_model::{ControlPriority, Network, NodeId, PlannerId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::Instant;
 
 use super::MemberReport;
 use super::rule::{Clearance, Report, covers_later_voters, derive_clearance, is_quorum_lost};
+use super::watermark::decode_watermark;
 use crate::clock::Clock;
 use crate::raft::{LeaderId, LogId, PeerClient, PeerRequest, list_members};
 use crate::rpc::RpcClient;
@@ -21,6 +23,9 @@ use crate::{PlannerError, epoch};
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The wait for silent planners, whose reports could show a foreign ledger, before the watermark counts.
 const WATERMARK_DELAY: Duration = Duration::from_millis(500);
+/// Exceeds `WATERMARK_DELAY`, since the own watermark needs no second round.
+const FINAL_WATERMARK_INTERVAL: Duration = Duration::from_millis(700);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Poller {
@@ -42,7 +47,8 @@ struct Round {
 
 impl Poller {
     /// Waits for a fence from a leader or for two rounds of reports from all voters. If a
-    /// voter is silent, the watermark suffices. Fails if one of `unknown_planners`, which the local
+    /// voter is silent, the own watermark or its final one suffices.
+    /// Fails if one of `unknown_planners`, which the local
     /// log has never added to the group, has been a voter.
     pub(super) async fn obtain_clearance(
         &self,
@@ -78,8 +84,13 @@ impl Poller {
             .flat_map(|&peer| [false, true].map(|is_fence| self.request_report(peer, is_fence)))
             .collect();
         let mut ledger_id = local.ledger_id;
+        let mut warnings =
+            tokio::time::interval_at(Instant::now() + WARNING_INTERVAL, WARNING_INTERVAL);
         let mut reports = BTreeMap::from([(self.id, local.report.clone())]);
         let mut watermark = pin!(self.wait_for_watermark(&local, Instant::now() + WATERMARK_DELAY));
+        let peers = members.iter().filter(|peer| **peer != self.id);
+        let mut final_watermarks =
+            FuturesUnordered::from_iter(peers.map(|&peer| self.request_final_watermark(peer)));
         loop {
             if let (Some(ledger_id), Some(clearance)) =
                 (ledger_id, derive_clearance(&reports, &excused))
@@ -93,7 +104,18 @@ impl Poller {
                 biased;
                 Some(reply) = replies.next() => reply,
                 round = &mut watermark, if may_use_watermark => return Ok(round),
-                () = tokio::time::sleep(WARNING_INTERVAL) => {
+                Some((peer, (peer_ledger_id, position))) = final_watermarks.next(), if may_use_watermark => {
+                    // The report of the stopped planner would add nothing to these.
+                    if ledger_id == Some(peer_ledger_id)
+                        && reports.values().any(|report| position.is_reached_by(report))
+                    {
+                        excused.insert(peer);
+                    } else {
+                        final_watermarks.push(self.request_final_watermark(peer));
+                    }
+                    continue;
+                }
+                _ = warnings.tick() => {
                     self.log_missing(members.iter().filter(|id| !reports.contains_key(id)));
                     continue;
                 }
@@ -132,6 +154,26 @@ impl Poller {
                 return Round { ledger_id, clearance, reports: None };
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the relay of `peer` reports that it has stopped, and returns its last watermark.
+    async fn request_final_watermark(
+        &self,
+        peer: PlannerId,
+    ) -> (PlannerId, (LedgerId, Clearance<LeaderId, LogId>)) {
+        let relay = NodeId::Relay(self.network.get_host_relay(NodeId::Planner(peer)));
+        loop {
+            tokio::time::sleep(FINAL_WATERMARK_INTERVAL).await;
+            let body = encode(&RelayRequest::FinalWatermark(peer));
+            let reply =
+                self.rpc.call_node(relay, ControlPriority::Restoration, body, RELAY_TIMEOUT).await;
+            if let Some(RelayReply::FinalWatermark(bytes)) =
+                reply.ok().and_then(|body| decode(&body))
+                && let Some(watermark) = decode_watermark(&bytes)
+            {
+                return (peer, watermark);
+            }
         }
     }
 

@@ -20,6 +20,11 @@ struct Position {
     clearance: Clearance<LeaderId, LogId>,
 }
 
+/// Decodes the watermark of another planner.
+pub(super) fn decode_watermark(bytes: &[u8]) -> Option<(LedgerId, Clearance<LeaderId, LogId>)> {
+    decode(bytes).map(|Position { ledger_id, clearance }| (ledger_id, clearance))
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Watermark {
     /// `None` until this process has a clearance.

@@ -19,13 +19,14 @@ use crate::ledger::Command;
 const VERIFICATION_TIMEOUT_NS: u64 = NS_PER_S;
 
 impl Leader {
-    /// Marks the relays that are unverified. If `may_lack_entries`, all are: no other planner has
-    /// shown that this one's disk is current.
-    pub(crate) fn start_verification(&mut self, context: &Context, may_lack_entries: bool) {
+    /// Marks the relays that are unverified. With `restart_index`, all are: a restart of all planners may
+    /// have lost the entries from that index on.
+    pub(crate) fn start_verification(&mut self, context: &Context, restart_index: Option<u64>) {
+        let may_lack_entries = restart_index.is_some();
         let relays = (0..context.state.get_network().relays.len()).map(RelayId::from_index);
         let registered = Vec::from_iter(relays.clone().filter(|&id| context.has_registration(id)));
-        if may_lack_entries && !registered.is_empty() {
-            let log_index = self.first_log_index;
+        if let Some(log_index) = restart_index.filter(|_| !registered.is_empty()) {
+            self.first_log_index = log_index;
             self.proposals.push_command(Command::MarkUnverified { relays: registered, log_index });
         }
         self.outbox.mark_unverified(context.state.unverified_relays.keys().copied());

@@ -1,5 +1,6 @@
 //! Requests to other planners.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flatwire_control::RequestError;
@@ -36,6 +37,8 @@ pub(crate) enum PeerRequest {
         request: AppendEntriesRequest<Types>,
         /// Whether the preceding request may still be in flight.
         is_pipelined: bool,
+        /// See [`RpcClient::is_restart_recorded`].
+        is_restart_recorded: bool,
     },
     /// [`VoteResponse`].
     Vote {
@@ -150,8 +153,10 @@ impl PeerClient {
         request: AppendEntriesRequest<Types>,
         is_pipelined: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let reply: AppendReply =
-            self.call_peer(PeerRequest::Append { request, is_pipelined }).await?;
+        let is_restart_recorded = self.rpc.is_restart_recorded.load(Ordering::Relaxed);
+        let reply: AppendReply = self
+            .call_peer(PeerRequest::Append { request, is_pipelined, is_restart_recorded })
+            .await?;
         if !matches!(reply, AppendReply::HigherVote(_)) {
             self.rpc.last_contact.record_contact();
         }

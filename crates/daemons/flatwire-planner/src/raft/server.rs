@@ -60,11 +60,17 @@ impl PeerServer {
             (Some(PeerRequest::TakeOver(vote, last_log_id)), Some(_)) => {
                 encode(&self.failover.take_over(vote, last_log_id).await)
             }
-            (Some(PeerRequest::Append { request, is_pipelined }), Some(raft)) => {
+            (
+                Some(PeerRequest::Append { request, is_pipelined, is_restart_recorded }),
+                Some(raft),
+            ) => {
                 if !self.rollback_check.check_leader(&raft, request.vote).await {
                     return encode(&None::<AppendReply>);
                 }
-                self.gate.has_followed.store(true, Ordering::Relaxed);
+                self.failover
+                    .rpc
+                    .is_restart_recorded
+                    .fetch_or(is_restart_recorded, Ordering::Relaxed);
                 if is_pipelined {
                     self.wait_for_predecessor(&request).await;
                 }

@@ -42,6 +42,12 @@ pub(crate) struct Replica {
     pub applied_batches: Vec<(LeaderId, AppliedBatch)>,
     /// How `state` differs from the leader's. Raft stops once this is set.
     pub divergence: Option<String>,
+    /// The vote of the clearance. Each later leader was elected after this process started.
+    boot_vote: Option<LeaderId>,
+    /// The index of the first applied entry of such a leader.
+    pub first_index_after_boot: Option<u64>,
+    /// Whether such a leader has committed a batch after it started to verify the relays.
+    pub has_verifying_leader: bool,
     summaries: SummaryHistory,
     log_weight: usize,
 }
@@ -59,6 +65,10 @@ impl Replica {
         let leader = entry.log_id.leader_id;
         self.last_applied = Some(entry.log_id);
         self.log_weight += ENTRY_WEIGHT;
+        if Some(leader) > self.boot_vote {
+            self.first_index_after_boot.get_or_insert(entry.log_id.index);
+            self.has_verifying_leader |= matches!(&entry.payload, EntryPayload::Normal(batch) if batch.leader_state.is_some());
+        }
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
@@ -111,6 +121,9 @@ impl SharedReplica {
             membership: StoredMembership::default(),
             applied_batches: Vec::new(),
             divergence: None,
+            boot_vote: None,
+            first_index_after_boot: None,
+            has_verifying_leader: false,
             summaries: SummaryHistory::default(),
             log_weight: 0,
         };
@@ -172,6 +185,10 @@ impl StateMachine {
             let _ = receiver.await;
             Self { replica, snapshots, successor: None }
         }
+    }
+
+    pub(crate) fn set_boot_vote(&self, vote: LeaderId) {
+        self.replica.lock().boot_vote = Some(vote);
     }
 
     pub(crate) fn get_last_applied(&self) -> Option<LogId> {

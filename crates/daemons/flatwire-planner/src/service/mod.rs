@@ -14,6 +14,7 @@ mod recovery;
 mod tenure;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use flatwire_config::NodeConfig;
 use flatwire_control::ReplyHandle;
@@ -151,6 +152,10 @@ impl Service {
     ) {
         let now_ns = self.resources.clock.read_ns();
         let applied_batches = std::mem::take(&mut replica.applied_batches);
+        self.resources
+            .rpc
+            .is_restart_recorded
+            .fetch_or(replica.has_verifying_leader, Ordering::Relaxed);
         self.update_network(now_ns, &replica.state);
         self.update_role(now_ns, replica);
         let mut requests: Vec<_> =
@@ -166,6 +171,7 @@ impl Service {
             outage_change_ns: self.link_state.change_ns,
         };
         if let Some(tenure) = &mut self.tenure {
+            tenure.first_index_after_boot = replica.first_index_after_boot;
             let mut is_valid = applied_batches
                 .into_iter()
                 .all(|(leader_id, applied)| tenure.handle_applied(&context, leader_id, applied));

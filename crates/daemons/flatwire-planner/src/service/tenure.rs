@@ -72,8 +72,8 @@ pub(super) struct Tenure {
     pub leader: Option<Leader>,
     /// Whether that entry is the one that Raft appends after an election, and not an empty batch.
     is_elected: bool,
-    /// Whether this is the first tenure under `leader_id`, and this boot has followed no other leader.
-    may_lack_entries: bool,
+    /// See [`Replica::first_index_after_boot`](crate::raft::Replica::first_index_after_boot).
+    pub first_index_after_boot: Option<u64>,
     report_wait: ReportWait,
     /// The requests that arrived before `leader` was set.
     pub early_requests: Vec<DecodedRequest>,
@@ -129,7 +129,7 @@ impl Tenure {
             leader_id,
             leader: None,
             is_elected,
-            may_lack_entries: is_elected && !resources.gate.has_followed.load(Ordering::Relaxed),
+            first_index_after_boot: None,
             report_wait: ReportWait::NotStarted,
             early_requests: Vec::new(),
             reports: Reports::new(),
@@ -223,7 +223,10 @@ impl Tenure {
             self.first_flow.get_or_select(context.state.get_next_flow(), context.unix_time_ms);
         let leader =
             Leader::new(context, self.next_sequence, first_flow, self.recent_results.clone());
-        self.leader.insert(leader).start_verification(context, self.may_lack_entries);
+        let restart_index = self
+            .first_index_after_boot
+            .filter(|_| !self.rpc.is_restart_recorded.load(Ordering::Relaxed));
+        self.leader.insert(leader).start_verification(context, restart_index);
         for relay in Vec::from_iter(self.reports.keys().copied()) {
             self.verify_relay(context, relay);
         }

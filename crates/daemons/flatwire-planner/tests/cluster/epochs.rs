@@ -176,3 +176,32 @@ async fn relay_that_missed_a_restart_on_current_disks_starts_no_epoch() {
     cluster.assert_converged([first, second]).await;
     assert!(cluster.relays[&INGRESS].control.get_status().term < 1 << 32);
 }
+
+#[tokio::test(start_paused = true)]
+async fn relay_drops_the_lost_flow_although_the_first_leader_after_a_rollback_fails_at_once() {
+    for lead_time_ms in [0, 4, 8, 12] {
+        let mut cluster = start_cluster(1).await;
+        cluster.advance_time(100).await;
+        let old_disks =
+            cluster.disks.iter().map(|(id, disk)| (*id, disk.copy_contents())).collect();
+        cluster.open_flow("lost").await;
+        let read_status = |cluster: &Cluster| cluster.relays[&RelayId(2)].control.get_status();
+        let old_term = read_status(&cluster).term;
+        cluster.planners.clear();
+        cluster.disks = old_disks;
+        cluster.partitioned = [INGRESS, EGRESS].map(NodeId::Relay).into();
+        cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+        cluster.wait_until(3_000, |cluster| read_status(cluster).term > old_term).await;
+        let first_leader = read_status(&cluster).leader.unwrap();
+        cluster.advance_time(lead_time_ms).await;
+        cluster.crash_planner(first_leader);
+        for index in 0..10 {
+            open_flow_at_other_relays(&mut cluster, &index.to_string()).await;
+        }
+        cluster.start_planner(first_leader);
+        cluster.advance_time(1_000).await;
+        replace_leader(&mut cluster).await;
+        cluster.partitioned.clear();
+        cluster.wait_until(15_000, |cluster| cluster.relays[&INGRESS].flows.is_empty()).await;
+    }
+}

@@ -14,7 +14,7 @@ async fn start_stable_cluster(planner_count: usize, seed: u64) -> (Cluster, Plan
     (cluster, leader)
 }
 
-fn report_disconnect(cluster: &mut Cluster, planner: PlannerId) {
+pub(crate) fn report_disconnect(cluster: &mut Cluster, planner: PlannerId) {
     let (now_ns, host) = (cluster.get_now_ns(), cluster.network.planners[planner.to_index()].relay);
     cluster.relays.get_mut(&host).unwrap().control.handle_planner_disconnect(now_ns, planner);
 }

@@ -6,6 +6,7 @@ use flatwire_model::{ControlDatagram, NodeId, PlannerId};
 use flatwire_planner::{PlannerError, Storage};
 
 use crate::disk::Disk;
+use crate::failover::report_disconnect;
 use crate::harness::Cluster;
 use crate::workload::*;
 
@@ -262,14 +263,62 @@ async fn second_restart_on_an_old_disk_does_not_erase_a_grant() {
     }
 }
 
+/// Restarts planner `id` and its relay, with `old_disk` in place of the planner's disk if it is set.
+fn restart_host(cluster: &mut Cluster, id: PlannerId, old_disk: Option<Disk>) {
+    cluster.crash_planner(id);
+    cluster.disks.extend(old_disk.map(|disk| (id, disk)));
+    cluster.start_relay(cluster.network.planners[id.to_index()].relay);
+    cluster.start_planner(id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_resumes_after_a_host_restart_while_another_planner_is_down() {
+    for (seed, restarted) in (0..).zip([0..1, 1..2, 0..2]) {
+        let (mut cluster, survivors) = start_with_a_dead_planner(3, seed).await;
+        report_disconnect(&mut cluster, PlannerId(seed as u8));
+        let mut flows = vec![cluster.open_flow("a").await];
+        for name in ["b", "c"] {
+            survivors[restarted.clone()]
+                .iter()
+                .for_each(|&id| restart_host(&mut cluster, id, None));
+            flows.push(cluster.open_flow(name).await);
+        }
+        cluster.assert_converged(flows).await;
+    }
+}
+
+/// A paused leader can still count the lost acknowledgement, whatever its watermark.
+#[tokio::test(start_paused = true)]
+async fn host_restart_on_an_old_disk_waits_for_a_stopped_or_paused_leader() {
+    for is_paused in [false, true] {
+        let mut cluster = start_cluster(2).await;
+        cluster.advance_time(1_000).await;
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        report_disconnect(&mut cluster, leader);
+        cluster.advance_time(200).await;
+        let old_disk = cluster.disks[&followers[0]].copy_contents();
+        cluster.partitioned.insert(NodeId::Planner(followers[1]));
+        if !is_paused {
+            cluster.open_flow("a").await;
+            cluster.crash_planner(leader);
+            report_disconnect(&mut cluster, leader);
+        }
+        cluster.partitioned.insert(NodeId::Planner(leader));
+        restart_host(&mut cluster, followers[0], Some(old_disk));
+        cluster.advance_time(100).await;
+        cluster.partitioned.remove(&NodeId::Planner(followers[1]));
+        cluster.advance_time(4_000).await;
+        assert!(!cluster.planners[&followers[0]].handle.get_status().is_trusted);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue K18")]
-async fn admission_resumes_after_a_host_restart_while_another_planner_is_down() {
+async fn admission_resumes_after_a_host_restart_while_another_host_is_down() {
     let (mut cluster, survivors) = start_with_a_dead_planner(3, 0).await;
+    cluster.crash_relay(cluster.network.planners[0].relay);
     cluster.open_flow("a").await;
-    cluster.crash_planner(survivors[1]);
-    cluster.start_relay(cluster.network.planners[survivors[1].to_index()].relay);
-    cluster.start_planner(survivors[1]);
+    restart_host(&mut cluster, survivors[1], None);
     let result = cluster.run_operation(INGRESS, create_open("b")).await;
     assert_ne!(result, OperationResult::Pending, "known issue K18");
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_config::NodeConfig;
 use flatwire_control::messages::{
     ClientKey, Instruction, Operation, OperationResult, OperationToken, PlannerReply, Presence,
 };
@@ -58,6 +59,8 @@ pub(crate) struct Cluster {
     /// Limits the rate at which the other planners reach one.
     pub slow_line: Option<SlowLine>,
     pub lost_planners: BTreeSet<PlannerId>,
+    /// The planners that read their keys from a directory.
+    pub node_configs: BTreeMap<PlannerId, NodeConfig>,
     /// Applies to the planners that start later.
     pub search_time: Duration,
     /// Applies to the planners that start later.
@@ -91,6 +94,7 @@ impl Cluster {
             planner_delays_ms: BTreeMap::new(),
             slow_line: None,
             lost_planners: BTreeSet::new(),
+            node_configs: BTreeMap::new(),
             search_time: Duration::ZERO,
             write_times: SimulatedWriteTimes::default(),
             results: BTreeMap::new(),
@@ -125,6 +129,11 @@ impl Cluster {
         let mut options = PlannerOptions::new(id, self.network.clone(), key, self.rng.random());
         options.simulated_search_time = self.search_time;
         options.simulated_write_times = self.write_times;
+        options.node_config = self.node_configs.get(&id).cloned();
+        if let Some(config) = &options.node_config {
+            let public_key = self.network.planners[id.to_index()].public_key;
+            options.private_key = config.load_key(public_key).unwrap().to_private_key();
+        }
         options.lost_planners = self.lost_planners.clone();
         let (inbound, inbound_receiver) = mpsc::channel(8_192);
         let (outbound_sender, outbound) = mpsc::channel(8_192);

@@ -1,6 +1,6 @@
 //! Replacing the network of a running ledger.
 
-use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_config::{KeyKind, NodeConfig, SecretKey, SignedNetwork};
 use flatwire_control::messages::{OperationResult, PlannerReply, PlannerRequest, decode, encode};
 use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
 use flatwire_model::{
@@ -253,4 +253,28 @@ async fn flow_that_cannot_leave_a_new_stub_relay_is_degraded_and_listed() {
     let grant = cluster.read_leader_records()[0].grant.clone();
     let health = flatwire_model::assess_flow(next.get_network(), &grant, |_| true);
     assert_eq!(health.state, flatwire_model::FlowState::Degraded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn planner_that_restarts_with_a_rotated_key_serves_the_relays_that_lack_the_version() {
+    let mut cluster = Cluster::start(create_network(1, 16), 1).await;
+    let (id, directory) = (cluster.find_leader().unwrap(), tempfile::tempdir().unwrap());
+    let rotate_key = |cluster: &mut Cluster, file_name| {
+        let key = SecretKey::create(&directory.path().join(file_name), KeyKind::Node).unwrap();
+        std::sync::Arc::make_mut(&mut cluster.network).planners[0].public_key = key.to_public_key();
+    };
+    rotate_key(&mut cluster, "old.key");
+    (0..8).map(RelayId).for_each(|relay| cluster.start_relay(relay));
+    rotate_key(&mut cluster, "new.key");
+    let config = NodeConfig {
+        name: "p0".into(),
+        network_file: Default::default(),
+        authority_keys: Vec::new(),
+        key_directory: directory.path().into(),
+        state_directory: Default::default(),
+    };
+    cluster.node_configs.insert(id, config);
+    cluster.crash_planner(id);
+    cluster.start_planner(id);
+    cluster.open_flow("a").await;
 }

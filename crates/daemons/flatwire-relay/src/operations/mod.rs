@@ -19,7 +19,6 @@ use flatwire_model::NodeId;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
-pub(crate) use self::alternate_keys::read_alternate_keys;
 pub(crate) use self::planner::call_leader;
 pub(crate) use self::publish::{check_network, get_update_progress, publish_network};
 pub(crate) use self::transfer::PageRequest;
