@@ -119,3 +119,18 @@ fn backlog_of_a_higher_class_leaves_its_spare_time_to_a_short_bound() {
     }
     assert_eq!(taken_count, 80);
 }
+
+#[test]
+fn backlog_that_ends_after_its_due_time_does_not_displace_a_sparse_lower_class() {
+    let mut harness = start_flows([(Alarm, 2_000), (Telemetry, 100)]);
+    (0..165).for_each(|_| send_message(&mut harness, STORM_FLOW));
+    let mut taken_count = 0;
+    for step_index in 0..180 {
+        if step_index < 140 && step_index % 10 == 0 {
+            send_message(&mut harness, SPARSE_FLOW);
+        }
+        harness.run_ms(10);
+        taken_count += usize::from(take_message(&mut harness));
+    }
+    assert_eq!(taken_count, 14);
+}

@@ -5,7 +5,8 @@
 //! well before its expiry. Among overdue items, which show an overload, the highest class goes first.
 //!
 //! A backlog cannot wait until it is due. A class therefore precedes the lower ones whenever the
-//! application takes its items too slowly to finish them by the due time of the first.
+//! application takes its items too slowly to finish them by the due time of the first, unless
+//! the whole queue can be taken shortly before that one expires.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,11 +32,15 @@ struct Backlog {
 }
 
 impl Backlog {
-    /// Returns whether the items would pass `due_ns` if they waited once more, and each wait were as
-    /// long as the current one.
-    fn is_behind(&self, now_ns: u64, due_ns: u64) -> bool {
+    /// Returns whether the class must precede the lower ones, if each wait is as long as the current one.
+    /// `due_ns` and `expiry_ns` are those of its first item, and `total_count` includes all classes.
+    fn is_behind(&self, now_ns: u64, due_ns: u64, expiry_ns: u64, total_count: u64) -> bool {
         let wait_ns = now_ns.saturating_sub(self.waiting_since_ns.unwrap_or(now_ns));
-        wait_ns.saturating_mul(self.item_count + 1) >= due_ns.saturating_sub(now_ns)
+        let compute_end_ns = |count| now_ns.saturating_add(wait_ns.saturating_mul(count));
+        let margin_ns = expiry_ns.saturating_sub(due_ns) / 4;
+        due_ns <= now_ns
+            || compute_end_ns(self.item_count + 1) >= due_ns
+                && compute_end_ns(total_count) >= expiry_ns - margin_ns
     }
 }
 
@@ -94,7 +99,10 @@ impl<T> ExpiryQueue<T> {
         let earliest = class_fronts.clone().min_by_key(|key| key.due_ns)?;
         let next = class_fronts
             .take_while(|key| key.class < earliest.class)
-            .find(|key| self.backlogs[&key.class].is_behind(now_ns, key.due_ns))
+            .find(|key| {
+                let (expiry_ns, total_count) = (self.items[key].1, self.items.len() as u64);
+                self.backlogs[&key.class].is_behind(now_ns, key.due_ns, expiry_ns, total_count)
+            })
             .unwrap_or(earliest);
         for (class, backlog) in &mut self.backlogs {
             if *class == next.class || backlog.waiting_since_ns.is_none() {
