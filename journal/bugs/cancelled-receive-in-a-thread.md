@@ -8,3 +8,4 @@
 - **Tests.** `test_cancelled_wait_in_a_thread_takes_no_message` and `test_cancellation_in_any_loop_iteration_loses_no_message` fail on 0.7.0. They passed on Python 3.10, 3.11 and 3.14.
 - **Cost.** It reads private attributes of `concurrent.futures` and `asyncio`; the tests show if a later Python changes them. Each `receive` walks its call stack, and the package imports `asyncio`. A blocked event loop now takes no message.
 - **Rejected.** Confirming when the program first reads the message needs no private attribute, but a program that stores messages unread would leave them `unconfirmed`.
+- **Open.** A program's own executor, since [TF1](TF1-receive-in-a-custom-executor.md).

@@ -154,19 +154,19 @@ def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver, method_na
 
 
 @pytest.mark.parametrize("is_sent_first", [False, True])
-@pytest.mark.parametrize("uses_own_executor", [False, True])
+@pytest.mark.parametrize("uses_to_thread", [False, True])
 def test_cancellation_in_any_loop_iteration_loses_no_message(
-    sender, receiver, is_sent_first, uses_own_executor
+    sender, receiver, is_sent_first, uses_to_thread
 ):
-    name = f"iteration-{is_sent_first}-{uses_own_executor}"
+    name = f"iteration-{is_sent_first}-{uses_to_thread}"
     flow = open_trip_flow(sender, name, deadline_ms=4000)
     assert_delivery(flow, receiver, b"first")
 
     async def receive_in_thread():
-        if not uses_own_executor:
+        if uses_to_thread:
             return await asyncio.to_thread(receiver.receive, timeout_s=60)
         loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(ThreadPoolExecutor(), receiver.receive)
+        return await loop.run_in_executor(None, receiver.receive)
 
     async def cancel_receive(iteration_count):
         flow.wait_for_capacity()
@@ -188,6 +188,63 @@ def test_cancellation_in_any_loop_iteration_loses_no_message(
 
     for iteration_count in range(1, 5):
         asyncio.run(cancel_receive(iteration_count))
+
+
+class KnownIssueError(Exception):
+    """The expected failure of a test, as opposed to a failure of its set-up."""
+
+
+@pytest.mark.xfail(reason="known issue A8", raises=KnownIssueError, strict=True)
+def test_cancelled_receive_in_a_custom_executor_takes_no_message(sender, receiver):
+    flow = open_trip_flow(sender, "custom-executor", deadline_ms=4000)
+    started = threading.Event()
+
+    def receive_message():
+        started.set()
+        return receiver.receive(10)
+
+    async def cancel_receive(executor):
+        future = asyncio.get_running_loop().run_in_executor(executor, receive_message)
+        started.wait()
+        future.cancel()
+
+    with ThreadPoolExecutor() as executor:
+        asyncio.run(cancel_receive(executor))
+        if flow.send(b"OPEN").wait_for_outcomes() == ["confirmed"]:
+            raise KnownIssueError
+
+
+def test_future_that_the_program_submitted_outlives_its_wrappers(sender, receiver):
+    flow = open_trip_flow(sender, "submitted", deadline_ms=4000)
+
+    async def poll_future(future):
+        while not future.running():
+            await asyncio.sleep(0.01)
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(asyncio.wrap_future(future), 0.1)
+        flow.send(b"OPEN")
+        assert (await asyncio.wrap_future(future)).payload == b"OPEN"
+        assert future.result().payload == b"OPEN"
+
+    with ThreadPoolExecutor() as executor:
+        asyncio.run(poll_future(executor.submit(receiver.receive, 20)))
+
+
+def test_to_thread_keeps_the_callbacks_of_a_custom_executor(sender, receiver):
+    flow, results = open_trip_flow(sender, "callbacks", deadline_ms=4000), []
+
+    class RecordingExecutor(ThreadPoolExecutor):
+        def submit(self, *arguments):
+            future = super().submit(*arguments)
+            future.add_done_callback(lambda _: results.append(future.result()))
+            return future
+
+    async def receive_in_thread():
+        asyncio.get_running_loop().set_default_executor(RecordingExecutor())
+        flow.send(b"OPEN")
+        return await asyncio.to_thread(receiver.receive, 5)
+
+    assert [asyncio.run(receive_in_thread())] == results
 
 
 def test_receive_in_a_thread_returns_results_and_errors(sender, receiver):

@@ -13,6 +13,7 @@ import functools
 import inspect
 import math
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from types import FrameType
@@ -28,10 +29,10 @@ SUBMITTING_CODE = (
 )
 
 
-def receive_message(client: Client, timeout_s: float | None) -> Message | None:
-    """Implement `Client.receive`. Return None if the awaiting future already has the message."""
+def receive_message(client: Client, timeout_s: float | None) -> Message:
+    """Implement `Client.receive`."""
     work_item = find_work_item()
-    if work_item is None:
+    if work_item is None or not is_submitted_by_asyncio(work_item):
         return client._take_message(timeout_s)
     deadline_s = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
     is_submitted_directly = get_submitted_function(work_item) == client.receive
@@ -47,8 +48,10 @@ def receive_message(client: Client, timeout_s: float | None) -> Message | None:
         if awaited is None or not is_submitted_directly:
             with contextlib.suppress(TimeoutError):
                 return client._take_message(0)
-        elif has_message(client, 0) and take_in_loop(client, work_item.future, awaited):
-            return None
+        elif has_message(client, 0) and (
+            message := take_in_loop(client, work_item.future, awaited)
+        ):
+            return message
         remaining_s = deadline_s - time.monotonic()
         if remaining_s <= 0:
             raise TimeoutError(f"no result within {timeout_s} s")
@@ -69,12 +72,14 @@ def check_cancellation(awaited: asyncio.Future[Any]) -> None:
         raise asyncio.CancelledError("the task that awaited this thread was cancelled")
 
 
-def take_in_loop(client: Client, source: Any, awaited: asyncio.Future[Any]) -> bool:
-    """Have the event loop complete `awaited` with a message, and return whether it did.
+def take_in_loop(
+    client: Client, source: Any, awaited: asyncio.Future[Any]
+) -> Message | None:
+    """Have the event loop complete `awaited` with a message, and return that, if there is one.
 
     `source` is the executor's future, whose own result is then no longer copied to `awaited`.
     """
-    result: concurrent.futures.Future[bool] = concurrent.futures.Future()
+    result: concurrent.futures.Future[Message | None] = concurrent.futures.Future()
     loop = awaited.get_loop()
 
     def complete_future() -> None:
@@ -84,12 +89,12 @@ def take_in_loop(client: Client, source: Any, awaited: asyncio.Future[Any]) -> b
             check_cancellation(awaited)
             message = client._take_message(0)
         except TimeoutError:
-            result.set_result(False)
+            result.set_result(None)
         except BaseException as error:  # noqa: BLE001
             result.set_exception(error)
         else:
-            source._done_callbacks.clear()
-            result.set_result(True)
+            source._done_callbacks.remove(find_asyncio_callback(source))
+            result.set_result(message)
             resume_waiters(awaited, message)
 
     loop.call_soon_threadsafe(complete_future)
@@ -97,7 +102,7 @@ def take_in_loop(client: Client, source: Any, awaited: asyncio.Future[Any]) -> b
         with contextlib.suppress(concurrent.futures.TimeoutError):
             return result.result(CANCELLATION_CHECK_INTERVAL_S)
         if not loop.is_running() and result.cancel():
-            return False
+            return None
 
 
 def resume_waiters(awaited: Any, message: Message) -> None:
@@ -127,30 +132,55 @@ def find_work_item() -> Any:
     return None
 
 
-def get_submitted_function(work_item: Any) -> object:
-    """Return the function of `work_item`, without `partial` and `Context.run` around it."""
+def get_call(work_item: Any) -> tuple[Any, Any]:
+    """Return the function of `work_item`, and its positional arguments."""
     # Python 3.14 has `task`.
     task: Any = getattr(work_item, "task", (None, ()))
-    function: Any = getattr(work_item, "fn", task[0])
-    arguments: Any = getattr(work_item, "args", task[1])
+    return getattr(work_item, "fn", task[0]), getattr(work_item, "args", task[1])
+
+
+def is_context_run(function: object) -> bool:
+    """Return whether `function` is a method of a `contextvars.Context`."""
+    return isinstance(getattr(function, "__self__", None), contextvars.Context)
+
+
+def is_submitted_by_asyncio(work_item: Any) -> bool:
+    """Return whether `work_item` is from `to_thread`, or runs in asyncio's own executor.
+
+    The program may hold the future of any other, and read its result after a cancellation.
+    """
+    function, _ = get_call(work_item)
+    return threading.current_thread().name.rpartition("_")[0] == "asyncio" or (
+        isinstance(function, functools.partial) and is_context_run(function.func)
+    )
+
+
+def get_submitted_function(work_item: Any) -> object:
+    """Return the function of `work_item`, without `partial` and `Context.run` around it."""
+    function, arguments = get_call(work_item)
     while True:
-        owner = getattr(function, "__self__", None)
         if isinstance(function, functools.partial):
             arguments = (*function.args, *arguments)
             function = function.func
-        elif isinstance(owner, contextvars.Context):
+        elif is_context_run(function):
             function, *arguments = arguments
         else:
             return function
 
 
-def find_awaited_future(source: object) -> asyncio.Future[Any] | None:
-    """Return the asyncio future that gets the result of the executor's future `source`."""
+def find_asyncio_callback(source: object) -> Any:
+    """Return the callback with which asyncio copies the result of `source`, or None."""
     for callback in getattr(source, "_done_callbacks", ()):
         if inspect.isfunction(callback) and callback.__module__ == "asyncio.futures":
-            for cell in callback.__closure__ or ():
-                if asyncio.isfuture(cell.cell_contents):
-                    return cell.cell_contents
+            return callback
+    return None
+
+
+def find_awaited_future(source: object) -> asyncio.Future[Any] | None:
+    """Return the asyncio future that gets the result of the executor's future `source`."""
+    for cell in getattr(find_asyncio_callback(source), "__closure__", None) or ():
+        if asyncio.isfuture(cell.cell_contents):
+            return cell.cell_contents
     return None
 
 
