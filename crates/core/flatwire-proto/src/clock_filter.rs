@@ -376,10 +376,12 @@ impl ClockFilter {
             || round_trip_ns + excess_ns <= declared_ns
                 && self.round_trip_limit.is_some_and(has_small_rise);
         let next_ns = round_trip_ns + max_rise_ns;
-        if is_timely {
+        // A minimum far below the cells is outdated, and must not set the first limit.
+        let is_minimum_current = excess_ns <= FILTER_ERROR_NS as i64;
+        if is_timely && (is_minimum_current || self.round_trip_limit.is_some()) {
             let limit = self.round_trip_limit.get_or_insert(RoundTripLimit::new(self.updated_ns));
             limit.timely_minimum = (self.minimum_ns, self.updated_ns);
-            limit.add_cell(self.updated_ns, next_ns, excess_ns <= FILTER_ERROR_NS as i64);
+            limit.add_cell(self.updated_ns, next_ns, is_minimum_current);
         }
         is_timely
     }

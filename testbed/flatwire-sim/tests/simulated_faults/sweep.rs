@@ -85,3 +85,9 @@ fn ledger_follows_an_ingress_that_returns_to_a_draining_route() {
 fn link_returns_to_service_after_slow_clocks_at_both_ends() {
     assert_eq!(simulate_seed(721_029, None).unwrap().list_failures(), []);
 }
+
+/// In this seed, a relay restarts while its neighbor's clock is 0.5% slow.
+#[test]
+fn outdated_minimum_does_not_set_the_first_latency_limit() {
+    assert_eq!(simulate_seed(5_041, None).unwrap().list_failures(), []);
+}
