@@ -82,8 +82,8 @@ fn partition_between_the_homes_of_both_endpoints_duplicates_no_trip() {
     }
 }
 
-#[test]
-fn home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_receiver() {
+/// Sends 10 trips before and 10 after a restart of the receiver, while one home of each endpoint is down.
+fn run_without_second_homes() -> (Harness, usize) {
     let (mut harness, sender) = start_with_unnamed_messages(0, false);
     [1, 3].into_iter().for_each(|relay| harness.crash_relay(relay));
     harness.set_down_links(&PARTITION_LINKS);
@@ -93,6 +93,20 @@ fn home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_rec
     harness.run_ms(1_000);
     send_trips(&mut harness, sender, 10);
     harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(sender)[..10], [Confirmed; 10]);
+    (harness, sender)
+}
+
+#[test]
+#[should_panic(expected = "known issue K2")]
+fn restarted_receiver_is_served_while_one_home_of_each_endpoint_is_down() {
+    let (harness, sender) = run_without_second_homes();
+    assert_eq!(harness.get_outcomes(sender), [Confirmed; 20], "known issue K2");
+}
+
+#[test]
+fn home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_receiver() {
+    let (harness, sender) = run_without_second_homes();
     assert_eq!(harness.get_outcomes(sender), [Confirmed; 10]);
     assert_eq!(harness.get_rejections(sender), [Rejection::UnnamedReceiver; 10]);
     assert_eq!(harness.get_states(sender), [FlowState::Degraded, FlowState::Down]);
