@@ -13,3 +13,15 @@ Found by a model tester, in 3 of 12 random sequences of 15 added rows.
   periods fell from 2 ms to 0.5 ms in those sequences. `--min-period-us` limits that.
 - **Remains.** If the line, the cell rate or that option allows no shorter period, the slot must grow: `added_row_keeps_running_bounds_without_a_shorter_period`.
 - **Rejected.** Two versions, of which the first only lowers the budgets. The lower budgets must fit beside the old ones, which needs the larger slot already.
+
+## Why no plan can admit every such row
+
+Take a running circuit whose hop budgets and fixed delays add up to its bound, on a direction whose supply its demand fills in some window. The period is the shortest allowed, and there is no other path.
+
+1. The added row needs more supply, so at that period it needs a larger slot.
+2. A larger slot takes longer on the line, and a cell is usable only when it is whole. With its present budgets the circuit then exceeds its bound.
+3. A smaller budget moves its demand into a shorter window, which needs a larger slot first. Steps of any size only repeat 2.
+
+So whichever change comes first breaks the bound or the supply, and B4 demands a refusal. That is what `publish` gives, after the warning of `configure`. Only `--force`, or deleting the row for one version, gets past it.
+
+Earlier plans could leave slack for slots of the largest size, up to 1 ms a hop. We did not build that: it helps no circuit that is already planned, and a trip over 8 hops has no such slack (N14).

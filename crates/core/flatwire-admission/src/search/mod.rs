@@ -25,7 +25,7 @@ use self::view::View;
 use crate::demand::Traffic;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
-use crate::repair::client_homes::ClientHomes;
+use crate::repair::client_homes::{ClientHomes, SoleHome};
 use crate::topology::Outages;
 use crate::validation::validate_spec;
 
@@ -127,16 +127,23 @@ pub(crate) fn search_placement(
     check_edge_loads(ledger, spec, placement.ok()?).ok()
 }
 
-/// Finds routes for a flow that was admitted earlier. The limit on processing time
-/// applies only to new flows.
+/// Finds routes for a flow that was admitted earlier with `old_legs`, whose homes an unprotected one keeps
+/// if that fits. The limits on processing time and receipts apply only to new flows.
 pub fn find_restored_placement(
     ledger: &Ledger,
     outages: &Outages,
     spec: &FlowSpec,
+    old_legs: &[Leg],
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    let placement =
-        search_legs(ledger, outages, spec, &ClientHomes::UNRESTRICTED, |_, _| ()).ok()?;
+    let ends = old_legs.iter().filter_map(|leg| {
+        let route = leg.routes.first()?;
+        Some([(spec.source, route.ingress), (leg.destination, route.egress)])
+    });
+    let old_homes = ends.flatten().map(|(endpoint, relay)| SoleHome { endpoint, relay });
+    let placement = [ClientHomes::Known(old_homes.collect()), ClientHomes::UNRESTRICTED]
+        .iter()
+        .find_map(|clients| search_legs(ledger, outages, spec, clients, |_, _| ()).ok())?;
     check_protection(ledger.network(), spec, &placement).ok().map(|()| placement)
 }
 

@@ -43,7 +43,9 @@ fn overbooked_receipts_refuse_neither_a_trip_nor_a_restored_flow() {
         ledger.book_routes(&grant.spec, grant.iter_routes(), Purpose::Restoration).unwrap();
     }
     assert_trips_are_admitted(&mut ledger);
-    assert!(find_restored_placement(&ledger, &Outages::default(), &grant.spec).is_some());
+    assert!(
+        find_restored_placement(&ledger, &Outages::default(), &grant.spec, &grant.legs).is_some()
+    );
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use flatwire_admission::{
     ClientHomes, Ledger, Outages, Purpose, Repair, SoleHome, check_bound, find_home_move,
-    find_placement_from, find_repair, find_repair_for_clients, needs_repair,
+    find_placement_from, find_repair, find_repair_for_clients, find_restored_placement,
+    needs_repair,
 };
 use flatwire_model::*;
 
@@ -312,4 +313,15 @@ fn unprotected_flow_returns_to_the_sole_home_of_its_sender() {
         check_bound(&network, &grant).is_ok()
             && !needs_repair(&network, &Outages::default(), &grant)
     );
+}
+
+#[test]
+fn restored_unprotected_flow_keeps_its_homes_while_they_have_a_route() {
+    let (network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
+    let (ledger, clients) = (create_ledger(&network), create_client_homes(&[(0, 0)]));
+    let old = find_placement_from(&ledger, &Outages::default(), &spec, &clients).unwrap();
+    for (failed_relay, expected_path) in [(2, &[0, 3, 1][..]), (0, &[4, 1])] {
+        let new = find_restored_placement(&ledger, &fail_relays(&[failed_relay]), &spec, &old.legs);
+        assert_eq!(list_paths(&network, new.unwrap().iter_routes()), [expected_path]);
+    }
 }

@@ -229,7 +229,7 @@ impl<'a> Plan<'a> {
         version: u32,
     ) -> bool {
         let spec = FlowSpec { protection, ..record.grant.spec.clone() };
-        find_restored_placement(&self.links, outages, &spec)
+        find_restored_placement(&self.links, outages, &spec, &record.grant.legs)
             .is_some_and(|placement| self.try_legs(record, &placement.legs, version))
     }
 
