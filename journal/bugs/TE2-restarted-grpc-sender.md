@@ -8,7 +8,7 @@
 | Without `session`, a restarted sender got `out_of_sequence`, and two receivers at different homes both got every trip | All such clients were session 0 | The relay derives a number from its own index and `started_ns` |
 | A `predecessor_distance` over 255 ended the stream | A conversion | It saturates |
 
-**Tests.** The last three in `tests/delivery/protocol.rs` of flatwire-edge.
+**Tests.** The last four in `tests/delivery/protocol.rs` of flatwire-edge. One is the expected failure for a restarted ingress.
 
 **Cost.** A dual-homed receiver without a `session` is now fenced at one home, since nothing distinguishes it from two receivers. A restarted ingress cannot reject a start that is too narrow.
 

@@ -196,6 +196,19 @@ fn session_that_starts_below_an_earlier_one_is_delivered_or_rejected() {
 }
 
 #[test]
+#[should_panic(expected = "known issue TE2")]
+fn restarted_ingress_delivers_or_rejects_a_session_that_starts_below_an_earlier_one() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    send_in_new_session(&mut harness, 1, 1_000);
+    assert_eq!(harness.get_payloads(RECEIVER).len(), 1);
+    harness.restart_relay(0);
+    harness.run_ms(200);
+    let answer = send_in_new_session(&mut harness, 2, 5);
+    let is_rejected = matches!(answer, RelayEvent::Rejected { .. });
+    assert!(is_rejected || harness.get_payloads(RECEIVER).len() == 2, "known issue TE2");
+}
+
+#[test]
 fn senders_without_a_session_number_are_separate_sessions() {
     let mut harness = Harness::start(build_single_homed_grant());
     for sequence in [1 << 60, 1 << 50] {
