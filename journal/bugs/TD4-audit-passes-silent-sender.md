@@ -11,3 +11,5 @@
 Release 0.5.0 had no allowance, and so [failed healthy runs](4.8-lab-and-audit-verdicts.md). On a fast line, 50 ms of lateness now get 117 ms, which a pacer that is 70% busy needs.
 
 **Limit.** A `schedule.csv` without addresses cannot identify a sender.
+
+Another model tester then passed the capture of a different link (TH3). A source that contradicts the stated addresses is now refused; the first test covers that.

@@ -244,6 +244,15 @@ fn read_directions<'a>(
     });
     let is_reversed = capture.source.is_some()
         && reverse_row.is_some_and(|(_, other)| other.sender_address == capture.source);
+    if let Some((source, expected)) = capture.source.zip(schedule.sender_address)
+        && source != expected
+        && !is_reversed
+    {
+        let cause = format!(
+            "the cells come from {source}, but the sender_address is {expected}; behind address translation, omit that column"
+        );
+        return Err(FileError::new(path, cause));
+    }
     // Without a cell of the named direction, its sender was silent throughout.
     let reverse = reverse.or_else(|| is_reversed.then(|| capture.create_silent_reverse()));
     let Some(mut reverse) = reverse else { return Ok(vec![(name, capture, schedule)]) };

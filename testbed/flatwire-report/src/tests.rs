@@ -359,6 +359,9 @@ fn capture_of_only_the_opposite_direction_shows_a_silent_sender() {
         let audit = audit_capture_files(&paths, &schedules, &[], options).unwrap();
         assert!(audit.captures["b__a"].has_passed());
         assert_eq!(audit.has_passed(), expected, "{audit}");
+        let mut other_schedules = schedules.clone();
+        other_schedules.values_mut().for_each(|row| row.sender_address = "10.1.0.1:7".parse().ok());
+        assert!(audit_capture_files(&paths, &other_schedules, &[], options).is_err());
     }
 }
 

@@ -347,6 +347,7 @@ impl ClockFilter {
         self.updated_ns += elapsed_ns;
         if self.has_negative_round_trip() {
             self.minimum_ns = sample_ns;
+            self.report_fall = ReportFall::default();
             self.clear_round_trips();
         }
         self.relax_limit(elapsed_ns, slew_ns.min(sample_ns - self.minimum_ns));

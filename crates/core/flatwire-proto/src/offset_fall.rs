@@ -17,6 +17,8 @@ pub(crate) struct OffsetFall {
     /// The part of the pauses that the neighbor's report still lacks, as of `paused_ns`.
     unreported_ns: i64,
     paused_ns: u64,
+    /// What the limit has cut from `unreported_ns`. A step of the report covers this part first.
+    truncated_ns: i64,
     outage: OutageDrift,
 }
 
@@ -37,8 +39,11 @@ impl OffsetFall {
     /// Records a pause of `length_ns`, of which the report can lack at most `max_unreported_ns`.
     pub(crate) fn add_pause(&mut self, now_ns: u64, length_ns: u64, max_unreported_ns: i64) {
         self.add_fall(now_ns, -(length_ns as i64));
-        self.unreported_ns =
-            max_unreported_ns.min(self.get_unreported_ns(now_ns) + length_ns as i64);
+        let earlier_ns = self.get_unreported_ns(now_ns);
+        let truncated_ns = if earlier_ns > 0 { self.truncated_ns } else { 0 };
+        let sum_ns = earlier_ns.saturating_add(length_ns as i64);
+        self.unreported_ns = sum_ns.min(max_unreported_ns);
+        self.truncated_ns = truncated_ns.saturating_add(sum_ns - self.unreported_ns);
         self.paused_ns = now_ns;
         let charged_ns = (self.outage.unexplained_ns - self.unexplained_ns.max(0)).max(0);
         self.outage.unexplained_ns -= charged_ns;
@@ -78,7 +83,9 @@ impl OffsetFall {
 
     /// Records that the neighbor's report has risen by `rise_ns` beyond the assumed recovery.
     pub(crate) fn reduce_unreported(&mut self, rise_ns: i64) {
-        self.unreported_ns = (self.unreported_ns - rise_ns).max(0);
+        let truncated_ns = self.truncated_ns.min(rise_ns);
+        self.truncated_ns -= truncated_ns;
+        self.unreported_ns = (self.unreported_ns - (rise_ns - truncated_ns)).max(0);
     }
 
     /// Records that a cell lowered the minimum by `fall_ns`, or raised it if that is negative.

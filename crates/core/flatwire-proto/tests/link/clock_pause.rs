@@ -176,6 +176,23 @@ fn pause_below_the_round_trip_does_not_disprove_the_least_latency() {
     }
 }
 
+#[test]
+fn step_for_one_pause_does_not_cancel_the_next() {
+    for first_ms in [27, 70] {
+        for gap_ms in (2..60).step_by(5) {
+            let mut harness = connect_with_least_latency(2, 14 * MS);
+            for (pause_ms, gap_ms) in [(first_ms, gap_ms), (25, 0)] {
+                harness.pause_with_clock(1, pause_ms * MS);
+                harness.run_for((pause_ms + gap_ms) * MS);
+            }
+            // The harness checks that no age is too low.
+            harness.send_stream(&[0, 1], 0..200, MS);
+            harness.run_for(50 * MS);
+            assert_precise_ages(&mut harness);
+        }
+    }
+}
+
 /// Cuts the link for 20 s, in which the clocks drift apart by 3.6 ms.
 fn drift_during_outage(harness: &mut Harness, first_restored: (usize, usize)) {
     harness.get_channel(0, 1).loss_rate = 1.0;
