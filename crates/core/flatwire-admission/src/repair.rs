@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use self::client_homes::{ClientHomes, get_ends, is_route_working, list_ends};
 use self::third_route::{
-    find_third_route, has_other_ends, is_third_route_outdated, revise_third_route,
+    find_third_route, has_other_ends, is_third_route_outdated, revise_third_route, uses_four_homes,
 };
 use crate::bound::{check_bound, compute_route_uncertainty_ns};
 use crate::ledger::Ledger;
@@ -150,10 +150,21 @@ pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool
 
 /// Returns whether a repair of `grant` may remove a working route, if its [`ClientHomes`] allow that.
 pub fn needs_client_homes(network: &Network, outages: &Outages, grant: &Grant) -> bool {
-    let is_unprotected = grant.spec.protection == Protection::None;
-    grant.legs.iter().filter(|leg| is_unprotected || leg.routes.len() > 2).any(|leg| {
+    let is_dual_homed = |endpoint| network.get_endpoint(endpoint).home_relays.len() > 1;
+    grant.legs.iter().any(|leg| {
+        let min_live_count = match grant.spec.protection {
+            Protection::None => 1,
+            // A pair joins all homes of one end to the other's only one. `keep_ends` covers a pair of four homes.
+            _ if !is_dual_homed(grant.spec.source)
+                || !is_dual_homed(leg.destination)
+                || leg.routes.len() == 2 && uses_four_homes(&leg.routes) =>
+            {
+                return false;
+            }
+            _ => 2,
+        };
         let health = LegHealth::new(network, outages, grant, leg);
-        health.has_outdated_third_route || is_unprotected && health.kept.len() < health.live.len()
+        !health.is_complete() && health.live.len() >= min_live_count
     })
 }
 
@@ -188,11 +199,17 @@ fn search_repair(mut view: View, grant: &Grant, clients: &ClientHomes) -> Option
     let mut repair = Repair::default();
     let mut viewed_count = 0;
     for leg in &grant.legs {
-        let health = LegHealth::new(&view.topology.network, view.outages, grant, leg);
+        let mut health = LegHealth::new(&view.topology.network, view.outages, grant, leg);
         if health.is_complete() {
             repair.legs.push(leg.clone());
             continue;
         }
+        let needed_route = health.live.iter().copied().find(|route| {
+            spec.protection != Protection::None
+                && *clients != ClientHomes::Unknown
+                && clients.may_need_route(spec, leg, route)
+        });
+        health.third_route = needed_route.or(health.third_route);
         view.add_routes(spec, &repair.added[viewed_count..]);
         viewed_count = repair.added.len();
         // A second search by price makes a repair about 40% slower (journal/choosing-schedules.md).
@@ -233,7 +250,12 @@ fn search_repair(mut view: View, grant: &Grant, clients: &ClientHomes) -> Option
                 _ => None,
             }
         };
-        match extended {
+        let serves_clients = |extended: &Repair| {
+            let routes = extended.legs.last().into_iter().flat_map(|leg| &leg.routes);
+            needed_route
+                .is_none_or(|needed| routes.map(get_ends).any(|ends| ends == get_ends(needed)))
+        };
+        match extended.filter(serves_clients) {
             Some(extended) => repair = extended,
             None => repair.legs.push(leg.clone()),
         }

@@ -4,7 +4,6 @@ use flatwire_model::{
     EndpointId, FlowSpec, Grant, Leg, Network, Protection, RelayId, Route, is_route_intact,
 };
 
-use super::third_route::uses_four_homes;
 use crate::topology::Outages;
 
 /// The ingress and the egress of a route.
@@ -81,10 +80,8 @@ impl ClientHomes {
         [old, new]: [&Leg; 2],
     ) -> bool {
         let spec = &grant.spec;
-        // A pair that shares a home must give up one route to regain its protection.
         let is_needed = |route: &&Route| {
-            spec.protection == Protection::None
-                || uses_four_homes(&old.routes) && self.may_need_route(spec, old, route)
+            spec.protection == Protection::None || self.may_need_route(spec, old, route)
         };
         old.routes.iter().filter(is_needed).all(|route| {
             !is_route_working(network, outages, spec, old, route)

@@ -141,3 +141,19 @@ fn route_between_the_first_homes_returns_after_a_drain() {
     let mut ends = grant.iter_routes().map(|route| (route.ingress.0, route.egress.0));
     assert!(ends.any(|ends| ends == (0, 3)));
 }
+
+#[test]
+fn repair_after_the_return_of_a_home_keeps_the_route_that_serves_the_clients() {
+    let mut network = create_network(&[(0, 2, 0), (1, 3, 0), (0, 3, 0), (1, 2, 0)]);
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[2].home_relays.push(RelayId(3));
+    for (failed_relay, ingress, egress) in [(2, 0, 3), (2, 1, 3), (2, 0, 2), (0, 1, 2), (0, 1, 3)] {
+        let mut ledger = create_ledger(&network);
+        let mut grant = admit_flow(&mut ledger, &create_spec(0, 2, Protection::Full)).unwrap();
+        apply_repair(&mut ledger, &[failed_relay], &mut grant).unwrap();
+        let clients = create_client_homes(&[(0, ingress), (2, egress)]);
+        let paths = complete_repairs(&network, &Outages::default(), &clients, &mut grant);
+        assert!(paths.contains(&vec![ingress, egress]), "{failed_relay}: {paths:?}");
+        assert_eq!(assess_flow(&network, &grant, |_| true).state, FlowState::Protected);
+    }
+}

@@ -81,7 +81,7 @@ impl Leader {
         };
         let clients = match select_legs(ClientHomes::Unknown) == legs {
             true => Some(ClientHomes::Unknown),
-            false => self.repairs.presence.request_client_homes(context, &grant.spec, Some(flow)),
+            false => self.repairs.presence.request_reroute_limits(context, grant),
         };
         let delay_ns = match clients.map(select_legs) {
             None => ANSWER_POLL_INTERVAL_NS,

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use flatwire_admission::{ClientHomes, SoleHome};
 use flatwire_control::messages::{ClientKey, Presence};
-use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, NS_PER_S, RelayId, iter_home_relays};
+use flatwire_model::{
+    FlowId, FlowSpec, Grant, NS_PER_MS, NS_PER_S, Protection, RelayId, iter_home_relays,
+};
 
 use super::Context;
 
@@ -59,6 +61,21 @@ impl PresenceCache {
             }
         }
         is_complete.then_some(ClientHomes::Known(sole_homes))
+    }
+
+    /// Like [`Self::request_client_homes`], for a reroute of `grant`. Any pair serves a sender whose receivers
+    /// reach both homes, so a protected flow's sender is queried only if one does not.
+    pub(crate) fn request_reroute_limits(
+        &mut self,
+        context: &Context,
+        grant: &Grant,
+    ) -> Option<ClientHomes> {
+        if grant.spec.protection != Protection::None
+            && self.request_client_homes(context, &grant.spec, None)? == ClientHomes::UNRESTRICTED
+        {
+            return Some(ClientHomes::UNRESTRICTED);
+        }
+        self.request_client_homes(context, &grant.spec, Some(grant.flow))
     }
 
     fn request_presence(&mut self, relay: RelayId, client: ClientKey) -> Option<Presence> {

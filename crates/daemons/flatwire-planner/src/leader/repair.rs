@@ -16,7 +16,7 @@ use super::settling::SettlingFlows;
 use super::trip_priority::TripPriority;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
-/// How long after a change of the outages a failed circuit may wait for the homes of its clients.
+/// How long after a change of the outages a flow with a failed route may wait for the homes of its clients.
 const REPAIR_ANSWER_TIMEOUT_NS: u64 = 75 * NS_PER_MS;
 const MAX_JOB_REPAIR_COUNT: usize = 128;
 /// Most uncommitted repairs without precedence. More would queue ahead of the commits of new flows.
@@ -157,26 +157,22 @@ impl RepairQueue {
     ) -> Option<(ClientHomes, Option<ClientHomes>)> {
         let is_urgent = self.states.get_failures(grant.flow).is_none()
             && count_live_routes(context, context.outages, grant) < grant.iter_routes().count();
-        let mut request =
-            || self.presence.request_client_homes(context, &grant.spec, Some(grant.flow));
-        let network = context.state.get_committed_network();
-        let needs_answers = !is_urgent && needs_client_homes(network, context.outages, grant);
-        let clients = if needs_answers {
-            request()?
-        } else if grant.flow.is_circuit() && grant.spec.protection == Protection::None && is_urgent
-        {
-            // Its planned replacement may join other homes.
+        let (spec, presence) = (&grant.spec, &mut self.presence);
+        let is_unprotected = spec.protection == Protection::None;
+        let needs_answers = needs_client_homes(context.state.get_committed_network(), context.outages, grant)
+            // The planned replacement of a failed circuit may join other homes.
+            || is_urgent && is_unprotected && grant.flow.is_circuit();
+        let mut clients = ClientHomes::Unknown;
+        if needs_answers {
             let has_timed_out =
-                context.now_ns >= context.outage_change_ns + REPAIR_ANSWER_TIMEOUT_NS;
-            request().or(has_timed_out.then_some(ClientHomes::Unknown))?
-        } else {
-            ClientHomes::Unknown
-        };
+                is_urgent && context.now_ns >= context.outage_change_ns + REPAIR_ANSWER_TIMEOUT_NS;
+            clients = presence
+                .request_reroute_limits(context, grant)
+                .or(has_timed_out.then_some(clients))?;
+        }
         let unserved_clients = match self.home_moves.get(&grant.flow) {
-            Some(&home) if grant.spec.protection == Protection::None => {
-                Some(ClientHomes::Known(vec![home]))
-            }
-            Some(_) => Some(request()?),
+            Some(&home) if is_unprotected => Some(ClientHomes::Known(vec![home])),
+            Some(_) => Some(presence.request_client_homes(context, spec, Some(grant.flow))?),
             None => None,
         };
         Some((clients, unserved_clients))

@@ -137,7 +137,13 @@ impl RepairTask {
             }
             // Dropping a standing route frees nothing.
             if *may_use_reserve && !standing.has_routes() {
-                repair = find_release(ledger, outages, grant, wait_ns.unwrap_or(0));
+                repair =
+                    find_release(ledger, outages, grant, wait_ns.unwrap_or(0)).filter(|release| {
+                        *clients == ClientHomes::Unknown
+                            || (grant.legs.iter().zip(&release.legs)).all(|(old, new)| {
+                                clients.allows_replacement(network, outages, grant, [old, new])
+                            })
+                    });
             }
         }
         match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
