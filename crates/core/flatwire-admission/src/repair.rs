@@ -154,10 +154,11 @@ pub fn needs_client_homes(network: &Network, outages: &Outages, grant: &Grant) -
     grant.legs.iter().any(|leg| {
         let min_live_count = match grant.spec.protection {
             Protection::None => 1,
+            _ if leg.routes.len() > 2 => 2,
             // A pair joins all homes of one end to the other's only one. `keep_ends` covers a pair of four homes.
             _ if !is_dual_homed(grant.spec.source)
                 || !is_dual_homed(leg.destination)
-                || leg.routes.len() == 2 && uses_four_homes(&leg.routes) =>
+                || uses_four_homes(&leg.routes) =>
             {
                 return false;
             }
@@ -250,10 +251,10 @@ fn search_repair(mut view: View, grant: &Grant, clients: &ClientHomes) -> Option
                 _ => None,
             }
         };
+        let is_serving = |route: &Route| clients.allows_ends(spec, leg, get_ends(route));
         let serves_clients = |extended: &Repair| {
-            let routes = extended.legs.last().into_iter().flat_map(|leg| &leg.routes);
-            needed_route
-                .is_none_or(|needed| routes.map(get_ends).any(|ends| ends == get_ends(needed)))
+            !health.live.iter().copied().any(is_serving)
+                || extended.legs.last().is_some_and(|leg| leg.routes.iter().any(is_serving))
         };
         match extended.filter(serves_clients) {
             Some(extended) => repair = extended,

@@ -157,3 +157,24 @@ fn repair_after_the_return_of_a_home_keeps_the_route_that_serves_the_clients() {
         assert_eq!(assess_flow(&network, &grant, |_| true).state, FlowState::Protected);
     }
 }
+
+#[test]
+fn resumed_standby_route_without_a_partner_stays_for_a_client_at_its_home() {
+    let mut network = create_network(&[(0, 1, 0), (1, 2, 0)]);
+    network.endpoints[0].home_relays.push(RelayId(1));
+    let ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger.clone(), &create_spec(0, 2, Protection::None)).unwrap();
+    grant.spec.protection = Protection::Full;
+    let budgets_ns = [4 * NS_PER_MS; 2];
+    grant.legs[0].routes =
+        [1, 1, 0].map(|relay| create_chain_route(relay, &budgets_ns[relay..], 0)).into();
+    for (homes, route_count) in [(&[(0, 0)][..], 3), (&[], 2)] {
+        let paths = complete_repairs(
+            &network,
+            &Outages::default(),
+            &create_client_homes(homes),
+            &mut grant,
+        );
+        assert_eq!(paths.len(), route_count);
+    }
+}

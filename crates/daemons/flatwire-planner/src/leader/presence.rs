@@ -64,13 +64,14 @@ impl PresenceCache {
     }
 
     /// Like [`Self::request_client_homes`], for a reroute of `grant`. Any pair serves a sender whose receivers
-    /// reach both homes, so a protected flow's sender is queried only if one does not.
+    /// reach both homes, so a protected flow's sender is queried only if one does not, or a standby route may go.
     pub(crate) fn request_reroute_limits(
         &mut self,
         context: &Context,
         grant: &Grant,
     ) -> Option<ClientHomes> {
         if grant.spec.protection != Protection::None
+            && grant.legs.iter().all(|leg| leg.routes.len() <= 2)
             && self.request_client_homes(context, &grant.spec, None)? == ClientHomes::UNRESTRICTED
         {
             return Some(ClientHomes::UNRESTRICTED);
