@@ -16,7 +16,9 @@ use crate::queue::{HopTimes, RecordClass};
 use crate::route_source::KnownRevision;
 use crate::session::PlaintextBuffer;
 use crate::slot_clock::has_slot_expired;
-use crate::slot_offsets::{LinkSlots, list_window_schedules, select_offset_ns};
+use crate::slot_offsets::{
+    LinkSlots, compute_window_share, list_window_schedules, select_offset_ns,
+};
 use crate::wire::record::{CopyRoute, Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
 
@@ -190,6 +192,11 @@ impl Forwarder {
     /// are several windows, no outbound period exceeds the time between two.
     pub fn list_window_schedules(&self) -> Vec<[Schedule; 2]> {
         list_window_schedules(&self.links.list_slots())
+    }
+
+    /// Returns the largest fraction of the shortest periods of [`Self::list_window_schedules`] that have a window.
+    pub fn compute_window_share(&self) -> f64 {
+        compute_window_share(&self.links.list_slots())
     }
 
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.

@@ -1,5 +1,7 @@
 //! Spreads a relay's links over several windows if one cannot send all of their slots in time.
 
+use std::collections::BTreeSet;
+
 use flatwire_model::{NS_PER_MS, NS_PER_US, Schedule};
 
 /// The fills and send calls of one window. The rest of the send jitter is for the masking delay.
@@ -79,4 +81,15 @@ pub(crate) fn list_window_schedules(links: &[LinkSlots]) -> Vec<[Schedule; 2]> {
         }
     }
     schedules
+}
+
+/// Implements [`Forwarder::compute_window_share`](crate::Forwarder::compute_window_share).
+pub(crate) fn compute_window_share(links: &[LinkSlots]) -> f64 {
+    let offsets_ns = BTreeSet::from_iter(links.iter().map(|link| link.offset_ns));
+    match links.iter().map(|link| link.schedules[0].period_ns()).min() {
+        Some(period_ns) if offsets_ns.last() > Some(&0) => {
+            ((offsets_ns.len() as u64 * WINDOW_SPACING_NS) as f64 / period_ns as f64).min(1.0)
+        }
+        _ => 1.0,
+    }
 }

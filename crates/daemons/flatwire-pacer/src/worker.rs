@@ -366,6 +366,7 @@ impl Worker {
         self.max_datagram_bytes = slot_sizes.max().unwrap_or(0) as usize;
         self.is_reserving = true;
         self.planned_window = Window::new(&self.forwarder.list_window_schedules());
+        self.planned_window.busy_fraction *= self.forwarder.compute_window_share();
         self.reserve_send_buffers();
         self.lead_ns = self.planned_window.lead_ns;
         self.channels.load.set_busy_fraction(self.planned_window.busy_fraction);

@@ -342,6 +342,17 @@ fn no_cell_is_late_if_the_slots_of_all_links_take_over_one_millisecond() {
 }
 
 #[test]
+fn second_window_at_most_doubles_the_expected_load() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let schedule = Schedule { cell_bytes: 1_400, period_us: 20_000, cells_per_slot: 8 };
+    let [single, double] = [20, 22].map(|link_count| {
+        create_worker_with_links(schedule, link_count, &sink).planned_window.busy_fraction
+    });
+    assert!(double > single / 2.0 && double <= 2.0 * single, "{single}, {double}");
+}
+
+#[test]
 #[should_panic(expected = "known issue K20")]
 fn no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links() {
     advance_time(NS_PER_S);
