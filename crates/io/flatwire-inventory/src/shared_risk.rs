@@ -4,6 +4,8 @@
 use std::collections::HashMap;
 
 use flatwire_model::Network;
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
 
 use crate::FileError;
 use crate::table::Row;
@@ -36,7 +38,10 @@ impl GroupNames {
         let key = normalize_group_name(name);
         // A typographic dash or an invisible character would split one group in two.
         let is_valid = |character: char| {
-            character.is_alphanumeric() || character.is_ascii_punctuation() || character == ' '
+            character.is_alphanumeric()
+                || is_combining_mark(character)
+                || character.is_ascii_punctuation()
+                || character == ' '
         };
         if let Some(character) = key.chars().find(|&character| !is_valid(character)) {
             return Err(format!(
@@ -75,6 +80,7 @@ impl GroupNames {
 
 /// Returns `name` in the form in which shared-risk groups are compared.
 pub fn normalize_group_name(name: &str) -> String {
+    let name = String::from_iter(name.nfkc());
     Vec::from_iter(name.split_whitespace()).join(" ").to_lowercase()
 }
 
@@ -85,8 +91,10 @@ fn check_header(header: &Row<'_>) -> Result<(), FileError> {
         column.split('_').any(|word| SIMILAR_WORDS.iter().any(|similar| word.starts_with(similar)))
     };
     let is_second_column = |column: &&String| {
-        *column != COLUMN
-            && ["shared_risk", "risk_group", "srg", "srlg"].iter().any(|part| column.contains(part))
+        let is_numbered = column.ends_with(|character: char| character.is_ascii_digit());
+        let names_groups =
+            ["shared_risk", "risk_group", "srg", "srlg"].iter().any(|part| column.contains(part));
+        *column != COLUMN && (names_groups || is_numbered && is_similar(column))
     };
     match columns.iter().find(is_similar) {
         Some(column) if !columns.iter().any(|column| column == COLUMN) => {

@@ -28,12 +28,23 @@ fn no_shared_risk_is_lost_in_a_second_column_or_a_pasted_character() {
             "bridge,duct-7",
             "line 1: column shared_risk_group_2",
         ),
+        ("shared_risk_group,Conduit 2", "bridge,duct-7", "column conduit_2"),
+        ("shared_risk_group,SharedRiskGroup2", "bridge,duct-7", "is not read"),
         ("shared_risk_group", "duct\u{2013}7", "contains U+2013"),
         ("shared_risk_group", "duct-7\u{200b}", "contains U+200B"),
     ] {
         let directory = write_inventory(columns, ["duct-7", field]);
         let error = Inventory::read(directory.path()).map(drop).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn equivalent_unicode_forms_are_one_group() {
+    for fields in [["brücke", "bru\u{308}cke"], ["ท่อ7", "ท่อ\u{ff17}"]] {
+        let inventory = Inventory::read(write_inventory("shared_risk_group", fields).path());
+        let links = inventory.unwrap().network.links;
+        assert_eq!(links[0].shared_risk_groups, links[1].shared_risk_groups);
     }
 }
 
