@@ -62,10 +62,19 @@ pub(super) async fn read_position(raft: &Raft) -> Option<LedgerVersion> {
     position.await.ok()
 }
 
+/// The result of a poll of the relays.
+#[derive(Clone)]
+struct RelayPoll {
+    end: Instant,
+    /// The latest applied version, and the name of its relay.
+    latest: Option<(LedgerVersion, String)>,
+}
+
 pub(crate) struct RollbackCheck {
     rpc: RpcClient,
     replica: SharedReplica,
     lost_planners: BTreeSet<PlannerId>,
+    last_poll: Mutex<Option<RelayPoll>>,
     /// Held during a check.
     lock: tokio::sync::Mutex<()>,
 }
@@ -76,7 +85,7 @@ impl RollbackCheck {
         replica: SharedReplica,
         lost_planners: BTreeSet<PlannerId>,
     ) -> Self {
-        Self { rpc, replica, lost_planners, lock: Default::default() }
+        Self { rpc, replica, lost_planners, last_poll: Mutex::default(), lock: Default::default() }
     }
 
     pub(super) fn is_running(&self) -> bool {
@@ -178,6 +187,21 @@ impl RollbackCheck {
         raft: &Raft,
         vote: Vote,
     ) -> Option<(LedgerVersion, String)> {
+        // A poll can outlast the election timeout, so the next attempt must not wait for another.
+        let max_age =
+            Duration::from_millis(MAX_SILENCE_INTERVAL_COUNT * raft.config().heartbeat_interval);
+        let recent_poll = self.last_poll.lock().clone().filter(|poll| poll.end.elapsed() < max_age);
+        let poll = match recent_poll {
+            Some(poll) => poll,
+            None => self.poll_relays(raft).await,
+        };
+        let latest = self.last_poll.lock().insert(poll).latest.clone();
+        latest.filter(|(version, _)| {
+            epoch::from_term(version.term) >= epoch::from_term(vote.leader_id.term)
+        })
+    }
+
+    async fn poll_relays(&self, raft: &Raft) -> RelayPoll {
         let network = self.replica.lock().state.get_network().clone();
         let timeout =
             Duration::from_millis(RELAY_TIMEOUT_INTERVAL_COUNT * raft.config().heartbeat_interval);
@@ -192,9 +216,10 @@ impl RollbackCheck {
         let relays = (0..network.relays.len()).map(RelayId::from_index);
         let relays = relays.filter(|&relay| network.get_relay(relay).state != AdminState::Removed);
         let queries = Vec::from_iter(relays.map(query_relay));
-        let (version, relay) = join_all(queries).await.into_iter().flatten().max()?;
-        (epoch::from_term(version.term) >= epoch::from_term(vote.leader_id.term))
-            .then(|| (version, network.get_relay(relay).name.clone()))
+        let latest = join_all(queries).await.into_iter().flatten().max();
+        let latest =
+            latest.map(|(version, relay)| (version, network.get_relay(relay).name.clone()));
+        RelayPoll { end: Instant::now(), latest }
     }
 
     fn create_client(&self, peer: PlannerId) -> PeerClient {

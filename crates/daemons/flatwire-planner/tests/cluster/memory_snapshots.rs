@@ -96,3 +96,22 @@ async fn snapshot_does_not_erase_a_grant_whose_relays_are_down() {
     cluster.advance_time(3_000).await;
     assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");
 }
+
+/// The wait for the relay of the dead host outlasts the election timeout.
+#[tokio::test(start_paused = true)]
+async fn election_ends_within_3_s_of_a_restart_while_another_host_is_down() {
+    let mut cluster = start_cluster(14).await;
+    cluster.crash_planner(PlannerId(2));
+    cluster.crash_relay(cluster.network.planners[2].relay);
+    cluster.open_flow("first").await;
+    for index in 0..40 {
+        let id = PlannerId(index % 2);
+        cluster.crash_planner(id);
+        cluster.advance_time(1_500).await;
+        cluster.start_planner(id);
+        cluster.advance_time(1).await;
+        let token = cluster.submit_operation(INGRESS, create_open(&index.to_string()));
+        cluster.wait_until(3_000, |cluster| cluster.results.contains_key(&token)).await;
+        expect_grant(cluster.results[&token].clone());
+    }
+}
