@@ -92,6 +92,28 @@ fn new_sender_does_not_overtake_a_message_from_a_crashed_ingress() {
 }
 
 #[test]
+fn attach_waits_2_s_for_a_failed_home_whose_links_stay_in_service() {
+    for is_crashed in [false, true] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        let sender = harness.start_client(harness.grant.spec.source, false);
+        harness.conditions[0][2].delay_ms = 35;
+        harness.disconnect(SENDER, 1);
+        harness.send(SENDER, "old").unwrap();
+        harness.run_ms(1);
+        match is_crashed {
+            true => harness.crash_relay(0),
+            false => harness.pause_relay(0, 10_000),
+        }
+        harness.clients[sender].core.attach_flow(NS_PER_MS, "trip".into());
+        // The request leaves a silent home after 400 ms.
+        harness.run_ms(if is_crashed { 2_050 } else { 2_500 });
+        harness.send(sender, "new").unwrap();
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_payloads(RECEIVER), ["old", "new"]);
+    }
+}
+
+#[test]
 fn unanswered_message_of_a_released_session_is_not_repeated_in_the_next_one() {
     // The seed decides which session has the higher sequence numbers.
     for seed in 0..8 {
