@@ -107,11 +107,13 @@ async fn unprotected_flow_keeps_both_homes_when_its_transit_drains_or_fails() {
     for is_drain in [true, false] {
         let (mut cluster, key) = start_dual_homed_cluster(false).await;
         let flow = open_unprotected_flow(&mut cluster).await;
-        let (_, endpoint, [_, home]) = get_client(flow, 1);
-        cluster.run_operation(home, Operation::MoveFlow { flow, endpoint, home }).await;
-        cluster.advance_time(1_000).await;
+        for (side, home) in [(0, INGRESS), (1, SECOND_EGRESS)] {
+            let (_, endpoint, _) = get_client(flow, side);
+            cluster.run_operation(home, Operation::MoveFlow { flow, endpoint, home }).await;
+            cluster.advance_time(1_000).await;
+        }
         let (route, ends) = (read_routes(&cluster).remove(0), read_ends(&cluster));
-        assert_eq!((route.iter_hops().count(), route.egress), (2, home));
+        assert_eq!((route.iter_hops().count(), route.egress), (2, SECOND_EGRESS));
         let transit = cluster.network.get_receiver(route.paths[0].hops[0].direction);
         if is_drain {
             let drain = |network: &mut Network| {
