@@ -28,3 +28,5 @@ until both homes have answered `QueryClients`. So a repair after a failure and t
 
 **Cost.** One round trip before the search of an unprotected flow to a dual-homed endpoint, shared by all opens within 500 ms, and 500 ms while a home is silent. A repair searches up to four times, and can take a longer route.
 `drain` exits 1 for a flow whose client is attached only at that relay. One small message a second in each direction between the homes of a source with unprotected flows. Control protocol 5.
+
+A repair can choose a crashed home whose last link is not reported yet. The next report corrects that, as for any other route: `flow_at_a_crashed_home_is_down_until_a_leader_reaches_the_other`.

@@ -154,6 +154,16 @@ impl Ledger {
         spec: &FlowSpec,
         routes: &[&Route],
     ) -> Result<(), Refusal> {
+        let direction = self.find_receipt_bottleneck(spec, routes);
+        direction.map_or(Ok(()), |direction| Err(self.topology.refuse_capacity(direction)))
+    }
+
+    /// Returns the direction that [`Self::check_receipt_loads`] names.
+    pub(crate) fn find_receipt_bottleneck(
+        &self,
+        spec: &FlowSpec,
+        routes: &[&Route],
+    ) -> Option<DirectedLinkId> {
         let (network, loads) = (self.network(), &self.receipt_loads);
         let mut added_rates = Vec::new();
         for route in routes {
@@ -187,9 +197,9 @@ impl Ledger {
                 _ => supply_rate * (100 - RESERVED_PERCENT) / 100,
             };
             if excess_rate > 0 && booked_rate + record_rate + excess_rate > max_rate {
-                return Err(self.topology.refuse_capacity(direction));
+                return Some(direction);
             }
         }
-        Ok(())
+        None
     }
 }

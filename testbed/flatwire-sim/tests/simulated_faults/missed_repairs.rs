@@ -101,3 +101,23 @@ fn flow_is_down_while_the_new_egress_of_one_destination_lacks_it() {
     let result = finish_checked(simulate_missed_repair("d0", &["e", "f0"], "e0", ["d0", "e1"]));
     assert_eq!(get_states(&result, 0, [5_000]), [Down]);
 }
+
+/// `f1` is cut off before it reports its link to the crashed `f0`, so a repair can still choose `f0`.
+#[test]
+fn flow_at_a_crashed_home_is_down_until_a_leader_reaches_the_other() {
+    for (has_planners, expected_state) in [(false, Down), (true, Protected)] {
+        let mut grid = Grid::create_ring(MEDIUM, 6.0);
+        grid.add_flow("d0", "f", 20).spec.protection = Protection::None;
+        grid.add_fault(100, CrashRelay(grid.get_relay("f0")));
+        for port in grid.scenario.network.get_relay(grid.get_relay("f1")).ports.clone() {
+            for direction in [port, port.to_reverse()] {
+                grid.add_fault(170, SetLossRate(direction, 1.0));
+                grid.add_fault(2_500, SetLossRate(direction, 0.0));
+            }
+        }
+        if !has_planners {
+            grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
+        }
+        assert_eq!(get_states(&grid.run_checked(), 0, [5_000]), [expected_state]);
+    }
+}

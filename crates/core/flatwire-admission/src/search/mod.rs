@@ -29,6 +29,9 @@ use crate::repair::client_homes::{ClientHomes, SoleHome};
 use crate::topology::Outages;
 use crate::validation::validate_spec;
 
+/// Most further searches of one request around directions that receipts fill.
+const MAX_RECEIPT_DETOUR_COUNT: usize = 4;
+
 /// The routes and bound found for a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -81,7 +84,35 @@ pub fn find_placement_from(
     }
     let placement = search_legs(ledger, outages, spec, clients, RouteRequest::explain_refusal)?;
     check_protection(ledger.network(), spec, &placement)?;
-    check_edge_loads(ledger, spec, placement)
+    match check_edge_loads(ledger, spec, &placement) {
+        Ok(()) => Ok(placement),
+        Err(refusal) => {
+            find_receipt_detour(ledger, outages, spec, clients, placement).ok_or(refusal)
+        }
+    }
+}
+
+/// Searches again without the directions of `placement` that receipts fill, since a search sees only records.
+fn find_receipt_detour(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+    clients: &ClientHomes,
+    mut placement: Placement,
+) -> Option<Placement> {
+    let mut avoided = outages.clone();
+    for _ in 0..MAX_RECEIPT_DETOUR_COUNT {
+        let routes = Vec::from_iter(placement.iter_routes());
+        let direction = ledger.find_receipt_bottleneck(spec, &routes)?;
+        routes.iter().flat_map(|route| route.iter_hops()).find(|hop| hop.direction == direction)?;
+        avoided.directions.insert(direction);
+        placement = search_legs(ledger, &avoided, spec, clients, |_, _| ()).ok()?;
+        check_protection(ledger.network(), spec, &placement).ok()?;
+        if check_edge_loads(ledger, spec, &placement).is_ok() {
+            return Some(placement);
+        }
+    }
+    None
 }
 
 /// Refuses a protected flow while a home relay of one of its endpoints is out of service or draining.
@@ -124,7 +155,7 @@ pub(crate) fn search_placement(
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
     let placement = search_legs(ledger, outages, spec, &ClientHomes::UNRESTRICTED, |_, _| ());
-    check_edge_loads(ledger, spec, placement.ok()?).ok()
+    placement.ok().filter(|placement| check_edge_loads(ledger, spec, placement).is_ok())
 }
 
 /// Finds routes for a flow that was admitted earlier with `old_legs`, whose homes an unprotected one keeps
@@ -150,12 +181,11 @@ pub fn find_restored_placement(
 fn check_edge_loads(
     ledger: &Ledger,
     spec: &FlowSpec,
-    placement: Placement,
-) -> Result<Placement, Refusal> {
+    placement: &Placement,
+) -> Result<(), Refusal> {
     let routes = Vec::from_iter(placement.iter_routes());
     ledger.check_edge_loads(spec, &routes, Purpose::Setup)?;
-    ledger.check_receipt_loads(spec, &routes)?;
-    Ok(placement)
+    ledger.check_receipt_loads(spec, &routes)
 }
 
 /// A leg of one route can avoid a home relay that has no processing time left.

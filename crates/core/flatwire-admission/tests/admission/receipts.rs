@@ -60,3 +60,19 @@ fn plan_sizes_the_reverse_direction_for_receipts() {
         assert!(plan.network.links[0].schedules[1].wire_bps() > 12_000 * 24 * 8);
     }
 }
+
+#[test]
+fn new_flow_avoids_a_direction_that_receipts_fill() {
+    let (ledger, _) = fill_reverse_direction();
+    // The latency keeps the control route on the direct link.
+    let mut network = create_network(&[(0, 1, 0), (0, 2, 40_000), (2, 1, 40_000)]);
+    network.links[0] = ledger.network().links[0].clone();
+    let mut ledger = ledger.with_network(network.clone().into()).unwrap();
+    let spec = FlowSpec {
+        class: FlowClass::Alarm,
+        deadline_ns: NS_PER_S,
+        ..create_spec(1, 0, Protection::None)
+    };
+    let grant = admit_flow(&mut ledger, &spec).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[1, 2, 0]]);
+}

@@ -9,7 +9,7 @@ use flatwire_control::operator::{
 };
 use flatwire_model::{
     AdminState, CircuitEntry, FlowId, Grant, Network, Refusal, RelayId, Route, is_route_intact,
-    iter_home_relays, passes_stub_relay,
+    iter_home_relays,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,9 @@ pub(crate) struct NetworkUpdate {
     /// The flows that `version` closed, as `source/name`. A snapshot omits them.
     #[serde(skip)]
     pub closed_flows: Vec<String>,
+    /// The relays that `version` made stubs. A snapshot omits them.
+    #[serde(skip)]
+    pub(super) new_stub_relays: Vec<RelayId>,
 }
 
 /// The effect of a version on the ledger.
@@ -195,6 +198,9 @@ impl LedgerState {
         let completed_version = Some(self.get_required_network_version());
         let denied_records = denied_flows.iter().filter_map(|&flow| self.get_flow(flow));
         let closed_flows = denied_records.map(|record| format_flow(&next, &record.grant)).collect();
+        let relays = self.get_network().relays.iter().zip(&next.relays).enumerate();
+        let new_stubs = relays.filter(|(_, (old, new))| old.transit && !new.transit);
+        let new_stub_relays = new_stubs.map(|(index, _)| RelayId::from_index(index)).collect();
         self.stage_circuits(&next, circuits);
         self.links = links;
         self.network_update = NetworkUpdate {
@@ -204,6 +210,7 @@ impl LedgerState {
             target: Some(next),
             completed_version,
             closed_flows,
+            new_stub_relays,
         };
         denied_flows.into_iter().try_for_each(|flow| self.close_flow(flow, None, released))
     }
@@ -293,7 +300,7 @@ impl LedgerState {
         Ok(denied_flows)
     }
 
-    /// Iterates over the flows that hold capacity on a draining link or through a draining or stub relay, and
+    /// Iterates over the flows that hold capacity on a draining link or through a draining relay or new stub, and
     /// those that depend on a draining home relay under `outages`.
     pub(crate) fn iter_flows_to_drain(&self, outages: &Outages) -> impl Iterator<Item = &Grant> {
         let network = self.get_committed_network();
@@ -302,8 +309,9 @@ impl LedgerState {
                 let relay = network.get_receiver(hop.direction);
                 network.get_link(hop.direction).state == AdminState::Draining
                     || relay != route.egress
-                        && network.get_relay(relay).state == AdminState::Draining
-            }) || passes_stub_relay(network, route)
+                        && (network.get_relay(relay).state == AdminState::Draining
+                            || self.network_update.new_stub_relays.contains(&relay))
+            })
         };
         self.iter_flows()
             .filter(move |record| {

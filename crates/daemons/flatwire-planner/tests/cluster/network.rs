@@ -253,6 +253,15 @@ async fn flow_that_cannot_leave_a_new_stub_relay_is_degraded_and_listed() {
     let grant = cluster.read_leader_records()[0].grant.clone();
     let health = flatwire_model::assess_flow(next.get_network(), &grant, |_| true);
     assert_eq!(health.state, flatwire_model::FlowState::Degraded);
+    update_relays(&mut cluster, &next);
+    call_leader(&mut cluster, OperatorRequest::CompleteNetwork { version: 2 }).await;
+    let unrelated = create_next_version(&cluster, &key, |_| ());
+    assert_eq!(
+        call_leader(&mut cluster, create_stage(&unrelated, true)).await,
+        OperatorReply::Done
+    );
+    let expected = OperatorReply::Flows { flow_count: 0, names: Vec::new() };
+    assert_eq!(call_leader(&mut cluster, OperatorRequest::ListFlowsToDrain).await, expected);
 }
 
 #[tokio::test(start_paused = true)]
