@@ -24,7 +24,7 @@ until both homes have answered `QueryClients`. So a repair after a failure and t
 | More than 1,024 moves starve the last ones | True. Selections now rotate (`successive_selections_include_every_flow`), and a moved circuit needs no further request |
 | A move for a new trip loses messages | It could change an unprotected flow's egress, as in TA5. It now keeps both ends, so no leg changes its ingress either |
 | `add_gained_legs` may leave a route in use | Not found by reading: the next enabled installation replaces those legs, and a retired route is freed only after its ingress confirms that |
-| `plan --previous` advised 12,194 Mbit/s against 868 | Not reproduced: we did not find the tester's inventory, and on six others the two plans advised similar rates, or `--previous` lower ones |
+| `plan --previous` advised 12,194 Mbit/s against 868 | Not reproduced: we did not find the tester's inventory, and on five others the two plans advised similar rates, or `--previous` lower ones |
 
 **Cost.** One round trip before the search of an unprotected flow to a dual-homed endpoint, shared by all opens within 500 ms, and 500 ms while a home is silent. A repair searches up to four times, and can take a longer route.
 `drain` exits 1 for a flow whose client is attached only at that relay. One small message a second in each direction between the homes of a source with unprotected flows. Control protocol 5.

@@ -5,3 +5,4 @@
 - **Fix.** The search is repeated without that direction, up to four times.
 - **Test.** `new_flow_avoids_a_direction_that_receipts_fill`.
 - **Cost.** Those searches, only for such requests.
+- **Not changed.** The script's four reported requests are granted, but it still fails: an alarm and a control flow in the other direction are refused, since their own receipts need the full direction. The booking exists for that refusal.
