@@ -7,4 +7,4 @@ Fix: names are compared in Unicode's NFKC form and may have combining marks. A n
 A column without a name stays ignored, like any other unknown one.
 
 Tests: `equivalent_unicode_forms_are_one_group`, and two more cases of TD5's test. Cost: none.
-The one new version for an inventory with two spellings is the cost of TD6's fix.
+The new version for an unchanged inventory with two spellings came from TD6's first fix, which was replaced.

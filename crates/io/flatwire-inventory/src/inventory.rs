@@ -40,7 +40,6 @@ impl Inventory {
             add_link(&mut network, &mut groups, row)?;
             Ok(row.get_optional_number("loss_rate", 0.0..=1.0)?.unwrap_or(0.0))
         })?;
-        groups.unify_spellings(&mut network);
         read_table(&directory.join("endpoints.csv"), &["name", "home_relays"], |row| {
             let home_relays =
                 row.iter_items("home_relays").map(|name| resolve_relay(&network, row, name));

@@ -3,7 +3,6 @@
 
 use std::collections::HashMap;
 
-use flatwire_model::Network;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
@@ -17,14 +16,13 @@ const SIMILAR_WORDS: [&str; 7] = ["shared", "risk", "group", "srg", "srlg", "con
 /// The groups of the rows read so far. The keys are in lower case, with single spaces.
 #[derive(Default)]
 pub(crate) struct GroupNames {
-    /// The least spelling of each group, which does not depend on the row order.
-    spellings: HashMap<String, String>,
+    first_spellings: HashMap<String, String>,
     /// For each word of a name that has several, that name.
     names_by_word: HashMap<String, String>,
 }
 
 impl GroupNames {
-    /// Returns the groups of `row`, as they are written. A comma within one name yields two
+    /// Returns the groups of `row`, each in its first spelling. A comma within one name yields two
     /// groups, which can only overstate the shared risk.
     pub(crate) fn read_field(&mut self, row: &Row<'_>) -> Result<Vec<String>, FileError> {
         check_header(&row.to_header())?;
@@ -60,21 +58,12 @@ impl GroupNames {
         let words =
             key.split(['/', '+', '&']).chain(key.split([' ', '/', '+', '&'])).map(str::trim);
         for word in words.filter(|word| *word != key) {
-            if let Some(group) = self.spellings.get(word) {
+            if let Some(group) = self.first_spellings.get(word) {
                 return Err(describe_ambiguity(name, group));
             }
             self.names_by_word.insert(word.to_owned(), name.to_owned());
         }
-        let spelling = self.spellings.entry(key).or_insert_with(|| name.to_owned());
-        *spelling = name.min(spelling).to_owned();
-        Ok(name.to_owned())
-    }
-
-    /// Gives each group of `network`, whose links have all been read, one spelling.
-    pub(crate) fn unify_spellings(&self, network: &mut Network) {
-        for name in network.links.iter_mut().flat_map(|link| &mut link.shared_risk_groups) {
-            name.clone_from(&self.spellings[&normalize_group_name(name)]);
-        }
+        Ok(self.first_spellings.entry(key).or_insert_with(|| name.to_owned()).clone())
     }
 }
 

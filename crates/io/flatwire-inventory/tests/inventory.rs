@@ -49,16 +49,6 @@ fn equivalent_unicode_forms_are_one_group() {
 }
 
 #[test]
-fn spelling_of_a_group_does_not_depend_on_the_row_order() {
-    for fields in [["brücke 7", "Brücke 7"], ["Brücke 7", "brücke 7"]] {
-        let inventory = Inventory::read(write_inventory("shared_risk_group", fields).path());
-        for link in inventory.unwrap().network.links {
-            assert_eq!(link.shared_risk_groups, ["Brücke 7"]);
-        }
-    }
-}
-
-#[test]
 fn deployment_refuses_a_flow_whose_meaning_depends_on_messages_csv() {
     let directory = write_inventory("shared_risk_group", ["", ""]);
     let directory = directory.path();

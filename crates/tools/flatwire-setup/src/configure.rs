@@ -58,6 +58,7 @@ pub fn configure_network(
     keep_schedules(&mut inventory, &previous)?;
     warnings.extend(check_slot_lengths(&inventory, &previous)?);
     inventory.keep_drains(&previous);
+    inventory.keep_group_spellings(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
     warnings.extend(plan_version(&mut network, &previous, &inventory, &options.plan)?);
     // This is no error here, because revoking one relay may have to cut off another.

@@ -1,12 +1,13 @@
 //! The inventory directory of a real deployment.
 
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::Context;
 use flatwire_inventory::table::{Row, read_table};
-use flatwire_inventory::{FileError, Flow, Inventory, read_deployment_flows};
+use flatwire_inventory::{FileError, Flow, Inventory, normalize_group_name, read_deployment_flows};
 use flatwire_model::{AdminState, Network, Planner};
 
 use crate::access::{UnixUser, read_rules, read_users};
@@ -52,6 +53,18 @@ impl DeploymentInventory {
                 && !self.relay_settings[id.to_index()].has_explicit_state
             {
                 self.network.relays[id.to_index()].state = AdminState::Draining;
+            }
+        }
+    }
+
+    /// Spells each shared-risk group as `previous` does, since the first spelling depends on the row order.
+    pub(crate) fn keep_group_spellings(&mut self, previous: &Network) {
+        let names = previous.links.iter().flat_map(|link| &link.shared_risk_groups);
+        let spellings: HashMap<_, _> =
+            names.map(|name| (normalize_group_name(name), name)).collect();
+        for name in self.network.links.iter_mut().flat_map(|link| &mut link.shared_risk_groups) {
+            if let Some(spelling) = spellings.get(&normalize_group_name(name)) {
+                name.clone_from(spelling);
             }
         }
     }

@@ -294,3 +294,18 @@ fn dry_run_leaves_the_capacity_for_replacement_routes_and_names_a_link() {
         assert!(output.contains("unreserved capacity"), "{output}");
     }
 }
+
+#[test]
+fn order_of_two_spellings_of_a_group_causes_no_version() {
+    let workspace = Workspace::create(1);
+    workspace.edit_rows("flows.csv", |flows| flows.truncate(2));
+    workspace.edit_rows("links.csv", |links| {
+        let group_index = find_column(links, "shared_risk_group");
+        links[1][group_index] = "bridge-7".into();
+        links[2][group_index] = "Bridge-7".into();
+    });
+    workspace.run_flatwire(CONFIGURE, 0);
+    workspace.edit_rows("links.csv", |links| links.swap(1, 2));
+    let output = workspace.run_flatwire(CONFIGURE, 0);
+    assert!(output.contains("unchanged"), "{output}");
+}
