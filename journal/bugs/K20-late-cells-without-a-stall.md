@@ -46,7 +46,7 @@ Relays below that work are unchanged.
 
 **Failed attempt.** With 900 µs, no cell was late, but the guard was 200 ns short of a full fill.
 
-**My regression (TH4).** The expected load assumed a window every 2 ms, so a model tester's one-core relay raised a false `host speed` fault. It now counts the windows of a period:
+**Regression (TH4).** The expected load assumed a window every 2 ms, so a model tester's one-core relay raised a false `host speed` fault. It now counts the windows of a period:
 `second_window_at_most_doubles_the_expected_load`.
 
 **Cost.** A further lead for each window, and such a relay counts as busy. It was tested in virtual time only.

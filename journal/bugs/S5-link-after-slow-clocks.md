@@ -9,5 +9,5 @@
 - **Cost.** A link that gets faster is judged by its earlier round trip for a few hundred milliseconds.
 - **Rejected.** Letting the limit follow each rise of the report leaves it short by the second fault. A flag in the status arrives after the limit has fallen.
 - **On real processes,** a model tester then found it with a pause of 5 ms at each end (TC4). That script now passes.
-- **My regression.** The first version let an outdated minimum set the first limit, which sweep seed 5041 found (`outdated_minimum_does_not_set_the_first_latency_limit`).
+- **Regression.** The first version let an outdated minimum set the first limit, which sweep seed 5041 found (`outdated_minimum_does_not_set_the_first_latency_limit`).
   A model tester found it too, with a version that follows a reroute of the line (TH2).

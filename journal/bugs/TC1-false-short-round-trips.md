@@ -16,4 +16,4 @@ A step of the report used to cancel every pause that it still lacked. A step can
 **Cost.** None in ages: a higher minimum lowers none. After a short pause, ages are still overstated for a round trip, 16 slots and up to 50 ms.
 
 **Rejected.** Ignoring a fall that drift can explain would hide a real pause at the end of a one-way outage. So TC3's drift still counts as one pause
-for the messages that wait in the relay then, as in [K12](K12-latency-fall.md). My first refund took the rise off any pause, also one that other links had measured.
+for the messages that wait in the relay then, as in [K12](K12-latency-fall.md). The first refund took the rise off any pause, also one that other links had measured.

@@ -10,6 +10,6 @@
 
 Release 0.5.0 had no allowance, and so [failed healthy runs](4.8-lab-and-audit-verdicts.md). On a fast line, 50 ms of lateness now get 117 ms, which a pacer that is 70% busy needs.
 
-**Limit.** A `schedule.csv` without addresses cannot identify a sender.
+**Limit.** A `schedule.csv` without addresses cannot identify a sender: the same file is a correct capture if the addresses are swapped. `silent_sender_fails_without_a_sender_address` is the expected failure.
 
 Another model tester then passed the capture of a different link (TH3). A source that contradicts the stated addresses is now refused; the first test covers that.

@@ -366,6 +366,18 @@ fn capture_of_only_the_opposite_direction_shows_a_silent_sender() {
 }
 
 #[test]
+#[should_panic(expected = "known issue TD4")]
+fn silent_sender_fails_without_a_sender_address() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [directory.path().join("a__b.pcap")];
+    std::fs::write(&paths[0], create_pcap()).unwrap();
+    let schedules = ["a__b", "b__a"].map(|name| (name.to_owned(), SCHEDULE)).into();
+    let options = LeakTestOptions { measures_sensitivity: false, line_rate_bps: None };
+    let audit = audit_capture_files(&paths, &schedules, &[], options).unwrap();
+    assert!(!audit.has_passed(), "known issue TD4");
+}
+
+#[test]
 fn rotated_or_compressed_capture_is_refused() {
     for (name, expected) in [
         ("a__b.PCAPNG", Some(1)),

@@ -320,12 +320,14 @@ fn send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard() {
 
 #[test]
 fn guard_of_large_slots_makes_no_cell_late() {
-    // The period is too short for a second window.
-    let schedule = Schedule { cell_bytes: 1_472, period_us: 3_000, cells_per_slot: 40 };
-    let [empty, full] =
-        [EMPTY_CELL_NS, FULL_CELL_NS].map(|cell_ns| simulate_relay(schedule, cell_ns, &[0; 3]));
-    assert!(full.len() > 300 && empty == full);
-    assert_eq!(count_late_calls(&full), 0);
+    // The shorter period has no room for a second window.
+    for period_us in [3_000, 4_000] {
+        let schedule = Schedule { cell_bytes: 1_472, period_us, cells_per_slot: 40 };
+        let [empty, full] =
+            [EMPTY_CELL_NS, FULL_CELL_NS].map(|cell_ns| simulate_relay(schedule, cell_ns, &[0; 3]));
+        assert!(full.len() > 300 && empty == full);
+        assert_eq!(count_late_calls(&full), 0);
+    }
 }
 
 #[test]
