@@ -12,3 +12,6 @@
   every relay for 15 s, and all links were in service 0.1 s later.
 - **Rejected, not built.** A hold-down that does not double after a neighbor's stall, which a gapless cell count could identify. For a home that is the attempt
   above. For a transit relay it is worse: new unprotected flows would be routed through it and lose messages, where today they avoid it.
+- **Why no fix exists.** While the home is silent, nothing distinguishes its stall from a crash, and ADM3 requires the refusal. A grant between two stalls promises that the flow survives the loss of its other home (DEL6).
+  That is false for each message whose slack is under the stall, which the hold-down has just measured several times. B4 then requires the refusal too.
+  Only a flow whose bound covers the stall could be granted. Its link would need a declared latency that covers the stall, and a longer silence timeout, which delays every repair (not built).

@@ -10,3 +10,5 @@
 - **Test.** `wrong_hint_during_a_stall_does_not_replace_the_leader`, an expected failure. It also shows that admission continues.
 - **Why no fix exists.** Until the stall ends, every follower has the same inputs as after a crash. So the 150 ms limit requires the election.
   `stalled_leader_that_a_hint_has_deposed_delays_no_open_and_causes_no_second_election` bounds its effect.
+- **Nor can the relay suppress the hint.** A running leader loses its socket when its relay ends. Then no relay is left to vouch for it, and PLN7 requires an election within 100 ms of the link state.
+  PLN9 holds on its own condition, that a majority reaches the leader (`wrong_hints_do_not_replace_a_leader_that_a_majority_reaches`).

@@ -15,10 +15,10 @@
   before it votes, is elected or follows. Such an entry is committed, so the check never refuses a candidate that Raft would elect on intact planners.
 - **Tests.** `snapshot_of_a_running_planner_does_not_erase_a_grant` (leader and follower, three and five planners), and two more in `memory_snapshots.rs`. No real virtual machine was resumed.
   The harness cannot roll a leader back within its term, so the comparison with the follower's own commit index has no test.
-- **Cost.** While a planner's host is down, admission resumes 0.4 to 0.7 s later after an outage of another (virtual time). In that state a compromised relay can stop admission by claiming a later entry,
+- **Cost.** While a planner is down, admission resumes a poll later after an outage of another; see [TG1](TG1-rollback-check-waits-for-dead-relay.md). In that state a compromised relay can stop admission by claiming a later entry,
   until it is cut off or the planner returns. The log names it.
 - **First attempt.** Each vote waited for its own poll, which outlasts the election timeout while a relay is silent. In 720 random outages with one planner down, the next grant took up to 6.8 s.
-  A poll now serves for 12 intervals: median 0.50 s and at most 3.5 s, against 0.23 s and 2.6 s with no check (`election_ends_within_3_s_of_a_restart_while_another_host_is_down`).
+  A poll now serves for 12 intervals: median 0.50 s and at most 3.5 s, against 0.23 s and 2.6 s with no check (`election_ends_within_3_s_of_a_restart_while_a_relay_is_silent`).
 - **Rejected.** Applying the boot rule after each sign of a resume: with one planner down, every stall of another would stop admission.
   Recovering the flows from the relays after the election: the new leader would first give wrong answers, and closes and request epochs would stay lost.
 

@@ -35,3 +35,15 @@ A withdrawal that the leader permits only while it has granted the flow to nobod
 and while the planners are silent, so it could still end another process's flow. Answering `pending` would pass the script and leave the same flow reserved.
 
 The expected failure is `open_is_refused_if_a_home_crashes_before_the_answer`, in virtual time. It replaces the script, which needed up to 60 runs to meet the race.
+
+## Why no fix exists
+
+Let the other home H crash just after its last message, and before the client has its answer. Take two histories:
+
+1. No other process has used the flow.
+2. A process that reaches only H has attached to the flow there, which needs no planner (API3), and has been told that it is open.
+
+The leader, the answering home and the client have the same inputs in both. A refusal must free the name, and in the second history that drops an admitted flow (B7). So neither may refuse.
+If H instead hands out a flow only after a further message from the leader, the same two histories arise once that message is sent.
+If that message follows the client's answer, a sender that fails over to H finds no flow while the planners are down, although it was granted `full` protection (DEL6).
+`degraded` is therefore the only true answer.

@@ -213,7 +213,12 @@ pub fn start_planner(
     let (reachability, election_delay) =
         (failover.reachability.clone(), failover.election_delay.clone());
     let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
-    let rollback_check = RollbackCheck::new(rpc.clone(), replica.clone(), lost_planners.clone());
+    let rollback_check = RollbackCheck::new(
+        rpc.clone(),
+        replica.clone(),
+        reachability.clone(),
+        lost_planners.clone(),
+    );
     tasks.spawn(Runtime::scope(rng.random(), async move {
         tokio::join!(
             serve_peers(failover.clone(), rollback_check, peer_requests),

@@ -3,8 +3,10 @@
 //! Such links may still pass heartbeats, so no follower campaigns. But the leader takes every relay
 //! behind them for failed, and neither admits nor repairs their flows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_admission::Outages;
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
@@ -16,11 +18,12 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const REQUIRED_CHECK_COUNT: u32 = 7;
 
 /// What a planner's relay reaches over links in service.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Reachability {
     pub relay_count: usize,
     /// Whether the relay of another planner is not among them.
     pub has_unreachable_planner: bool,
+    pub outages: Arc<Outages>,
 }
 
 impl Failover {
@@ -30,7 +33,7 @@ impl Failover {
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
             let previous_count = std::mem::take(&mut check_count);
-            let Reachability { relay_count: own_count, has_unreachable_planner } =
+            let Reachability { relay_count: own_count, has_unreachable_planner, .. } =
                 *self.reachability.lock();
             let raft = self.gate.get_raft().filter(|_| has_unreachable_planner);
             let Some(raft) = raft.filter(Raft::is_leader) else { continue };

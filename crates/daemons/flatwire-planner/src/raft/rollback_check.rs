@@ -12,11 +12,12 @@ use std::time::Duration;
 use flatwire_control::messages::{LedgerVersion, RelayReply, RelayRequest, decode, encode};
 use flatwire_model::{AdminState, ControlPriority, NodeId, PlannerId, RelayId};
 use futures_util::future::{join_all, ready};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::failover::read_vote;
-use super::{LogId, PeerClient, PeerRequest, Raft, SharedReplica, Vote};
+use super::{LogId, PeerClient, PeerRequest, Raft, Reachability, SharedReplica, Vote};
 use crate::epoch;
 use crate::rpc::RpcClient;
 
@@ -24,6 +25,7 @@ use crate::rpc::RpcClient;
 const MAX_SILENCE_INTERVAL_COUNT: u64 = 12;
 /// In heartbeat intervals.
 const RELAY_TIMEOUT_INTERVAL_COUNT: u64 = 6;
+const LINK_STATE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The time of the latest accepted request from a leader, or to a follower. Clones share it.
 #[derive(Clone)]
@@ -73,6 +75,7 @@ struct RelayPoll {
 pub(crate) struct RollbackCheck {
     rpc: RpcClient,
     replica: SharedReplica,
+    reachability: Arc<Mutex<Reachability>>,
     lost_planners: BTreeSet<PlannerId>,
     last_poll: Mutex<Option<RelayPoll>>,
     /// Held during a check.
@@ -83,9 +86,17 @@ impl RollbackCheck {
     pub(crate) fn new(
         rpc: RpcClient,
         replica: SharedReplica,
+        reachability: Arc<Mutex<Reachability>>,
         lost_planners: BTreeSet<PlannerId>,
     ) -> Self {
-        Self { rpc, replica, lost_planners, last_poll: Mutex::default(), lock: Default::default() }
+        Self {
+            rpc,
+            replica,
+            reachability,
+            lost_planners,
+            last_poll: Mutex::default(),
+            lock: Default::default(),
+        }
     }
 
     pub(super) fn is_running(&self) -> bool {
@@ -193,7 +204,7 @@ impl RollbackCheck {
         let recent_poll = self.last_poll.lock().clone().filter(|poll| poll.end.elapsed() < max_age);
         let poll = match recent_poll {
             Some(poll) => poll,
-            None => self.poll_relays(raft).await,
+            None => self.poll_relays(raft, vote.leader_id.node_id).await,
         };
         let latest = self.last_poll.lock().insert(poll).latest.clone();
         latest.filter(|(version, _)| {
@@ -201,7 +212,7 @@ impl RollbackCheck {
         })
     }
 
-    async fn poll_relays(&self, raft: &Raft) -> RelayPoll {
+    async fn poll_relays(&self, raft: &Raft, checked: PlannerId) -> RelayPoll {
         let network = self.replica.lock().state.get_network().clone();
         let timeout =
             Duration::from_millis(RELAY_TIMEOUT_INTERVAL_COUNT * raft.config().heartbeat_interval);
@@ -215,8 +226,27 @@ impl RollbackCheck {
         };
         let relays = (0..network.relays.len()).map(RelayId::from_index);
         let relays = relays.filter(|&relay| network.get_relay(relay).state != AdminState::Removed);
-        let queries = Vec::from_iter(relays.map(query_relay));
-        let latest = join_all(queries).await.into_iter().flatten().max();
+        let mut silent_relays = BTreeSet::from_iter(relays.clone());
+        let (mut queries, mut latest) =
+            (FuturesUnordered::from_iter(relays.map(query_relay)), None);
+        let (relay_count, planner) =
+            (silent_relays.len(), network.planners.get(checked.to_index()));
+        // Links pass records before they are in service, so the link state counts only once it shows
+        // the end of the outage.
+        let is_complete = |silent_relays: &BTreeSet<RelayId>| {
+            let unreachable = &self.reachability.lock().outages.relays;
+            2 * unreachable.len() < relay_count
+                && planner.is_some_and(|planner| !unreachable.contains(&planner.relay))
+                && silent_relays.is_subset(unreachable)
+        };
+        while !queries.is_empty() && !is_complete(&silent_relays) {
+            if let Ok(Some(Some((version, relay)))) =
+                tokio::time::timeout(LINK_STATE_CHECK_INTERVAL, queries.next()).await
+            {
+                silent_relays.remove(&relay);
+                latest = latest.max(Some((version, relay)));
+            }
+        }
         let latest =
             latest.map(|(version, relay)| (version, network.get_relay(relay).name.clone()));
         RelayPoll { end: Instant::now(), latest }

@@ -355,6 +355,7 @@ impl Service {
             } else {
                 0
             },
+            outages: context.outages.clone(),
             has_unreachable_planner: self.status.voters.iter().any(|id| {
                 network
                     .planners

@@ -1,7 +1,7 @@
 //! A running planner that is rolled back with its memory. A second process on a copy of its disk makes
 //! the promises that the first one lacks.
 
-use flatwire_model::{FlowId, NodeId, PlannerId};
+use flatwire_model::{FlowId, NodeId, PlannerId, RelayId};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -59,7 +59,6 @@ async fn declaring_a_planner_lost_resumes_admission_after_a_snapshot() {
     cluster.assert_converged([flow]).await;
 }
 
-/// Without a rollback, the check only waits for the relay of the dead host.
 #[tokio::test(start_paused = true)]
 async fn admission_resumes_after_a_partition_while_another_host_is_down() {
     for (seed, is_leader) in (0..6).zip([false, true].into_iter().cycle()) {
@@ -97,12 +96,12 @@ async fn snapshot_does_not_erase_a_grant_whose_relays_are_down() {
     assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");
 }
 
-/// The wait for the relay of the dead host outlasts the election timeout.
+/// The wait for a relay that is in service and silent outlasts the election timeout.
 #[tokio::test(start_paused = true)]
-async fn election_ends_within_3_s_of_a_restart_while_another_host_is_down() {
+async fn election_ends_within_3_s_of_a_restart_while_a_relay_is_silent() {
     let mut cluster = start_cluster(14).await;
     cluster.crash_planner(PlannerId(2));
-    cluster.crash_relay(cluster.network.planners[2].relay);
+    cluster.partitioned.insert(NodeId::Relay(RelayId(7)));
     cluster.open_flow("first").await;
     for index in 0..40 {
         let id = PlannerId(index % 2);
@@ -114,4 +113,18 @@ async fn election_ends_within_3_s_of_a_restart_while_another_host_is_down() {
         cluster.wait_until(3_000, |cluster| cluster.results.contains_key(&token)).await;
         expect_grant(cluster.results[&token].clone());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_does_not_wait_for_a_relay_that_is_out_of_service() {
+    let mut cluster = start_cluster(0).await;
+    let dead = cluster.list_followers()[0];
+    cluster.crash_planner(dead);
+    cluster.crash_relay(cluster.network.planners[dead.to_index()].relay);
+    cluster.open_flow("a").await;
+    cluster.advance_time(1_000).await;
+    cluster.stall_planners(4_000).await;
+    let token = cluster.submit_operation(INGRESS, create_open("b"));
+    cluster.wait_until(400, |cluster| cluster.results.contains_key(&token)).await;
+    expect_grant(cluster.results[&token].clone());
 }
