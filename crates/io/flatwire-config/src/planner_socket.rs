@@ -106,7 +106,7 @@ pub async fn read_planner_id(stream: &mut UnixStream) -> io::Result<Option<Plann
                 .filter(|&id| id != VERSION_CHANNEL)
                 .map(PlannerId));
         }
-        ..PROTOCOL_VERSION => "release 0.6.0 or earlier",
+        ..PROTOCOL_VERSION => "release 0.7.0 or earlier",
         _ => "a later release",
     };
     let release = env!("CARGO_PKG_VERSION");
