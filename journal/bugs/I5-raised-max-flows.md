@@ -1,4 +1,4 @@
-# I5: raising `max_flows` was refused, and a restore exceeded it
+# I5: raising `max_flows` was refused, and a restore exceeded it (partly open)
 
 - **Found by** a model tester. With a quota that was already exceeded, a higher one needed `--force`, which closed a running flow. No release has that.
 - **Cause.** The check compared the refusals under both versions, whose text contains the limit.

@@ -395,3 +395,20 @@ fn close_that_waits_for_a_message_delays_no_close_of_another_flow() {
     });
     assert_eq!(Vec::from_iter(names), ["other"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue 1.2")]
+fn attach_finds_no_closed_flow_at_a_home_that_missed_the_close() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_client(SENDER);
+    harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4)]);
+    harness.queue_input(1, 0, RelayInput::Control(REMOVAL));
+    harness.run_ms(1_000);
+    harness.crash_relay(1);
+    let attacher = harness.start_client(harness.grant.spec.source, false);
+    harness.clients[attacher].core.attach_flow(0, "trip".into());
+    harness.run_ms(6_000);
+    let is_grant =
+        |event: &EndpointEvent| matches!(event, EndpointEvent::Opened { result: Ok(_), .. });
+    assert!(!harness.iter_events(attacher).any(is_grant), "known issue 1.2");
+}

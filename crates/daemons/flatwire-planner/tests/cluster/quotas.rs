@@ -148,3 +148,14 @@ async fn restore_repeats_a_forced_close_that_the_only_home_has_missed() {
     cluster.advance_time(5_000).await;
     assert_eq!(list_online_names(&cluster), ["a"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue I5")]
+async fn restore_applies_max_flows_while_a_home_is_down() {
+    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
+    let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
+    cluster.crash_relay(SECOND_HOME);
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(8_000).await;
+    assert_eq!(cluster.relays[&INGRESS].flows.len(), 1, "known issue I5");
+}
