@@ -37,7 +37,7 @@ impl GroupNames {
         // A typographic dash or an invisible character would split one group in two.
         let is_valid = |character: char| {
             character.is_alphanumeric()
-                || is_combining_mark(character)
+                || is_visible_mark(character)
                 || character.is_ascii_punctuation()
                 || character == ' '
         };
@@ -67,6 +67,12 @@ impl GroupNames {
     }
 }
 
+/// Excludes the marks that Unicode lists as default-ignorable, such as variation selectors.
+fn is_visible_mark(character: char) -> bool {
+    let is_ignorable = matches!(u32::from(character), 0x34f | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0xfe00..=0xfe0f | 0xe0100..=0xe01ef);
+    is_combining_mark(character) && !is_ignorable
+}
+
 /// Returns `name` in the form in which shared-risk groups are compared.
 pub fn normalize_group_name(name: &str) -> String {
     let name = String::from_iter(name.nfkc());
@@ -80,7 +86,8 @@ fn check_header(header: &Row<'_>) -> Result<(), FileError> {
         column.split('_').any(|word| SIMILAR_WORDS.iter().any(|similar| word.starts_with(similar)))
     };
     let is_second_column = |column: &&String| {
-        let is_numbered = column.ends_with(|character: char| character.is_ascii_digit());
+        let stem = column.trim_end_matches(|character| matches!(character, '0'..='9' | '_'));
+        let is_numbered = stem != *column && SIMILAR_WORDS.iter().any(|word| stem.ends_with(word));
         let names_groups =
             ["shared_risk", "risk_group", "srg", "srlg"].iter().any(|part| column.contains(part));
         *column != COLUMN && (names_groups || is_numbered && is_similar(column))

@@ -30,6 +30,7 @@ fn no_shared_risk_is_lost_in_a_second_column_or_a_pasted_character() {
         ),
         ("shared_risk_group,Conduit 2", "bridge,duct-7", "column conduit_2"),
         ("shared_risk_group,SharedRiskGroup2", "bridge,duct-7", "is not read"),
+        ("shared_risk_group", "duct-7\u{fe0f}", "contains U+FE0F"),
         ("shared_risk_group", "duct\u{2013}7", "contains U+2013"),
         ("shared_risk_group", "duct-7\u{200b}", "contains U+200B"),
     ] {
@@ -37,6 +38,13 @@ fn no_shared_risk_is_lost_in_a_second_column_or_a_pasted_character() {
         let error = Inventory::read(directory.path()).map(drop).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn unrelated_column_that_ends_in_a_digit_is_ignored() {
+    let columns = "shared_risk_group,Duct area (mm²),Risk review 2026";
+    let inventory = Inventory::read(write_inventory(columns, ["duct-7,9,done", ""]).path());
+    assert_eq!(inventory.unwrap().network.links[0].shared_risk_groups, ["duct-7"]);
 }
 
 #[test]
