@@ -35,3 +35,7 @@ and names that link. All messages of the admitted flows are confirmed. No replic
 
 **Still open.** Detours are not booked, a version is not refused for its receipts, and guaranteed records precede all but the control share. Closing those needs receipts as guaranteed records
 on routes of their own, which doubles every grant. `receipts_fit_the_reverse_path_that_remains_after_a_failure` is the expected failure.
+
+A model reviewer found the 24 B/s fitted to the test, whose 100 flows do not fit at 32. It covers the throughput of about 19 B/s. But batching and transmission
+then take about 890 ms on a full path, against the 850 ms that `RECEIPT_TIMEOUT_NS` allows past the bound; 32 B/s gives 790. Not reproduced. The proposed
+fix, not yet tried, is 32 B/s with a path that two routes share booked once.

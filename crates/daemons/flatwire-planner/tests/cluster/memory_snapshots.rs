@@ -102,6 +102,18 @@ async fn election_ends_within_3_s_of_a_restart_while_a_relay_is_silent() {
     let mut cluster = start_cluster(14).await;
     cluster.crash_planner(PlannerId(2));
     cluster.partitioned.insert(NodeId::Relay(RelayId(7)));
+    assert_elections_end_within_3_s(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn election_ends_within_3_s_of_a_restart_while_another_host_is_down() {
+    let mut cluster = start_cluster(14).await;
+    cluster.crash_planner(PlannerId(2));
+    cluster.crash_relay(cluster.network.planners[2].relay);
+    assert_elections_end_within_3_s(cluster).await;
+}
+
+async fn assert_elections_end_within_3_s(mut cluster: Cluster) {
     cluster.open_flow("first").await;
     for index in 0..40 {
         let id = PlannerId(index % 2);
