@@ -13,5 +13,3 @@ Model testers found these by reading 0.7.0.
 The second and third were reproduced on real processes, and the others only read.
 
 **Cost.** Every gateway lists its flows every 10 s, and opens each down circuit every 2 s.
-
-**Limit.** Further data that arrives before the read hides the age of the earlier data. As for any wait for a token, the bound then starts at the read.

@@ -271,18 +271,19 @@ impl LanMonitor {
         self.frame_window.borrow().clone().filter(|window| window.end <= Instant::now())
     }
 
-    /// Returns whether the services connect to devices, none of which has a resolved address, and no
-    /// GOOSE publisher is being received.
+    /// Returns whether the services that connect to devices outweigh the others, none of those devices
+    /// has a resolved address, and no GOOSE publisher is being received.
     pub(crate) fn are_devices_unreachable(&self) -> bool {
         let get_device = |port: &Port| match port.device {
             Device::Udp { connect, .. } => connect.filter(|_| !port.service.is_empty()),
             Device::TcpConnect(address) => Some(address),
             _ => None,
         };
-        let mut devices = self.ports.iter().filter_map(get_device).peekable();
+        let ports = self.ports.iter().filter(|port| get_device(port).is_some());
+        let weight: u32 = ports.map(|port| port.fault_weight).sum();
         self.frame_window.borrow().as_ref().is_none_or(|window| window.end <= Instant::now())
-            && devices.peek().is_some()
-            && devices.all(|device| {
+            && 2 * weight > self.ports.iter().map(|port| port.fault_weight).sum()
+            && self.ports.iter().filter_map(get_device).all(|device| {
                 let resolution = resolve_neighbor(Ipv4Addr::UNSPECIFIED.into(), device);
                 matches!(resolution, Resolution::Started | Resolution::Unanswered)
             })

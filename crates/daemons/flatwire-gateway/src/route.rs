@@ -66,6 +66,22 @@ impl RouteSocket {
         }
     }
 
+    /// Returns the index of the bridge or bond to which interface `index` belongs.
+    fn find_master(&self, index: u32) -> Option<u32> {
+        let request = [0, index, 0, 0].map(u32::to_ne_bytes).concat();
+        let link = self.send_query(libc::RTM_GETLINK, &request).ok()?;
+        // `ifinfomsg` is longer than the other bodies.
+        let master = find_attribute(&link[request.len() - BODY_BYTES..], libc::IFLA_MASTER)?;
+        Some(u32::from_ne_bytes(*master.first_chunk()?))
+    }
+
+    /// Returns whether the outgoing frames of `interface` can be copies of frames that this host
+    /// receives, as on a loopback device or a bridge's port.
+    pub(crate) fn sends_copies(&self, interface: &str) -> bool {
+        get_interface_flags(&self.0, interface).is_ok_and(|flags| flags & libc::IFF_LOOPBACK != 0)
+            || if_nametoindex(interface).is_ok_and(|index| self.find_master(index).is_some())
+    }
+
     /// Returns the indices of the interfaces in `addresses` that have carrier and belong to `bond`.
     pub(crate) fn list_running_members(
         &self,
@@ -74,11 +90,7 @@ impl RouteSocket {
     ) -> Vec<u32> {
         let find_member_index = |entry: &InterfaceAddress| {
             let index = entry.address?.as_link_addr()?.ifindex() as u32;
-            let request = [0, index, 0, 0].map(u32::to_ne_bytes).concat();
-            let link = self.send_query(libc::RTM_GETLINK, &request).ok()?;
-            // `ifinfomsg` is longer than the other bodies.
-            let master = find_attribute(&link[request.len() - BODY_BYTES..], libc::IFLA_MASTER)?;
-            (master == if_nametoindex(bond).ok()?.to_ne_bytes()).then_some(index)
+            (self.find_master(index)? == if_nametoindex(bond).ok()?).then_some(index)
         };
         let flags = InterfaceFlags::IFF_SLAVE | InterfaceFlags::IFF_RUNNING;
         addresses

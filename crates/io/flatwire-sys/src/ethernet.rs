@@ -6,8 +6,11 @@ use std::os::fd::AsRawFd;
 use nix::errno::Errno;
 use socket2::{Domain, SockAddr, SockAddrStorage, SockFilter, Socket, Type};
 
+/// The `SO_MARK` of the frames that these sockets send. None of them receives such a frame.
+const SENT_FRAME_MARK: u32 = 0x88b8_0000;
+
 /// Opens a socket that sends on `interface_index` and receives its frames for the multicast
-/// `groups`, which it joins. That includes the frames that other sockets of this host send.
+/// `groups`, which it joins. That includes the frames that other programs on this host send.
 /// The kernel reports VLAN tags in `PACKET_AUXDATA`.
 ///
 /// Unless `groups` is empty, the interface is promiscuous while the socket is open, because an
@@ -18,6 +21,10 @@ pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Res
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
     socket.attach_filter(&build_group_filter(groups))?;
     set_packet_option(&socket, libc::PACKET_AUXDATA, &1i32)?;
+    // Before Linux 5.17, a mark needs `CAP_NET_ADMIN`.
+    if socket.set_mark(SENT_FRAME_MARK).is_err() {
+        set_packet_option(&socket, libc::PACKET_IGNORE_OUTGOING, &1i32)?;
+    }
     let multicast = groups.iter().map(|group| (libc::PACKET_MR_MULTICAST as u16, group));
     let promiscuous = groups.first().map(|_| (libc::PACKET_MR_PROMISC as u16, &[0; 6]));
     for (mr_type, group) in multicast.chain(promiscuous) {
@@ -97,14 +104,31 @@ pub fn get_drop_count(socket: &Socket) -> io::Result<u32> {
 /// Accepts the frames whose destination address ends like one of `groups`. The kernel expands each
 /// packet load to many instructions, which count toward `net.core.optmem_max`, so there is only one.
 fn build_group_filter(groups: &[[u8; 6]]) -> Vec<SockFilter> {
-    let load = SockFilter::new((libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16, 0, 0, 2);
+    let load =
+        |offset| SockFilter::new((libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16, 0, 0, offset);
     let skip_unless_equal =
         |value| SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, 1, value);
     let accept_bytes = |count| SockFilter::new(libc::BPF_RET as u16, 0, 0, count);
     let match_group = |&[_, _, suffix @ ..]: &[u8; 6]| {
         [skip_unless_equal(u32::from_be_bytes(suffix)), accept_bytes(u32::MAX)]
     };
-    [load].into_iter().chain(groups.iter().flat_map(match_group)).chain([accept_bytes(0)]).collect()
+    let mark_offset = (libc::SKF_AD_OFF + libc::SKF_AD_MARK) as u32;
+    let type_offset = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
+    let skip_unless_outgoing =
+        SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, 3, libc::PACKET_OUTGOING.into());
+    let drop_own_frame = [
+        load(type_offset),
+        skip_unless_outgoing,
+        load(mark_offset),
+        skip_unless_equal(SENT_FRAME_MARK),
+        accept_bytes(0),
+    ];
+    drop_own_frame
+        .into_iter()
+        .chain([load(2)])
+        .chain(groups.iter().flat_map(match_group))
+        .chain([accept_bytes(0)])
+        .collect()
 }
 
 /// Selects every protocol, because a socket bound to one gets frames after their tag is discarded.

@@ -28,6 +28,8 @@ pub struct TcpState {
     pub is_answer_due: bool,
     /// The time since the peer's latest data arrived.
     pub data_age: Duration,
+    /// The received bytes that have not been read.
+    pub unread_bytes: u64,
 }
 
 /// Reads the state of `socket`, which must not be listening.
@@ -42,6 +44,9 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
     Errno::result(unsafe {
         libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, pointer, &mut length)
     })?;
+    let mut unread_bytes: libc::c_int = 0;
+    // SAFETY: `FIONREAD` writes one `c_int`, which is valid during the call.
+    Errno::result(unsafe { libc::ioctl(descriptor, libc::FIONREAD as _, &mut unread_bytes) })?;
     let next_bytes = info.tcpi_notsent_bytes.min(info.tcpi_snd_mss);
     Ok(TcpState {
         unacknowledged_bytes: queued_bytes.max(0) as u64,
@@ -53,6 +58,7 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
         round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
         idle_time: Duration::from_millis(info.tcpi_last_ack_recv.into()),
         is_answer_due: info.tcpi_last_data_sent < info.tcpi_last_ack_recv,
+        unread_bytes: unread_bytes.max(0) as u64,
         data_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
     })
 }

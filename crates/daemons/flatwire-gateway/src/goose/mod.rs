@@ -19,6 +19,7 @@ use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
+use crate::route::RouteSocket;
 use crate::service::Adapter;
 use crate::uplink::{Uplink, append_frame_identity};
 
@@ -95,7 +96,10 @@ impl GooseAdapter {
             let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             info.age += self.uplink.wait_for_previous_flow().await;
             let frame = &buffer[..info.length];
-            if !self.filter.matches(frame) {
+            if !self.filter.matches(frame)
+                || info.is_outgoing
+                    && RouteSocket::open().is_ok_and(|routes| routes.sends_copies(&self.interface))
+            {
                 continue;
             }
             if split_header(frame).is_some() && !info.is_outgoing {

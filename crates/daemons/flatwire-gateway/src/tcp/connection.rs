@@ -191,7 +191,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         !is_silent()
     }
 
-    pub(crate) fn get_state(&self) -> io::Result<TcpState> {
+    fn get_state(&self) -> io::Result<TcpState> {
         get_tcp_state(&SockRef::from(&self.socket))
     }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use flatwire_client::{Bytes, Rejection};
+use flatwire_sys::tcp::get_tcp_state;
 use nix::libc;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpStream};
@@ -227,7 +228,20 @@ impl<S: MessageSink> TcpAdapter<S> {
         id: u32,
         socket: TcpStream,
     ) -> anyhow::Result<TcpStream> {
+        self.check_waiting_data(&socket)?;
         self.send_signal(Kind::Open, id).await.map(|()| socket)
+    }
+
+    /// Fails if `socket` has data that waited for a stall. The kernel reports only the age of the
+    /// latest data, so this must precede each wait for the flow as well as each read.
+    fn check_waiting_data(&self, socket: &TcpStream) -> anyhow::Result<()> {
+        let socket = SockRef::from(socket);
+        let state = get_tcp_state(&socket)?;
+        ensure!(
+            state.unread_bytes == 0 || !self.sink.has_stalled(state.data_age),
+            "data arrived during a stall of this gateway that outlasted the bound"
+        );
+        Ok(())
     }
 
     fn dispatch_segment(

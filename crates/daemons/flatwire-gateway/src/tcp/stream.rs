@@ -91,7 +91,10 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
                     capacity.set(self.adapter.reserve_capacity());
                     is_send_due = false;
                 }
-                _ = self.connection.socket.readable(), if !is_send_due && self.can_send_data() => is_send_due = true,
+                _ = self.connection.socket.readable(), if !is_send_due && self.can_send_data() => {
+                    self.check_waiting_data()?;
+                    is_send_due = true;
+                }
                 () = sleep_until(self.last_sent + KEEPALIVE_INTERVAL), if !is_send_due => is_send_due = true,
                 () = sleep_until(self.last_received + PEER_TIMEOUT) => {
                     bail!("the peer gateway was silent for {PEER_TIMEOUT:?}");
@@ -133,6 +136,15 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
         let has_more_data = !self.has_sent_end && self.last_progress.elapsed() < DRAIN_TIMEOUT;
         ensure!(is_lossless || has_more_data, "{error}");
         Ok(())
+    }
+
+    /// The bound does not apply to a backlog.
+    fn check_waiting_data(&self) -> anyhow::Result<()> {
+        if self.has_backlog {
+            Ok(())
+        } else {
+            self.adapter.check_waiting_data(&self.connection.socket)
+        }
     }
 
     fn needs_report(&self) -> bool {
@@ -204,16 +216,11 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
         }
         let message_bytes = self.adapter.sink.get_max_message_bytes();
         let mut buffer = vec![0; message_bytes.saturating_sub(HEADER_BYTES).max(1)];
-        let had_backlog = std::mem::take(&mut self.has_backlog);
+        self.check_waiting_data()?;
+        self.has_backlog = false;
         match ignore_would_block(self.connection.socket.try_read(&mut buffer)) {
             Ok(None) => return Ok(None),
             Ok(Some(read_bytes)) => {
-                ensure!(
-                    read_bytes == 0
-                        || had_backlog
-                        || !self.adapter.sink.has_stalled(self.connection.get_state()?.data_age),
-                    "data arrived during a stall of this gateway that outlasted the bound"
-                );
                 self.has_backlog = read_bytes == buffer.len();
                 buffer.truncate(read_bytes)
             }

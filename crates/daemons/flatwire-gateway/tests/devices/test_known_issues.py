@@ -10,10 +10,21 @@ import time
 import pytest
 from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
-from test_lan_faults import format_udp
+from test_datagrams import WEST_GROUP, collect_frames, format_goose
+from test_lan_faults import LONG_DEADLINE, format_udp
 from test_pairs import isolate_standby
 
-from testbed import FLATWIRE, PORTS, Cluster, Gateway, format_table, wait_until
+from testbed import (
+    FLATWIRE,
+    PORTS,
+    Cluster,
+    Gateway,
+    build_frame,
+    create_lan,
+    format_table,
+    open_raw_socket,
+    wait_until,
+)
 
 
 class KnownIssueError(Exception):
@@ -71,8 +82,7 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
         listen=f"127.0.0.1:{next(PORTS)}",
     )
     table += "flow = {{ deadline_ms = 1000, max_message_bytes = {} }}"
-    options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
-    names = (f"filler-{index}" for index in range(200))
+    options = ["--burst-messages", "1", "--peak-messages-per-second"]
     # A host stall can put the stop before the probe or after the switch.
     for _ in range(5):
         with contextlib.closing(Gateway(cluster, "west", table.format(100))) as west:
@@ -82,17 +92,39 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
         time.sleep(1.2)
         west.process.send_signal(signal.SIGSTOP)
         time.sleep(1.5)
-        fillers = list(
-            itertools.takewhile(
-                lambda name: cluster.reserve_flow(name, *options), names
+        names = (f"filler-{index}" for index in range(200))
+        fillers = [
+            name
+            for rate in ["1000", "100", "20"]
+            for name in itertools.takewhile(
+                lambda name, rate=rate: cluster.reserve_flow(name, *options, rate),
+                names,
             )
-        )
+        ]
         try:
+            assert 0 < len(fillers) < 200
             west.process.send_signal(signal.SIGCONT)
             time.sleep(1)
             if SERVICE not in [flow["name"] for flow in cluster.list_flows("west")]:
+                west.read_alarm("flow_unavailable", "refused")
                 raise KnownIssueError("the old flow closed, and the new one is refused")
         finally:
             west.close()
             for name in [*fillers, SERVICE]:
                 cluster.close_flow("west", name)
+
+
+@pytest.mark.xfail(reason="known issue TE3", raises=KnownIssueError, strict=True)
+def test_frame_of_a_local_publisher_on_a_bridge_port_is_sent(
+    start_gateway: StartGateway,
+) -> None:
+    [interface] = create_lan(1)
+    west = start_gateway(
+        "west", format_goose(f"{interface}s", ["east"], WEST_GROUP) + LONG_DEADLINE
+    )
+    west.wait_until_protected()
+    raw, received = open_raw_socket(f"{interface}s"), collect_frames(interface)
+    wait_until(lambda: raw.send(build_frame(WEST_GROUP, 0)) and received)
+    time.sleep(0.2)
+    if not west.read_metric('messages_total.*"sent"'):
+        raise KnownIssueError("a selected frame was ignored")

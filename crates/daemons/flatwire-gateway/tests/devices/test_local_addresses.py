@@ -2,13 +2,23 @@
 
 import select
 import socket
+import time
 
 import pytest
-from conftest import StartGateway
+from conftest import SERVICE, StartGateway
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
 from test_lan_faults import LONG_DEADLINE, format_udp
 
-from testbed import PORTS, build_frame, create_lan, open_raw_socket, run_ip, wait_until
+from testbed import (
+    PORTS,
+    Cluster,
+    build_frame,
+    create_lan,
+    format_table,
+    open_raw_socket,
+    run_ip,
+    wait_until,
+)
 
 
 def test_frame_of_a_publisher_on_the_interface_of_the_gateway_is_carried(
@@ -21,6 +31,44 @@ def test_frame_of_a_publisher_on_the_interface_of_the_gateway_is_carried(
     untagged = build_frame(WEST_GROUP, 0)
     for frame in [untagged, untagged[:12] + bytes.fromhex("81008005") + untagged[12:]]:
         wait_until(lambda frame=frame: raw.send(frame) and frame in received)
+
+
+def test_frame_on_the_loopback_device_is_sent_once(start_gateway: StartGateway) -> None:
+    west = start_gateway(
+        "west", format_goose("lo", ["east"], WEST_GROUP) + LONG_DEADLINE
+    )
+    west.wait_until_protected()
+    open_raw_socket("lo").send(build_frame(WEST_GROUP, 0))
+    wait_until(lambda: west.read_metric('messages_total.*"sent"'))
+    time.sleep(0.1)
+    assert west.read_metric('messages_total.*"sent"') == 1
+
+
+@pytest.mark.parametrize("is_injected", [False, True])
+def test_frame_that_the_host_bridges_or_injects_is_not_sent(
+    cluster: Cluster, start_gateway: StartGateway, is_injected: bool
+) -> None:
+    west_lan, east_lan = create_lan(2), create_lan(2)
+    run_ip(f"link add link {west_lan[0]} name {west_lan[0]}m up type macvlan")
+    east = start_gateway(
+        "east",
+        format_goose(east_lan[0], ["west"], WEST_GROUP).replace(SERVICE, "in")
+        + LONG_DEADLINE,
+    )
+    tables = format_table(
+        "[[goose]]", name="in", interface=f"{west_lan[0]}m", peers=["east"]
+    )
+    interface = west_lan[0] if is_injected else f"{west_lan[1]}s"
+    west = start_gateway(
+        "west", tables + format_goose(interface, ["east"], WEST_GROUP) + LONG_DEADLINE
+    )
+    west.wait_until_protected()
+    raw = open_raw_socket(east_lan[1] if is_injected else west_lan[0])
+    received = collect_frames(west_lan[1])
+    wait_until(lambda: raw.send(build_frame(WEST_GROUP, 0)) and received)
+    east.close()
+    cluster.close_flow("east", "in")
+    assert not west.read_metric('messages_total.*"sent"')
 
 
 @pytest.mark.parametrize(

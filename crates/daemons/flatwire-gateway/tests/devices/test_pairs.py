@@ -166,6 +166,24 @@ def test_standby_that_reaches_no_device_returns_the_role(
     )
 
 
+def test_unreachable_device_does_not_outweigh_a_goose_service(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    proxy = HeartbeatProxy()
+    host.set_device_cable(False)
+    tables = format_table(
+        "[[goose]]", name="in", interface=host.gateway_interface, peers=["east"]
+    )
+    tables += format_udp("east", connect=f"{host.device_ip}:{next(PORTS)}")
+    pair = proxy.start_pair(start_gateway, [tables] * 2)
+    wait_until(lambda: sum(gateway.read_metric("active") for gateway in pair) == 1)
+    proxy.is_running = False
+    time.sleep(0.05)
+    standby_count = sum(gateway.count_alarms("standby") for gateway in pair)
+    time.sleep(3)
+    assert sum(gateway.count_alarms("standby") for gateway in pair) <= standby_count + 1
+
+
 def test_wildcard_standby_without_its_heartbeat_interface_asks_the_relays(
     start_gateway: StartGateway, host: DeviceHost
 ) -> None:

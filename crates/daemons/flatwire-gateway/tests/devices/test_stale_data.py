@@ -1,5 +1,6 @@
 """Data for a device that is cut off while the gateway's interface works, and lost resets."""
 
+import contextlib
 import os
 import select
 import signal
@@ -132,6 +133,11 @@ def test_command_that_waits_for_a_token_after_a_pause_is_discarded(
         time.sleep(0.6)
         # The announcement of the connection takes the only token.
         gateway.process.send_signal(signal.SIGCONT)
+        # The reply shows that the gateway has polled its sockets since the stall.
+        gateway.read_metric("active")
+        time.sleep(0.25)
+        with contextlib.suppress(ConnectionError):
+            device.sendall(b"retry")
         gateway.read_alarm("stream_reset", "during a stall")
 
 
