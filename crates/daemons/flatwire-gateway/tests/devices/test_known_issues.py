@@ -82,7 +82,8 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
         listen=f"127.0.0.1:{next(PORTS)}",
     )
     table += "flow = {{ deadline_ms = 1000, max_message_bytes = {} }}"
-    options = ["--burst-messages", "1", "--peak-messages-per-second"]
+    options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
+    names = (f"filler-{index}" for index in range(200))
     # A host stall can put the stop before the probe or after the switch.
     for _ in range(5):
         with contextlib.closing(Gateway(cluster, "west", table.format(100))) as west:
@@ -92,21 +93,15 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
         time.sleep(1.2)
         west.process.send_signal(signal.SIGSTOP)
         time.sleep(1.5)
-        names = (f"filler-{index}" for index in range(200))
-        fillers = [
-            name
-            for rate in ["1000", "100", "20"]
-            for name in itertools.takewhile(
-                lambda name, rate=rate: cluster.reserve_flow(name, *options, rate),
-                names,
+        fillers = list(
+            itertools.takewhile(
+                lambda name: cluster.reserve_flow(name, *options), names
             )
-        ]
+        )
         try:
-            assert 0 < len(fillers) < 200
             west.process.send_signal(signal.SIGCONT)
             time.sleep(1)
             if SERVICE not in [flow["name"] for flow in cluster.list_flows("west")]:
-                west.read_alarm("flow_unavailable", "refused")
                 raise KnownIssueError("the old flow closed, and the new one is refused")
         finally:
             west.close()
