@@ -4,6 +4,7 @@ import csv
 import struct
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from statistics import median_high
 
@@ -109,11 +110,23 @@ def list_running_seconds(events: list[Event], capture: Event) -> Iterator[int]:
             start = None
 
 
+def may_be_removed(versions: list[Event], capture: Event, second: int) -> bool:
+    """Return whether a relay may run a version without the link of `capture` during `second`."""
+    return any(
+        sorted([capture["a"], capture["b"]]) in version["removed_links"]
+        and version["start"] < second + 1
+        and second < successor["time"]
+        for version, successor in pairwise([*versions, {"time": float("inf")}])
+    )
+
+
 def check_cell_counts(events: list[Event]) -> Iterator[str]:
     """Each second has the scheduled cell count within 1%, apart from the slots of measured stalls.
 
     A relay has real-time priority from its first restart on, so only the host can stall it then.
+    A link that a version has removed may send fewer cells, but never more.
     """
+    versions = select_events(events, "version")
     core_stalls, host_stalls = Stalls(events), Stalls(events, "host_stall")
     enlargements = select_events(events, "enlargement")
     restart_times = {
@@ -131,5 +144,10 @@ def check_cell_counts(events: list[Event]) -> Iterator[str]:
             )
             stalled_s = stalls.sum_stalled_time(second - MAX_SLOT_AGE_S, second + 1)
             factor = get_schedule_factor(enlargements, second, second + 1)
-            if not 0.99 - stalled_s <= count / expected <= factor * (1.01 + stalled_s):
+            minimum = 0 if may_be_removed(versions, capture, second) else 0.99
+            if (
+                not minimum - stalled_s
+                <= count / expected
+                <= factor * (1.01 + stalled_s)
+            ):
                 yield f"{capture['a']}>{capture['b']} has {count} cells in {second=} with {stalled_s=:.3f}, expected {expected:.0f}"

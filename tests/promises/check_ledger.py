@@ -291,11 +291,8 @@ def check_failover_delay(events: list[Event]) -> Iterator[str]:
                 yield f"{fault['name']}: no grant or close for {gap_s:.2f} s"
 
 
-def check_restored_routes(events: list[Event]) -> Iterator[str]:
-    """A restore returns no flow to a failed relay, from which a repair had moved it.
-
-    The ledger lists the backup's routes until the ingress reports, which only a long stall delays.
-    """
+def iterate_outdated_routes(events: list[Event]) -> Iterator[tuple[str, float]]:
+    """Yield (violation, longest earlier stall) for each flow on a failed relay after a restore."""
     stalls = Stalls(events)
     for restore, ledger in product(
         select_events(events, "restore"), select_events(events, "ledger")
@@ -306,10 +303,23 @@ def check_restored_routes(events: list[Event]) -> Iterator[str]:
             for flow in ledger["flows"]:
                 if restore["failed_relay"] in list_route_relays(flow):
                     line = f"the list at {ledger['time']:.3f} has {format_flow_name(flow)} on {restore['failed_relay']}"
-                    if stall_s < LONG_STALL_S:
-                        yield line
-                    else:
-                        print(f"excused by {stall_s=:.3f}: {line}")
+                    yield line, stall_s
+
+
+def check_restored_routes(events: list[Event]) -> Iterator[str]:
+    """A restore returns no flow to a failed relay, from which a repair had moved it."""
+    for line, stall_s in iterate_outdated_routes(events):
+        yield f"{line}, with {stall_s=:.3f}"
+
+
+def check_restored_routes_without_stall(events: list[Event]) -> Iterator[str]:
+    """The part of `check_restored_routes` that holds under stalls.
+
+    The ledger lists the backup's routes until the ingress reports, which only a long stall delays.
+    """
+    for line, stall_s in iterate_outdated_routes(events):
+        if stall_s < LONG_STALL_S:
+            yield line
 
 
 def check_reservation_leak(events: list[Event]) -> Iterator[str]:

@@ -306,6 +306,18 @@ def plan_random_faults(cluster: Cluster) -> Plan:
         yield None
 
 
+def plan_first_boot(cluster: Cluster) -> Plan:
+    """Restart no relay, so that all run in their first boot and without real-time priority."""
+    yield from run_without_fault("first boot")
+    for method, nodes in [
+        ("pause", ["t1", "a1"]),
+        ("partition", ["a1", "t1", "c1"]),
+        ("kill", ["dual-receiver", "dual-sender"]),
+        ("wipe", cluster.planners[:1]),
+    ]:
+        yield from inject_fault(cluster, method, nodes, Fault("nodes"))
+
+
 def plan_short_faults(cluster: Cluster) -> Plan:
     yield from inject_fault(
         cluster, "save", cluster.planners, Fault("all", has_quorum=False)

@@ -19,6 +19,9 @@ from cluster import Cluster
 # Each plan with its planner count.
 PlanTable = dict[str, tuple[Callable[[Cluster], faults.Plan], int]]
 
+# Keeps the relays that the lab started.
+FIRST_BOOT_PLAN = "first-boot"
+
 # These start on the previous release.
 UPGRADE_PLANS: PlanTable = {
     "upgrade": (upgrades.plan_upgrade, 3),
@@ -45,6 +48,7 @@ PLANS: PlanTable = {
     ),
     "random": (faults.plan_random_faults, 3),
     "short": (faults.plan_short_faults, 3),
+    FIRST_BOOT_PLAN: (faults.plan_first_boot, 3),
     "failover": (planner_faults.plan_failovers, 3),
     "five-failover": (planner_faults.plan_failovers, 5),
     "five-disks": (planner_faults.plan_two_disk_faults, 5),

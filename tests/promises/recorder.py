@@ -14,7 +14,7 @@ import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import Plan, apply_fault
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
-from plans import PLANS
+from plans import FIRST_BOOT_PLAN, PLANS
 from record import Record, get_flow_states, list_confirmed_flows, select_events
 
 
@@ -172,8 +172,6 @@ def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> Non
 
 
 def run_plan(cluster: Cluster, plan: Plan) -> None:
-    # The lab denies real-time priority, which a restarted relay takes. A mix starves the others.
-    apply_fault(cluster, "terminate", cluster.relays)()
     for name in [*RECEIVERS, *SENDERS]:
         cluster.start_node(name)
     wait_for_recovery(cluster)
@@ -210,6 +208,9 @@ def record_run(directory: Path, plan_name: str, seed: int, initial_binary: str) 
         poller.start()
     try:
         record_capacity(cluster)
+        if plan_name != FIRST_BOOT_PLAN:
+            # The lab denies real-time priority, which a restarted relay takes. A mix starves the others.
+            apply_fault(cluster, "terminate", cluster.relays)()
         run_plan(cluster, create_plan(cluster))
         close_all_flows(cluster)
         record_capacity(cluster)

@@ -190,6 +190,7 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("failover_delay", "fault", {"max_answer_gap_s": 5}),
     ("standby_leak", "ledger:5", {"flows": [create_standby_flow()], "start": 21}),
     ("restored_routes", "restore", {"failed_relay": "t1"}),
+    ("restored_routes_without_stall", "restore", {"failed_relay": "t1"}),
     ("capacity_excess", "capacity:5", {"flow_count": 21}),
     ("rate_rejections", "result:5", {"rejection": "over peak_messages_per_second"}),
     ("capacity_leak", "capacity:5", {"flow_count": 19}),
@@ -281,7 +282,30 @@ def test_only_an_earlier_long_stall_excuses_outdated_routes(
 ) -> None:
     record = create_record() | {"core_stall": {"start": start, "time": end}}
     record["restore"]["failed_relay"] = "t1"
-    assert is_excused != any(CHECKS["restored_routes"](list_events(record)))
+    events = list_events(record)
+    assert is_excused != any(CHECKS["restored_routes_without_stall"](events))
+    assert any(CHECKS["restored_routes"](events))
+
+
+@pytest.mark.parametrize(
+    ("link", "second", "cell_count", "is_valid"),
+    [
+        (["a1", "t1"], 5, 0, True),
+        (["a1", "t1"], 5, 1020, False),
+        (["a1", "t1"], 4, 980, False),
+        (["a1", "t1"], 7, 980, False),
+        (["a1", "t2"], 5, 0, False),
+    ],
+)
+def test_only_a_removed_link_may_lack_cells(
+    link: list[str], second: int, cell_count: int, is_valid: bool
+) -> None:
+    record = create_record() | {
+        "version:removal": {"start": 5.1, "time": 5.2, "removed_links": [link]},
+        "version:return": {"start": 6.1, "time": 6.9, "removed_links": []},
+    }
+    record["capture"]["counts"] = CELL_COUNTS | {second: cell_count}
+    assert is_valid != any(CHECKS["cell_counts"](list_events(record)))
 
 
 @pytest.mark.parametrize("kind", ["core_stall", "host_stall"])

@@ -132,3 +132,5 @@ def publish_version(
     cluster.record.append_event(
         "circuits", start=start, flows=sorted(flows), revoked=sorted(revoked)
     )
+    removed_links = [sorted(link) for link in version.removed_links]
+    cluster.record.append_event("version", start=start, removed_links=removed_links)
