@@ -50,6 +50,15 @@ pub struct LedgerVersion {
     pub log_index: u64,
 }
 
+/// A leader's attestation that a [`LedgerVersion`] is committed. Only planners can create or verify it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionProof {
+    /// The planner that created it.
+    pub leader: PlannerId,
+    /// For each planner, a MAC of the version under the key that it shares with `leader`.
+    pub tags: Vec<(PlannerId, [u8; 4])>,
+}
+
 /// Identifies an operation within one boot of the relay that submits it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OperationToken(pub u64);
@@ -154,6 +163,8 @@ impl Instruction {
 pub struct InstructionBatch {
     /// The ledger state that the instructions were derived from.
     pub version: LedgerVersion,
+    /// Attests `version`. The relay keeps it for [`RelayReply::AppliedVersion`].
+    pub version_proof: VersionProof,
     /// The earliest network version whose schedules supply what the ledger has booked.
     pub network_version: u64,
     /// What each flow's state on the relay must be.
@@ -346,7 +357,7 @@ pub enum RelayReply {
     /// Whether a leader may have enabled the flow's ingress on this relay, in this boot or an earlier one.
     MayBeGranted(bool),
     /// The latest ledger state from which the relay has applied instructions.
-    AppliedVersion(LedgerVersion),
+    AppliedVersion(LedgerVersion, VersionProof),
     /// The last watermark of a planner whose socket has closed, or else no bytes.
     FinalWatermark(Vec<u8>),
     /// The flows of a [`RelayRequest::ReplacedCircuits`] that the relay's boot `boot_id` delivers.

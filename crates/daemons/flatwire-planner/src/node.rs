@@ -26,8 +26,8 @@ use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
     ElectionDelay, Failover, LogStore, PeerServer, Raft, RollbackCheck, Runtime, SharedReplica,
-    StateMachine, compute_heartbeat_interval_ms, list_members, wait_for_changed_round_trip,
-    wait_for_read_barrier, wait_for_slower_network,
+    StateMachine, VersionKeys, compute_heartbeat_interval_ms, list_members,
+    wait_for_changed_round_trip, wait_for_read_barrier, wait_for_slower_network,
 };
 use crate::rpc::{RpcClient, RpcDriver};
 use crate::service::{IncomingRequest, KnownVersion, Resources, Service, SharedKnownVersion};
@@ -184,11 +184,12 @@ pub fn start_planner(
     let clock = Clock::new(search_thread_count.is_some());
     let executor = search_thread_count
         .map_or(Executor::without_threads(simulated_search_time), Executor::with_threads);
+    let version_keys = VersionKeys::new(id, &network, private_key.clone());
     let mut transport = connect_transport(id, &network, private_key, rng.random());
     if let Some(config) = &node_config {
         transport.set_alternate_keys(config.read_alternate_keys(&network, NodeId::Planner(id)));
     }
-    let (driver, rpc) = RpcDriver::new(transport, network.version, clock);
+    let (driver, rpc) = RpcDriver::new(transport, network.version, version_keys, clock);
     let (gate, recorder, status) =
         (BootGate::default(), ActivityRecorder::default(), Arc::default());
     let replica = SharedReplica::new(recorder.clone());

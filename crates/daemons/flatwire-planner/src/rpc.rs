@@ -14,8 +14,8 @@ use tokio::time::Instant;
 
 use crate::boot::Watermark;
 use crate::clock::Clock;
-use crate::raft::LastContact;
 use crate::raft::transfer_timeout::TransferTimeouts;
+use crate::raft::{QuorumContact, VersionKeys};
 
 /// Most inputs of one kind that are handled before datagrams are sent.
 const MAX_INPUT_BATCH_COUNT: usize = 256;
@@ -45,7 +45,8 @@ pub(crate) struct RpcClient {
     pub last_chunk_time: Arc<Mutex<Option<Instant>>>,
     /// Whether the ledger has marked the relays as unverified since all planners were last stopped.
     pub is_restart_recorded: Arc<AtomicBool>,
-    pub last_contact: LastContact,
+    pub quorum_contact: QuorumContact,
+    pub version_keys: VersionKeys,
     pub watermark: Watermark,
 }
 
@@ -100,6 +101,7 @@ pub(crate) struct RpcDriver {
     actions: mpsc::UnboundedReceiver<Action>,
     callbacks: BTreeMap<RequestId, ReplyCallback>,
     transfer_timeouts: TransferTimeouts,
+    version_keys: VersionKeys,
     watermark: Watermark,
 }
 
@@ -107,6 +109,7 @@ impl RpcDriver {
     pub(crate) fn new(
         transport: Transport,
         network_version: u64,
+        version_keys: VersionKeys,
         clock: Clock,
     ) -> (Self, RpcClient) {
         let (sender, actions) = mpsc::unbounded_channel();
@@ -116,7 +119,8 @@ impl RpcDriver {
             transfer_timeouts: transfer_timeouts.clone(),
             last_chunk_time: Arc::default(),
             is_restart_recorded: Arc::default(),
-            last_contact: LastContact::new(),
+            quorum_contact: QuorumContact::default(),
+            version_keys: version_keys.clone(),
             watermark: Watermark::default(),
         };
         let watermark = client.watermark.clone();
@@ -128,6 +132,7 @@ impl RpcDriver {
                 actions,
                 callbacks,
                 transfer_timeouts,
+                version_keys,
                 watermark,
             },
             client,
@@ -195,6 +200,7 @@ impl RpcDriver {
             Action::Reply(handle, body) => self.transport.send_reply(now_ns, handle, body),
             Action::SetNetwork(network, private_key) if network.version > self.network_version => {
                 self.network_version = network.version;
+                self.version_keys.set_network(&network, private_key.clone());
                 if let Some(private_key) = private_key {
                     self.transport.set_private_key(private_key);
                 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use flatwire_model::{FlowId, Grant};
 
-use crate::messages::{EPOCH_SHIFT, FlowPage, Instruction, InstructionBatch, LedgerVersion};
+use crate::messages::{
+    EPOCH_SHIFT, FlowPage, Instruction, InstructionBatch, LedgerVersion, VersionProof,
+};
 
 /// Most removed flows whose version is retained. Evicting one raises the minimum version instead.
 const MAX_TOMBSTONE_COUNT: usize = 8_192;
@@ -34,6 +36,7 @@ pub(crate) struct Fence {
     minimum: LedgerVersion,
     /// The latest version of an applied batch.
     pub applied_version: LedgerVersion,
+    pub applied_version_proof: VersionProof,
     flows: BTreeMap<FlowId, (LedgerVersion, Stage)>,
     tombstones: VecDeque<FlowId>,
     grants: BTreeMap<FlowId, Arc<Grant>>,
@@ -80,12 +83,14 @@ impl Fence {
 
     /// Returns the instructions of `batch` that change a flow, or `None` if the batch is stale.
     pub(crate) fn apply_batch(&mut self, batch: InstructionBatch) -> Option<Vec<Instruction>> {
-        let InstructionBatch { version, mut instructions, .. } = batch;
+        let InstructionBatch { version, version_proof, mut instructions, .. } = batch;
         if version < self.minimum {
             return None;
         }
         self.observe_term(version.term);
-        self.applied_version = self.applied_version.max(version);
+        if version > self.applied_version {
+            (self.applied_version, self.applied_version_proof) = (version, version_proof);
+        }
         instructions.retain(|instruction| {
             self.advance_flow(instruction.get_flow(), version, instruction.into())
         });

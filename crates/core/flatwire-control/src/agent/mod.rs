@@ -27,8 +27,8 @@ use self::replaced_circuits::CircuitOffers;
 use self::requests::{OutstandingRequest, Registration};
 use crate::identifiers::IdentifierDigest;
 use crate::messages::{
-    EPOCH_SHIFT, EarlierFlows, Instruction, InstructionBatch, LedgerVersion, OperationResult,
-    OperationToken, PlannerNotification, RelayPosition, RelayReply, encode,
+    EPOCH_SHIFT, EarlierFlows, Instruction, InstructionBatch, OperationResult, OperationToken,
+    PlannerNotification, RelayPosition, RelayReply, encode,
 };
 use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
 
@@ -141,8 +141,12 @@ impl Agent {
         RelayReply::MayBeGranted(is_enabled || !self.is_registered())
     }
 
-    pub(crate) fn get_applied_version(&self) -> LedgerVersion {
-        self.fence.applied_version
+    /// Answers [`RelayRequest::AppliedVersion`](crate::messages::RelayRequest::AppliedVersion).
+    pub(crate) fn get_applied_version(&self) -> RelayReply {
+        RelayReply::AppliedVersion(
+            self.fence.applied_version,
+            self.fence.applied_version_proof.clone(),
+        )
     }
 
     pub(crate) fn is_registered(&self) -> bool {

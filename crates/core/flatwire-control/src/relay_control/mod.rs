@@ -349,7 +349,7 @@ impl RelayControl {
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
             (Some(RelayRequest::AppliedVersion), NodeId::Planner(_)) => {
-                let reply = RelayReply::AppliedVersion(self.agent.get_applied_version());
+                let reply = self.agent.get_applied_version();
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
             (Some(RelayRequest::FinalWatermark(planner)), NodeId::Planner(_)) => {

@@ -33,6 +33,7 @@ fn create_install(flow: u64) -> Instruction {
 
 fn create_batch(term: u64, log_index: u64, instructions: Vec<Instruction>) -> InstructionBatch {
     InstructionBatch {
+        version_proof: Default::default(),
         version: LedgerVersion { term, log_index },
         network_version: 0,
         instructions,

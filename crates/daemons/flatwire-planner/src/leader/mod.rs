@@ -30,7 +30,9 @@ use std::sync::Arc;
 
 use flatwire_admission::Outages;
 use flatwire_control::ReplyHandle;
-use flatwire_control::messages::{ClientKey, LedgerVersion, OperationResult, PlannerReply};
+use flatwire_control::messages::{
+    ClientKey, Instruction, InstructionBatch, LedgerVersion, OperationResult, PlannerReply,
+};
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
 use cancellations::Cancellations;
@@ -53,6 +55,7 @@ use crate::ledger::{
     AppliedBatch, Batch, Command, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation,
     collect_relays, iter_source_relays,
 };
+use crate::raft::VersionKeys;
 
 /// What the leader may read while it handles an input.
 pub(crate) struct Context<'a> {
@@ -60,12 +63,22 @@ pub(crate) struct Context<'a> {
     pub unix_time_ms: u64,
     pub state: &'a LedgerState,
     pub version: LedgerVersion,
+    pub version_keys: &'a VersionKeys,
     pub outages: &'a Arc<Outages>,
     /// The time at which `outages` last changed.
     pub outage_change_ns: u64,
 }
 
 impl Context<'_> {
+    fn create_batch(
+        &self,
+        network_version: u64,
+        instructions: Vec<Instruction>,
+    ) -> InstructionBatch {
+        let version_proof = self.version_keys.create_proof(self.version);
+        InstructionBatch { version: self.version, version_proof, network_version, instructions }
+    }
+
     /// Names a home relay of a destination of `spec` that has none in service.
     fn check_destinations(&self, spec: &FlowSpec) -> Result<(), Refusal> {
         let network = self.state.get_network();

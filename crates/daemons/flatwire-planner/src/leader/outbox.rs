@@ -4,8 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use flatwire_control::messages::{
-    Instruction, InstructionBatch, OperationResult, OperationToken, PlannerNotification,
-    RelayRequest,
+    Instruction, OperationResult, OperationToken, PlannerNotification, RelayRequest,
 };
 use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, Refusal, RelayId};
 
@@ -259,7 +258,7 @@ impl Queue {
             None => Instruction::Remove(flow),
         };
         let instructions = flows.into_iter().map(derive_instruction).collect();
-        let batch = InstructionBatch { version: context.version, network_version, instructions };
+        let batch = context.create_batch(network_version, instructions);
         let request = match boot_id {
             Some(boot_id) => {
                 RelayRequest::Notify(PlannerNotification::Results { boot_id, batch, results })

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flatwire_control::ReplyHandle;
-use flatwire_control::messages::{FlowPage, InstructionBatch, MAX_PAGE_FLOW_COUNT, PlannerReply};
+use flatwire_control::messages::{FlowPage, MAX_PAGE_FLOW_COUNT, PlannerReply};
 use flatwire_model::{FlowId, RelayId};
 
 use super::proposals::Continuation;
@@ -66,6 +66,6 @@ fn read_page(
         .collect();
     let versions = page.iter().map(|record| record.standing.network_version);
     let network_version = versions.fold(context.state.get_required_network_version(), u64::max);
-    let batch = InstructionBatch { version: context.version, network_version, instructions };
+    let batch = context.create_batch(network_version, instructions);
     Some(FlowPage { incarnation, batch, has_more: records.next().is_some() })
 }

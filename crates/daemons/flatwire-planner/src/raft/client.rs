@@ -39,12 +39,14 @@ pub(crate) enum PeerRequest {
         is_pipelined: bool,
         /// See [`RpcClient::is_restart_recorded`].
         is_restart_recorded: bool,
+        /// See [`QuorumContact`](super::QuorumContact).
+        outage_count: u32,
     },
     /// [`VoteResponse`].
     Vote {
         request: VoteRequest<Types>,
-        /// The time since the candidate last led or followed.
-        silence_ms: u64,
+        /// As in `Append`.
+        outage_count: u32,
     },
     /// [`VoteResponse`].
     PreVote(VoteRequest<Types>),
@@ -154,11 +156,17 @@ impl PeerClient {
         is_pipelined: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let is_restart_recorded = self.rpc.is_restart_recorded.load(Ordering::Relaxed);
-        let reply: AppendReply = self
-            .call_peer(PeerRequest::Append { request, is_pipelined, is_restart_recorded })
-            .await?;
+        let contact = &self.rpc.quorum_contact;
+        let outage_count = contact.count_outages();
+        let request =
+            PeerRequest::Append { request, is_pipelined, is_restart_recorded, outage_count };
+        let reply: AppendReply = self.call_peer(request).await?;
         if !matches!(reply, AppendReply::HigherVote(_)) {
-            self.rpc.last_contact.record_contact();
+            // The follower has accepted a request from before the outage without a rollback check.
+            if contact.count_outages() != outage_count {
+                return Err(PeerError::Unavailable.into());
+            }
+            contact.record_reply(self.peer);
         }
         Ok(reply.into_result())
     }
@@ -234,8 +242,10 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let silence_ms = self.rpc.last_contact.get_silence_ms();
-        Ok(self.call_peer(PeerRequest::Vote { request, silence_ms }).await?)
+        let outage_count = self.rpc.quorum_contact.count_outages();
+        let response = self.call_peer(PeerRequest::Vote { request, outage_count }).await?;
+        self.rpc.quorum_contact.record_reply(self.peer);
+        Ok(response)
     }
 
     async fn pre_vote(

@@ -6,6 +6,7 @@ mod failover;
 mod handover;
 mod log_store;
 pub(crate) mod membership;
+mod quorum_contact;
 mod read_barrier;
 mod rollback_check;
 mod runtime;
@@ -14,6 +15,7 @@ mod snapshot;
 mod state_machine;
 mod timing;
 pub(crate) mod transfer_timeout;
+mod version_keys;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -29,13 +31,15 @@ pub(crate) use election_delay::ElectionDelay;
 pub(crate) use failover::{Failover, HintKind};
 pub(crate) use handover::Reachability;
 pub(crate) use log_store::LogStore;
+pub(crate) use quorum_contact::QuorumContact;
 pub(crate) use read_barrier::wait_for_read_barrier;
-pub(crate) use rollback_check::{LastContact, RollbackCheck};
+pub(crate) use rollback_check::RollbackCheck;
 pub(crate) use server::PeerServer;
 pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};
 pub(crate) use timing::{
     compute_heartbeat_interval_ms, wait_for_changed_round_trip, wait_for_slower_network,
 };
+pub(crate) use version_keys::VersionKeys;
 
 use crate::ledger::Batch;
 

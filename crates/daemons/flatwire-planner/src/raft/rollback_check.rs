@@ -1,14 +1,15 @@
 //! Detects a planner that was rolled back with its memory, and has therefore passed no boot rule.
 //!
-//! Such a planner erases entries only together with one that has missed them, and so has had no contact
-//! with a leader. That one first asks the relays which entries they have applied. Those are committed,
-//! so every candidate that Raft can elect has them.
+//! Such a planner erases entries only together with one that has missed them. So a planner asks the
+//! relays which entries they have applied before it votes, and before it follows a leader after a gap in
+//! their contact. Those entries are committed, so every candidate that Raft can elect has them.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_control::RequestError;
 use flatwire_control::messages::{LedgerVersion, RelayReply, RelayRequest, decode, encode};
 use flatwire_model::{AdminState, ControlPriority, NodeId, PlannerId, RelayId};
 use futures_util::future::{join_all, ready};
@@ -17,32 +18,32 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::failover::read_vote;
-use super::{LogId, PeerClient, PeerRequest, Raft, Reachability, SharedReplica, Vote};
+use super::{LeaderId, LogId, PeerClient, PeerRequest, Raft, Reachability, SharedReplica, Vote};
 use crate::epoch;
 use crate::rpc::RpcClient;
 
-/// In heartbeat intervals. It exceeds the election timeout, so an ordinary failover needs no check.
-const MAX_SILENCE_INTERVAL_COUNT: u64 = 12;
+/// In heartbeat intervals. A shorter gap is an ordinary delay of a heartbeat.
+const MAX_SILENCE_INTERVAL_COUNT: u64 = 3;
 /// In heartbeat intervals.
 const RELAY_TIMEOUT_INTERVAL_COUNT: u64 = 6;
+/// In heartbeat intervals. It covers the election timeout, and so the next attempt of an election.
+const POLL_LIFETIME_INTERVAL_COUNT: u64 = 12;
 const LINK_STATE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The time of the latest accepted request from a leader, or to a follower. Clones share it.
-#[derive(Clone)]
-pub(crate) struct LastContact(Arc<Mutex<Instant>>);
+fn to_duration(raft: &Raft, interval_count: u64) -> Duration {
+    Duration::from_millis(interval_count * raft.config().heartbeat_interval)
+}
 
-impl LastContact {
-    pub(crate) fn new() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now())))
-    }
+pub(super) fn get_max_silence(raft: &Raft) -> Duration {
+    to_duration(raft, MAX_SILENCE_INTERVAL_COUNT)
+}
 
-    pub(super) fn record_contact(&self) {
-        *self.0.lock() = Instant::now();
-    }
-
-    pub(super) fn get_silence_ms(&self) -> u64 {
-        self.0.lock().elapsed().as_millis() as u64
-    }
+/// The latest accepted request from a leader or candidate.
+#[derive(Clone, Copy)]
+struct LastContact {
+    time: Instant,
+    /// The sender, and the count of its [`QuorumContact`](super::QuorumContact).
+    period: (LeaderId, u32),
 }
 
 fn to_version(log_id: Option<LogId>) -> LedgerVersion {
@@ -64,12 +65,13 @@ pub(super) async fn read_position(raft: &Raft) -> Option<LedgerVersion> {
     position.await.ok()
 }
 
-/// The result of a poll of the relays.
+type PollResult = Result<Option<(LedgerVersion, String)>, RequestError>;
+
+/// The relays that a poll has awaited in vain.
 #[derive(Clone)]
 struct RelayPoll {
     end: Instant,
-    /// The latest applied version, and the name of its relay.
-    latest: Option<(LedgerVersion, String)>,
+    silent_relays: BTreeSet<RelayId>,
 }
 
 pub(crate) struct RollbackCheck {
@@ -77,6 +79,7 @@ pub(crate) struct RollbackCheck {
     replica: SharedReplica,
     reachability: Arc<Mutex<Reachability>>,
     lost_planners: BTreeSet<PlannerId>,
+    last_contact: Mutex<Option<LastContact>>,
     last_poll: Mutex<Option<RelayPoll>>,
     /// Held during a check.
     lock: tokio::sync::Mutex<()>,
@@ -94,6 +97,7 @@ impl RollbackCheck {
             replica,
             reachability,
             lost_planners,
+            last_contact: Mutex::default(),
             last_poll: Mutex::default(),
             lock: Default::default(),
         }
@@ -103,30 +107,32 @@ impl RollbackCheck {
         self.lock.try_lock().is_err()
     }
 
-    fn is_due(&self, raft: &Raft, peer_silence_ms: u64) -> bool {
-        self.rpc.last_contact.get_silence_ms().max(peer_silence_ms)
-            > MAX_SILENCE_INTERVAL_COUNT * raft.config().heartbeat_interval
+    /// Notes an accepted request with `vote` and `outage_count`.
+    pub(super) fn record_contact(&self, vote: Vote, outage_count: u32) {
+        let (mut last_contact, period) = (self.last_contact.lock(), (vote.leader_id, outage_count));
+        let period = last_contact.map_or(period, |contact| contact.period.max(period));
+        *last_contact = Some(LastContact { time: Instant::now(), period });
     }
 
-    /// Returns whether this planner may vote for a candidate that has had no leader for `silence_ms`.
+    /// Returns whether this planner may vote for the candidate of `vote`.
     pub(super) async fn check_candidate(
         &self,
         raft: &Raft,
         vote: Vote,
         last_log_id: Option<LogId>,
-        silence_ms: u64,
     ) -> bool {
-        if !self.is_due(raft, silence_ms) {
-            return true;
-        }
         let _guard = self.lock.lock().await;
         self.check_position(raft, vote, || ready(Some(to_version(last_log_id)))).await
     }
 
     /// Returns whether this planner may take entries from the leader of `vote`.
-    pub(super) async fn check_leader(&self, raft: &Raft, vote: Vote) -> bool {
+    pub(super) async fn check_leader(&self, raft: &Raft, vote: Vote, outage_count: u32) -> bool {
+        let is_continuous = self.last_contact.lock().is_some_and(|contact| {
+            contact.period >= (vote.leader_id, outage_count)
+                && contact.time.elapsed() <= get_max_silence(raft)
+        });
         // Raft rejects a deposed leader.
-        if !self.is_due(raft, 0) || vote.leader_id < read_vote(raft).leader_id {
+        if is_continuous || vote.leader_id < read_vote(raft).leader_id {
             return true;
         }
         let client = self.create_client(vote.leader_id.node_id);
@@ -137,7 +143,7 @@ impl RollbackCheck {
         let is_valid = read_leader_position().await >= committed.ok()
             && self.check_position(raft, vote, read_leader_position).await;
         if is_valid {
-            self.rpc.last_contact.record_contact();
+            self.record_contact(vote, outage_count);
         }
         is_valid
     }
@@ -158,8 +164,9 @@ impl RollbackCheck {
         };
         let check_relays = async {
             match self.read_applied_version(raft, vote).await {
-                Some((version, relay)) if !is_reached(version).await => Err(relay),
-                _ => Ok(()),
+                Ok(Some((version, relay))) if !is_reached(version).await => Err(Some(relay)),
+                Ok(_) => Ok(()),
+                Err(_) => Err(None),
             }
         };
         let (mut check_voters, mut check_relays) = (pin!(check_voters), pin!(check_relays));
@@ -168,7 +175,7 @@ impl RollbackCheck {
             is_valid = &mut check_voters => if is_valid { Ok(()) } else { check_relays.await },
             result = &mut check_relays => if result.is_ok() || check_voters.await { Ok(()) } else { result },
         };
-        if let Err(relay) = &result {
+        if let Err(Some(relay)) = &result {
             tracing::warn!(
                 relay,
                 planner = %vote.leader_id.node_id,
@@ -193,36 +200,25 @@ impl RollbackCheck {
 
     /// Returns the latest version that a relay has applied, and that relay's name. A relay in an earlier
     /// epoch than `vote` does not count, since it reads its flows again.
-    async fn read_applied_version(
-        &self,
-        raft: &Raft,
-        vote: Vote,
-    ) -> Option<(LedgerVersion, String)> {
-        // A poll can outlast the election timeout, so the next attempt must not wait for another.
-        let max_age =
-            Duration::from_millis(MAX_SILENCE_INTERVAL_COUNT * raft.config().heartbeat_interval);
-        let recent_poll = self.last_poll.lock().clone().filter(|poll| poll.end.elapsed() < max_age);
-        let poll = match recent_poll {
-            Some(poll) => poll,
-            None => self.poll_relays(raft, vote.leader_id.node_id).await,
-        };
-        let latest = self.last_poll.lock().insert(poll).latest.clone();
-        latest.filter(|(version, _)| {
+    async fn read_applied_version(&self, raft: &Raft, vote: Vote) -> PollResult {
+        let latest = self.poll_relays(raft, vote.leader_id.node_id).await?;
+        Ok(latest.filter(|(version, _)| {
             epoch::from_term(version.term) >= epoch::from_term(vote.leader_id.term)
-        })
+        }))
     }
 
-    async fn poll_relays(&self, raft: &Raft, checked: PlannerId) -> RelayPoll {
+    /// Returns the latest version that a relay proves to have applied, and the name of that relay.
+    /// Fails if the relay of `checked` is silent, since this planner was then cut off from the others too.
+    async fn poll_relays(&self, raft: &Raft, checked: PlannerId) -> PollResult {
         let network = self.replica.lock().state.get_network().clone();
-        let timeout =
-            Duration::from_millis(RELAY_TIMEOUT_INTERVAL_COUNT * raft.config().heartbeat_interval);
+        let timeout = to_duration(raft, RELAY_TIMEOUT_INTERVAL_COUNT);
         let query_relay = |relay| async move {
             let (node, body) = (NodeId::Relay(relay), encode(&RelayRequest::AppliedVersion));
             let reply = self.rpc.call_node(node, ControlPriority::Restoration, body, timeout);
-            match decode(&reply.await.ok()?)? {
-                RelayReply::AppliedVersion(version) => Some((version, relay)),
-                _ => None,
-            }
+            let RelayReply::AppliedVersion(version, proof) = decode(&reply.await.ok()?)? else {
+                return None;
+            };
+            Some((self.rpc.version_keys.verify_proof(version, &proof).then_some(version), relay))
         };
         let relays = (0..network.relays.len()).map(RelayId::from_index);
         let relays = relays.filter(|&relay| network.get_relay(relay).state != AdminState::Removed);
@@ -231,25 +227,40 @@ impl RollbackCheck {
             (FuturesUnordered::from_iter(relays.map(query_relay)), None);
         let (relay_count, planner) =
             (silent_relays.len(), network.planners.get(checked.to_index()));
-        // Links pass records before they are in service, so the link state counts only once it shows
-        // the end of the outage.
+        // The timeout outlasts an election, so the next attempt waits only one interval for a relay
+        // that has missed it, provided that most relays answer or that one is out of service.
+        let lifetime = to_duration(raft, POLL_LIFETIME_INTERVAL_COUNT);
+        let recent_poll =
+            self.last_poll.lock().clone().filter(|poll| poll.end.elapsed() < lifetime);
+        let missing_relays = recent_poll.map(|poll| poll.silent_relays).unwrap_or_default();
+        let start = Instant::now();
         let is_complete = |silent_relays: &BTreeSet<RelayId>| {
             let unreachable = &self.reachability.lock().outages.relays;
-            2 * unreachable.len() < relay_count
-                && planner.is_some_and(|planner| !unreachable.contains(&planner.relay))
-                && silent_relays.is_subset(unreachable)
+            // Links pass records before they are in service, so the link state counts only once it
+            // shows the end of the outage.
+            let is_link_state_current = 2 * unreachable.len() < relay_count
+                && planner.is_some_and(|planner| !unreachable.contains(&planner.relay));
+            silent_relays.iter().all(|relay| {
+                let is_unreachable = unreachable.contains(relay);
+                is_unreachable && is_link_state_current
+                    || missing_relays.contains(relay)
+                        && (is_unreachable || 2 * silent_relays.len() < relay_count)
+                        && start.elapsed() >= to_duration(raft, 1)
+            })
         };
         while !queries.is_empty() && !is_complete(&silent_relays) {
             if let Ok(Some(Some((version, relay)))) =
                 tokio::time::timeout(LINK_STATE_CHECK_INTERVAL, queries.next()).await
             {
                 silent_relays.remove(&relay);
-                latest = latest.max(Some((version, relay)));
+                latest = latest.max(version.map(|version| (version, relay)));
             }
         }
-        let latest =
-            latest.map(|(version, relay)| (version, network.get_relay(relay).name.clone()));
-        RelayPoll { end: Instant::now(), latest }
+        if planner.is_some_and(|planner| silent_relays.contains(&planner.relay)) {
+            return Err(RequestError::Timeout);
+        }
+        *self.last_poll.lock() = Some(RelayPoll { end: Instant::now(), silent_relays });
+        Ok(latest.map(|(version, relay)| (version, network.get_relay(relay).name.clone())))
     }
 
     fn create_client(&self, peer: PlannerId) -> PeerClient {

@@ -61,10 +61,16 @@ impl PeerServer {
                 encode(&self.failover.take_over(vote, last_log_id).await)
             }
             (
-                Some(PeerRequest::Append { request, is_pipelined, is_restart_recorded }),
+                Some(PeerRequest::Append {
+                    request,
+                    is_pipelined,
+                    is_restart_recorded,
+                    outage_count,
+                }),
                 Some(raft),
             ) => {
-                if !self.rollback_check.check_leader(&raft, request.vote).await {
+                let vote = request.vote;
+                if !self.rollback_check.check_leader(&raft, vote, outage_count).await {
                     return encode(&None::<AppendReply>);
                 }
                 self.failover
@@ -77,20 +83,23 @@ impl PeerServer {
                 self.record_submission(&request);
                 let reply = raft.append_entries(request).await.ok().map(AppendReply::from_result);
                 if !matches!(reply, None | Some(AppendReply::HigherVote(_))) {
-                    self.failover.rpc.last_contact.record_contact();
+                    self.rollback_check.record_contact(vote, outage_count);
                 }
                 encode(&reply)
             }
             (Some(PeerRequest::Position), Some(raft)) => encode(&read_position(&raft).await),
-            (Some(PeerRequest::Vote { request, silence_ms }), Some(raft))
+            (Some(PeerRequest::Vote { request, outage_count }), Some(raft))
                 if self.may_support(&request) =>
             {
                 let VoteRequest { vote, last_log_id, .. } = request;
-                if !self.rollback_check.check_candidate(&raft, vote, last_log_id, silence_ms).await
-                {
+                if !self.rollback_check.check_candidate(&raft, vote, last_log_id).await {
                     return encode(&None::<VoteResponse<Types>>);
                 }
-                encode(&raft.vote(request).await.ok())
+                let response = raft.vote(request).await.ok();
+                if response.as_ref().is_some_and(|response| response.vote_granted) {
+                    self.rollback_check.record_contact(vote, outage_count);
+                }
+                encode(&response)
             }
             (Some(PeerRequest::PreVote(request)), Some(raft)) if self.may_support(&request) => {
                 // Raft answers only after the write of a vote that is in progress.

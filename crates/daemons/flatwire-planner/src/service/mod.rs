@@ -162,11 +162,13 @@ impl Service {
             requests.filter_map(|request| self.serve_locally(now_ns, request)).collect();
         self.link_state.expire_recent_outages(now_ns);
         let outages = self.link_state.outages.clone();
+        let version_keys = self.resources.rpc.version_keys.clone();
         let context = Context {
             now_ns,
             unix_time_ms: self.resources.clock.read_unix_time_ms(),
             state: &replica.state,
             version: self.status.version,
+            version_keys: &version_keys,
             outages: &outages,
             outage_change_ns: self.link_state.change_ns,
         };
@@ -220,6 +222,7 @@ impl Service {
     fn update_role(&mut self, now_ns: u64, replica: &Replica) {
         self.status.version.log_index = replica.last_applied.map_or(0, |log_id| log_id.index);
         let Some(raft) = self.resources.gate.get_raft() else { return };
+        self.resources.rpc.quorum_contact.update_config(&raft);
         let metrics = raft.server_metrics().borrow_watched().clone();
         let leader_id = metrics.vote.leader_id;
         self.status.version = LedgerVersion { term: leader_id.term, ..self.status.version };

@@ -54,6 +54,10 @@ pub(crate) struct Cluster {
     pub disks: BTreeMap<PlannerId, Disk>,
     /// Nodes whose datagrams are dropped, with no change of the link state.
     pub partitioned: BTreeSet<NodeId>,
+    /// Planners whose datagrams reach only each other and `snapshot`.
+    pub separated_planners: BTreeSet<PlannerId>,
+    /// A process that sends nothing. It hears from `separated_planners`, as if its clock stood still.
+    pub snapshot: Option<(PlannerId, TestPlanner)>,
     /// The time for which the datagrams from a planner are delayed.
     pub planner_delays_ms: BTreeMap<PlannerId, u64>,
     /// Limits the rate at which the other planners reach one.
@@ -91,6 +95,8 @@ impl Cluster {
             planners: BTreeMap::new(),
             disks: BTreeMap::new(),
             partitioned: BTreeSet::new(),
+            separated_planners: BTreeSet::new(),
+            snapshot: None,
             planner_delays_ms: BTreeMap::new(),
             slow_line: None,
             lost_planners: BTreeSet::new(),
@@ -306,6 +312,16 @@ impl Cluster {
             for (_, datagram) in
                 planner.delayed.extract_if(.., |(due_ms, _)| *due_ms <= self.now_ms)
             {
+                let is_separated = matches!(datagram.destination,
+                    NodeId::Planner(peer) if self.separated_planners.contains(&peer));
+                if is_separated != self.separated_planners.contains(id) {
+                    if let Some((snapshot_id, snapshot)) = &self.snapshot
+                        && datagram.destination == NodeId::Planner(*snapshot_id)
+                    {
+                        let _ = snapshot.inbound.try_send(datagram);
+                    }
+                    continue;
+                }
                 let relay = self.relays.get_mut(&self.network.get_host_relay(datagram.source));
                 if let Some(relay) = relay.filter(|_| !self.partitioned.contains(&datagram.source))
                 {

@@ -1,9 +1,12 @@
 //! A running planner that is rolled back with its memory. A second process on a copy of its disk makes
 //! the promises that the first one lacks.
 
-use flatwire_model::{FlowId, NodeId, PlannerId, RelayId};
+use flatwire_control::messages::{Instruction, InstructionBatch, RelayRequest, encode};
+use flatwire_control::{ControlOutput, Transport};
+use flatwire_model::{ControlPriority, FlowId, NS_PER_S, NodeId, PlannerId, RelayId};
 
-use crate::harness::Cluster;
+use crate::failover::report_disconnect;
+use crate::harness::{Cluster, derive_key};
 use crate::workload::*;
 
 /// Grants a flow with a bare majority, rolls one of that back, and stops the rest. Returns the flow
@@ -42,6 +45,102 @@ async fn snapshot_of_a_running_planner_does_not_erase_a_grant() {
             cluster.assert_converged([flow]).await;
         }
     }
+}
+
+async fn assert_grant_survives(mut cluster: Cluster, flow: FlowId, stopped: Vec<PlannerId>) {
+    cluster.advance_time(10_000).await;
+    stopped.into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fast_rollback_before_a_failover_does_not_erase_a_grant() {
+    for seed in 1..4 {
+        let mut cluster = start_cluster(seed).await;
+        cluster.advance_time(1_000).await;
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        let snapshot = cluster.planners.remove(&followers[0]).unwrap();
+        let old_disk = cluster.disks[&followers[0]].clone();
+        cluster.crash_planner(followers[0]);
+        cluster.start_planner(followers[0]);
+        cluster.advance_time(100).await;
+        cluster.partitioned.insert(NodeId::Planner(followers[1]));
+        let flow = cluster.open_flow("a").await;
+        cluster.crash_planner(leader);
+        cluster.planners.insert(followers[0], snapshot);
+        cluster.disks.insert(followers[0], old_disk);
+        cluster.partitioned.clear();
+        report_disconnect(&mut cluster, leader);
+        assert_grant_survives(cluster, flow, vec![leader]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn separated_leader_with_one_follower_commits_nothing_with_a_rolled_back_planner() {
+    let mut cluster = Cluster::start(create_network(5, 64), 1).await;
+    cluster.advance_time(1_000).await;
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let (rolled_back, stopped) = (followers[1], followers[2..].to_vec());
+    cluster.separated_planners.extend([leader, followers[0]]);
+    cluster.snapshot = cluster.planners.remove_entry(&rolled_back);
+    let old_disk = cluster.disks[&rolled_back].clone();
+    cluster.crash_planner(rolled_back);
+    cluster.start_planner(rolled_back);
+    cluster.wait_until(3_000, |cluster| cluster.find_leader().is_some_and(|id| id != leader)).await;
+    let flow = cluster.open_flow("a").await;
+    stopped.iter().for_each(|&id| cluster.crash_planner(id));
+    cluster.planners.extend(cluster.snapshot.take());
+    cluster.disks.insert(rolled_back, old_disk);
+    cluster.separated_planners.clear();
+    assert_grant_survives(cluster, flow, stopped).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn poll_during_which_the_voter_is_cut_off_passes_no_candidate() {
+    let mut cluster = start_cluster(2).await;
+    let (flow, stopped) = roll_back_grant(&mut cluster, false).await;
+    let start_index = cluster.trace.len();
+    let is_polling = |cluster: &Cluster| {
+        cluster.trace[start_index..].iter().any(|(_, node, _)| *node == NodeId::Relay(EGRESS))
+    };
+    cluster.wait_until(3_000, is_polling).await;
+    cluster.partitioned.extend(cluster.relays.keys().copied().map(NodeId::Relay));
+    cluster.advance_time(500).await;
+    cluster.partitioned.clear();
+    assert_grant_survives(cluster, flow, stopped).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_invents_a_later_entry_does_not_stop_admission() {
+    let mut cluster = start_cluster(2).await;
+    let first = cluster.open_flow("a").await;
+    let mut version = cluster.planners[&cluster.find_leader().unwrap()].handle.get_status().version;
+    version.log_index += 1_000;
+    let dead = cluster.list_followers()[0];
+    cluster.crash_planner(dead);
+    // The stopped planner's transport makes its relay report `version`, with no valid proof.
+    let (node, now_ns) = (NodeId::Planner(dead), cluster.get_now_ns());
+    let host = cluster.network.get_host_relay(node);
+    let mut transport = Transport::new(node, cluster.network.clone(), derive_key(node), [7; 32]);
+    let instructions = vec![Instruction::Remove(FlowId(1))];
+    let body = encode(&RelayRequest::Instruct(InstructionBatch {
+        version,
+        instructions,
+        ..Default::default()
+    }));
+    transport.send_request(now_ns, NodeId::Relay(host), ControlPriority::Setup, body, NS_PER_S);
+    let control = &mut cluster.relays.get_mut(&host).unwrap().control;
+    while let Some(datagram) = transport.poll_datagram(now_ns) {
+        control.handle_planner_datagram(now_ns, datagram);
+        while let Some(output) = control.poll_output(now_ns) {
+            if let ControlOutput::PlannerDatagram(datagram) = output {
+                transport.handle_datagram(now_ns, datagram);
+            }
+        }
+    }
+    cluster.stall_planners(2_000).await;
+    let second = cluster.open_flow("b").await;
+    cluster.assert_converged([first, second]).await;
 }
 
 #[tokio::test(start_paused = true)]

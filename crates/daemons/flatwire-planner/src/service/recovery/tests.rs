@@ -80,8 +80,18 @@ fn malformed_legs_are_not_committed() {
 /// Returns the commands for a report in which `relay` holds `grants`.
 fn plan_for_report(state: &LedgerState, relay: RelayId, grants: &[Arc<Grant>]) -> Vec<Command> {
     let (version, outages) = (LedgerVersion { term: 1 << 32, log_index: 0 }, &Arc::default());
-    let context =
-        Context { now_ns: 0, unix_time_ms: 0, state, version, outages, outage_change_ns: 0 };
+    let private_key = flatwire_crypto::PrivateKey::from_bytes([1; 32]);
+    let version_keys =
+        &crate::raft::VersionKeys::new(Default::default(), state.get_network(), private_key);
+    let context = Context {
+        version_keys,
+        now_ns: 0,
+        unix_time_ms: 0,
+        state,
+        version,
+        outages,
+        outage_change_ns: 0,
+    };
     let position = RelayPosition {
         term: version.term,
         has_read_flows: false,
