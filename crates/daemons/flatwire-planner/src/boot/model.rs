@@ -45,7 +45,7 @@ enum Role {
         reports: BTreeMap<PlannerId, Report<Vote, LogId>>,
         first_round: Option<Clearance<Vote, LogId>>,
         fence: Option<LogId>,
-        reaches_watermark: bool,
+        watermark: Option<Clearance<Vote, LogId>>,
     },
     Follower,
     Candidate {
@@ -151,13 +151,13 @@ impl BootModel {
         let floor = previous.floor.filter(|_| self.variant != Variant::WatermarkOmitsFloor);
         let vote = if self.variant == Variant::WatermarkOmitsVote { (0, 0) } else { previous.vote };
         let report = self.create_report(node);
-        let reaches_watermark =
-            !matches!(previous.role, Role::Suspect { reaches_watermark: false, .. })
-                && (floor.max(get_last_log_id(&previous.log)))
-                    .is_some_and(|floor| Clearance { vote, floor }.is_reached_by(&report));
+        let watermark = match previous.role {
+            Role::Suspect { watermark, .. } => watermark,
+            _ => floor.max(get_last_log_id(&previous.log)).map(|floor| Clearance { vote, floor }),
+        };
         let reports = BTreeMap::from([(PlannerId::from_index(id), report)]);
         node.floor = None;
-        node.role = Role::Suspect { reports, first_round: None, fence: None, reaches_watermark };
+        node.role = Role::Suspect { reports, first_round: None, fence: None, watermark };
     }
 
     fn create_report(&self, node: &Node) -> Report<Vote, LogId> {
@@ -319,8 +319,8 @@ impl BootModel {
             {
                 self.apply_clearance(node, Clearance { vote, floor });
             }
-            (Step::AcceptWatermark, Role::Suspect { reaches_watermark: true, .. }) => {
-                node.role = Role::Follower;
+            (Step::AcceptWatermark, &mut Role::Suspect { watermark: Some(clearance), .. }) => {
+                self.apply_clearance(node, clearance);
             }
             _ => self.apply_raft_step(state, id, node, step)?,
         }

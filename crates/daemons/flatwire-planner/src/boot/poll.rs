@@ -88,6 +88,7 @@ impl Poller {
             tokio::time::interval_at(Instant::now() + WARNING_INTERVAL, WARNING_INTERVAL);
         let mut reports = BTreeMap::from([(self.id, local.report.clone())]);
         let mut watermark = pin!(self.wait_for_watermark(&local, Instant::now() + WATERMARK_DELAY));
+        let mut watermark_round: Option<Round> = None;
         let peers = members.iter().filter(|peer| **peer != self.id);
         let mut final_watermarks =
             FuturesUnordered::from_iter(peers.map(|&peer| self.request_final_watermark(peer)));
@@ -100,10 +101,21 @@ impl Poller {
             }
             // A sole voter that has run on an old disk has left a watermark of that disk.
             let may_use_watermark = unknown_planners.is_empty() && !is_quorum_lost(&reports);
+            // With a floor that no log reaches, no candidate could get this planner's vote.
+            let is_reached = |round: &mut Round| {
+                reports.values().any(|report| report.last_log_id >= Some(round.clearance.floor))
+            };
+            if may_use_watermark && let Some(round) = watermark_round.take_if(is_reached) {
+                tracing::info!("a ledger reaches the watermark that the relay has kept");
+                return Ok(round);
+            }
             let (peer, is_fence, reply) = tokio::select! {
                 biased;
                 Some(reply) = replies.next() => reply,
-                round = &mut watermark, if may_use_watermark => return Ok(round),
+                round = &mut watermark, if may_use_watermark && watermark_round.is_none() => {
+                    watermark_round = Some(round);
+                    continue;
+                }
                 Some((peer, (peer_ledger_id, position))) = final_watermarks.next(), if may_use_watermark => {
                     // The report of the stopped planner would add nothing to these.
                     if ledger_id == Some(peer_ledger_id)
@@ -140,17 +152,16 @@ impl Poller {
         }
     }
 
-    /// Waits until `start`, and until the relay's watermark shows that the disk of `local` is current.
+    /// Waits until `start`, and until the relay has a watermark for the ledger of `local`.
     async fn wait_for_watermark(&self, local: &MemberReport, start: Instant) -> Round {
         // The reports have crossed the relay's links, so after this delay it has noticed any resume.
         tokio::time::sleep(RETRY_INTERVAL).await;
         self.rpc.watermark.discard_reply();
         tokio::time::sleep_until(start).await;
         loop {
-            if let Some((ledger_id, clearance)) =
-                local.ledger_id.zip(self.rpc.watermark.verify_disk(local))
+            if let Some(ledger_id) = local.ledger_id
+                && let Some(clearance) = self.rpc.watermark.find_clearance(ledger_id)
             {
-                tracing::info!("the relay's watermark shows that the ledger is current");
                 return Round { ledger_id, clearance, reports: None };
             }
             tokio::time::sleep(RETRY_INTERVAL).await;

@@ -1,7 +1,7 @@
 //! The vote and log position that a planner leaves in the memory of its relay.
 //!
 //! The relay gets the watermark before each batch of datagrams, so it covers every promise that has
-//! left the host. A disk that reaches it after a restart has lost none of them.
+//! left the host. After a restart it is therefore a clearance, whatever the disk has lost.
 
 use std::sync::Arc;
 
@@ -9,7 +9,6 @@ use flatwire_control::messages::{decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::MemberReport;
 use super::rule::Clearance;
 use crate::raft::{LeaderId, LogId};
 use crate::storage::LedgerId;
@@ -66,10 +65,12 @@ impl Watermark {
         *self.own.lock() = Some(Position { ledger_id, clearance });
     }
 
-    /// Returns the watermark if the disk that `local` describes reaches it.
-    pub(super) fn verify_disk(&self, local: &MemberReport) -> Option<Clearance<LeaderId, LogId>> {
+    /// Returns the watermark of the previous process, if that had the ledger `expected_id`.
+    pub(super) fn find_clearance(
+        &self,
+        expected_id: LedgerId,
+    ) -> Option<Clearance<LeaderId, LogId>> {
         let Position { ledger_id, clearance } = (*self.reply.lock())?;
-        (local.ledger_id == Some(ledger_id) && clearance.is_reached_by(&local.report))
-            .then_some(clearance)
+        (ledger_id == expected_id).then_some(clearance)
     }
 }

@@ -263,6 +263,37 @@ async fn second_restart_on_an_old_disk_does_not_erase_a_grant() {
     }
 }
 
+/// A planner that dies while it copies the ledger is in the same state.
+#[tokio::test(start_paused = true)]
+async fn admission_resumes_if_a_planner_restarts_below_its_watermark_while_another_host_is_down() {
+    let mut cluster = start_cluster(2).await;
+    let followers = cluster.list_followers();
+    let old_disk = cluster.disks[&followers[0]].copy_contents();
+    let first = cluster.open_flow("a").await;
+    cluster.crash_planner(followers[1]);
+    cluster.crash_relay(cluster.network.planners[followers[1].to_index()].relay);
+    let second = cluster.open_flow("b").await;
+    cluster.crash_planner(followers[0]);
+    cluster.disks.insert(followers[0], old_disk);
+    cluster.start_planner(followers[0]);
+    let third = cluster.open_flow("c").await;
+    cluster.assert_converged([first, second, third]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K18")]
+async fn admission_resumes_after_a_restart_at_a_relay_that_has_paused_while_another_host_is_down() {
+    let (mut cluster, survivors) = start_with_a_dead_planner(3, 0).await;
+    cluster.crash_relay(cluster.network.planners[0].relay);
+    cluster.open_flow("a").await;
+    cluster.crash_planner(survivors[1]);
+    let host = cluster.network.planners[survivors[1].to_index()].relay;
+    cluster.relays.get_mut(&host).unwrap().control.discard_watermarks();
+    cluster.start_planner(survivors[1]);
+    let result = cluster.run_operation(INGRESS, create_open("b")).await;
+    assert_ne!(result, OperationResult::Pending, "known issue K18");
+}
+
 /// Restarts planner `id` and its relay, with `old_disk` in place of the planner's disk if it is set.
 fn restart_host(cluster: &mut Cluster, id: PlannerId, old_disk: Option<Disk>) {
     cluster.crash_planner(id);

@@ -31,7 +31,7 @@ fn renumber_peers(node: &Node, old_ids: &[usize]) -> Node {
     let replies = old_ids.iter().map(|&id| get_reply(&node.role, id));
     let new_ids = replies.clone().enumerate().filter(|(_, reply)| *reply > 0).map(|(id, _)| id);
     let role = match &node.role {
-        Role::Suspect { reports, first_round, fence, reaches_watermark } => {
+        Role::Suspect { reports, first_round, fence, watermark } => {
             // A clearance depends only on who reported, and on the greatest vote and log.
             let merged = reports.values().cloned().reduce(|mut merged, report| {
                 merged.vote = merged.vote.max(report.vote);
@@ -45,7 +45,7 @@ fn renumber_peers(node: &Node, old_ids: &[usize]) -> Node {
                 reports: reports.collect(),
                 first_round: *first_round,
                 fence: *fence,
-                reaches_watermark: *reaches_watermark,
+                watermark: *watermark,
             }
         }
         Role::Follower => Role::Follower,
