@@ -150,12 +150,29 @@ async fn restore_repeats_a_forced_close_that_the_only_home_has_missed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue I5")]
 async fn restore_applies_max_flows_while_a_home_is_down() {
+    for (is_last_flow_closed, expected_name) in [(false, "c"), (true, "a")] {
+        let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
+        let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
+        cluster.run_operations(is_last_flow_closed.then(|| create_close("c")).into_iter()).await;
+        cluster.advance_time(100).await;
+        cluster.crash_relay(SECOND_HOME);
+        restore_backup(&mut cluster, &key, &backup);
+        cluster.advance_time(8_000).await;
+        let installed = cluster.relays[&INGRESS].flows.values();
+        assert_eq!(Vec::from_iter(installed.map(|(grant, _)| &grant.name)), [expected_name]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue I5")]
+async fn restore_applies_max_flows_while_a_home_is_down_and_the_other_has_restarted() {
     let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
     let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
     cluster.crash_relay(SECOND_HOME);
     restore_backup(&mut cluster, &key, &backup);
+    cluster.start_relay(INGRESS);
     cluster.advance_time(8_000).await;
+    assert!(!cluster.relays[&INGRESS].flows.is_empty(), "the ingress has not read its flows");
     assert_eq!(cluster.relays[&INGRESS].flows.len(), 1, "known issue I5");
 }

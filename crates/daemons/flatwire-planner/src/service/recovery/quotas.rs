@@ -10,7 +10,7 @@ use crate::leader::Context;
 use crate::ledger::Command;
 
 /// Keeps each uncounted flow that is running. The others are counted once every home of their source has
-/// reported: first those that a home holds, and then the oldest.
+/// reported, or the reports show that they are closed: first those that a home holds, and then the oldest.
 pub(super) fn plan_flow_counts(
     context: &Context,
     reports: &Reports,
@@ -49,7 +49,14 @@ pub(super) fn plan_flow_counts(
     let (outdated, running): (Vec<_>, Vec<_>) =
         held.into_iter().partition(|grant| outdated_groups.contains(&to_group(grant)));
     let mut grants = [outdated, disputed, idle].concat();
-    grants.retain(|grant| get_homes(grant).iter().all(has_reported));
+    let is_closed = |grant: &Grant| {
+        get_homes(grant).iter().any(|home| reported.contains_key(home) && !has_restarted(home))
+            && reported.values().all(|held| held.flows.binary_search(&grant.flow).is_err())
+    };
+    let undecided = (grants.iter())
+        .filter(|grant| !get_homes(grant).iter().all(has_reported) && !is_closed(grant));
+    let undecided_groups = BTreeSet::from_iter(undecided.map(to_group));
+    grants.retain(|grant| !undecided_groups.contains(&to_group(grant)));
     if !running.is_empty() {
         return running.iter().map(|grant| Command::CountFlow(grant.flow)).collect();
     }
