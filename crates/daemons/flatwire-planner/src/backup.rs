@@ -22,7 +22,7 @@ use tokio::net::UnixListener;
 
 use crate::clock::Clock;
 use crate::ledger::{
-    Batch, Command, LedgerImage, Rejection, version_1, version_2, version_3, version_4,
+    Batch, Command, LedgerImage, Rejection, version_1, version_2, version_3, version_4, version_5,
 };
 use crate::raft::SharedReplica;
 use crate::storage::FORMAT_VERSION;
@@ -78,6 +78,7 @@ impl Backup {
             2 => version_2::decode_with_image,
             3 => version_3::decode_with_image,
             4 => version_4::decode_with_image,
+            5 => version_5::decode_with_image,
             FORMAT_VERSION => decode,
             _ => return Err(PlannerError::UnsupportedFormat(version)),
         };

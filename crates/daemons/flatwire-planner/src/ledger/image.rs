@@ -26,6 +26,15 @@ pub(crate) struct LedgerImage {
     pub(super) unverified_relays: BTreeMap<RelayId, u64>,
     /// Added by format version 5.
     pub(super) uncounted_flows: BTreeSet<FlowId>,
+    /// Added by format version 6.
+    pub(super) version_effects: VersionEffects,
+}
+
+/// The fields of [`NetworkUpdate`] that `publish` reports, and that its own encoding omits.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct VersionEffects {
+    closed_flows: Vec<String>,
+    new_stub_relays: Vec<RelayId>,
 }
 
 /// The fields that format version 3 adds. A migrated image has their default values.
@@ -75,6 +84,10 @@ impl LedgerState {
             },
             unverified_relays: self.unverified_relays.clone(),
             uncounted_flows: self.uncounted_flows.clone(),
+            version_effects: VersionEffects {
+                closed_flows: self.network_update.closed_flows.clone(),
+                new_stub_relays: self.network_update.new_stub_relays.clone(),
+            },
         };
         let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
         let open_requests = self.open_requests.entries.clone();
@@ -88,11 +101,12 @@ impl LedgerState {
 
     /// Books every route of `image` again. Fails only if a route is malformed.
     pub(crate) fn from_image(image: LedgerImage) -> Result<Self, Refusal> {
+        let VersionEffects { closed_flows, new_stub_relays } = image.version_effects;
         let mut state = Self {
             next_flow: image.next_flow,
             clock_ms: image.clock_ms,
             registrations: image.registrations,
-            network_update: image.network_update,
+            network_update: NetworkUpdate { closed_flows, new_stub_relays, ..image.network_update },
             adoption: image.extension.adoption,
             reread_sequences: image.extension.reread_sequences,
             unverified_relays: image.unverified_relays,

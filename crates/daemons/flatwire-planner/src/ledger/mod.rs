@@ -19,6 +19,7 @@ pub(crate) mod version_1;
 pub(crate) mod version_2;
 pub(crate) mod version_3;
 pub(crate) mod version_4;
+pub(crate) mod version_5;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};

@@ -171,6 +171,7 @@ impl TryFrom<LedgerImage> for super::LedgerImage {
         Ok(Self {
             network: Arc::new(old.network.try_into()?),
             next_flow: old.next_flow,
+            version_effects: Default::default(),
             uncounted_flows: Default::default(),
             unverified_relays: BTreeMap::new(),
             clock_ms: old.clock_ms,

@@ -1,4 +1,4 @@
-//! The migration of a database from format versions 1 to 4.
+//! The migration of a database from format versions 1 to 5.
 
 use std::sync::Arc;
 
@@ -12,7 +12,9 @@ use serde::de::DeserializeOwned;
 use super::tables::{self, SnapshotHeader};
 use super::{FORMAT_VERSION, LedgerId, Storage};
 use crate::PlannerError;
-use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_3, version_4};
+use crate::ledger::{
+    Batch, Command, LedgerImage, version_1, version_2, version_3, version_4, version_5,
+};
 use crate::raft::{self, LogId, Vote};
 
 #[derive(Deserialize)]
@@ -56,6 +58,10 @@ impl Storage {
 
     pub(super) fn migrate_from_version_4(&self) -> Result<(), PlannerError> {
         self.migrate_rows::<Batch>(4, version_4::decode_with_image)
+    }
+
+    pub(super) fn migrate_from_version_5(&self) -> Result<(), PlannerError> {
+        self.migrate_rows::<Batch>(5, version_5::decode_with_image)
     }
 
     /// Rewrites every row of `format_version`, whose batches have type `B`, in the current format.
@@ -158,7 +164,7 @@ mod tests {
             let storage = Storage::open_directory(&directory).unwrap();
             // The row of the format version has no checksum.
             let unchecked = Storage { checksum_bytes: 0, ..storage.clone() };
-            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(5_u32));
+            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(6_u32));
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
             let mut state = LedgerState::from_image(decode(&snapshot.snapshot).unwrap()).unwrap();
             for entry in storage.read_entries::<raft::Entry>().unwrap() {

@@ -29,7 +29,7 @@ use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
 /// The version of the tables, of every encoding in them, and of the results of log entries.
-pub(crate) const FORMAT_VERSION: u32 = 5;
+pub(crate) const FORMAT_VERSION: u32 = 6;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
 const DAMAGED_FILE_NAME: &str = "ledger.redb.damaged";
 const CACHE_BYTES: usize = 16 << 20;
@@ -149,6 +149,7 @@ impl Storage {
             2 => storage.migrate_from_version_2()?,
             3 => storage.migrate_from_version_3()?,
             4 => storage.migrate_from_version_4()?,
+            5 => storage.migrate_from_version_5()?,
             _ => {}
         }
         Ok(storage)

@@ -8,6 +8,7 @@ use flatwire_model::{
 };
 
 use crate::harness::Cluster;
+use crate::restores::{create_backup, restore_backup};
 use crate::workload::*;
 
 pub(crate) async fn start_signed_cluster() -> (Cluster, SecretKey) {
@@ -262,6 +263,31 @@ async fn flow_that_cannot_leave_a_new_stub_relay_is_degraded_and_listed() {
     );
     let expected = OperatorReply::Flows { flow_count: 0, names: Vec::new() };
     assert_eq!(call_leader(&mut cluster, OperatorRequest::ListFlowsToDrain).await, expected);
+}
+
+/// A backup holds the same image as a snapshot.
+#[tokio::test(start_paused = true)]
+async fn ledger_image_keeps_the_new_stub_relays_and_the_closed_flows_of_its_version() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    cluster.open_flow("a").await;
+    cluster.open_flow("b").await;
+    let next = create_next_version(&cluster, &key, |network| {
+        network.policy.rules[0].max_flows = Some(1);
+        [4, 6, 7].into_iter().for_each(|index| network.relays[index].transit = false)
+    });
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, true)).await, OperatorReply::Done);
+    update_relays(&mut cluster, &next);
+    call_leader(&mut cluster, OperatorRequest::CompleteNetwork { version: 2 }).await;
+    cluster.advance_time(3_000).await;
+    let backup = create_backup(&cluster);
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(3_000).await;
+    for (request, name) in
+        [(OperatorRequest::ListFlowsToDrain, "e1/a"), (OperatorRequest::ListClosedFlows, "e1/b")]
+    {
+        let expected = OperatorReply::Flows { flow_count: 1, names: vec![name.into()] };
+        assert_eq!(call_leader(&mut cluster, request).await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]

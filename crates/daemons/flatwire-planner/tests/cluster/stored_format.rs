@@ -60,7 +60,7 @@ async fn planners_start_from_a_version_1_database() {
 
     for id in cluster.list_planners() {
         cluster.crash_planner(id);
-        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [5]);
+        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [6]);
         cluster.start_planner(id);
     }
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
@@ -120,8 +120,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x06";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(6))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x07";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(7))));
 }
 
 #[test]
@@ -135,8 +135,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[6]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(6))));
+    write_metadata(&disk, "format_version", &[7]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(7))));
 }
 
 #[test]
@@ -154,7 +154,7 @@ async fn planners_start_from_the_databases_of_formats_3_and_4_and_read_their_bac
         let mut cluster = start_cluster(2).await;
         restart_from_fixture(&mut cluster, &format!("release-{release}.redb.deflate"));
         cluster.assert_converged([FlowId(1), FlowId(3)]).await;
-        assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [5]));
+        assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [6]));
         let backup = Backup::from_bytes(&read_fixture(&format!("release-{release}.backup")));
         assert_eq!(backup.unwrap().count_open_flows(), 2);
     }
