@@ -399,9 +399,9 @@ impl Progress {
         let homes = &context.state.get_network().get_endpoint(record.grant.spec.source).home_relays;
         for (requester, result) in std::mem::take(&mut self.close_results) {
             let is_other_home = |relay| relay != requester.relay && homes.contains(&relay);
-            if self.iter_stragglers(context).any(is_other_home)
-                && !self.check_deadline(context, self.stage_start_ns + SILENCE_TIMEOUT_NS)
-            {
+            if self.iter_stragglers(context).any(is_other_home) {
+                // A change of the outages advances only the flows that have a timer.
+                self.check_deadline(context, context.now_ns + SILENCE_TIMEOUT_NS);
                 self.close_results.push((requester, result));
             } else {
                 outbox.queue_result(requester, result, Some(record.grant.flow));

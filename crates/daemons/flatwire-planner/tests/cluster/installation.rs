@@ -222,6 +222,25 @@ async fn open_conflicts_with_a_concurrent_open_only_once_that_is_granted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn close_is_pending_until_a_silent_other_home_leaves_service() {
+    let (mut network, second_home) = (create_network(3, 64), RelayId(7));
+    network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
+    let mut cluster = Cluster::start(network, 1).await;
+    cluster.open_flow("a").await;
+    cluster.advance_time(100).await;
+    cluster.partitioned.insert(NodeId::Relay(second_home));
+    let close = create_close("a");
+    for _ in 0..2 {
+        assert_eq!(cluster.run_operation(INGRESS, close.clone()).await, OperationResult::Pending);
+    }
+    let token = cluster.submit_operation(INGRESS, close);
+    cluster.advance_time(100).await;
+    cluster.crash_relay(second_home);
+    cluster.wait_until(200, |cluster| cluster.results.contains_key(&token)).await;
+    assert_eq!(cluster.results[&token], OperationResult::Closed { was_open: true });
+}
+
+#[tokio::test(start_paused = true)]
 async fn close_is_confirmed_only_after_the_other_home_in_service_has_removed_the_flow() {
     let (mut network, second_home) = (create_network(3, 64), RelayId(7));
     network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
