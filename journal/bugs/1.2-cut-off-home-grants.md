@@ -13,3 +13,11 @@
 **Failed attempt.** A present path to the majority was not enough. A tester's checker of random faults caught a home that had just rejoined, while the other was cut off and the planner paused.
 
 **Remaining.** [TA2](TA2-restarted-home-vouches-for-closed-flow.md) fixed two more cases. An attach can find the closed flow until the home reaches a leader.
+
+## A home that hangs in service
+
+- **Cause.** The leader confirmed a close after 3 s without that home's answer. The home had never been cut off, so it later granted the flow without planners.
+- **Fix.** The timeout is gone: the answer waits while the home is in service.
+- **Test.** `close_is_pending_until_a_silent_other_home_leaves_service`.
+- **Cost.** Such a close takes effect, but ends `pending` until the home answers or is stopped.
+- **Rejected.** Letting the home detect its own hang misses every other cause of its silence.

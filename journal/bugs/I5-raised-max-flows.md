@@ -14,3 +14,12 @@
   Homes that hold more flows than the limit have missed closes, so their flows are counted too.
 - **Tests.** `restore_reopens_no_flow_past_max_flows`, and four more in `quotas.rs` with late, restarted and outdated homes. The tester's script passes.
 - **Cost.** Ledger format 5 stores the marks. The excess stays open while a home has not reported. If all homes have restarted, nothing shows which flows ran, and the oldest stay.
+
+## A home that is down
+
+- **Cause.** The recovery waited for every home, although one that has run throughout has seen each close.
+- **Fix.** A flow counts as closed if such a home lacks it and no reporting relay holds it. A source's flows of one class are counted once each is decided.
+- **Test.** `restore_applies_max_flows_while_a_home_is_down`, which was the expected failure.
+- **Cost.** If that home and the egresses all missed an open, and the other home is down, the recovery can close that flow and keep an older one. It logs the name.
+- **Remains.** If the only reporting home has restarted or missed a close, the reports are the same whichever flow runs at the absent home. Closing any could stop a running flow, so all stay
+  (`restore_applies_max_flows_while_a_home_is_down_and_the_other_has_restarted`). Keeping them booked but not installed would meet the quota; that needs a new phase in the ledger, and was not built.

@@ -39,10 +39,20 @@ The relay answers only while the socket is closed, since a paused leader can sti
   The model has no step for this; a poll of a node that takes no further step covers it.
 - **Cost.** Such a start takes 1.4 s.
 
+## Fix: a disk below the watermark
+
+A planner that died while it copied the ledger has a watermark with its floor, which its disk does not reach, so it waited for the dead planner.
+But the watermark bounds its promises whatever the disk holds. It is now a clearance like any other: the planner adopts the vote and the floor, once a reported log reaches that.
+
+- **Test.** `admission_resumes_if_a_planner_restarts_below_its_watermark_while_another_host_is_down`. The model takes the watermark in the same way, also for an old disk.
+- **Cost.** None. The state counts below are those of the earlier rule.
+
 ## No fix exists for two hosts
 
 Let B's and C's hosts be cut off together in the second history, with the flow between their relays. They are a majority, so they must grant it. Then C's host dies, and B's restarts on an old disk.
 No running node has seen the grant, so every node has the same inputs as in a history without it. The expected failure is `admission_resumes_after_a_host_restart_while_another_host_is_down`.
+A relay that has paused or been cut off has the same inputs as one that has resumed from a snapshot, with the planner's disk and watermark of that time, so the argument covers it too
+(`admission_resumes_after_a_restart_at_a_relay_that_has_paused_while_another_host_is_down`). Keeping that watermark, and relying on the rollback check, would lose the grant in this history.
 Neighbors that attest that C's links have been down throughout would narrow this further; that was not built.
 
 ## Model check

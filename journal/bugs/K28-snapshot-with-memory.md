@@ -27,4 +27,23 @@
 B and C grant a flow between relays at C's site while A is cut off. Then that site fails, and B is rolled back. A, B and every reachable relay are now in the same state as if the site had failed before the request.
 Admission must continue in that history, with two of three planners, so it continues in this one. **No fix exists** for that. The expected failure is `snapshot_does_not_erase_a_grant_whose_relays_are_down`.
 
-Two cases could be fixed, at the price of a poll in every failover: a rollback that completes within 0.9 s of the leader's last contact, and five planners of which a cut-off leader keeps contact with one follower.
+A rollback without an election is also missed if the lagging planner's contact with the leader has no gap of 3 intervals (225 ms): snapshot, grant and rollback must all fit in that time.
+That planner then receives only what a delayed heartbeat would give it. It could tell only by polling every relay for each commit that a voter has missed, up to 125 times a second while a planner is down.
+The harness cannot copy a leader within its term, so this has no test of its own.
+
+## Fast rollbacks, five planners, and the check's own faults
+
+Found by models that reviewed the fix above; shown in virtual time.
+
+| Fault | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| A rollback within 0.9 s lost a grant | The check ran only after 12 intervals of silence | Every vote is checked; an append after 3 intervals | `fast_rollback_before_a_failover_does_not_erase_a_grant` |
+| A cut-off leader with one follower committed with a rolled-back planner | It counted contact with any follower, and told nobody of its silence | Appends carry the count of the leader's periods without a majority. A new count starts a check, and a reply from an earlier one is discarded | `separated_leader_with_one_follower_commits_nothing_with_a_rolled_back_planner` |
+| A voter that was cut off during its poll passed the candidate, and reused that poll | Silence counted as consent | Each check polls anew, and fails if the candidate's own relay is silent. Only the list of silent relays is reused, to shorten the wait | `poll_during_which_the_voter_is_cut_off_passes_no_candidate` |
+| A relay could stop admission by claiming a later entry (a regression) | Its word was enough | Each batch carries a 4-byte MAC of its version for each planner, under their static Diffie-Hellman key | `relay_that_invents_a_later_entry_does_not_stop_admission` |
+
+- **Cost.** A round trip to every relay in each failover, and about 1 s if a relay is in service and silent. 17 bytes in each batch with three planners, 27 with five.
+  After a stall of 225 ms, a follower takes entries two round trips later.
+- **Rejected.** A signature takes 64 bytes of each batch, against a planned 500 for a whole setup. Requiring two relays to agree would lose a grant whose egress is down.
+  Counting the gaps for each follower would discard every reply on a line so slow that its replies are over 3 intervals apart.
+- **Limit.** A planner that has missed the rotation of the leader's key cannot verify the MACs made after it.

@@ -7,4 +7,4 @@
   ([1.2](1.2-cut-off-home-grants.md)). The leader now answers a close only once the source's other home has removed the flow, or is out of service.
 - **Tests.** `home_that_missed_a_close_grants_nothing_after_the_other_home_restarts`, `close_is_confirmed_only_after_the_other_home_in_service_has_removed_the_flow`. The tester's script passes.
 - **Cost.** Control protocol 5. A dual-homed source's close takes one more round trip. Without planners, an open is `pending` if one home was cut off and the other has restarted; `attach_flow` still works.
-- **Limit.** The close waits at most 3 s for a home that is in service and silent, so that a hung relay blocks no close.
+- **Limit.** The close first waited at most 3 s for a home that is in service and silent; [1.2](1.2-cut-off-home-grants.md) removed that limit.

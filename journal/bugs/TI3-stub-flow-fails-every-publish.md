@@ -4,4 +4,4 @@
 - **Cause.** The list of flows to drain included those through any stub, whichever version had made it one.
 - **Fix.** It includes only the stubs of the latest version. The flow stays `degraded` afterwards.
 - **Test.** The second half of `flow_that_cannot_leave_a_new_stub_relay_is_degraded_and_listed`.
-- **Cost.** As for the flows that a version closes, a leader that has started from a snapshot since that version names none.
+- **Cost.** None since [TK2](TK2-publish-forgets-new-stub-relays.md).
