@@ -5,4 +5,4 @@
 - **Fix.** It applies only to `to_thread` and to asyncio's own executor. The thread also returns the message, and only asyncio's callback is removed.
 - **Tests.** `test_future_that_the_program_submitted_outlives_its_wrappers` and `test_to_thread_keeps_the_callbacks_of_a_custom_executor`.
 - **Cost.** A8 remains for `run_in_executor` with another executor: the thread sees the same two futures as after `submit` and `wrap_future`, where the program still expects the result.
-  `test_cancelled_receive_in_a_custom_executor_takes_no_message` is the expected failure.
+  [A later fix](cancelled-receive-in-a-thread.md#other-executors-and-uvloop-tn3) removed this cost.

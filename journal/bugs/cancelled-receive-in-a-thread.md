@@ -8,4 +8,16 @@
 - **Tests.** `test_cancelled_wait_in_a_thread_takes_no_message` and `test_cancellation_in_any_loop_iteration_loses_no_message` fail on 0.7.0. They passed on Python 3.10, 3.11 and 3.14.
 - **Cost.** It reads private attributes of `concurrent.futures` and `asyncio`; the tests show if a later Python changes them. Each `receive` walks its call stack, and the package imports `asyncio`. A blocked event loop now takes no message.
 - **Rejected.** Confirming when the program first reads the message needs no private attribute, but a program that stores messages unread would leave them `unconfirmed`.
-- **Open.** A program's own executor, since [TF1](TF1-receive-in-a-custom-executor.md).
+
+## Other executors, and uvloop (TN3)
+
+- **How it showed.** Since [TF1](TF1-receive-in-a-custom-executor.md), the fix covered only `to_thread` and threads named `asyncio_N`. A model tester lost 194 of 200 trips under uvloop, whose default executor has another name.
+- **Wrong guess.** We held that `run_in_executor` cannot be told from `submit` and `wrap_future`. What matters is whether anybody can still read the result, and the future's reference count shows that.
+- **Fix.** A future with no reference but asyncio's, and no other callback, is treated as that of `to_thread`.
+- **Tests.** `test_cancelled_receive_in_a_custom_executor_takes_no_message` and the `executor` cases of `test_cancellation_in_any_loop_iteration_loses_no_message` failed before. The tester's script loses 0 of 200.
+- **Cost.** It relies on CPython's reference counts. In any pool's thread, `receive` now waits and takes in two calls. One that starts just after its wrapper was cancelled waits up to 50 ms for a blocked loop.
+
+## Open: the result of the program's own function
+
+`receive` has then returned to the program, whose function may have operated a breaker before it returns the message. Keeping the message for the next call would duplicate that,
+and withholding the confirmation would make it false. The library sees the same calls in both cases. `test_message_that_a_function_returns_to_a_cancelled_task_is_kept` is the expected failure.

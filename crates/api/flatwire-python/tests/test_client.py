@@ -154,19 +154,20 @@ def test_cancelled_wait_in_a_thread_takes_no_message(sender, receiver, method_na
 
 
 @pytest.mark.parametrize("is_sent_first", [False, True])
-@pytest.mark.parametrize("uses_to_thread", [False, True])
+@pytest.mark.parametrize("submission", ["to_thread", "default_executor", "executor"])
 def test_cancellation_in_any_loop_iteration_loses_no_message(
-    sender, receiver, is_sent_first, uses_to_thread
+    sender, receiver, is_sent_first, submission
 ):
-    name = f"iteration-{is_sent_first}-{uses_to_thread}"
+    name = f"iteration-{is_sent_first}-{submission}"
     flow = open_trip_flow(sender, name, deadline_ms=4000)
     assert_delivery(flow, receiver, b"first")
+    executor = ThreadPoolExecutor() if submission == "executor" else None
 
     async def receive_in_thread():
-        if uses_to_thread:
+        if submission == "to_thread":
             return await asyncio.to_thread(receiver.receive, timeout_s=60)
         loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(None, receiver.receive)
+        return await loop.run_in_executor(executor, receiver.receive)
 
     async def cancel_receive(iteration_count):
         flow.wait_for_capacity()
@@ -195,23 +196,59 @@ class KnownIssueError(Exception):
 
 
 @pytest.mark.xfail(reason="known issue A8", raises=KnownIssueError, strict=True)
-def test_cancelled_receive_in_a_custom_executor_takes_no_message(sender, receiver):
-    flow = open_trip_flow(sender, "custom-executor", deadline_ms=4000)
-    started = threading.Event()
+def test_message_that_a_function_returns_to_a_cancelled_task_is_kept(sender, receiver):
+    flow = open_trip_flow(sender, "returned", deadline_ms=4000)
+    assert_delivery(flow, receiver, b"first")
+
+    async def cancel_after_receive():
+        loop = asyncio.get_running_loop()
+        future = loop.run_in_executor(None, lambda: receiver.receive(10))
+        assert flow.send(b"OPEN").wait_for_outcomes() == ["confirmed"]
+        assert future.cancel()
+
+    asyncio.run(cancel_after_receive())
+    try:
+        receiver.receive(0)
+    except TimeoutError:
+        raise KnownIssueError from None
+
+
+@pytest.mark.parametrize("is_cancelled_first", [False, True])
+def test_cancelled_receive_in_a_custom_executor_takes_no_message(
+    sender, receiver, is_cancelled_first
+):
+    flow = open_trip_flow(sender, f"custom-{is_cancelled_first}", deadline_ms=4000)
+    started, cancelled = threading.Event(), threading.Event()
 
     def receive_message():
         started.set()
+        if is_cancelled_first:
+            cancelled.wait()
         return receiver.receive(10)
 
     async def cancel_receive(executor):
         future = asyncio.get_running_loop().run_in_executor(executor, receive_message)
         started.wait()
         future.cancel()
+        cancelled.set()
 
     with ThreadPoolExecutor() as executor:
         asyncio.run(cancel_receive(executor))
-        if flow.send(b"OPEN").wait_for_outcomes() == ["confirmed"]:
-            raise KnownIssueError
+        flow.send(b"OPEN")
+    assert receiver.receive(5).payload == b"OPEN"
+
+
+def test_blocked_loop_reads_the_future_that_the_program_submitted(sender, receiver):
+    flow = open_trip_flow(sender, "blocked-loop", deadline_ms=4000)
+
+    async def read_future(future):
+        wrapper = asyncio.wrap_future(future)
+        await asyncio.sleep(0.1)
+        flow.send(b"OPEN")
+        assert future.result(10) is await wrapper
+
+    with ThreadPoolExecutor() as executor:
+        asyncio.run(read_future(executor.submit(receiver.receive, 20)))
 
 
 def test_future_that_the_program_submitted_outlives_its_wrappers(sender, receiver):

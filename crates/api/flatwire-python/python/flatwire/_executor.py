@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from types import FrameType
+from types import FrameType, SimpleNamespace
 from typing import Any
 
 from ._native import Client, Message
@@ -26,20 +26,31 @@ SUBMISSION_CHECK_INTERVAL_S = 0.0001
 SUBMITTING_CODE = (
     asyncio.to_thread.__code__,
     asyncio.BaseEventLoop.run_in_executor.__code__,
+    # uvloop's `run_in_executor` has no frame.
+    concurrent.futures.ThreadPoolExecutor.submit.__code__,
+    asyncio.wrap_future.__code__,
 )
 
 
 def receive_message(client: Client, timeout_s: float | None) -> Message:
     """Implement `Client.receive`."""
     work_item = find_work_item()
-    if work_item is None or not is_submitted_by_asyncio(work_item):
+    if work_item is None:
         return client._take_message(timeout_s)
-    deadline_s = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
+    start_s = time.monotonic()
+    deadline_s = start_s + (math.inf if timeout_s is None else timeout_s)
     is_submitted_directly = get_submitted_function(work_item) == client.receive
+    is_owned_by_asyncio = is_submitted_by_asyncio(work_item)
     while True:
-        # The thread can start before asyncio has linked the two futures.
-        is_unlinked = is_submitted_directly and is_submission_in_progress()
-        awaited = find_awaited_future(work_item.future)
+        # The thread can start before asyncio has linked the two futures. The wait is limited,
+        # since the submission may be another one that an executor blocks until this one ends.
+        is_unlinked = (
+            is_submitted_directly
+            and time.monotonic() < start_s + CANCELLATION_CHECK_INTERVAL_S
+            and is_submission_in_progress()
+        )
+        is_owned_by_asyncio = is_owned_by_asyncio or has_only_asyncio_reader(work_item)
+        awaited = find_awaited_future(work_item.future) if is_owned_by_asyncio else None
         if awaited is None and is_unlinked:
             time.sleep(SUBMISSION_CHECK_INTERVAL_S)
             continue
@@ -153,6 +164,35 @@ def is_submitted_by_asyncio(work_item: Any) -> bool:
     return threading.current_thread().name.rpartition("_")[0] == "asyncio" or (
         isinstance(function, functools.partial) and is_context_run(function.func)
     )
+
+
+def has_only_asyncio_reader(work_item: Any) -> bool:
+    """Return whether the result of `work_item` can reach the program only through an asyncio future."""
+    # asyncio keeps one reference, until the loop has run the callbacks of its future.
+    reference_count = count_future_references(work_item)
+    awaited = find_awaited_future(work_item.future)
+    if awaited is None or len(work_item.future._done_callbacks) > 1:
+        return False
+    if not awaited.done():
+        return max(reference_count, count_future_references(work_item)) <= 1
+    if reference_count > 0:
+        wait_for_scheduled_callbacks(awaited.get_loop())
+    return count_future_references(work_item) == 0
+
+
+def count_future_references(work_item: Any) -> int:
+    """Return the number of references to the future of `work_item`, other than its own."""
+    baseline = SimpleNamespace(future=object())
+    return sys.getrefcount(work_item.future) - sys.getrefcount(baseline.future)
+
+
+def wait_for_scheduled_callbacks(loop: asyncio.AbstractEventLoop) -> None:
+    """Wait until `loop` has run the callbacks that are ready, unless it is blocked or stopped."""
+    finished = threading.Event()
+    with contextlib.suppress(RuntimeError):
+        if loop.is_running():
+            loop.call_soon_threadsafe(finished.set)
+            finished.wait(CANCELLATION_CHECK_INTERVAL_S)
 
 
 def get_submitted_function(work_item: Any) -> object:
