@@ -5,4 +5,11 @@
 - **Fix.** It is not behind while the whole queue can be taken within fifteen sixteenths of its bound. A storm of a lower class makes the queue too long for that.
 - **Test.** `backlog_that_ends_after_its_due_time_does_not_displace_a_sparse_lower_class`.
 - **Cost.** Such a backlog has less margin for a stall of the application.
-- **Remains.** Overdue alarms still go first, so the tester's case loses 9 commands.
+
+## Overdue messages with slack
+
+- **How it showed.** The tester's case still lost 9 commands, in the time between the alarms' due time and the end of their backlog.
+- **Cause.** An overdue message had the earliest due time, and so preceded every later one.
+- **Fix.** While the whole queue fits before its expiry, it yields to a message that expires earlier, of another class or of its own.
+- **Test.** `overdue_backlog_with_slack_expires_no_message_with_a_shorter_bound` failed before.
+- **Cost.** The streams' keys are in a tree instead of a hash table, not measured. An overdue message can wait until a sixteenth of its time is left.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
+use flatwire_flow::Outcome::Confirmed;
 use flatwire_model::FlowClass::{self, Alarm, Telemetry};
 use flatwire_model::{FlowId, Grant, NS_PER_MS};
 
@@ -133,4 +134,41 @@ fn backlog_that_ends_after_its_due_time_does_not_displace_a_sparse_lower_class()
         taken_count += usize::from(take_message(&mut harness));
     }
     assert_eq!(taken_count, 14);
+}
+
+#[test]
+fn overdue_backlog_with_slack_expires_no_message_with_a_shorter_bound() {
+    for class in [Alarm, Telemetry] {
+        let mut harness = start_flows([(Alarm, 2_000), (class, 100)]);
+        (0..165).for_each(|_| send_message(&mut harness, STORM_FLOW));
+        let mut taken_count = 0;
+        for step_index in 0..210 {
+            if step_index < 200 && step_index % 10 == 0 {
+                send_message(&mut harness, SPARSE_FLOW);
+            }
+            harness.run_ms(10);
+            taken_count += usize::from(take_message(&mut harness));
+        }
+        let delivered_count = taken_count + 165;
+        assert_eq!(taken_count, 20, "{class:?}");
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(SENDER), vec![Confirmed; delivered_count], "{class:?}");
+    }
+}
+
+#[test]
+fn application_that_takes_batches_loses_no_message_in_a_burst_of_a_higher_class() {
+    let mut harness = start_flows([(Telemetry, 400), (Alarm, 2_000)]);
+    let mut taken_count = 0;
+    for step_index in 0..400 {
+        send_message(&mut harness, STORM_FLOW);
+        if step_index == 100 {
+            (0..70).for_each(|_| send_message(&mut harness, SPARSE_FLOW));
+        }
+        harness.run_ms(10);
+        if step_index % 20 == 0 {
+            taken_count += (0..10).filter(|_| take_message(&mut harness)).count();
+        }
+    }
+    assert_eq!(taken_count, 70);
 }

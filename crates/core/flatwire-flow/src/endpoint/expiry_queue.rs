@@ -6,13 +6,12 @@
 //!
 //! A backlog cannot wait until it is due. A class therefore precedes the lower ones whenever the
 //! application takes its items too slowly to finish them by the due time of the first, unless
-//! the whole queue can be taken shortly before that one expires.
+//! the whole queue can be taken shortly before that one expires. While it can, an item that expires
+//! earlier also precedes an overdue one.
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::FlowClass;
-use rustc_hash::FxHashMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
@@ -29,18 +28,20 @@ struct Backlog {
     item_count: u64,
     /// When the application last took one of them or, before that, first took another item instead.
     waiting_since_ns: Option<u64>,
+    /// When the application first took an item of any class during this backlog.
+    first_pop_ns: Option<u64>,
+    /// How many it has taken since then, including that one.
+    pop_count: u64,
 }
 
 impl Backlog {
-    /// Returns whether the class must precede the lower ones, if each wait is as long as the current one.
-    /// `due_ns` and `expiry_ns` are those of its first item, and `total_count` includes all classes.
-    fn is_behind(&self, now_ns: u64, due_ns: u64, expiry_ns: u64, total_count: u64) -> bool {
+    /// Returns when `item_count` items have been taken, if each wait is as long as the current one.
+    /// The mean time for an item is its lower limit, since the waits within a batch are near zero.
+    fn compute_end_ns(&self, now_ns: u64, item_count: u64) -> u64 {
         let wait_ns = now_ns.saturating_sub(self.waiting_since_ns.unwrap_or(now_ns));
-        let compute_end_ns = |count| now_ns.saturating_add(wait_ns.saturating_mul(count));
-        let margin_ns = expiry_ns.saturating_sub(due_ns) / 4;
-        due_ns <= now_ns
-            || compute_end_ns(self.item_count + 1) >= due_ns
-                && compute_end_ns(total_count) >= expiry_ns - margin_ns
+        let elapsed_ns = now_ns.saturating_sub(self.first_pop_ns.unwrap_or(now_ns));
+        let mean_ns = elapsed_ns / self.pop_count.max(1);
+        now_ns.saturating_add(wait_ns.max(mean_ns).saturating_mul(item_count))
     }
 }
 
@@ -49,8 +50,8 @@ pub(super) struct ExpiryQueue<T> {
     /// Each item with its stream and expiry.
     items: BTreeMap<Key, (u64, u64, T)>,
     expiries: BTreeSet<(u64, Key)>,
-    /// For each stream that has items, the latest key and their number.
-    streams: FxHashMap<u64, (Key, usize)>,
+    /// The keys of the items, by stream and insertion index.
+    streams: BTreeMap<(u64, u64), Key>,
     backlogs: BTreeMap<FlowClass, Backlog>,
     insertion_count: u64,
 }
@@ -74,12 +75,12 @@ impl<T> ExpiryQueue<T> {
         self.insertion_count += 1;
         let due_ns = expiry_ns - expiry_ns.saturating_sub(now_ns) / 4;
         let key = Key { class, due_ns, insertion_index: self.insertion_count };
-        let (latest, item_count) = self.streams.entry(stream).or_insert((key, 0));
-        *latest = Key { class: latest.class, due_ns: due_ns.max(latest.due_ns), ..key };
-        *item_count += 1;
-        self.backlogs.entry(latest.class).or_default().item_count += 1;
-        self.items.insert(*latest, (stream, expiry_ns, item));
-        self.expiries.insert((expiry_ns, *latest));
+        let latest = self.iter_stream_keys(stream).next_back().unwrap_or(key);
+        let key = Key { class: latest.class, due_ns: due_ns.max(latest.due_ns), ..key };
+        self.streams.insert((stream, key.insertion_index), key);
+        self.backlogs.entry(key.class).or_default().item_count += 1;
+        self.items.insert(key, (stream, expiry_ns, item));
+        self.expiries.insert((expiry_ns, key));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -96,15 +97,18 @@ impl<T> ExpiryQueue<T> {
             let class_end = Key { due_ns: u64::MAX, insertion_index: u64::MAX, ..*key };
             self.items.range(class_end..).next().map(|(key, _)| *key)
         });
-        let earliest = class_fronts.clone().min_by_key(|key| key.due_ns)?;
-        let next = class_fronts
-            .take_while(|key| key.class < earliest.class)
-            .find(|key| {
-                let (expiry_ns, total_count) = (self.items[key].1, self.items.len() as u64);
-                self.backlogs[&key.class].is_behind(now_ns, key.due_ns, expiry_ns, total_count)
-            })
-            .unwrap_or(earliest);
+        let mut next = self.select_front(now_ns, class_fronts.clone())?;
+        if next.due_ns <= now_ns && self.has_slack(now_ns, next) {
+            let (_, first_expiring) = self.expiries.first()?;
+            let other = match first_expiring.class == next.class {
+                true => self.iter_stream_keys(self.items[first_expiring].0).next(),
+                false => self.select_front(now_ns, class_fronts.filter(|&key| key != next)),
+            };
+            next = other.filter(|key| self.items[key].1 < self.items[&next].1).unwrap_or(next);
+        }
         for (class, backlog) in &mut self.backlogs {
+            backlog.first_pop_ns.get_or_insert(now_ns);
+            backlog.pop_count += 1;
             if *class == next.class || backlog.waiting_since_ns.is_none() {
                 backlog.waiting_since_ns = Some(now_ns);
             }
@@ -121,15 +125,41 @@ impl<T> ExpiryQueue<T> {
         self.items.into_values().map(|(.., item)| item)
     }
 
+    fn iter_stream_keys(&self, stream: u64) -> impl DoubleEndedIterator<Item = Key> {
+        self.streams.range((stream, 0)..=(stream, u64::MAX)).map(|(_, key)| *key)
+    }
+
+    /// Returns the earliest of `class_fronts`, unless a higher class is behind.
+    fn select_front(
+        &self,
+        now_ns: u64,
+        class_fronts: impl Iterator<Item = Key> + Clone,
+    ) -> Option<Key> {
+        let earliest = class_fronts.clone().min_by_key(|key| key.due_ns)?;
+        let mut higher_fronts = class_fronts.take_while(|key| key.class < earliest.class);
+        Some(higher_fronts.find(|&key| self.is_behind(now_ns, key)).unwrap_or(earliest))
+    }
+
+    /// Returns whether the class whose first item is `front` must precede the lower ones.
+    fn is_behind(&self, now_ns: u64, front: Key) -> bool {
+        let backlog = &self.backlogs[&front.class];
+        front.due_ns <= now_ns
+            || backlog.compute_end_ns(now_ns, backlog.item_count + 1) >= front.due_ns
+                && !self.has_slack(now_ns, front)
+    }
+
+    /// Returns whether the whole queue can be taken shortly before the item of `key` expires.
+    fn has_slack(&self, now_ns: u64, key: Key) -> bool {
+        let expiry_ns = self.items[&key].1;
+        let margin_ns = expiry_ns.saturating_sub(key.due_ns) / 4;
+        self.backlogs[&key.class].compute_end_ns(now_ns, self.items.len() as u64)
+            < expiry_ns - margin_ns
+    }
+
     fn remove_item(&mut self, key: Key) -> Option<T> {
         let (stream, expiry_ns, item) = self.items.remove(&key)?;
         self.expiries.remove(&(expiry_ns, key));
-        if let Entry::Occupied(mut entry) = self.streams.entry(stream) {
-            entry.get_mut().1 -= 1;
-            if entry.get().1 == 0 {
-                entry.remove();
-            }
-        }
+        self.streams.remove(&(stream, key.insertion_index));
         let backlog = self.backlogs.get_mut(&key.class).expect("each item is in a backlog");
         backlog.item_count -= 1;
         if backlog.item_count == 0 {
