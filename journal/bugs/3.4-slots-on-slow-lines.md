@@ -16,5 +16,18 @@
 A bucket of one cell alone would lose the kernel timer's latency on every cell. The tests are `netns_link_spaces_cells_at_the_line_rate` and `loopback_capture_spaces_cells_at_the_line_rate`.
 A slot that exceeds the bucket now costs the lab its segmentation and a timer for each further cell.
 
-**Written schedules.** `configure` refuses a slot whose last cell starts over 1 ms after its first (`written_schedule_gives_no_slot_over_one_millisecond_of_its_line`).
-One that is already running gets only a warning, so that it cannot block a revocation. Splitting it automatically would raise the control share, and could break bookings. The README lists it under K20.
+## Written schedules
+
+**Failed attempt.** `configure` refused a slot whose last cell starts over 1 ms after its first. That refused schedules that 0.7.0 ran, and the shared script
+`admitted_burst_overflows_link_queue` (16 cells of 1,400 bytes on 100 Mbit/s) failed its set-up. Splitting such a slot automatically would raise the control share, and could break bookings.
+
+**Cause.** The schedule gave all cells of a slot one time, which no line can keep. The delay bound always charged their serialization.
+
+**Fix.** `flatwire schedule` publishes `cell_spacing_ns`, and a cell is due that long after its predecessor in the slot. The refusal is gone. The audit's tolerance stays 1 ms around that time.
+A capture point ahead of the line sees the cells closer together, so the audit takes the capture's median spacing, and never more than the published one.
+Plans still keep a slot within 1 ms.
+
+**Tests.** `each_cell_of_a_long_slot_is_due_at_its_time_on_the_line` passes a cell that is 990 µs late, and fails one that is 1,010 µs late and a line that is slower than declared.
+`written_slot_may_take_over_one_millisecond_of_its_line` replaces the test of the refusal.
+
+**Cost.** The audit of such a slot needs the line rate, which `schedule --csv` and the lab write.

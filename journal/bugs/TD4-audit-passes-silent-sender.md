@@ -10,6 +10,10 @@
 
 Release 0.5.0 had no allowance, and so [failed healthy runs](4.8-lab-and-audit-verdicts.md). On a fast line, 50 ms of lateness now get 117 ms, which a pacer that is 70% busy needs.
 
-**Limit.** A `schedule.csv` without addresses cannot identify a sender: the same file is a correct capture if the addresses are swapped. `silent_sender_fails_without_a_sender_address` is the expected failure.
+**Without `sender_address`.** The audit now uses the two other sources that it can have: the `links.csv` of an inventory beside `schedule.csv`, and the file of the opposite direction, which must not hold
+the same cells. The test is `inventory_or_the_opposite_file_shows_a_silent_sender`. An address of `links.csv` refuses no file, since translation may have changed it.
+
+**Limit.** With a single file and no address anywhere, the input is byte for byte that of a correct capture of a link whose addresses are swapped, so no check can separate them. Refusing both would refuse
+every one-way capture that follows the manual of 0.7.0. A direction bit in `cell_index` would change the link protocol, and would not help existing captures. `silent_sender_fails_without_a_sender_address` is the expected failure.
 
 Another model tester then passed the capture of a different link (TH3). A source that contradicts the stated addresses is now refused; the first test covers that.

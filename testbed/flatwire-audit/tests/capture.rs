@@ -21,6 +21,7 @@ const SCHEDULE: Schedule = Schedule {
     cells_per_slot: 2,
     serialization_ns: 0,
     sender_address: None,
+    inventory_address: None,
 };
 const CELL_COUNT: u64 = 8_000;
 
@@ -83,6 +84,27 @@ fn late_cell_is_counted_in_its_window() {
     let report = audit_packets(0, |packets| packets[5_001].0 += 1_100_000);
     assert_eq!((report.calm.off_schedule_count, report.storm.off_schedule_count), (0, 1));
     assert!(report.has_only_cells() && !report.has_passed());
+}
+
+#[test]
+fn each_cell_of_a_long_slot_is_due_at_its_time_on_the_line() {
+    let schedule =
+        Schedule { period_ns: 20 * MS, cells_per_slot: 8, serialization_ns: 16 * MS, ..SCHEDULE };
+    let count_off_schedule_cells = |spacing_us: u64, delay_us: u64| {
+        let mut packets = Vec::from_iter((0..800).map(|index| {
+            let time_ns = START_NS + index / 8 * 20 * MS + index % 8 * spacing_us * 1_000;
+            (time_ns, create_frame(7000, index, 256))
+        }));
+        packets[407].0 += delay_us * 1_000;
+        let capture = read_capture(&write_pcap(DataLink::ETHERNET, 60, &packets)[..]).unwrap().0;
+        audit_capture_with_outages(&capture, &schedule, &[], None).0.total.off_schedule_count
+    };
+    // Behind the declared line, on a faster one, and ahead of it.
+    for spacing_us in [2_000, 500, 0] {
+        let counts = [0, 990, 1_010].map(|delay_us| count_off_schedule_cells(spacing_us, delay_us));
+        assert_eq!(counts, [0, 0, 1], "spacing_us = {spacing_us}");
+    }
+    assert!(count_off_schedule_cells(2_400, 0) >= 100, "a slower line must fail");
 }
 
 #[test]

@@ -15,6 +15,7 @@ const SCHEDULE: Schedule = Schedule {
     cells_per_slot: 2,
     serialization_ns: 0,
     sender_address: None,
+    inventory_address: None,
 };
 const BLOCK_NS: u64 = 200_000_000;
 

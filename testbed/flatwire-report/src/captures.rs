@@ -18,7 +18,8 @@ use flatwire_scenario::FileError;
 use flatwire_scenario::table::{parse_table, read_table, read_text, write_table};
 use rayon::prelude::*;
 
-/// Reads `schedule.csv` and any `line_rates.csv` beside it, keyed by the capture name `A__B`.
+/// Reads `schedule.csv` and any `line_rates.csv` and `links.csv` beside it, keyed by the capture
+/// name `A__B`.
 pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileError> {
     let rows = read_table(path, &["a", "b", "cell_bytes", "period_us", "cells_per_slot"], |row| {
         let get_positive = |column| row.get_integer(column, 1..=u32::MAX.into());
@@ -27,6 +28,7 @@ pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileErr
             period_ns: get_positive("period_us")? * NS_PER_US,
             cells_per_slot: get_positive("cells_per_slot")?,
             serialization_ns: 0,
+            inventory_address: None,
             sender_address: row
                 .get_optional_text("sender_address")
                 .map(str::parse)
@@ -50,7 +52,29 @@ pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileErr
             Ok(())
         })?;
     }
+    let links_path = path.with_file_name("links.csv");
+    if links_path.exists() {
+        read_inventory_addresses(&links_path, &mut schedules)?;
+    }
     Ok(schedules)
+}
+
+/// Sets each `inventory_address` that `links.csv` states. That of a scenario has no addresses.
+fn read_inventory_addresses(
+    path: &Path,
+    schedules: &mut BTreeMap<String, Schedule>,
+) -> Result<(), FileError> {
+    read_table(path, &["a", "b"], |row| {
+        for (sender, receiver, column) in [("a", "b", "a_address"), ("b", "a", "b_address")] {
+            let name = format!("{}__{}", row.get_text(sender)?, row.get_text(receiver)?);
+            if let Some(schedule) = schedules.get_mut(&name) {
+                schedule.inventory_address =
+                    row.get_optional_text(column).and_then(|text| text.parse().ok());
+            }
+        }
+        Ok(())
+    })?;
+    Ok(())
 }
 
 fn set_line_rate(schedule: &mut Schedule, line_rate_bps: u64) {
@@ -226,7 +250,16 @@ fn get_capture_name(path: &Path) -> String {
     path.file_stem().unwrap_or_default().to_string_lossy().into_owned()
 }
 
-/// Reads one or both directions of a link. Without a `sender_address`, two directions are
+fn find_reverse_row<'a, T>(
+    rows: &'a BTreeMap<String, T>,
+    name: &str,
+) -> Option<(&'a String, &'a T)> {
+    name.match_indices("__").find_map(|(index, _)| {
+        rows.get_key_value(&format!("{}__{}", &name[index + 2..], &name[..index]))
+    })
+}
+
+/// Reads one or both directions of a link. Without the senders' addresses, two directions are
 /// assigned to the schedules and outages that they match best.
 fn read_directions<'a>(
     path: &Path,
@@ -239,11 +272,10 @@ fn read_directions<'a>(
     })?;
     let file = File::open(path).map_err(|error| FileError::new(path, error))?;
     let (mut capture, reverse) = read_capture(file).map_err(|error| FileError::new(path, error))?;
-    let reverse_row = name.match_indices("__").find_map(|(index, _)| {
-        schedules.get_key_value(&format!("{}__{}", &name[index + 2..], &name[..index]))
-    });
+    let reverse_row = find_reverse_row(schedules, &name);
+    let get_address = |row: &Schedule| row.sender_address.or(row.inventory_address);
     let is_reversed = capture.source.is_some()
-        && reverse_row.is_some_and(|(_, other)| other.sender_address == capture.source);
+        && reverse_row.is_some_and(|(_, other)| get_address(other) == capture.source);
     if let Some((source, expected)) = capture.source.zip(schedule.sender_address)
         && source != expected
         && !is_reversed
@@ -263,7 +295,7 @@ fn read_directions<'a>(
         forward.compute_mismatch(schedule, &select_outages_ns(outages, &name))
             + reverse.compute_mismatch(reverse_schedule, &select_outages_ns(outages, reverse_name))
     };
-    let is_identified = capture.source == schedule.sender_address;
+    let is_identified = capture.source == get_address(schedule);
     if is_reversed
         || !is_identified
             && compute_mismatch(&capture, &reverse) > compute_mismatch(&reverse, &capture)
@@ -287,13 +319,29 @@ pub(crate) fn map_capture_files<T: Send>(
             if paths.iter().any(|other| other != path && get_capture_name(other) == name) {
                 name += &format!(" in {}", path.file_name().unwrap_or_default().display());
             }
+            let sockets = capture.source.zip(capture.destination);
+            let sole_sockets = sockets.filter(|_| capture.reverse_span_ns.is_none());
             let value = convert_capture(&name, capture, schedule);
-            (name, value)
+            (name, (path.clone(), sole_sockets, value))
         };
         Ok(Vec::from_iter(
             read_directions(path, schedules, outages)?.into_iter().map(convert_direction),
         ))
     };
     let files: Result<Vec<_>, FileError> = paths.par_iter().map(convert_file).collect();
-    Ok(files?.into_iter().flatten().collect())
+    let directions = BTreeMap::from_iter(files?.into_iter().flatten());
+    for (name, (path, sole_sockets, _)) in &directions {
+        if let Some((source, _)) = sole_sockets
+            && let Some((reverse_name, (_, reverse_sockets, _))) =
+                find_reverse_row(&directions, name)
+            && reverse_name != name
+            && reverse_sockets == sole_sockets
+        {
+            let cause = format!(
+                "this file and that of {reverse_name} hold only cells from {source}, so the other sender was silent or not captured"
+            );
+            return Err(FileError::new(path, cause));
+        }
+    }
+    Ok(directions.into_iter().map(|(name, (_, _, value))| (name, value)).collect())
 }

@@ -22,6 +22,7 @@ const SCHEDULE: Schedule = Schedule {
     cells_per_slot: 1,
     serialization_ns: 0,
     sender_address: None,
+    inventory_address: None,
 };
 
 /// The index of a host, a core, and the start and end of its stall in milliseconds.
@@ -362,6 +363,30 @@ fn capture_of_only_the_opposite_direction_shows_a_silent_sender() {
         let mut other_schedules = schedules.clone();
         other_schedules.values_mut().for_each(|row| row.sender_address = "10.1.0.1:7".parse().ok());
         assert!(audit_capture_files(&paths, &other_schedules, &[], options).is_err());
+    }
+}
+
+#[test]
+fn inventory_or_the_opposite_file_shows_a_silent_sender() {
+    let directory = tempfile::tempdir().unwrap();
+    let schedule_file = directory.path().join("schedule.csv");
+    let rows = "a,b,cell_bytes,period_us,cells_per_slot\na,b,512,1000,1\nb,a,512,1000,1\n";
+    std::fs::write(&schedule_file, rows).unwrap();
+    let paths = ["a__b.pcap", "b__a.pcap"].map(|name| directory.path().join(name));
+    paths.iter().for_each(|path| std::fs::write(path, create_pcap()).unwrap());
+    let audit_files = |paths: &[_]| {
+        let options = LeakTestOptions { measures_sensitivity: false, line_rate_bps: None };
+        audit_capture_files(paths, &read_schedules(&schedule_file).unwrap(), &[], options)
+            .map(|audit| audit.has_passed())
+    };
+    assert!(audit_files(&paths).unwrap_err().to_string().contains("only cells from 10.0.0.2:7"));
+    // The second row's addresses are translated before the capture point.
+    for (addresses, expected) in
+        [("10.0.0.1:7,10.0.0.2:7", [false, true]), ("10.1.0.1:7,10.1.0.2:7", [true; 2])]
+    {
+        let rows = format!("a,b,a_address,b_address\na,b,{addresses}\n");
+        std::fs::write(directory.path().join("links.csv"), rows).unwrap();
+        assert_eq!([0, 1].map(|index| audit_files(&paths[index..=index]).unwrap()), expected);
     }
 }
 

@@ -15,7 +15,7 @@ use crate::merge::merge_network;
 use crate::planning::plan_version;
 use crate::reachability::check_planner_paths;
 use crate::refusal::{clear_refusal, read_accepted_version};
-use crate::schedules::{check_slot_lengths, keep_schedules};
+use crate::schedules::keep_schedules;
 
 /// The parameters of [`configure_network`].
 pub struct ConfigureOptions {
@@ -56,7 +56,6 @@ pub fn configure_network(
     check_optional_tables(inventory_directory, &previous)?;
     let mut warnings = inventory.list_warnings();
     keep_schedules(&mut inventory, &previous)?;
-    warnings.extend(check_slot_lengths(&inventory, &previous)?);
     inventory.keep_drains(&previous);
     inventory.keep_group_spellings(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;

@@ -3,10 +3,9 @@
 
 use std::path::Path;
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use flatwire_inventory::FileError;
 use flatwire_inventory::table::read_table;
-use flatwire_model::timing::{HopTiming, SEND_JITTER_NS};
 use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
 
 use crate::DeploymentInventory;
@@ -55,40 +54,6 @@ pub(crate) fn keep_schedules(
         }
     }
     Ok(())
-}
-
-/// Returns the time from the first cell of a slot to its last, behind the line.
-fn compute_slot_span_ns(network: &Network, direction: DirectedLinkId) -> u64 {
-    let slot_ns = HopTiming::new(network, direction).serialization_ns;
-    slot_ns - slot_ns / u64::from(network.get_schedule(direction).cells_per_slot)
-}
-
-/// Refuses a slot whose last cell cannot be on time. Returns a warning for each that `previous`
-/// already had, so that an urgent change, such as a revocation, needs no new plan.
-pub(crate) fn check_slot_lengths(
-    inventory: &DeploymentInventory,
-    previous: &Network,
-) -> anyhow::Result<Vec<String>> {
-    let (network, mut warnings) = (&inventory.network, Vec::new());
-    for direction in network.iter_directions() {
-        let span_ns = compute_slot_span_ns(network, direction);
-        if span_ns <= SEND_JITTER_NS {
-            continue;
-        }
-        let message = format!(
-            "the last cell of each slot of {} leaves its line {} us after the first, but must be within 1 ms of the slot time; give fewer cells_per_slot and a shorter period_us in schedule.csv",
-            network.format_direction(direction),
-            span_ns.div_ceil(1_000)
-        );
-        let previous_direction = find_same_direction(previous, network, direction);
-        ensure!(
-            previous_direction
-                .is_some_and(|other| compute_slot_span_ns(previous, other) >= span_ns),
-            message
-        );
-        warnings.push(message);
-    }
-    Ok(warnings)
 }
 
 fn check_capacity(network: &Network, direction: DirectedLinkId) -> Result<(), String> {

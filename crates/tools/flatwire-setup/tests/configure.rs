@@ -255,19 +255,13 @@ fn refused_version_leaves_no_trace_in_the_next_one() {
 }
 
 #[test]
-fn written_schedule_gives_no_slot_over_one_millisecond_of_its_line() {
+fn written_slot_may_take_over_one_millisecond_of_its_line() {
     let workspace = Workspace::create();
-    let configure_schedule = |values: &str| {
-        let row = format!("a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,{values}\n");
-        fs::write(workspace.directory.path().join("schedule.csv"), row).unwrap();
-        workspace.configure_network().map(|_| ())
-    };
-    // The first round has no previous version.
-    for _ in 0..2 {
-        let error = configure_schedule("1472,20000,16").unwrap_err().to_string();
-        assert!(error.contains("last cell of each slot of center-1>north-1"), "{error}");
-        configure_schedule("1472,2500,1").unwrap();
-    }
+    let row = "a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,1472,20000,16\n";
+    fs::write(workspace.directory.path().join("schedule.csv"), row).unwrap();
+    let configuration = workspace.configure_network().unwrap();
+    let network = configuration.network.get_network();
+    assert!(network.iter_directions().any(|id| network.get_schedule(id).cells_per_slot == 16));
 }
 
 const FLOW_COLUMNS: &str = "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing";

@@ -1,4 +1,4 @@
-//! Fits one offset and one rate error to the cells of each sender process.
+//! Fits one offset, one rate error and one cell spacing to the cells of each sender process.
 
 use super::{Cell, Schedule};
 use crate::compute_median;
@@ -17,7 +17,7 @@ pub struct Segment<'a> {
     pub cells: &'a [Cell],
     /// The fitted rate error, limited to ±200 ppm.
     pub rate_error_ppm: f64,
-    /// For each cell, its capture time less its fitted slot time.
+    /// For each cell, its capture time less its fitted time in the schedule.
     pub residuals_ns: Vec<f64>,
 }
 
@@ -39,11 +39,28 @@ pub fn fit_segments<'a>(cells: &'a [Cell], schedule: &Schedule) -> Vec<Segment<'
     cells.chunk_by(is_same_process).map(|cells| fit_segment(cells, schedule)).collect()
 }
 
+/// Returns the time between two cells of a slot. It is their serialization time behind a line of the
+/// declared rate, and less at a capture point ahead of that line or on a faster one.
+fn fit_cell_spacing_ns(cells: &[Cell], schedule: &Schedule) -> f64 {
+    let get_slot = |cell: &Cell| cell.cell_index / schedule.cells_per_slot;
+    let slots = cells.chunk_by(|first, second| get_slot(first) == get_slot(second));
+    let spacings_ns = slots.filter_map(|slot| {
+        let (first, last) = (slot.first()?, slot.last()?);
+        let step_count =
+            last.cell_index.checked_sub(first.cell_index).filter(|&count| count > 0)?;
+        Some((last.time_ns - first.time_ns) as f64 / step_count as f64)
+    });
+    compute_median(spacings_ns).min((schedule.serialization_ns / schedule.cells_per_slot) as f64)
+}
+
 /// Returns the scheduled time of each cell since the first, and its delay relative to the first.
 fn compute_points(cells: &[Cell], schedule: &Schedule) -> Vec<[f64; 2]> {
+    let spacing_ns = fit_cell_spacing_ns(cells, schedule);
+    let get_position = |cell: &Cell| (cell.cell_index % schedule.cells_per_slot) as f64;
     Vec::from_iter(cells.iter().map(|cell| {
-        let slot_ns = compute_slot_distance_ns(schedule, &cells[0], cell);
-        [slot_ns, (cell.time_ns - cells[0].time_ns) as f64 - slot_ns]
+        let due_ns = compute_slot_distance_ns(schedule, &cells[0], cell)
+            + (get_position(cell) - get_position(&cells[0])) * spacing_ns;
+        [due_ns, (cell.time_ns - cells[0].time_ns) as f64 - due_ns]
     }))
 }
 

@@ -31,6 +31,9 @@ pub struct Schedule {
     /// The sender's socket, if the row states it.
     #[serde(default)]
     pub sender_address: Option<std::net::SocketAddr>,
+    /// The sender's socket in the inventory, which address translation may have changed.
+    #[serde(skip)]
+    pub inventory_address: Option<std::net::SocketAddr>,
 }
 
 /// A row of `windows.csv`, in capture time.

@@ -37,6 +37,8 @@ pub struct Capture {
     pub foreign_packet_count: u64,
     /// The sender's socket, if there is a cell.
     pub source: Option<SocketAddr>,
+    /// The receiver's socket, if there is a cell.
+    pub destination: Option<SocketAddr>,
     /// Whether the file ends within a packet, which is ignored.
     pub is_truncated: bool,
     /// From the first to the last cell of the opposite direction, if the file holds it.
@@ -108,8 +110,8 @@ pub fn read_capture(reader: impl Read) -> Result<(Capture, Option<Capture>), Cap
         let mut cells =
             sockets.and_then(|sockets| cells_by_sockets.remove(&sockets)).unwrap_or_default();
         cells.sort_by_key(|cell| cell.time_ns);
-        let source = sockets.map(|[source, _]| source);
-        Capture { cells, source, is_truncated, ..Capture::default() }
+        let [source, destination] = [0, 1].map(|end| sockets.map(|sockets| sockets[end]));
+        Capture { cells, source, destination, is_truncated, ..Capture::default() }
     });
     let has_reverse = reverse.cells.len() >= MIN_REVERSE_CELL_COUNT
         || 2 * reverse.get_duration_ns() > forward.get_duration_ns();

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use flatwire_config::file::read_toml;
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_inventory::PlanArguments;
+use flatwire_model::timing::HopTiming;
 use flatwire_model::{AdminState, Network, PublicKey};
 use flatwire_setup::{
     ConfigureOptions, check_path, configure_network, create_certificate, read_fingerprint,
@@ -97,6 +98,8 @@ struct ScheduleRow<'a> {
     cover_bps: u64,
     capacity_bps: u64,
     sender_address: Option<std::net::SocketAddr>,
+    /// Behind the line, each further cell of a slot is due this long after the previous one.
+    cell_spacing_ns: u64,
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -183,6 +186,8 @@ fn print_schedule(network: &Network, json: bool, csv: bool) -> anyhow::Result<()
                 .get_link(direction)
                 .addresses
                 .map(|ends| ends[direction.to_side()]),
+            cell_spacing_ns: HopTiming::new(network, direction).serialization_ns
+                / u64::from(schedule.cells_per_slot),
         }
     });
     if json {
@@ -202,10 +207,19 @@ fn print_schedule(network: &Network, json: bool, csv: bool) -> anyhow::Result<()
             &row.cells_per_slot,
             &row.cover_bps,
             &row.capacity_bps,
+            &row.cell_spacing_ns,
         ];
         fields.map(ToString::to_string)
     };
-    let header =
-        ["FROM", "TO", "CELL_BYTES", "PERIOD_US", "CELLS_PER_SLOT", "COVER_BPS", "CAPACITY_BPS"];
+    let header = [
+        "FROM",
+        "TO",
+        "CELL_BYTES",
+        "PERIOD_US",
+        "CELLS_PER_SLOT",
+        "COVER_BPS",
+        "CAPACITY_BPS",
+        "CELL_SPACING_NS",
+    ];
     Ok(print_table(header, rows.map(format_row))?)
 }

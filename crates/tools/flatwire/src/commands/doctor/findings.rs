@@ -151,6 +151,7 @@ mod tests {
             cells_per_slot: 1,
             serialization_ns: 0,
             sender_address: None,
+            inventory_address: None,
         };
         let window = Window { start_ns: 0, end_ns: 360_000_000, is_storm: false };
         let [_, jitter] = check_pacing(&[audit_capture(&Capture::default(), &schedule, &[window])]);

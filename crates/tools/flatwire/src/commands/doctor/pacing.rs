@@ -99,6 +99,7 @@ pub(crate) fn measure_pacing(
         cells_per_slot: cells_per_slot.into(),
         serialization_ns: 0,
         sender_address: None,
+        inventory_address: None,
     };
     let peak_percent =
         flatwire_relay::measure_core_speed()? * flatwire_relay::compute_core_share(&pacer);
