@@ -51,5 +51,20 @@ Relays below that work are unchanged.
 
 **Cost.** A further lead for each window, and such a relay counts as busy. It was tested in virtual time only.
 
-**Still open.** A running link keeps its offset, since a move would leave a gap in its supply. So a version that enlarges the slots needs a restart of the relay:
-`no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links`. The demo and the storms were not measured again on 32 idle cores.
+## A version that enlarges the slots
+
+**Cause.** A running link kept its offset, since a move to a later time leaves a gap in its supply.
+
+**Fix.** A link whose schedule changes and whose window has no room sends one more slot of the old schedule, and then takes the next slot time of its new offset. That shortens a period. A link with an unchanged schedule never moves.
+
+**Tests.** `no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links`, which was the expected failure, and `link_that_moves_to_another_window_loses_no_cell_and_leaves_no_gap`.
+
+**Cost.** A link that moves gets its new schedule one slot later. If its old slot still occupies the line at the new offset, that one period is longer, by less than the slot's time on the line.
+
+## Mixed periods
+
+**Found by** a model's review. A link of 9 ms meets every window of 8 ms links in turn, so the estimate added all of them, and the guard shrank below the fill of full cells.
+Each period now adds only its fullest offset, and offsets are chosen with all of a version's links in view. The test is `link_with_a_coprime_period_leaves_each_window_its_guard`.
+Large slots with coprime periods still meet, whatever their offsets; the pacer's page requires multiples.
+
+**Still open.** The probe, as above. The demo and the storms were not measured again on 32 idle cores.

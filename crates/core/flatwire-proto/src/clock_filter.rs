@@ -10,6 +10,7 @@ use flatwire_model::timing::{
     PAUSE_BACKLOG_NS, SEND_JITTER_NS,
 };
 
+use crate::drift_estimate::{DriftEstimate, OffsetPair};
 use crate::offset_fall::OffsetFall;
 use crate::report_fall::ReportFall;
 use crate::round_trip_limit::RoundTripLimit;
@@ -231,6 +232,8 @@ impl ClockFilter {
         let max_round_trip_ns = self.declared.max_round_trip_ns() as u64;
         match &mut self.round_trip_limit {
             Some(limit) if has_cells => {
+                let (time_ns, inbound_ns) = (self.updated_ns, self.minimum_ns);
+                limit.drift.add_offsets(OffsetPair { time_ns, inbound_ns, outbound_ns: offset_ns });
                 limit.add_report(self.updated_ns, offset_ns, peer_time_ns, max_round_trip_ns)
             }
             Some(limit) => limit.clear_intervals(),
@@ -382,6 +385,7 @@ impl ClockFilter {
         if is_timely && (is_minimum_current || self.round_trip_limit.is_some()) {
             let limit = self.round_trip_limit.get_or_insert(RoundTripLimit::new(self.updated_ns));
             limit.timely_minimum = (self.minimum_ns, self.updated_ns);
+            limit.drift = DriftEstimate::default();
             limit.add_cell(self.updated_ns, next_ns, is_minimum_current);
         }
         is_timely

@@ -56,6 +56,26 @@ impl LinkTable {
         self.0.iter().flatten().map(|link| link.get_slots()).collect()
     }
 
+    /// Sets the `offset_ns` of each port's next configuration. A link whose outbound schedule stays
+    /// the same keeps its slot times.
+    fn assign_offsets(&self, configs: &mut [Option<LinkConfig>]) {
+        let mut changed_indices = Vec::new();
+        for (index, config) in configs.iter_mut().enumerate() {
+            let Some(config) = config else { continue };
+            let previous = self.0[index].as_ref().map(|link| link.get_slots());
+            config.offset_ns = previous.map_or(0, |slots| slots.offset_ns);
+            if previous.is_none_or(|slots| slots.schedules[0] != config.schedule) {
+                changed_indices.push(index);
+            }
+        }
+        for index in changed_indices.into_iter().rev() {
+            let Some(config) = configs[index].take() else { continue };
+            let others = Vec::from_iter(configs.iter().flatten().map(LinkConfig::get_slots));
+            let offset_ns = select_offset_ns(config.get_slots(), &others);
+            configs[index] = Some(LinkConfig { offset_ns, ..config });
+        }
+    }
+
     /// Queues `record` on the first port of its path. Returns `false` if there is no such link.
     fn forward_record(&mut self, now_ns: u64, record: RoutedRecord, was_held: bool) -> bool {
         let (port, record, class) = match record {
@@ -441,7 +461,7 @@ impl Forwarder {
     pub fn discard_expired_slots(&mut self, now_ns: u64, slots: &[Slot]) -> bool {
         let expired = slots.first().filter(|slot| has_slot_expired(slot, now_ns));
         let link = expired.and_then(|slot| self.links.get_link_mut(slot.port));
-        link.map(|link| link.discard_slots(slots.len() as u64)).is_some()
+        link.map(|link| link.discard_slots(slots)).is_some()
     }
 
     /// Updates the statistics with the real send time of a filled slot and the socket's result.
@@ -550,15 +570,14 @@ impl Forwarder {
         self.copies.set_network(network);
         let directions = &network.get_relay(self.relay).ports;
         self.links.0.resize_with(directions.len(), || None);
-        for (index, &direction) in directions.iter().enumerate() {
+        let mut configs = Vec::from_iter(directions.iter().map(|&id| LinkConfig::new(network, id)));
+        self.links.assign_offsets(&mut configs);
+        for (index, config) in configs.into_iter().enumerate() {
             let (port, entry) = (PortIndex::from_index(index), &mut self.links.0[index]);
-            match (entry.as_mut(), LinkConfig::new(network, direction)) {
+            match (entry.as_mut(), config) {
                 (Some(link), Some(config)) => link.set_config(config),
-                (None, Some(mut config)) => {
-                    let schedules = [config.schedule, config.inbound_schedule];
-                    config.offset_ns = select_offset_ns(schedules, &self.links.list_slots());
-                    self.links.0[index] =
-                        Some(Box::new(Link::new(now_ns, port, config, self.clock_pauses)));
+                (None, Some(config)) => {
+                    *entry = Some(Box::new(Link::new(now_ns, port, config, self.clock_pauses)));
                 }
                 (Some(_), None) => {
                     *entry = None;

@@ -9,6 +9,7 @@
 mod api;
 mod clock_filter;
 mod copies;
+mod drift_estimate;
 mod event_queue;
 mod feeder;
 mod forwarder;

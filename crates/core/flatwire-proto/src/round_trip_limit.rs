@@ -8,6 +8,7 @@ use flatwire_model::NS_PER_MS;
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_SLEW_PPM};
 
 use crate::clock_filter::{RELAXATION_PPM, scale_by_ppm};
+use crate::drift_estimate::DriftEstimate;
 
 /// A report that rises faster than this is still following its cells.
 const MAX_CURRENT_RISE_PPM: u64 = FILTER_SLEW_PPM - CLOCK_DRIFT_PPM;
@@ -29,6 +30,8 @@ pub(crate) struct RoundTripLimit {
     set_ns: u64,
     /// The minimum inbound offset and the local time at the latest timely cell.
     pub timely_minimum: (i64, u64),
+    /// Is measured only from the latest timely cell on, so that it states the rate since then.
+    pub drift: DriftEstimate,
     /// The offset and the neighbor's time of the report that started `interval`.
     start_report: Option<(i64, u64)>,
     interval: Interval,
@@ -48,7 +51,7 @@ impl RoundTripLimit {
     /// the latest timely cell, whatever the outbound direction has done since.
     pub(crate) fn compute_max_inbound_rise_ns(&self, now_ns: u64, sample_ns: i64) -> i64 {
         let (minimum_ns, time_ns) = self.timely_minimum;
-        sample_ns - minimum_ns + scale_by_ppm(now_ns - time_ns, 2 * CLOCK_DRIFT_PPM)
+        sample_ns - minimum_ns - self.drift.compute_least_drift_ns(now_ns - time_ns)
     }
 
     pub(crate) fn raise_limit(&mut self, rise_ns: i64) {

@@ -47,11 +47,12 @@ impl SlotClock {
         clock
     }
 
-    /// Applies `config` from the next slot on. Cell indices keep increasing, as they are nonces.
-    pub(crate) fn set_config(&mut self, config: &LinkConfig) {
+    /// Applies `config` from its first slot at or after `start_ns`. Cell indices keep increasing, as
+    /// they are nonces.
+    pub(crate) fn set_config(&mut self, config: &LinkConfig, start_ns: u64) {
         let schedule = config.schedule;
         self.serialization_ns = config.compute_serialization_ns(schedule);
-        let slot_time_ns = config.align_slot_time_ns(self.next_slot.slot_time_ns);
+        let slot_time_ns = config.align_slot_time_ns(start_ns);
         if (schedule, slot_time_ns) == (self.next_slot.schedule, self.next_slot.slot_time_ns) {
             return;
         }
@@ -73,6 +74,13 @@ impl SlotClock {
 
     pub(crate) fn next_cell_index(&self) -> u64 {
         self.next_slot_index * u64::from(self.next_slot.schedule.cells_per_slot)
+    }
+
+    /// Returns the index after the latest used cell.
+    pub(crate) fn get_end_cell_index(&self) -> u64 {
+        let is_first_slot = self.next_slot_index == self.timeline.first_slot_index;
+        self.next_cell_index()
+            - if is_first_slot { self.timeline.unused_cell_count.into() } else { 0 }
     }
 
     /// Skips the slots that are too late to catch up, and returns their count.

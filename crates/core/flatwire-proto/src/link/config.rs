@@ -3,6 +3,8 @@
 use flatwire_model::timing::LinkLatency;
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Schedule};
 
+use crate::slot_offsets::LinkSlots;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct LinkConfig {
     pub schedule: Schedule,
@@ -34,6 +36,10 @@ impl LinkConfig {
             offset_ns: 0,
             is_initiator: direction.to_side() == 0,
         })
+    }
+
+    pub(crate) fn get_slots(&self) -> LinkSlots {
+        LinkSlots { schedules: [self.schedule, self.inbound_schedule], offset_ns: self.offset_ns }
     }
 
     /// Returns the first slot time at or after `time_ns`.

@@ -43,6 +43,9 @@ pub(crate) struct Link {
     pub is_blocked: bool,
     port: PortIndex,
     config: LinkConfig,
+    /// `clock` gets `config` just after its next slot, so that the new offset shortens a period and
+    /// leaves no gap in the supply.
+    is_offset_pending: bool,
     handshake: HandshakeState,
     handshake_replays: HandshakeReplayFilter,
     backlog: Backlog,
@@ -79,6 +82,7 @@ impl Link {
             is_blocked: false,
             port,
             config,
+            is_offset_pending: false,
             handshake: HandshakeState::default(),
             handshake_replays: HandshakeReplayFilter::default(),
             backlog: Backlog::default(),
@@ -92,15 +96,17 @@ impl Link {
         }
     }
 
-    /// Applies `config` from the next slot on. The session and the queues are kept, and so is the
-    /// offset, since a change would leave a gap in the supply.
+    /// Applies `config` from the next slot on, or with a new offset from the one after it. The session
+    /// and the queues are kept.
     pub(crate) fn set_config(&mut self, config: LinkConfig) {
-        let config = LinkConfig { offset_ns: self.config.offset_ns, ..config };
+        self.is_offset_pending |= config.offset_ns != self.config.offset_ns;
         if config.schedule != self.config.schedule {
             self.queue.raise_limit(config.schedule);
         }
         self.config = config;
-        self.clock.set_config(&config);
+        if !self.is_offset_pending {
+            self.clock.set_config(&config, self.clock.next_slot().slot_time_ns);
+        }
         if let Some(peer) = &mut self.peer {
             peer.set_schedule(peer.schedule, &config);
         }
@@ -111,7 +117,7 @@ impl Link {
     }
 
     pub(crate) fn get_slots(&self) -> LinkSlots {
-        LinkSlots { schedules: self.get_schedules(), offset_ns: self.config.offset_ns }
+        self.config.get_slots()
     }
 
     pub(crate) fn get_statistics(&self) -> LinkStatistics {

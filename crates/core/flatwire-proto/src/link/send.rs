@@ -51,16 +51,21 @@ impl Link {
         }
         self.statistics.sent_cells += u64::from(slot.schedule.cells_per_slot);
         self.record_lateness(0, send_delay_ns);
+        if std::mem::take(&mut self.is_offset_pending) {
+            let idle_ns = slot.release_ns + self.config.compute_serialization_ns(slot.schedule);
+            self.clock.set_config(&self.config, idle_ns);
+        }
         Some(slot)
     }
 
-    /// Takes back the latest `slot_count` filled slots. Their cell indices stay used.
-    pub(crate) fn discard_slots(&mut self, slot_count: u64) {
-        let cell_count = slot_count * u64::from(self.config.schedule.cells_per_slot);
-        let end_index = self.clock.next_cell_index();
+    /// Takes back `slots`, which are the latest filled ones. Their cell indices stay used.
+    pub(crate) fn discard_slots(&mut self, slots: &[Slot]) {
+        let cell_count: u64 =
+            slots.iter().map(|slot| u64::from(slot.schedule.cells_per_slot)).sum();
+        let end_index = self.clock.get_end_cell_index();
         self.queue.retransmit_cells(end_index - cell_count..end_index);
         self.statistics.sent_cells -= cell_count;
-        self.statistics.skipped_slots += slot_count;
+        self.statistics.skipped_slots += slots.len() as u64;
     }
 
     /// Counts a slot whose lateness turned out to be `lateness_ns` instead of `counted_ns`.

@@ -122,7 +122,6 @@ fn link_returns_after_congestion_only_if_each_direction_keeps_its_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue TC5")]
 fn link_within_its_limit_returns_after_long_congestion() {
     let mut harness = connect_pair([1_000, 5_000, 5_000], [1_000; 2]);
     harness.assert_in_service(0, 1);
@@ -131,7 +130,30 @@ fn link_within_its_limit_returns_after_long_congestion() {
         set_latency(&mut harness, 1, 0, latency_us);
         harness.run_for(duration_ms * MS);
     }
-    assert_eq!(harness.get_statistics(0, 1).state, LinkState::InService, "known issue TC5");
+    assert_eq!(harness.get_statistics(0, 1).state, LinkState::InService);
+}
+
+#[test]
+fn drift_during_long_congestion_is_not_taken_for_latency() {
+    for drift_ppm in [-180, 180] {
+        for (latencies_us, expected) in [
+            ([4_500, 4_500], LinkState::InService),
+            ([5_500, 3_500], LinkState::HighLatency),
+            ([3_500, 5_500], LinkState::HighLatency),
+        ] {
+            let mut harness = Harness::new(create_declared_line(2, [1_000, 5_000, 5_000]));
+            harness.nodes[1].drift_ppm = drift_ppm;
+            for ([forward_us, reverse_us], duration_ms) in
+                [([1_000; 2], 500), ([12_000; 2], 12_000), (latencies_us, 4_000)]
+            {
+                set_latency(&mut harness, 0, 1, forward_us);
+                set_latency(&mut harness, 1, 0, reverse_us);
+                harness.run_for(duration_ms * MS);
+            }
+            let state = harness.get_statistics(0, 1).state;
+            assert_eq!(state, expected, "drift_ppm = {drift_ppm}, {latencies_us:?}");
+        }
+    }
 }
 
 #[test]

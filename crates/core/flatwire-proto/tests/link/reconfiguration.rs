@@ -177,3 +177,27 @@ fn a_link_or_relay_that_is_removed_and_listed_again_returns_to_service() {
         harness.assert_delivered(1, 100, bound_ns);
     }
 }
+
+#[test]
+fn link_that_moves_to_another_window_loses_no_cell_and_leaves_no_gap() {
+    let schedule = Schedule { cell_bytes: 192, period_us: 8_000, cells_per_slot: 1 };
+    for delay_ms in (0..8).step_by(3) {
+        let mut harness = Harness::new(create_line(3, schedule, 10_000_000_000));
+        harness.run_for((1_000 + delay_ms) * MS);
+        edit_network(&mut harness, |network| {
+            network.links[0].schedules[1].cells_per_slot = 400;
+            network.links[1].schedules[0].cells_per_slot = 400;
+        });
+        publish_network(&mut harness, 1);
+        harness.run_for(40 * MS);
+        let last_sends_ns = [0, 2].map(|neighbor| {
+            assert_eq!(harness.get_statistics(neighbor, 1).lost_cells, 0);
+            harness.assert_in_service(1, neighbor);
+            let capture = &harness.get_channel(1, neighbor).capture;
+            let max_gap_ns = capture.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap();
+            assert!(max_gap_ns <= schedule.period_ns() + MS / 4, "max_gap_ns = {max_gap_ns}");
+            capture.last().unwrap().0
+        });
+        assert!(last_sends_ns[0].abs_diff(last_sends_ns[1]) > MS, "{last_sends_ns:?}");
+    }
+}

@@ -355,7 +355,6 @@ fn second_window_at_most_doubles_the_expected_load() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K20")]
 fn no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links() {
     advance_time(NS_PER_S);
     let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -368,7 +367,23 @@ fn no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links() {
     while calls.len() < 100 {
         simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
     }
-    assert_eq!(count_late_calls(&calls), 0, "known issue K20");
+    assert_eq!(count_late_calls(&calls), 0);
+}
+
+#[test]
+fn link_with_a_coprime_period_leaves_each_window_its_guard() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let schedule = Schedule { cell_bytes: 512, period_us: 8_000, cells_per_slot: 64 };
+    for period_us in [1_000, 5_000, 9_000] {
+        let mut network = create_network(schedule, 18);
+        network.links[17].schedules = [Schedule { period_us, ..SLOW_SLOTS }; 2];
+        let mut worker = create_worker_with_links(schedule, 18, &sink);
+        worker.forwarder = Forwarder::new(worker.clock.now_ns(), &network, RelayId(0));
+        worker.handle_link_change();
+        let full_fill_ns = 6 * 64 * FULL_CELL_NS;
+        assert!(worker.planned_window.guard_ns >= full_fill_ns, "{:?}", worker.planned_window);
+    }
 }
 
 #[test]
