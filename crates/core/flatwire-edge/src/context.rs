@@ -49,7 +49,7 @@ pub(crate) struct Context {
     pub starting_timeout_ns: Option<u64>,
     /// For each of those, the replaced circuits that it has accepted from this relay.
     pub accepted_circuits: BTreeMap<RelayId, BTreeSet<FlowId>>,
-    /// The legs of replacement routes from this relay, each with an egress that may have missed the repair.
+    /// The legs of routes from this relay, each with an egress that may have missed a repair or lacks the receiver.
     pub missing_legs: BTreeSet<(FlowLeg, RelayId)>,
     /// Cached; `None` after a change of `down_links` or `network`.
     pub reachable_relays: Option<FxHashSet<RelayId>>,

@@ -58,6 +58,9 @@ pub(crate) enum PeerMessage {
     SenderQuery(Vec<EndpointId>),
     /// Answers `SenderQuery`.
     SenderReport(BTreeMap<EndpointId, bool>),
+    /// Tells an ingress that the receivers of these legs without protection reach only their other homes.
+    /// A `LegReport` follows when one returns.
+    UnservedLegs(Vec<FlowLeg>),
 }
 
 /// A flow and the index of one of its destinations.

@@ -6,20 +6,20 @@ mod lookahead;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use flatwire_control::messages::{ClientKey, Instruction, Presence, decode};
+use flatwire_control::messages::{ClientKey, Instruction, Presence, decode, encode};
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_crypto::PrivateKey;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
 use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
-use crate::egress::{Arrival, Egress};
+use crate::egress::{Arrival, Egress, IngressLegs};
 use crate::endpoint_keys::EndpointKeys;
 use crate::identity::identify_session;
 use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
 use crate::keys::RecordKind;
 use crate::operations::{Operations, handle_flow_query};
-use crate::peer::PeerMessage;
+use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus, FlowLatency};
 
@@ -198,10 +198,15 @@ impl Edge {
                     egress.handle_presence_query(context, now_ns, peer, endpoints)
                 }
                 Some(PeerMessage::PresenceReport(endpoints)) => {
-                    for operation in egress.handle_presence_report(context, now_ns, peer, endpoints)
-                    {
+                    let (moves, legs) =
+                        egress.handle_presence_report(context, now_ns, peer, endpoints);
+                    for operation in moves {
                         self.operations.submit_unawaited(context, operation);
                     }
+                    self.notify_ingresses(now_ns, legs, PeerMessage::UnservedLegs);
+                }
+                Some(PeerMessage::UnservedLegs(legs)) => {
+                    ingress.handle_unserved_legs(context, now_ns, peer, legs)
                 }
                 Some(PeerMessage::SenderQuery(endpoints)) => {
                     ingress.handle_sender_query(context, now_ns, &self.connections, peer, endpoints)
@@ -229,6 +234,37 @@ impl Edge {
                 }
             }
         }
+    }
+
+    /// Sends each ingress, which may be this relay's own, a message about its `legs`.
+    fn notify_ingresses(
+        &mut self,
+        now_ns: u64,
+        legs: IngressLegs,
+        create_message: fn(Vec<FlowLeg>) -> PeerMessage,
+    ) {
+        for (peer, legs) in legs {
+            for message in
+                legs.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec).map(create_message)
+            {
+                if peer == self.context.relay {
+                    self.handle_control(
+                        now_ns,
+                        EdgeInput::PeerMessage { peer, body: encode(&message) },
+                    );
+                } else {
+                    self.context.outputs.push_back(message.to_output(peer));
+                }
+            }
+        }
+    }
+
+    /// Returns the routes to `endpoint` to service if its receiver has returned to this home.
+    fn report_served_legs(&mut self, now_ns: u64, endpoint: EndpointId) {
+        let legs = self.egress.take_served_legs(now_ns, endpoint);
+        self.notify_ingresses(now_ns, legs, |legs| {
+            PeerMessage::LegReport(legs.into_iter().map(|leg| (leg, true)).collect())
+        });
     }
 
     /// Takes the sorted list of the restarted relays that cannot deliver yet. Routes that end at one
@@ -385,7 +421,8 @@ impl Edge {
                     has_receiver,
                     has_other_client,
                 };
-                context.send_event(client.connection, pong)
+                context.send_event(client.connection, pong);
+                self.report_served_legs(now_ns, client.endpoint)
             }
             ClientRequest::GetEndpointKey => context.send_endpoint_key(client),
             ClientRequest::Operation { request, operation } => {
@@ -442,7 +479,8 @@ impl Edge {
             }
             ClientRequest::Subscribe { rank, confirms_subscription } => {
                 let rank = identify_session(context.relay, rank);
-                egress.handle_subscribe(context, now_ns, client, rank, confirms_subscription)
+                egress.handle_subscribe(context, now_ns, client, rank, confirms_subscription);
+                self.report_served_legs(now_ns, client.endpoint)
             }
             ClientRequest::ConfirmSubscription { exclusive_ns } => {
                 egress.handle_confirmation(context, now_ns, client, exclusive_ns)

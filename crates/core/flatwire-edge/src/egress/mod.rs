@@ -27,6 +27,7 @@ use self::other_home::HomeChecks;
 use self::subscription::Subscription;
 use self::table::{FlowTable, MessageKey, Source};
 use self::timers::{Timer, Timers};
+pub(crate) use self::unserved_flows::IngressLegs;
 use self::unserved_flows::UnprotectedFlows;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::envelope::{FlowHint, Fragment, Header};
@@ -107,8 +108,10 @@ impl Egress {
         legs: Vec<FlowLeg>,
     ) {
         let report = legs.into_iter().map(|leg @ (id, leg_index)| {
-            let is_match =
-                |source: &Source| (source.leg_index, source.ingress) == (leg_index, ingress);
+            let is_match = |source: &Source| {
+                (source.leg_index, source.ingress) == (leg_index, ingress)
+                    && !self.unprotected_flows.is_unserved(source.destination, leg)
+            };
             (leg, self.flows.get_flow_mut(id).is_some_and(|flow| flow.sources.iter().any(is_match)))
         });
         context.outputs.push_back(PeerMessage::LegReport(report.collect()).to_output(ingress));

@@ -20,7 +20,7 @@ use crate::describe::get_endpoint_name;
 use crate::receipt::Receipt;
 
 /// A receiver that has sent no ping for this long has stalled, or its host has failed.
-const RECEIVER_SILENCE_NS: u64 = NS_PER_S;
+pub(super) const RECEIVER_SILENCE_NS: u64 = NS_PER_S;
 
 pub(super) struct Subscription {
     pub rank: SessionRank,

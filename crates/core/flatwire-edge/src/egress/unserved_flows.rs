@@ -1,12 +1,15 @@
 //! Finds the flows without protection whose receiver is attached only to the destination's other home.
 
+use std::collections::BTreeMap;
+
 use flatwire_control::messages::{Operation, Presence};
-use flatwire_model::{EndpointId, Grant, NS_PER_MS, Protection, RelayId};
+use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, Protection, RelayId};
 
 use super::Egress;
+use super::subscription::RECEIVER_SILENCE_NS;
 use crate::context::Context;
 use crate::move_candidates::{MoveCandidates, QUERY_INTERVAL_NS, RECONNECTION_TIMEOUT_NS};
-use crate::peer::{PeerMessage, send_endpoint_lists};
+use crate::peer::{FlowLeg, PeerMessage, send_endpoint_lists};
 
 /// The leader ignores the move of a flow that it has not activated yet, so it is soon requested again.
 const FIRST_RETRY_DELAY_NS: u64 = 20 * NS_PER_MS;
@@ -19,11 +22,16 @@ pub(super) struct UnprotectedFlows {
     candidates: MoveCandidates,
     /// The time from a request for moves to the next query. It doubles until the next new flow.
     retry_delay_ns: u64,
+    /// The legs whose receiver was last seen only at the other home, each with the ingress that was told.
+    unserved_legs: BTreeMap<(EndpointId, FlowLeg), RelayId>,
 }
+
+/// Legs, by their ingress.
+pub(crate) type IngressLegs = BTreeMap<RelayId, Vec<FlowLeg>>;
 
 impl UnprotectedFlows {
     pub(super) fn install_flow(&mut self, context: &Context, now_ns: u64, grant: &Grant) {
-        self.remove_flow(grant);
+        self.remove_candidate(grant);
         for leg in grant.legs.iter().filter(|_| grant.spec.protection == Protection::None) {
             if leg.routes.iter().any(|route| route.egress == context.relay) {
                 self.candidates.insert_flow(leg.destination, grant.flow);
@@ -34,6 +42,17 @@ impl UnprotectedFlows {
     }
 
     pub(super) fn remove_flow(&mut self, grant: &Grant) {
+        self.remove_candidate(grant);
+        for (leg_index, leg) in grant.legs.iter().enumerate() {
+            self.unserved_legs.remove(&(leg.destination, (grant.flow, leg_index as u8)));
+        }
+    }
+
+    pub(super) fn is_unserved(&self, destination: EndpointId, leg: FlowLeg) -> bool {
+        self.unserved_legs.contains_key(&(destination, leg))
+    }
+
+    fn remove_candidate(&mut self, grant: &Grant) {
         for &destination in &grant.spec.destinations {
             self.candidates.remove_flow(destination, grant.flow);
         }
@@ -71,7 +90,12 @@ impl Egress {
     /// Asks the other homes about the destinations that have such flows, and no receiver here.
     pub(super) fn send_due_presence_queries(&mut self, context: &mut Context, now_ns: u64) {
         let endpoints = self.unprotected_flows.candidates.poll_endpoints(now_ns).into_iter();
-        let unserved = endpoints.filter(|&endpoint| !self.has_receiver(now_ns, endpoint));
+        let (served, unserved): (Vec<_>, Vec<_>) =
+            endpoints.partition(|&endpoint| self.has_receiver(now_ns, endpoint));
+        for endpoint in served {
+            let silence_ns = self.subscriptions[&endpoint].last_ping_ns + RECEIVER_SILENCE_NS;
+            self.unprotected_flows.candidates.schedule_query(silence_ns, endpoint);
+        }
         send_endpoint_lists(context, unserved, PeerMessage::PresenceQuery);
     }
 
@@ -89,19 +113,47 @@ impl Egress {
     }
 
     /// Schedules the next query, and returns the operations that move flows to `home`, which has the receivers of `endpoints`.
+    /// Also returns the legs that cannot deliver until then.
     pub(crate) fn handle_presence_report(
         &mut self,
         context: &Context,
         now_ns: u64,
         home: RelayId,
         mut endpoints: Vec<EndpointId>,
-    ) -> Vec<Operation> {
+    ) -> (Vec<Operation>, IngressLegs) {
         endpoints.retain(|&id| context.is_home(id, home) && !self.has_receiver(now_ns, id));
-        let UnprotectedFlows { candidates, retry_delay_ns } = &mut self.unprotected_flows;
+        let UnprotectedFlows { candidates, retry_delay_ns, unserved_legs } =
+            &mut self.unprotected_flows;
         candidates.query_ns = (now_ns + *retry_delay_ns).min(candidates.query_ns);
         *retry_delay_ns = QUERY_INTERVAL_NS.min(2 * *retry_delay_ns);
-        let flows = candidates.select_flows(&endpoints).into_iter();
-        flows.map(|(endpoint, flow)| Operation::MoveFlow { flow, endpoint, home }).collect()
+        let (mut operations, mut legs) = (Vec::new(), IngressLegs::new());
+        for (endpoint, flow) in candidates.select_flows(&endpoints) {
+            operations.push(Operation::MoveFlow { flow, endpoint, home });
+            let Some(grant) = self.flows.get_flow_mut(flow).map(|flow| &flow.grant) else {
+                continue;
+            };
+            if let Some(leg_index) = grant.legs.iter().position(|leg| leg.destination == endpoint)
+                && let [route] = &grant.legs[leg_index].routes[..]
+            {
+                unserved_legs.insert((endpoint, (flow, leg_index as u8)), route.ingress);
+                legs.entry(route.ingress).or_default().push((flow, leg_index as u8));
+            }
+        }
+        (operations, legs)
+    }
+
+    /// Removes and returns the unserved legs to `endpoint`, if its receiver has returned.
+    pub(crate) fn take_served_legs(&mut self, now_ns: u64, endpoint: EndpointId) -> IngressLegs {
+        let mut legs = IngressLegs::new();
+        if self.has_receiver(now_ns, endpoint) {
+            let keys = (endpoint, (FlowId(0), 0))..=(endpoint, (FlowId(u64::MAX), u8::MAX));
+            for ((_, leg), ingress) in
+                self.unprotected_flows.unserved_legs.extract_if(keys, |_, _| true)
+            {
+                legs.entry(ingress).or_default().push(leg);
+            }
+        }
+        legs
     }
 
     fn has_receiver(&self, now_ns: u64, endpoint: EndpointId) -> bool {

@@ -1,4 +1,5 @@
-//! Verifies that the egress of a replacement route has the flow.
+//! Verifies that the egress of a replacement route has the flow, and that a flow without protection
+//! ends at a home that its receiver reaches.
 //!
 //! A leader does not delay a repair for an egress that is cut off, and may fail before that returns.
 
@@ -56,10 +57,10 @@ impl Ingress {
             return;
         }
         let mut queries = BTreeMap::<_, Vec<_>>::new();
-        for &(leg, egress) in
-            unverified_legs.iter().filter(|(_, egress)| context.can_reach_relay(*egress))
-        {
-            queries.entry(egress).or_default().push(leg);
+        for &(leg, egress) in unverified_legs.iter() {
+            if egress != context.relay && context.can_reach_relay(egress) {
+                queries.entry(egress).or_default().push(leg);
+            }
         }
         for (egress, legs) in queries {
             for legs in legs.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec) {
@@ -77,6 +78,30 @@ impl Ingress {
     ) -> bool {
         self.egress_checks.unverified_legs.remove(&key);
         context.missing_legs.remove(&key)
+    }
+
+    /// Takes the routes of `legs` to `egress` out of service until that confirms them.
+    pub(crate) fn handle_unserved_legs(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        egress: RelayId,
+        legs: Vec<FlowLeg>,
+    ) {
+        for leg in legs {
+            if self.list_egress_legs(leg.0).contains(&(leg, egress)) {
+                self.egress_checks.schedule_check(now_ns, leg, egress);
+                self.handle_leg_report(context, now_ns, egress, vec![(leg, false)]);
+            }
+        }
+    }
+
+    /// Ends the checks of flow `id`, including those of routes from which a circuit has fallen back.
+    pub(super) fn finish_egress_checks(&mut self, context: &mut Context, id: FlowId) {
+        let keys = ((id, 0), RelayId(0))..=((id, u8::MAX), RelayId(u16::MAX));
+        for key in self.egress_checks.unverified_legs.extract_if(keys, |_| true) {
+            context.missing_legs.remove(&key);
+        }
     }
 
     pub(crate) fn handle_leg_report(

@@ -106,9 +106,7 @@ impl Ingress {
     }
 
     pub(crate) fn remove_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
-        for key in self.list_egress_legs(id) {
-            self.finish_egress_check(context, key);
-        }
+        self.finish_egress_checks(context, id);
         if let Some(flow) = self.flows.get_mut(&id) {
             let end_ns = now_ns + flow.grant.bound_ns + RETENTION_NS;
             let deletion_ns =

@@ -5,7 +5,7 @@ use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_flow::Outcome::*;
 use flatwire_flow::api::Rejection;
 use flatwire_flow::{EndpointEvent, OperationError};
-use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
+use flatwire_model::{FlowId, FlowState, NS_PER_MS, Protection, RelayId};
 
 use crate::harness::*;
 
@@ -376,9 +376,23 @@ fn move_of_a_new_flow_is_requested_after_one_exchange_between_the_homes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M9")]
 fn flow_that_awaits_its_move_to_the_home_of_its_receiver_is_not_protected() {
     let (harness, flow) = open_flow_to_other_home();
-    let state = harness.clients[SENDER].core.get_flow_state(flow);
-    assert_ne!(state, Some(flatwire_model::FlowState::Protected), "known issue M9");
+    assert_ne!(harness.clients[SENDER].core.get_flow_state(flow), Some(FlowState::Protected));
+}
+
+#[test]
+fn unprotected_flow_is_down_while_its_receiver_reaches_only_the_other_home() {
+    let mut grant = build_grant("dual_source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);
+    grant.spec.protection = Protection::None;
+    let mut harness = Harness::start(grant);
+    harness.disconnect(RECEIVER, 0);
+    harness.run_ms(220);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Down]);
+    // No planner moves the flow.
+    harness.run_ms(3_000);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Down]);
+    harness.reconnect(RECEIVER, 0);
+    harness.run_ms(30);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Down, FlowState::Protected]);
 }
