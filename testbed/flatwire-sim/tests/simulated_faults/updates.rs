@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
-use flatwire_model::{FlowState, Protection, RelayId, Schedule};
+use flatwire_model::{FlowState, Network, Protection, RelayId, Schedule};
 use flatwire_scenario::FaultAction::SetLossRate;
 
 use crate::grid::{Grid, MEDIUM, MS, finish_checked};
@@ -40,9 +40,8 @@ fn replacing_every_key_and_schedule_costs_no_trip_even_without_protection() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue V6")]
-fn flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down() {
+/// Returns the state of a flow whose egress misses a version with `change` during an outage of its links.
+fn measure_state_at_outdated_egress(change: fn(&mut Network)) -> FlowState {
     let mut grid = Grid::create_ring(MEDIUM, 3.0);
     grid.add_flow("d0", "f1", 20).spec.protection = Protection::None;
     let egress = grid.get_relay("f1");
@@ -53,11 +52,28 @@ fn flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down() 
     let mut simulation = grid.start_simulation();
     let mut network = simulation.get_network().clone();
     network.version += 1;
+    change(&mut network);
     let network = Arc::new(network);
     for &port in &network.get_relay(egress).ports {
         simulation.update_relay(network.get_receiver(port), network.clone(), None);
     }
     let result = simulation.finish_replay();
-    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&2_000));
-    assert_ne!(get_states(&result, 0, [2_900]), [FlowState::Down], "known issue V6");
+    let state = get_states(&result, 0, [2_900])[0];
+    assert!(
+        state == FlowState::Down || list_unconfirmed_times_ms(&result, 0).last() < Some(&2_000)
+    );
+    state
+}
+
+#[test]
+fn flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down() {
+    assert_eq!(measure_state_at_outdated_egress(|_| ()), FlowState::Protected);
+}
+
+#[test]
+fn links_of_a_returned_relay_that_lacks_a_change_of_schedules_stay_out_of_service() {
+    let state = measure_state_at_outdated_egress(|network| {
+        network.links.iter_mut().for_each(|link| link.schedules[0].cells_per_slot += 1)
+    });
+    assert_eq!(state, FlowState::Down);
 }

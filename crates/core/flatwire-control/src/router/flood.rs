@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId};
 
 use super::adjacency::Adjacency;
-use super::wire::{Advertisement, BootTag, FloodPacket, NeighborState};
+use super::wire::{
+    Advertisement, BootTag, FloodPacket, NeighborState, TopologyDigest, compute_topology_digest,
+};
 
 /// After boot, links have this long to enter service before they are advertised as down, and
 /// receivers have this long to reconnect before the relay is advertised as ready.
@@ -21,6 +23,7 @@ const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 pub(crate) struct Flood {
     relay: RelayId,
     boot_tag: BootTag,
+    topology_digest: TopologyDigest,
     /// The relays whose advertised boot has changed, until the owner takes them.
     pub restarted_relays: BTreeMap<RelayId, BootTag>,
     database: BTreeMap<RelayId, Advertisement>,
@@ -36,10 +39,11 @@ pub(crate) struct Flood {
 }
 
 impl Flood {
-    pub(crate) fn new(now_ns: u64, relay: RelayId, boot_tag: BootTag) -> Self {
+    pub(crate) fn new(now_ns: u64, relay: RelayId, boot_tag: BootTag, network: &Network) -> Self {
         Self {
             relay,
             boot_tag,
+            topology_digest: compute_topology_digest(network),
             restarted_relays: BTreeMap::new(),
             database: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
@@ -85,7 +89,8 @@ impl Flood {
     }
 
     /// Notifies the neighbors of the new network version, and advertises any added ports.
-    pub(crate) fn handle_network_change(&mut self) {
+    pub(crate) fn handle_network_change(&mut self, network: &Network) {
+        self.topology_digest = compute_topology_digest(network);
         self.adjacencies.values_mut().for_each(|adjacency| adjacency.is_sync_due = true);
         self.is_origination_due = true;
     }
@@ -108,11 +113,13 @@ impl Flood {
         port: PortIndex,
         state: NeighborState,
     ) {
-        let NeighborState { is_starting, network_version, has_backlog } = state;
+        let NeighborState { is_starting, network_version, topology_digest, has_backlog } = state;
         let Some(adjacency) = self.adjacencies.get_mut(&port) else { return };
         // A neighbor that missed an update may not supply the schedule that the ledger assumes.
         // Until its database has arrived, this relay may count on an egress that has restarted.
-        if network_version >= network.version && !has_backlog {
+        let is_current =
+            network_version >= network.version || topology_digest == self.topology_digest;
+        if is_current && !has_backlog {
             self.is_origination_due |= !std::mem::replace(&mut adjacency.is_confirmed, true);
         }
         let neighbor = network.get_receiver(network.get_relay(self.relay).ports[port.to_index()]);
@@ -253,8 +260,12 @@ impl Flood {
         for (&port, adjacency) in &mut self.adjacencies {
             while let Some(packet) = adjacency.poll_packet(now_ns, &self.database) {
                 let has_backlog = !adjacency.unsent_origins.is_empty();
-                let state =
-                    NeighborState { is_starting, network_version: network.version, has_backlog };
+                let state = NeighborState {
+                    is_starting,
+                    network_version: network.version,
+                    topology_digest: self.topology_digest,
+                    has_backlog,
+                };
                 send_packet(port, (state, packet));
             }
         }

@@ -46,8 +46,8 @@ impl Router {
         let search_interval_ns = SEARCH_INTERVAL_PER_LINK_NS * network.links.len() as u64;
         Self {
             relay,
+            flood: Flood::new(now_ns, relay, to_boot_tag(boot_id), &network),
             network,
-            flood: Flood::new(now_ns, relay, to_boot_tag(boot_id)),
             routes: Routes::new(relay, Vec::new()),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
@@ -94,7 +94,7 @@ impl Router {
 
     pub(crate) fn handle_network(&mut self, network: Arc<Network>) {
         self.network = network;
-        self.flood.handle_network_change();
+        self.flood.handle_network_change(&self.network);
         self.flood.is_changed = true;
         self.reset_routes();
     }

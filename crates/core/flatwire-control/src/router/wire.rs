@@ -1,12 +1,14 @@
 //! The layout of a control record's body.
 
-use flatwire_model::{ControlDatagram, ControlPriority, NodeId, PlannerId, RecordBody, RelayId};
+use flatwire_model::{
+    ControlDatagram, ControlPriority, Network, NodeId, PlannerId, RecordBody, RelayId,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::decode;
+use crate::messages::{decode, encode};
 
 /// Most bytes of a [`FloodPacket::Update`] that are not advertisements.
-pub(crate) const UPDATE_HEADER_BYTES: usize = 21;
+pub(crate) const UPDATE_HEADER_BYTES: usize = 25;
 /// Addresses from this value on are planners.
 const FIRST_PLANNER_ADDRESS: u16 = 0xff00;
 
@@ -15,6 +17,15 @@ pub(crate) type BootTag = [u8; 4];
 
 pub(crate) fn to_boot_tag(boot_id: u64) -> BootTag {
     (boot_id as u32).to_be_bytes()
+}
+
+/// A checksum of those parts of a network version that decide what a relay forwards and delivers.
+pub(crate) type TopologyDigest = [u8; 4];
+
+pub(crate) fn compute_topology_digest(network: &Network) -> TopologyDigest {
+    let relays = Vec::from_iter(network.relays.iter().map(|relay| (relay.transit, relay.state)));
+    let parts = (relays, &network.links, &network.endpoints, network.circuits.get_revision());
+    crc32fast::hash(&encode(&parts)).to_be_bytes()
 }
 
 /// One relay's view of its links. Of two advertisements from one origin the greater is the newer.
@@ -34,6 +45,7 @@ pub(crate) struct Advertisement {
 pub(crate) struct NeighborState {
     pub is_starting: bool,
     pub network_version: u64,
+    pub topology_digest: TopologyDigest,
     /// Whether further advertisements wait for this link.
     pub has_backlog: bool,
 }

@@ -101,7 +101,9 @@ fn a_link_failure_just_after_boot_is_advertised_without_the_boot_delay() {
 fn links_of_a_returning_relay_stay_down_until_it_has_the_current_network() {
     let mut grid = Grid::new(3, 3, 2_000_000);
     grid.notify_neighbors(8, false);
-    std::sync::Arc::make_mut(&mut grid.network).version += 1;
+    let network = std::sync::Arc::make_mut(&mut grid.network);
+    network.version += 1;
+    network.links[0].schedules[0].cell_bytes += 1;
     for relay in grid.relays[..8].iter_mut().flatten() {
         relay.handle_network(grid.now_ns, grid.network.clone());
     }
