@@ -174,7 +174,7 @@ impl Ledger {
 
     fn add_route_ends(&mut self, spec: &FlowSpec, route: &Route) {
         self.edge_loads.add_route(spec, route);
-        self.receipt_loads.add_route(&self.topology.network, route);
+        self.receipt_loads.add_route(&self.topology.network, spec, route);
     }
 
     fn list_demands(
@@ -203,7 +203,7 @@ impl Ledger {
         for route in routes {
             self.subtract_demands(iter_route_demands(spec, route));
             self.edge_loads.subtract_route(spec, route);
-            self.receipt_loads.subtract_route(&self.topology.network, route);
+            self.receipt_loads.subtract_route(&self.topology.network, spec, route);
         }
     }
 

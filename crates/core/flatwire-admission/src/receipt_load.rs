@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use flatwire_model::control_cost::compute_control_cost_ns;
 use flatwire_model::{
-    AdminState, DirectedLinkId, FlowClass, FlowSpec, NS_PER_S, Network, Refusal, RelayId, Route,
-    Schedule,
+    AdminState, DirectedLinkId, EndpointId, FlowClass, FlowSpec, NS_PER_S, Network, Protection,
+    Refusal, RelayId, Route, Schedule,
 };
 use pathfinding::directed::dijkstra::dijkstra_all;
 
@@ -15,8 +15,9 @@ use crate::ledger::Ledger;
 use crate::link::RESERVED_PERCENT;
 
 /// On a busy path, an egress merges a route's receipts into one entry of 8 bytes every 500 ms. At this
-/// rate the entry, with its share of the packet headers, leaves in about 400 ms.
-const ROUTE_BYTES_PER_SECOND: u64 = 24;
+/// rate the entry, with its share of the packet headers, leaves in about 300 ms. The sender waits 850 ms
+/// past the bound for both.
+const ROUTE_BYTES_PER_SECOND: u64 = 32;
 /// The packet headers of one egress's batches to one ingress, if those are small.
 const PAIR_BYTES_PER_SECOND: u64 = 96;
 
@@ -50,15 +51,50 @@ fn build_tree(network: &Network, root: RelayId) -> Tree {
     tree
 }
 
-fn compute_pair_rate(route_count: u64) -> u64 {
-    route_count * ROUTE_BYTES_PER_SECOND + route_count.min(1) * PAIR_BYTES_PER_SECOND
+/// The routes between one ingress and one egress. The first count is of those with receipts of their own,
+/// and the second of those that share them with their partner.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RouteCounts([u64; 2]);
+
+impl RouteCounts {
+    /// Both routes of a protected leg between two single homes have the same ends.
+    fn select_index(network: &Network, spec: &FlowSpec, egress: RelayId) -> usize {
+        let get_homes = |&endpoint| {
+            network
+                .endpoints
+                .get(EndpointId::to_index(endpoint))
+                .map_or(&[][..], |entry| &entry.home_relays)
+        };
+        let mut destinations = spec.destinations.iter().map(get_homes);
+        usize::from(
+            spec.protection != Protection::None
+                && get_homes(&spec.source).len() == 1
+                && destinations.all(|homes| homes.len() == 1 || !homes.contains(&egress)),
+        )
+    }
+
+    pub(crate) fn add_route(&mut self, network: &Network, spec: &FlowSpec, egress: RelayId) {
+        self.0[Self::select_index(network, spec, egress)] += 1;
+    }
+
+    /// A version that changes an endpoint's homes leaves its routes in the other count.
+    fn subtract_route(&mut self, network: &Network, spec: &FlowSpec, egress: RelayId) {
+        let index = Self::select_index(network, spec, egress);
+        let count = &mut self.0[if self.0[index] > 0 { index } else { 1 - index }];
+        *count = count.strict_sub(1);
+    }
+
+    fn compute_rate(self) -> u64 {
+        let half_count = 2 * self.0[0] + self.0[1];
+        half_count * ROUTE_BYTES_PER_SECOND / 2 + half_count.min(1) * PAIR_BYTES_PER_SECOND
+    }
 }
 
 /// The receipts of all booked routes. A clone shares the egresses that do not change.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReceiptLoads {
     /// For each egress, the number of routes from each ingress.
-    route_counts: Vec<Arc<BTreeMap<RelayId, u64>>>,
+    route_counts: Vec<Arc<BTreeMap<RelayId, RouteCounts>>>,
     /// For each link direction, in bytes a second.
     rates: Vec<u64>,
     /// For each egress, computed on first use.
@@ -69,11 +105,11 @@ impl ReceiptLoads {
     /// Returns the rate on each direction for the given number of routes to each egress from each ingress.
     pub(crate) fn compute_rates(
         network: &Network,
-        route_counts: BTreeMap<[RelayId; 2], u64>,
+        route_counts: BTreeMap<[RelayId; 2], RouteCounts>,
     ) -> Vec<u64> {
         let mut loads = Self::default().with_network(network);
         for (ends, route_count) in route_counts {
-            loads.update_route_count(network, ends, |_| route_count);
+            loads.update_route_count(network, ends, |counts| *counts = route_count);
         }
         loads.rates
     }
@@ -88,20 +124,22 @@ impl ReceiptLoads {
         for (egress_index, counts) in self.route_counts.iter().enumerate() {
             for (&ingress, &route_count) in counts.iter() {
                 let ends = [RelayId::from_index(egress_index), ingress];
-                loads.update_route_count(network, ends, |_| route_count);
+                loads.update_route_count(network, ends, |counts| *counts = route_count);
             }
         }
         loads
     }
 
-    pub(crate) fn add_route(&mut self, network: &Network, route: &Route) {
-        self.update_route_count(network, [route.egress, route.ingress], |count| count + 1);
+    pub(crate) fn add_route(&mut self, network: &Network, spec: &FlowSpec, route: &Route) {
+        self.update_route_count(network, [route.egress, route.ingress], |counts| {
+            counts.add_route(network, spec, route.egress)
+        });
     }
 
     /// Subtracts a route that was added before.
-    pub(crate) fn subtract_route(&mut self, network: &Network, route: &Route) {
-        self.update_route_count(network, [route.egress, route.ingress], |count| {
-            count.strict_sub(1)
+    pub(crate) fn subtract_route(&mut self, network: &Network, spec: &FlowSpec, route: &Route) {
+        self.update_route_count(network, [route.egress, route.ingress], |counts| {
+            counts.subtract_route(network, spec, route.egress)
         });
     }
 
@@ -109,20 +147,20 @@ impl ReceiptLoads {
         &mut self,
         network: &Network,
         [egress, ingress]: [RelayId; 2],
-        update: impl Fn(u64) -> u64,
+        update: impl Fn(&mut RouteCounts),
     ) {
         let directions = self.list_directions(network, [egress, ingress]);
         let counts = Arc::make_mut(&mut self.route_counts[egress.to_index()]);
         let route_count = counts.entry(ingress).or_default();
-        let previous_rate = compute_pair_rate(*route_count);
-        *route_count = update(*route_count);
+        let previous_rate = route_count.compute_rate();
+        update(route_count);
         for direction in directions {
             let rate = &mut self.rates[direction.to_index()];
-            *rate = *rate - previous_rate + compute_pair_rate(*route_count);
+            *rate = *rate - previous_rate + route_count.compute_rate();
         }
     }
 
-    fn list_directions(
+    pub(crate) fn list_directions(
         &self,
         network: &Network,
         [egress, ingress]: [RelayId; 2],
@@ -133,10 +171,12 @@ impl ReceiptLoads {
     }
 
     /// Returns what `route` would add to each direction of its control route.
-    fn compute_added_rate(&self, route: &Route) -> u64 {
+    fn compute_added_rate(&self, network: &Network, spec: &FlowSpec, route: &Route) -> u64 {
         let counts = &self.route_counts[route.egress.to_index()];
-        let route_count = counts.get(&route.ingress).copied().unwrap_or(0);
-        compute_pair_rate(route_count + 1) - compute_pair_rate(route_count)
+        let mut counts = counts.get(&route.ingress).copied().unwrap_or_default();
+        let previous_rate = counts.compute_rate();
+        counts.add_route(network, spec, route.egress);
+        counts.compute_rate() - previous_rate
     }
 }
 
@@ -146,7 +186,42 @@ pub(crate) fn compute_excess_rate(schedule: Schedule, receipt_rate: u64) -> u64 
     receipt_rate.saturating_sub(share_bytes * NS_PER_S / schedule.period_ns() / 2)
 }
 
+fn compute_supply_rate(schedule: Schedule) -> u64 {
+    schedule.slot_guaranteed_bytes() * NS_PER_S / schedule.period_ns()
+}
+
 impl Ledger {
+    /// Names a link direction whose receipts would stop fitting in `next`, because of the routes that
+    /// `staged` adds to this ledger or because its schedule shrinks. No replica applies this test.
+    pub fn check_version_receipts(
+        &self,
+        staged: &Self,
+        next: &Arc<Network>,
+    ) -> Result<(), Refusal> {
+        let (before, after) =
+            (self.with_network(next.clone())?, staged.with_network(next.clone())?);
+        let has_shrunk = |direction: DirectedLinkId| {
+            self.links.get(direction.to_index()).is_some_and(|link| {
+                compute_supply_rate(link.schedule)
+                    > compute_supply_rate(next.get_schedule(direction))
+                    && self.has_receipt_capacity(direction)
+            })
+        };
+        let direction = next.iter_directions().find(|&direction| {
+            !after.has_receipt_capacity(direction)
+                && (before.has_receipt_capacity(direction) || has_shrunk(direction))
+        });
+        direction.map_or(Ok(()), |direction| Err(after.topology.refuse_capacity(direction)))
+    }
+
+    fn has_receipt_capacity(&self, direction: DirectedLinkId) -> bool {
+        let link = &self.links[direction.to_index()];
+        let excess_rate =
+            compute_excess_rate(link.schedule, self.receipt_loads.rates[direction.to_index()]);
+        excess_rate == 0
+            || link.booked_bytes_per_second() + excess_rate <= compute_supply_rate(link.schedule)
+    }
+
     /// Names a link direction whose guaranteed rate would not cover its booked records and its receipts
     /// with `routes`, which are valid. No replica applies this test, so stored commands keep their outcomes.
     pub(crate) fn check_receipt_loads(
@@ -168,7 +243,7 @@ impl Ledger {
         let mut added_rates = Vec::new();
         for route in routes {
             let directions = loads.list_directions(network, [route.egress, route.ingress]);
-            let receipt_rate = loads.compute_added_rate(route);
+            let receipt_rate = loads.compute_added_rate(network, spec, route);
             added_rates
                 .extend(directions.into_iter().map(|direction| (direction, [receipt_rate, 0])));
             let demands = iter_route_demands(spec, route);
@@ -183,16 +258,15 @@ impl Ledger {
             let link = &self.links[direction.to_index()];
             let [receipt_rate, record_rate] =
                 [0, 1].map(|index| entries.iter().map(|(_, rates)| rates[index]).sum::<u64>());
-            let compute_excess = |added_rate| {
-                compute_excess_rate(link.schedule, loads.rates[direction.to_index()] + added_rate)
-            };
-            let (booked_rate, excess_rate) =
-                (link.booked_bytes_per_second(), compute_excess(receipt_rate));
-            let supply_rate =
-                link.schedule.slot_guaranteed_bytes() * NS_PER_S / link.schedule.period_ns();
+            let booked_rate = link.booked_bytes_per_second();
+            let excess_rate = compute_excess_rate(
+                link.schedule,
+                loads.rates[direction.to_index()] + receipt_rate,
+            );
+            let supply_rate = compute_supply_rate(link.schedule);
             let max_rate = match spec.class {
                 // An earlier release or a new control route can overbook receipts. That stops no trip.
-                FlowClass::Trip if booked_rate + compute_excess(0) > supply_rate => continue,
+                FlowClass::Trip if !self.has_receipt_capacity(direction) => continue,
                 FlowClass::Trip => supply_rate,
                 _ => supply_rate * (100 - RESERVED_PERCENT) / 100,
             };

@@ -22,7 +22,7 @@ use super::slots::{
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
-use crate::receipt_load::{ReceiptLoads, compute_excess_rate};
+use crate::receipt_load::{ReceiptLoads, RouteCounts, compute_excess_rate};
 use crate::topology::is_leased;
 
 /// Every direction has this many bytes a second for control traffic and unforecast flows.
@@ -124,16 +124,17 @@ impl Optimizer<'_> {
     }
 
     fn update_receipt_rates(&mut self) {
-        let legs = self.flows.iter().filter(|flow| flow.is_active).flat_map(|flow| &flow.legs);
-        let ends =
-            legs.flat_map(|leg| leg.get_choice().iter()).map(|path| [path.egress, path.ingress]);
-        let retired = self
-            .retired_indices
-            .iter()
-            .flat_map(|&index| self.problem.previous[index].circuit.iter_routes());
-        let mut route_counts = BTreeMap::new();
-        for ends in ends.chain(retired.map(|route| [route.egress, route.ingress])) {
-            *route_counts.entry(ends).or_default() += 1;
+        let active = self.flows.iter().filter(|flow| flow.is_active).flat_map(|flow| {
+            let paths = flow.legs.iter().flat_map(|leg| leg.get_choice().iter());
+            paths.map(|path| (flow.spec, [path.egress, path.ingress]))
+        });
+        let retired = self.retired_indices.iter().flat_map(|&index| {
+            let circuit = &self.problem.previous[index].circuit;
+            circuit.iter_routes().map(|route| (&circuit.spec, [route.egress, route.ingress]))
+        });
+        let mut route_counts = BTreeMap::<_, RouteCounts>::new();
+        for (spec, ends) in active.chain(retired) {
+            route_counts.entry(ends).or_default().add_route(&self.network, spec, ends[0]);
         }
         let rates = ReceiptLoads::compute_rates(&self.network, route_counts);
         for (link, rate) in self.links.iter_mut().zip(rates) {

@@ -13,8 +13,8 @@ pub(crate) mod view;
 mod weights;
 
 use flatwire_model::{
-    FlowId, FlowSpec, FlowState, Grant, Leg, Network, Protection, Refusal, RelayId, Route,
-    assess_leg, iter_home_relays,
+    DirectedLinkId, FlowId, FlowSpec, FlowState, Grant, Leg, Network, Protection, Refusal, RelayId,
+    Route, assess_leg, iter_home_relays,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ use self::view::View;
 use crate::demand::Traffic;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
-use crate::repair::client_homes::{ClientHomes, SoleHome};
+use crate::repair::client_homes::{ClientHomes, SoleHome, get_ends, list_ends};
 use crate::topology::Outages;
 use crate::validation::validate_spec;
 
@@ -93,6 +93,7 @@ pub fn find_placement_from(
 }
 
 /// Searches again without the directions of `placement` that receipts fill, since a search sees only records.
+/// If the flow's own receipts do not fit, it tries the other homes, whose receipts take other control routes.
 fn find_receipt_detour(
     ledger: &Ledger,
     outages: &Outages,
@@ -100,19 +101,59 @@ fn find_receipt_detour(
     clients: &ClientHomes,
     mut placement: Placement,
 ) -> Option<Placement> {
-    let mut avoided = outages.clone();
+    let (mut avoided, mut other_homes) = (outages.clone(), None);
+    let mut selected = clients.clone();
     for _ in 0..MAX_RECEIPT_DETOUR_COUNT {
         let routes = Vec::from_iter(placement.iter_routes());
         let direction = ledger.find_receipt_bottleneck(spec, &routes)?;
-        routes.iter().flat_map(|route| route.iter_hops()).find(|hop| hop.direction == direction)?;
-        avoided.directions.insert(direction);
-        placement = search_legs(ledger, &avoided, spec, clients, |_, _| ()).ok()?;
+        if routes.iter().flat_map(|route| route.iter_hops()).any(|hop| hop.direction == direction) {
+            avoided.directions.insert(direction);
+        } else {
+            let list_homes =
+                || list_other_homes(ledger, outages, spec, clients, &placement, direction);
+            selected = other_homes.get_or_insert_with(list_homes).pop()?;
+        }
+        placement = search_legs(ledger, &avoided, spec, &selected, |_, _| ()).ok()?;
         check_protection(ledger.network(), spec, &placement).ok()?;
         if check_edge_loads(ledger, spec, &placement).is_ok() {
             return Some(placement);
         }
     }
     None
+}
+
+/// Lists `clients` restricted to each pair of homes whose receipts avoid `direction`, for the first leg
+/// of an unprotected `placement` whose receipts cross it.
+fn list_other_homes(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+    clients: &ClientHomes,
+    placement: &Placement,
+    direction: DirectedLinkId,
+) -> Vec<ClientHomes> {
+    let network = ledger.network();
+    let crosses_direction = |(ingress, egress)| {
+        ledger.receipt_loads.list_directions(network, [egress, ingress]).contains(&direction)
+    };
+    let leg =
+        placement.legs.iter().find(|leg| leg.routes.iter().map(get_ends).any(crosses_direction));
+    let (Some(leg), ClientHomes::Known(homes), Protection::None) = (leg, clients, spec.protection)
+    else {
+        return Vec::new();
+    };
+    let is_allowed = |&ends: &_| clients.allows_ends(spec, leg, ends) && !crosses_direction(ends);
+    let restrict_homes = |(ingress, egress)| {
+        let ends = [(spec.source, ingress), (leg.destination, egress)]
+            .map(|(endpoint, relay)| SoleHome { endpoint, relay });
+        ClientHomes::Known([homes, &ends[..]].concat())
+    };
+    list_ends(network, outages, spec, leg)
+        .into_iter()
+        .rev()
+        .filter(is_allowed)
+        .map(restrict_homes)
+        .collect()
 }
 
 /// Refuses a protected flow while a home relay of one of its endpoints is out of service or draining.

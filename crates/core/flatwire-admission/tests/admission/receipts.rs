@@ -57,7 +57,7 @@ fn plan_sizes_the_reverse_direction_for_receipts() {
         |flow_count| choose_schedules(&network, &forecast[..flow_count], &PlanOptions::default());
     for plan in [plan(12_000).unwrap(), replan(&plan(10).unwrap().network, &forecast)] {
         assert_eq!(count_admitted(&plan), 12_000);
-        assert!(plan.network.links[0].schedules[1].wire_bps() > 12_000 * 24 * 8);
+        assert!(plan.network.links[0].schedules[1].wire_bps() > 12_000 * 32 * 8);
     }
 }
 
@@ -75,4 +75,53 @@ fn new_flow_avoids_a_direction_that_receipts_fill() {
     };
     let grant = admit_flow(&mut ledger, &spec).unwrap();
     assert_eq!(list_paths(&network, grant.iter_routes()), [[1, 2, 0]]);
+}
+
+#[test]
+fn new_flow_ends_at_the_home_whose_receipts_fit() {
+    let (ledger, _) = fill_reverse_direction();
+    let mut network = create_network(&[(0, 1, 0), (0, 2, 40_000)]);
+    network.links[0] = ledger.network().links[0].clone();
+    let destination = network.add_endpoint("dual", &[RelayId(1), RelayId(2)]).unwrap();
+    let mut ledger = ledger.with_network(network.clone().into()).unwrap();
+    let spec = FlowSpec { destinations: vec![destination], ..create_telemetry_spec() };
+    let grant = admit_flow(&mut ledger, &spec).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2]]);
+}
+
+#[test]
+fn routes_with_the_same_ends_book_their_receipts_once() {
+    let mut network = create_network(&[(0, 1, 0), (0, 2, 40_000), (2, 1, 40_000)]);
+    network.links[0] = fill_reverse_direction().0.network().links[0].clone();
+    let [unprotected_count, protected_count] =
+        [Protection::None, Protection::Full].map(|protection| {
+            let (mut ledger, spec) =
+                (create_ledger(&network), FlowSpec { protection, ..create_telemetry_spec() });
+            std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok()).count()
+        });
+    assert_eq!(protected_count, unprotected_count);
+}
+
+#[test]
+fn replanning_makes_room_for_online_alarms_beside_circuits_with_unbooked_receipts() {
+    let mut forecast = create_flows(FlowClass::Telemetry, [0, 1], 5_000);
+    forecast.iter_mut().for_each(|flow| flow.spec = create_telemetry_spec());
+    let mut network = replan(&create_network(&[(0, 1, 0)]), &forecast).network;
+    network.links[0].schedules[1] = fill_reverse_direction().0.network().links[0].schedules[1];
+    let count_admitted_alarms = |network: &Network| {
+        let mut ledger = create_ledger(network);
+        for circuit in network.circuits.iter_circuits() {
+            ledger.overbook_routes(&circuit.spec, circuit.iter_routes()).unwrap();
+        }
+        let specs = [[0, 1], [1, 0]].map(|[source, destination]| FlowSpec {
+            class: FlowClass::Alarm,
+            deadline_ns: NS_PER_S,
+            ..create_spec(source, destination, Protection::None)
+        });
+        specs.iter().filter(|spec| admit_flow(&mut ledger, spec).is_ok()).count()
+    };
+    assert_eq!(count_admitted_alarms(&network), 0);
+    let replanned = replan(&network, &forecast).network;
+    assert!(replanned.circuits == network.circuits);
+    assert_eq!(count_admitted_alarms(&replanned), 2);
 }

@@ -40,7 +40,7 @@ pub(crate) struct NetworkUpdate {
 /// The effect of a version on the ledger.
 pub(crate) struct StagedNetwork {
     pub network: Arc<Network>,
-    links: Ledger,
+    pub links: Ledger,
     denied_flows: Vec<FlowId>,
     circuits: Vec<CircuitChange>,
 }

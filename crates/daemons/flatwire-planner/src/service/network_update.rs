@@ -11,7 +11,9 @@ use flatwire_model::{Refusal, RelayId, Route};
 
 use super::circuit_rows::check_circuit_rows;
 use crate::leader::Leader;
-use crate::ledger::network_update::{extract_network, format_flow, loses_needed_route};
+use crate::ledger::network_update::{
+    StagedNetwork, extract_network, format_flow, loses_needed_route,
+};
 use crate::ledger::{AppliedBatch, Command, FlowPhase, LedgerState, QuotaScope, Rejection};
 use crate::raft::Raft;
 use crate::raft::membership::check_quorum_survives;
@@ -114,19 +116,22 @@ pub(super) fn check_archive(
     archive: &[u8],
     is_forced: bool,
 ) -> Result<u64, OperatorReply> {
-    let next = state
-        .check_archive(archive, is_forced)
-        .map_err(|refusal| {
+    let StagedNetwork { network: next, links, .. } =
+        state.check_archive(archive, is_forced).map_err(|refusal| {
             let is_committed = extract_network(archive, state.get_network())
                 .is_ok_and(|signed| signed.get_network() == state.get_committed_network());
             if is_committed { OperatorReply::Done } else { describe_refusal(&refusal) }
-        })?
-        .network;
+        })?;
     if !is_forced {
         check_circuit_rows(state, &next).map_err(OperatorReply::Refused)?;
         state
             .check_flow_counts(&next, QuotaScope::LoweredLimit, false)
             .map_err(|refusal| describe_refusal(&refusal))?;
+        state.get_links().check_version_receipts(&links, &next).map_err(|refusal| {
+            OperatorReply::Refused(format!(
+                "the receipts of the flows would not fit: {refusal}; raise that schedule, or use --force"
+            ))
+        })?;
         let current = state.get_network();
         let is_live = |route: &Route| outages.is_route_live(current, route);
         if let Some(record) = state.iter_flows().find(|record| {

@@ -4,11 +4,11 @@ use std::time::Instant;
 
 use flatwire_config::{KeyKind, SecretKey};
 use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
-use flatwire_model::{Circuit, FlowClass, FlowSpec, NS_PER_S};
+use flatwire_model::{Circuit, FlowClass, FlowSpec, NS_PER_S, Network, Schedule};
 
 use crate::circuits::create_circuit;
 use crate::harness::Cluster;
-use crate::network::{call_leader, create_next_version, update_relays};
+use crate::network::{call_leader, create_next_version, create_stage, update_relays};
 use crate::workload::*;
 
 /// Moves `moved_count` of `circuit_count` circuits to other routes. Returns the bytes that the
@@ -81,4 +81,34 @@ async fn traffic_grows_with_the_change_and_not_with_the_table() {
 #[ignore = "a measurement; docs/performance.md has its command"]
 async fn traffic_does_not_grow_with_a_table_of_18000_circuits() {
     compare_tables(1_000, 18_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_is_refused_if_it_overbooks_receipts() {
+    let spec = FlowSpec { deadline_ns: NS_PER_S, ..create_spec(FlowClass::Telemetry) };
+    let template = create_circuit("", spec, 3);
+    let add_circuits: &dyn Fn(&mut Network) = &|network| {
+        let create_row = |index| Circuit { name: format!("c{index}"), ..template.clone() };
+        network.circuits.set_circuits((0..1_500).map(create_row))
+    };
+    let shrink_schedules: &dyn Fn(&mut Network) = &|network| {
+        for port in network.get_relay(EGRESS).ports.clone() {
+            network.links[port.to_link().to_index()].schedules[port.to_index() % 2] =
+                Schedule { cell_bytes: 400, period_us: 10_000, cells_per_slot: 1 };
+        }
+    };
+    for [first, second] in [[add_circuits, shrink_schedules], [shrink_schedules, add_circuits]] {
+        let key = SecretKey::generate(KeyKind::Authority);
+        let mut network = create_network(3, 64);
+        (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+        first(&mut network);
+        let mut cluster = Cluster::start(network, 1).await;
+        let next = create_next_version(&cluster, &key, second);
+        let reply = call_leader(&mut cluster, create_stage(&next, false)).await;
+        assert!(
+            matches!(&reply, OperatorReply::Refused(cause) if cause.contains("receipts")),
+            "{reply:?}"
+        );
+        assert_eq!(call_leader(&mut cluster, create_stage(&next, true)).await, OperatorReply::Done);
+    }
 }
