@@ -214,6 +214,11 @@ impl Ledger {
         direction.map_or(Ok(()), |direction| Err(after.topology.refuse_capacity(direction)))
     }
 
+    /// Counts the link directions whose supply does not cover their records and receipts.
+    pub(crate) fn count_receipt_shortfalls(&self) -> usize {
+        self.network().iter_directions().filter(|&id| !self.has_receipt_capacity(id)).count()
+    }
+
     fn has_receipt_capacity(&self, direction: DirectedLinkId) -> bool {
         let link = &self.links[direction.to_index()];
         let excess_rate =

@@ -78,8 +78,9 @@ fn book_legs(ledger: &mut Ledger, flow: &FlowState, legs: Vec<Leg>) -> Result<Ve
 
 impl Optimizer<'_> {
     /// Books every flow that fits, active or not, and makes the refused ones inactive. Returns
-    /// the network with the smallest slots that hold the bookings.
-    pub(crate) fn book_flows(&mut self) -> (Network, Vec<Booking>, Vec<RestorationGap>) {
+    /// the network with the smallest slots that hold the bookings, and last the number of directions
+    /// that lack capacity for receipts.
+    pub(crate) fn book_flows(&mut self) -> (Network, Vec<Booking>, Vec<RestorationGap>, usize) {
         let mut ledger = Ledger::new(Arc::new(self.network.clone()));
         let mut outcomes = vec![Ok(Vec::new()); self.flows.len()];
         let mut failed_search_count = 0;
@@ -112,7 +113,7 @@ impl Optimizer<'_> {
             true => self.trim_slots(&ledger, &self.list_online_slot_bytes(replacement_bytes)),
             false => self.trim_slots(&ledger, &replacement_bytes),
         };
-        (network, bookings, gaps)
+        (network, bookings, gaps, ledger.count_receipt_shortfalls())
     }
 
     /// Raises `slot_bytes` toward the present slots on the chosen paths of the online flows. A

@@ -42,13 +42,15 @@ pub(super) struct Solution {
     pub outcomes: BTreeMap<usize, Outcome>,
     pub gaps: Vec<RestorationGap>,
     pub admissions: Admissions,
+    /// The directions that lack capacity for the receipts of kept circuits, which need not pass that test.
+    pub receipt_shortfall_count: usize,
 }
 
 impl Solution {
     /// Books the flows of `optimizer`, and then admits the flows at `online_indices` as a planner would.
     pub(crate) fn new(optimizer: &mut Optimizer, online_indices: &[usize]) -> Self {
         let Problem { forecast, .. } = *optimizer.problem;
-        let (network, bookings, gaps) = optimizer.book_flows();
+        let (network, bookings, gaps, receipt_shortfall_count) = optimizer.book_flows();
         let is_circuit = |booking: &Booking| booking.role == Role::Standing && booking.legs.is_ok();
         let pricing = Pricing::new(&network, bookings.iter().any(is_circuit));
         let mut ledger = Ledger::with_pricing(Arc::new(network.clone()), pricing);
@@ -87,7 +89,7 @@ impl Solution {
             |count| problem.report_progress("replaying setups", count, online_indices.len());
         outcomes.extend(replay_setups(ledger, forecast, &online_indices, report));
         let admissions = problem.count_admissions(&network, &outcomes);
-        Self { network, bookings, outcomes, gaps, admissions }
+        Self { network, bookings, outcomes, gaps, admissions, receipt_shortfall_count }
     }
 
     /// Iterates over the forecast indices of the flows that are refused for a link.
@@ -101,20 +103,25 @@ impl Solution {
     }
 
     pub(crate) fn is_complete(&self) -> bool {
-        self.admits_all() && self.count_missing_replacements() == 0
+        self.admits_all()
+            && self.receipt_shortfall_count == 0
+            && self.count_missing_replacements() == 0
     }
 
     fn count_missing_replacements(&self) -> usize {
         self.gaps.iter().map(|gap| gap.capacity_limited_count).sum()
     }
 
-    /// Returns the one that admits more, or else has more replacement routes or less leased cover.
+    /// Returns the one that admits more, or else has more capacity for receipts, more replacement routes
+    /// or less leased cover.
     pub(crate) fn select_better(self, other: Self) -> Self {
         let [rank, other_rank] = [&self, &other].map(|solution| {
             let network = &solution.network;
             let leased = network.iter_directions().filter(|&id| is_leased(network, id));
             let cover_bps: u64 = leased.map(|id| network.get_schedule(id).wire_bps()).sum();
-            (solution.admissions, Reverse((solution.count_missing_replacements(), cover_bps)))
+            let shortfalls =
+                (solution.receipt_shortfall_count, solution.count_missing_replacements());
+            (solution.admissions, Reverse((shortfalls, cover_bps)))
         });
         if other_rank > rank { other } else { self }
     }

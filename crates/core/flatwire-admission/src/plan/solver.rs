@@ -116,10 +116,16 @@ impl<'a> Problem<'a> {
         }
         let rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
         let best = self.extend_previous(flows.clone(), &rules, attempt)?;
-        let seamless = SEAMLESS_RATE_FACTORS.into_iter().find_map(|rate_factor| {
-            self.find_seamless_solution(&flows, rules.clone(), &best, rate_factor, attempt)
-        });
-        Ok(seamless.unwrap_or(best))
+        let mut fallback = None;
+        for rate_factor in SEAMLESS_RATE_FACTORS {
+            match self.find_seamless_solution(&flows, rules.clone(), &best, rate_factor, attempt) {
+                Some(next) if next.receipt_shortfall_count <= best.receipt_shortfall_count => {
+                    return Ok(next);
+                }
+                next => fallback = fallback.or(next),
+            }
+        }
+        Ok(fallback.unwrap_or(best))
     }
 
     /// A larger slot takes longer on its line. If those of `best` break the bound of a running route, finds

@@ -107,8 +107,7 @@ fn replanning_makes_room_for_online_alarms_beside_circuits_with_unbooked_receipt
     let mut forecast = create_flows(FlowClass::Telemetry, [0, 1], 5_000);
     forecast.iter_mut().for_each(|flow| flow.spec = create_telemetry_spec());
     let mut network = replan(&create_network(&[(0, 1, 0)]), &forecast).network;
-    network.links[0].schedules[1] = fill_reverse_direction().0.network().links[0].schedules[1];
-    let count_admitted_alarms = |network: &Network| {
+    let open_alarms = |network: &Network| {
         let mut ledger = create_ledger(network);
         for circuit in network.circuits.iter_circuits() {
             ledger.overbook_routes(&circuit.spec, circuit.iter_routes()).unwrap();
@@ -118,10 +117,12 @@ fn replanning_makes_room_for_online_alarms_beside_circuits_with_unbooked_receipt
             deadline_ns: NS_PER_S,
             ..create_spec(source, destination, Protection::None)
         });
-        specs.iter().filter(|spec| admit_flow(&mut ledger, spec).is_ok()).count()
+        specs.map(|spec| admit_flow(&mut ledger, &spec).is_ok())
     };
-    assert_eq!(count_admitted_alarms(&network), 0);
+    let expected = open_alarms(&network);
+    network.links[0].schedules[1] = fill_reverse_direction().0.network().links[0].schedules[1];
+    assert_ne!(open_alarms(&network), expected);
     let replanned = replan(&network, &forecast).network;
     assert!(replanned.circuits == network.circuits);
-    assert_eq!(count_admitted_alarms(&replanned), 2);
+    assert_eq!(open_alarms(&replanned), expected);
 }
