@@ -123,6 +123,10 @@ impl RepairTask {
                     && (may_change_homes || keeps_homes_in_service(network, outages, grant, legs))
             })
         };
+        let serves_clients = |repair: &Repair| {
+            (grant.legs.iter().zip(&repair.legs))
+                .all(|(old, new)| clients.allows_replacement(network, outages, grant, [old, new]))
+        };
         let mut repair = find_planned(*clients == ClientHomes::UNRESTRICTED)
             .or_else(|| find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve))
             .or_else(|| find_planned(true))
@@ -137,14 +141,13 @@ impl RepairTask {
             }
             // Dropping a standing route frees nothing.
             if *may_use_reserve && !standing.has_routes() {
-                repair =
-                    find_release(ledger, outages, grant, wait_ns.unwrap_or(0)).filter(|release| {
-                        *clients == ClientHomes::Unknown
-                            || (grant.legs.iter().zip(&release.legs)).all(|(old, new)| {
-                                clients.allows_replacement(network, outages, grant, [old, new])
-                            })
-                    });
+                repair = find_release(ledger, outages, grant, wait_ns.unwrap_or(0))
+                    .filter(|release| *clients == ClientHomes::Unknown || serves_clients(release));
             }
+        }
+        if *clients == ClientHomes::Unknown && needs_client_homes(network, outages, grant) {
+            // The homes have not answered in time. The retry waits for them.
+            repair = repair.filter(serves_clients);
         }
         match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
             Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),
@@ -215,6 +218,58 @@ impl SearchResult {
             }
             Self::Repaired(grant, repair) => ledger.book_repair(grant, repair),
             Self::Refused(..) | Self::Unmovable(..) | Self::Unrepaired(..) => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_admission::{find_placement, find_repair};
+    use flatwire_model::{FlowId, RelayId};
+
+    use super::super::job::tests::create_mesh;
+    use super::*;
+
+    #[test]
+    fn repair_without_the_answers_of_the_homes_keeps_each_working_route() {
+        let (mut network, spec) = create_mesh();
+        for (endpoint, home) in Arc::make_mut(&mut network).endpoints.iter_mut().zip([2, 3]) {
+            endpoint.home_relays.push(RelayId(home));
+        }
+        let ledger = Ledger::new(network.clone());
+        let placement = find_placement(&ledger, &Outages::default(), &spec).unwrap();
+        let mut grant = placement.into_grant(FlowId(1), String::new(), spec);
+        // Both routes end at one home while the other is down, beside a standby route.
+        let failed = &grant.legs[0].routes[0];
+        let (egress, direction) = (failed.egress, failed.paths[0].hops[0].direction);
+        let mut outages = Outages::default();
+        outages.relays.insert(egress);
+        outages.recent_relays.insert(egress);
+        outages.directions.extend(
+            network.get_relay(egress).ports.iter().flat_map(|&port| [port, port.to_reverse()]),
+        );
+        grant.legs = find_repair(&ledger, &outages, &grant).unwrap().legs;
+        assert_eq!(grant.legs[0].routes.len(), 3);
+        // That home returns without the link of the standby route.
+        let outages = Outages {
+            directions: [direction, direction.to_reverse()].into(),
+            ..Outages::default()
+        };
+        for (clients, is_repaired) in
+            [(ClientHomes::UNRESTRICTED, true), (ClientHomes::Unknown, false)]
+        {
+            let task = RepairTask {
+                grant: Arc::new(grant.clone()),
+                clients,
+                unserved_clients: None,
+                standing: Standing::default(),
+                circuit: None,
+                unsettled_routes: Vec::new(),
+                wait_ns: None,
+                may_use_reserve: true,
+            };
+            let result = task.search_routes(&ledger, &outages);
+            assert_eq!(matches!(result, SearchResult::Repaired(..)), is_repaired);
         }
     }
 }
