@@ -36,6 +36,18 @@ and names that link. All messages of the admitted flows are confirmed. No replic
 **Still open.** Detours are not booked, a version is not refused for its receipts, and guaranteed records precede all but the control share. Closing those needs receipts as guaranteed records
 on routes of their own, which doubles every grant. `receipts_fit_the_reverse_path_that_remains_after_a_failure` is the expected failure.
 
-A model reviewer found the 24 B/s fitted to the test, whose 100 flows do not fit at 32. It covers the throughput of about 19 B/s. But batching and transmission
-then take about 890 ms on a full path, against the 850 ms that `RECEIPT_TIMEOUT_NS` allows past the bound; 32 B/s gives 790. Not reproduced. The proposed
-fix, not yet tried, is 32 B/s with a path that two routes share booked once.
+## Second round
+
+| Found by | Fault | Fix | Test |
+|---|---|---|---|
+| A model reviewer | 24 B/s was fitted to the test. Batching and transmission then take about 890 ms on a full path, against the 850 ms that a sender waits past the bound | 32 B/s, which gives 790 ms. The two routes of a protected leg between single homes share their receipts, and are booked once. The test keeps its 100 flows | `routes_with_the_same_ends_book_their_receipts_once` |
+| A model reviewer | A flow whose own receipts did not fit was refused, although those from its other egress would | The search is repeated with each pair of homes whose receipts avoid that direction | `new_flow_ends_at_the_home_whose_receipts_fit` |
+| A model reviewer | `publish` accepted circuits or smaller schedules that overbook receipts | The leader refuses that without `--force`. A direction that was overbooked before, or that a changed control route overbooks, refuses no version, so an upgraded grid and a drain are not blocked | `version_is_refused_if_it_overbooks_receipts` |
+| A model tester | After an upgrade of 5,000 circuits, online alarms were refused | `configure` enlarges such directions, if that keeps the running bounds | `replanning_makes_room_for_online_alarms_beside_circuits_with_unbooked_receipts` |
+
+**Wrong guess.** That `configure` already did so. Kept circuits skip the test of receipts, so the previous schedules counted as sufficient.
+
+**Rejected.** Exempting alarms on an overbooked direction, as trips are: their receipts would then have no limit. Counting shared receipts by flow: a release names no flow.
+The counts therefore follow the endpoints' present homes, and a version that changes those leaves an error of up to 16 B/s for each of that endpoint's routes, until the planner restarts.
+
+**Cost.** A third more booked capacity for receipts, except between two single homes, where it is a third less.

@@ -19,7 +19,9 @@
   version, since a link that returns to an outdated relay is advertised as down.
 - **Cost.** A new link message and peer request. A round trip for each page. The key directory is read every 2 s. While it holds further keys,
   each costs one decryption for each rejected cell, and a link can connect one retry (40 ms or 4 slots) later.
-- **Still open:** that `down`, in `flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down`. The link state has one bit for a link, which
-  must also keep new routes off a relay that cannot install them.
-- **Considered for that, and not built.** Confirming the link if the versions differ only in keys lets the leader route to a relay that installs nothing, so a flow could be `protected` and deliver nothing.
-  Letting that relay install flows would give them to clients whose certificates the version revokes. A second bit, used only for reported states, is safe only if each egress confirms each flow to its ingress.
+- **Fix of that `down`.** A link was held down because its outdated end might run another schedule. Neighbors now exchange a checksum of the links, endpoints, circuits and relay states, and an equal
+  one confirms the link. An earlier objection, a flow that is `protected` at an egress which installs nothing, no longer applies: an ingress verifies the egress of each replacement route.
+  The test is `flow_that_delivers_to_a_returned_relay_with_an_earlier_version_is_not_down`, which was the expected failure.
+- **Its cost.** 4 bytes in each link-state record. Until such a relay has the version, the leader may choose it as a home, as it does with an outdated relay whose links never failed. That open or repair waits for the version, or is refused after 3 s.
+- **Not changed.** After a version that changes one of those parts, the links stay out of service. Messages may pass, but no bound holds for them
+  (`links_of_a_returned_relay_that_lacks_a_change_of_schedules_stay_out_of_service`). `links_of_a_returning_relay_stay_down_until_it_has_the_current_network` raised only the version's number, and now also changes a schedule.
