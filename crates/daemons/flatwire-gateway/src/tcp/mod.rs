@@ -48,6 +48,8 @@ const DEVICE_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
 /// How long a connection waits for a permit before it checks whether any stream waits for the flow.
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a connection that waits for the flow looks for data that waited for a stall.
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// A segment, and the end of its bound.
@@ -181,14 +183,29 @@ impl<S: MessageSink> TcpAdapter<S> {
         // A random start keeps a restarted gateway's streams apart from those the peer still has.
         let mut id: u32 = rand::random();
         let permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
+        // The connections in the listener's queue share one timeout, which each permit restarts.
+        let mut deadline = Instant::now() + SETUP_TIMEOUT;
         loop {
-            let (socket, device) = self.accept_connection().await;
-            let Some(permit) = self.acquire_permit(&permits).await else {
+            let mut accept = std::pin::pin!(self.accept_connection());
+            let (socket, device) = match timeout(Duration::ZERO, &mut accept).await {
+                Ok(connection) => connection,
+                Err(_) => {
+                    let connection = accept.await;
+                    deadline = Instant::now() + SETUP_TIMEOUT;
+                    connection
+                }
+            };
+            if let Err(error) = self.check_waiting_data(&socket) {
+                self.sink.report_reset(error);
+                continue;
+            }
+            let Some(permit) = self.acquire_permit(&permits, deadline).await else {
                 self.sink.report_reset(anyhow!(
                     "the service exceeds the limit of {MAX_STREAM_COUNT} connections"
                 ));
                 continue;
             };
+            deadline = Instant::now() + SETUP_TIMEOUT;
             let socket = self.clone().announce_stream(id, socket);
             self.start_stream(&mut lock_streams(&streams), id, device, socket, Some(permit));
             id = id.wrapping_add(1);
@@ -196,17 +213,19 @@ impl<S: MessageSink> TcpAdapter<S> {
     }
 
     /// Waits while streams are queued for the flow, since their devices may have closed them already.
-    async fn acquire_permit(&self, permits: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
-        let start = Instant::now();
-        loop {
+    /// A stall ends the wait, so that the connections in the listener's queue are checked at once.
+    async fn acquire_permit(
+        &self,
+        permits: &Arc<Semaphore>,
+        deadline: Instant,
+    ) -> Option<OwnedSemaphorePermit> {
+        while Instant::now() < deadline && !self.sink.has_stalled(Duration::ZERO) {
             let result = timeout(PERMIT_POLL_INTERVAL, permits.clone().acquire_owned()).await;
-            if result.is_ok()
-                || self.send_lock.try_lock().is_ok()
-                || start.elapsed() >= SETUP_TIMEOUT
-            {
+            if result.is_ok() || self.send_lock.try_lock().is_ok() {
                 return result.ok()?.ok();
             }
         }
+        permits.clone().try_acquire_owned().ok()
     }
 
     async fn accept_connection(&self) -> (TcpStream, SocketAddr) {
@@ -228,12 +247,17 @@ impl<S: MessageSink> TcpAdapter<S> {
         id: u32,
         socket: TcpStream,
     ) -> anyhow::Result<TcpStream> {
-        self.check_waiting_data(&socket)?;
-        self.send_signal(Kind::Open, id).await.map(|()| socket)
+        let mut signal = std::pin::pin!(self.send_signal(Kind::Open, id));
+        loop {
+            self.check_waiting_data(&socket)?;
+            if let Ok(result) = timeout(STALL_POLL_INTERVAL, &mut signal).await {
+                return result.map(|()| socket);
+            }
+        }
     }
 
     /// Fails if `socket` has data that waited for a stall. The kernel reports only the age of the
-    /// latest data, so this must precede each wait for the flow as well as each read.
+    /// latest data, so this must run right after each stall, whatever the connection waits for.
     fn check_waiting_data(&self, socket: &TcpStream) -> anyhow::Result<()> {
         let socket = SockRef::from(socket);
         let state = get_tcp_state(&socket)?;

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use flatwire_client::Bytes;
 use tokio::sync::{MutexGuard, OwnedSemaphorePermit, mpsc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::connection::{DRAIN_TIMEOUT, DeviceConnection, ignore_would_block};
 use super::segment::{HEADER_BYTES, Kind, Segment};
-use super::{MessageSink, QueuedSegment, TcpAdapter};
+use super::{MessageSink, QueuedSegment, STALL_POLL_INTERVAL, TcpAdapter};
 
 /// Most data segments that the peer has not yet written to its device.
 pub(super) const WINDOW_SEGMENTS: u16 = 64;
@@ -91,15 +91,14 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
                     capacity.set(self.adapter.reserve_capacity());
                     is_send_due = false;
                 }
-                _ = self.connection.socket.readable(), if !is_send_due && self.can_send_data() => {
-                    self.check_waiting_data()?;
-                    is_send_due = true;
-                }
+                _ = self.connection.socket.readable(), if !is_send_due && self.can_send_data() => is_send_due = true,
+                () = sleep(STALL_POLL_INTERVAL), if is_send_due && !self.has_backlog => {}
                 () = sleep_until(self.last_sent + KEEPALIVE_INTERVAL), if !is_send_due => is_send_due = true,
                 () = sleep_until(self.last_received + PEER_TIMEOUT) => {
                     bail!("the peer gateway was silent for {PEER_TIMEOUT:?}");
                 }
             }
+            self.check_waiting_data()?;
             self.check_device_error()?;
             if self.has_sent_end || self.connection.has_written_end {
                 self.permit = None;

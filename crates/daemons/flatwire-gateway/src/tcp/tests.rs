@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::watch;
 
 use super::*;
 
@@ -12,10 +13,22 @@ const LOST_PAYLOAD: &[u8] = b"lost";
 /// Longer than any stall of the host.
 const LIFETIME: Duration = Duration::from_secs(600);
 
-struct MemorySink(mpsc::Sender<Bytes>);
+#[derive(Default)]
+struct SinkState {
+    lacks_tokens: bool,
+    /// How often a stream has begun to wait while `lacks_tokens` was set.
+    wait_count: usize,
+    has_stalled: bool,
+    reset_causes: Vec<String>,
+}
+
+struct MemorySink(mpsc::Sender<Bytes>, watch::Sender<SinkState>);
 
 impl MessageSink for MemorySink {
-    async fn wait_for_capacity(&self) {}
+    async fn wait_for_capacity(&self) {
+        self.1.send_modify(|state| state.wait_count += usize::from(state.lacks_tokens));
+        wait_for_state(&self.1, |state| !state.lacks_tokens).await;
+    }
 
     fn send_message(&self, payload: Bytes) -> Result<(), Rejection> {
         if !payload[segment::HEADER_BYTES..].starts_with(LOST_PAYLOAD) {
@@ -29,7 +42,7 @@ impl MessageSink for MemorySink {
     }
 
     fn has_stalled(&self, _data_age: Duration) -> bool {
-        false
+        self.1.borrow().has_stalled
     }
 
     fn report_device_error(&self, device: SocketAddr, detail: impl Display) {
@@ -38,22 +51,36 @@ impl MessageSink for MemorySink {
 
     fn report_reset(&self, cause: anyhow::Error) {
         println!("reset: {cause:#}");
+        self.1.send_modify(|state| state.reset_causes.push(format!("{cause:#}")));
     }
+}
+
+async fn wait_for_state(state: &watch::Sender<SinkState>, is_match: impl Fn(&SinkState) -> bool) {
+    state.subscribe().wait_for(is_match).await.unwrap();
 }
 
 /// Returns the address for clients and the server's listener.
 async fn start_adapters() -> (SocketAddr, TcpListener) {
+    start_adapters_with_state(&watch::Sender::default()).await
+}
+
+/// `listener_state` is that of the listening adapter's sink.
+async fn start_adapters_with_state(
+    listener_state: &watch::Sender<SinkState>,
+) -> (SocketAddr, TcpListener) {
     let listener = open_listener("127.0.0.1:0".parse().unwrap()).await.unwrap();
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let [(forward, forward_queue), (reverse, reverse_queue)] =
         [(); 2].map(|()| mpsc::channel(MAX_STREAM_COUNT * STREAM_QUEUE_CAPACITY));
+    let forward = MemorySink(forward, listener_state.clone());
+    let reverse = MemorySink(reverse, watch::Sender::default());
     for (role, sink, mut queue) in [
         (Role::Listen(listener), forward, reverse_queue),
         (Role::Connect(server.local_addr().unwrap()), reverse, forward_queue),
     ] {
         let (handle_message, accept_streams) =
-            TcpAdapter::new(role, MemorySink(sink), LanStatus::create_working()).start_service();
+            TcpAdapter::new(role, sink, LanStatus::create_working()).start_service();
         tokio::spawn(accept_streams);
         tokio::spawn(async move {
             while let Some(message) = queue.recv().await {
@@ -208,4 +235,65 @@ async fn connect_keeps_the_bytes_that_precede_an_immediate_reset() {
     let mut socket = socket.unwrap();
     assert_eq!(socket.read_u8().await.unwrap(), b'7');
     assert_eq!(socket.read_u8().await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+/// Opens `count` connections that each hold a command, and takes away the listener's tokens.
+async fn open_waiting_connections(
+    address: SocketAddr,
+    state: &watch::Sender<SinkState>,
+    count: usize,
+) -> Vec<TcpStream> {
+    state.send_modify(|state| state.lacks_tokens = true);
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        clients.push(TcpStream::connect(address).await.unwrap());
+        clients.last_mut().unwrap().write_all(b"operate").await.unwrap();
+    }
+    clients
+}
+
+/// Signals a stall during a wait for a token, and expects it to be the cause of `count` resets,
+/// apart from at most `limit_count` for the connection limit.
+async fn check_stall_resets(state: &watch::Sender<SinkState>, count: usize, limit_count: usize) {
+    wait_for_state(state, |state| state.wait_count > 0).await;
+    state.send_modify(|state| state.has_stalled = true);
+    wait_for_state(state, |state| state.reset_causes.len() >= count).await;
+    let mut causes = state.borrow().reset_causes.clone();
+    causes.retain(|cause| !cause.contains("during a stall"));
+    assert!(causes.len() <= limit_count, "{causes:?}");
+}
+
+#[tokio::test]
+async fn stall_resets_a_stream_that_was_already_waiting_for_a_token() {
+    let state = watch::Sender::default();
+    let (mut client, _server) = connect_pair(&start_adapters_with_state(&state).await).await;
+    state.send_modify(|state| state.lacks_tokens = true);
+    client.write_all(b"operate").await.unwrap();
+    check_stall_resets(&state, 1, 0).await;
+}
+
+#[tokio::test]
+async fn stall_resets_connections_that_wait_for_their_announcement_or_accept() {
+    let (state, count) = (watch::Sender::default(), MAX_STREAM_COUNT + 4);
+    let (address, _server) = start_adapters_with_state(&state).await;
+    let _clients = open_waiting_connections(address, &state, count).await;
+    check_stall_resets(&state, count, 1).await;
+}
+
+#[tokio::test]
+async fn connections_above_the_limit_share_one_timeout() {
+    let (state, excess_count) = (watch::Sender::default(), 4);
+    let adapters = start_adapters_with_state(&state).await;
+    let mut connections = Vec::new();
+    for _ in 0..MAX_STREAM_COUNT {
+        connections.push(connect_pair(&adapters).await);
+    }
+    connections[0].0.write_all(b"operate").await.unwrap();
+    let _clients = open_waiting_connections(adapters.0, &state, excess_count).await;
+    wait_for_state(&state, |state| state.wait_count > 0).await;
+    // The streams fail after 8 s without their peer, and then free their permits.
+    tokio::time::pause();
+    wait_for_state(&state, |state| state.reset_causes.len() >= excess_count).await;
+    let causes = &state.borrow().reset_causes[..excess_count];
+    assert!(causes.iter().all(|cause| cause.contains("exceeds the limit")), "{causes:?}");
 }

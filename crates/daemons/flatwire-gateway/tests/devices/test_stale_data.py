@@ -112,10 +112,17 @@ def test_command_that_waits_in_a_paused_gateway_is_discarded(
         remote.recv(16)
 
 
+@pytest.mark.parametrize("is_announced", [False, True])
 def test_command_that_waits_for_a_token_after_a_pause_is_discarded(
-    start_gateway: StartGateway,
+    start_gateway: StartGateway, is_announced: bool
 ) -> None:
-    listen = ("127.0.0.1", next(PORTS))
+    """The connection waits for a token before the pause, and the device writes again after it."""
+    server = socket.create_server(("127.0.0.1", next(PORTS)))
+    server.settimeout(20)
+    listen, connect = ("127.0.0.1", next(PORTS)), "{}:{}".format(*server.getsockname())
+    east = start_gateway(
+        "east", TCP_TABLE + format_table("", peer="west", connect=connect)
+    )
     table = format_table(
         "[[tcp]]",
         name=SERVICE,
@@ -123,18 +130,25 @@ def test_command_that_waits_for_a_token_after_a_pause_is_discarded(
         peer="east",
         listen="{}:{}".format(*listen),
     )
-    flow = "deadline_ms = 500, burst_messages = 1, peak_messages_per_second = 2"
+    flow = "deadline_ms = 1000, burst_messages = 1, peak_messages_per_second = 0.25"
     gateway = start_gateway("west", table + f"flow = {{ {flow} }}\n")
+    east.wait_until_protected()
     gateway.wait_until_protected()
-    gateway.process.send_signal(signal.SIGSTOP)
-    os.waitpid(gateway.process.pid, os.WUNTRACED)
-    with socket.create_connection(listen, 20) as device:
-        device.sendall(b"operate")
-        time.sleep(0.6)
-        # The announcement of the connection takes the only token.
-        gateway.process.send_signal(signal.SIGCONT)
-        # The reply shows that the gateway has polled its sockets since the stall.
+    # The announcement of the first connection takes the only token for 4 s.
+    first = socket.create_connection(listen, 20)
+    with server.accept()[0]:
+        device = first if is_announced else socket.create_connection(listen, 20)
+        device.sendall(b"select")
+        # Each reply takes the gateway's runtime through a poll of its sockets and timers.
         gateway.read_metric("active")
+        gateway.read_metric("active")
+        gateway.process.send_signal(signal.SIGSTOP)
+        os.waitpid(gateway.process.pid, os.WUNTRACED)
+        device.sendall(b"operate")
+        time.sleep(1.1)
+        gateway.process.send_signal(signal.SIGCONT)
+        gateway.read_metric("active")
+        # The gateway attributes the data of the next 140 ms to the pause.
         time.sleep(0.25)
         with contextlib.suppress(ConnectionError):
             device.sendall(b"retry")
