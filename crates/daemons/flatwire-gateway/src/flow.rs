@@ -140,18 +140,26 @@ impl FlowManager {
     }
 
     /// Resumes an installed flow at once, which needs no planner, and then replaces it if the
-    /// configuration has changed.
+    /// configuration has changed. A flow to an endpoint that is not a peer is never used.
     async fn open_flow(&mut self) -> Result<(), OperationError> {
+        let mut has_former_peer = false;
         if self.uplink.get_open_sender().is_none()
             && let Ok(sender) = self.client.attach_flow(&self.uplink.service.name).await
         {
-            self.uplink.set_sender(sender);
+            let destinations = &sender.get_info().spec.destinations;
+            has_former_peer =
+                destinations.iter().any(|name| !self.options.destinations.contains(name));
+            if !has_former_peer {
+                self.uplink.set_sender(sender);
+            }
         }
         let mut result = self.request_flow(&self.options).await;
-        if result == Err(OperationError::Refused(Refusal::Conflict))
-            && let Some(sender) = self.uplink.get_open_sender()
-        {
-            result = self.replace_flow(&sender).await;
+        if result == Err(OperationError::Refused(Refusal::Conflict)) {
+            if let Some(sender) = self.uplink.get_open_sender() {
+                result = self.replace_flow(&sender).await;
+            } else if has_former_peer {
+                result = self.reopen_flow().await;
+            }
         }
         match &self.fallback_options {
             _ if result.is_ok() => self.fallback_options = None,
@@ -177,6 +185,11 @@ impl FlowManager {
             }
         }
         self.fallback_options = Some(convert_spec(&sender.get_info().spec));
+        self.reopen_flow().await
+    }
+
+    /// Closes the service's flow, and opens it with `options`.
+    async fn reopen_flow(&self) -> Result<(), OperationError> {
         self.client.close_flow(&self.uplink.service.name).await?;
         let start = Instant::now();
         loop {

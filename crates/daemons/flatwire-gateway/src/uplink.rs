@@ -219,11 +219,15 @@ impl Uplink {
                 self.raise_device_alarm(AlarmKind::MessageRejected, device, detail)
             }
             Ok(outcomes) => {
-                let failures: Vec<_> =
-                    std::iter::zip(&sender.get_info().spec.destinations, outcomes)
-                        .filter(|(_, outcome)| *outcome != Outcome::Confirmed)
-                        .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
-                        .collect();
+                // An outdated flow lacks the peers that were added since.
+                let destinations = &sender.get_info().spec.destinations;
+                let added_peers =
+                    self.service.peers.iter().filter(|peer| !destinations.contains(peer));
+                let failures: Vec<_> = std::iter::zip(destinations, outcomes)
+                    .chain(added_peers.map(|peer| (peer, Outcome::NotDelivered)))
+                    .filter(|(_, outcome)| *outcome != Outcome::Confirmed)
+                    .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
+                    .collect();
                 if failures.is_empty() {
                     self.round_trip_times.send_modify(|times| times.add_sample(start.elapsed()));
                 } else {
