@@ -162,11 +162,17 @@ impl Client {
         };
         let delivery = self.get_shared().wait_until(take_delivery).await.flatten()?;
         if let Some(is_delivered) = forward(&delivery).into() {
-            self.get_shared().update_state(|state, now_ns| {
-                state.core.acknowledge_delivery(now_ns, &delivery, is_delivered)
-            });
+            self.acknowledge_delivery(&delivery, is_delivered);
         }
         Some(())
+    }
+
+    /// Gives the outcome later for a `delivery` whose callback in [`Self::forward_message`] returned
+    /// `None`. The sender reports `unconfirmed` if that reaches it over 850 ms after the bound.
+    pub fn acknowledge_delivery(&self, delivery: &Delivery, is_delivered: bool) {
+        self.get_shared().update_state(|state, now_ns| {
+            state.core.acknowledge_delivery(now_ns, delivery, is_delivered)
+        });
     }
 
     /// Waits for the next change of a flow's state, or the next answer to [`FlowSender::send`].

@@ -9,6 +9,7 @@ use flatwire_client::{
     Client, ConnectError, ConnectOptions, Delivery, EndpointEvent, FlowId, Rejection,
 };
 use socket2::{Domain, Socket, Type};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::alarm::{AlarmKind, Alarms};
@@ -18,6 +19,7 @@ use crate::flow::{adopt_circuits, close_abandoned_probes, maintain_flow, replace
 use crate::lan::LanMonitor;
 use crate::monitor::serve_monitor;
 use crate::priority::maintain_priority;
+use crate::receipt::{Injection, report_outcomes};
 use crate::redundancy::{Partner, StandbyCause};
 use crate::service::RunningService;
 use crate::uplink::Uplink;
@@ -80,6 +82,8 @@ async fn connect_client(config: &GatewayConfig) -> Result<Client, ConnectError> 
 /// The services of one period on standby, and of the active period after it. Dropping it closes their sockets.
 struct Services {
     services: HashMap<String, Arc<RunningService>>,
+    /// The messages of each TCP service that have no outcome yet. Their flow's rate limits their number.
+    outcome_queues: HashMap<String, mpsc::UnboundedSender<(Delivery, Injection)>>,
     tasks: JoinSet<()>,
     alarms: Arc<Alarms>,
 }
@@ -95,7 +99,7 @@ impl Services {
             }
             services.insert(service.name.clone(), running);
         }
-        Self { services, tasks, alarms: alarms.clone() }
+        Self { services, outcome_queues: HashMap::new(), tasks, alarms: alarms.clone() }
     }
 
     /// Opens the other sockets. No gateway may have been active for `gap_duration`.
@@ -114,7 +118,14 @@ impl Services {
         self.alarms
             .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
         self.tasks.spawn(close_abandoned_probes(client.clone()));
-        for service in self.services.values() {
+        for (name, service) in &self.services {
+            if let Device::TcpListen(_) | Device::TcpConnect(_) = service.uplink.service.device {
+                let ((queue, injections), client) = (mpsc::unbounded_channel(), client.clone());
+                self.outcome_queues.insert(name.clone(), queue);
+                self.tasks.spawn(report_outcomes(injections, move |delivery, is_delivered| {
+                    client.acknowledge_delivery(delivery, is_delivered)
+                }));
+            }
             if let Some(options) = service.uplink.service.flow.clone() {
                 self.tasks.spawn(maintain_flow(
                     service.uplink.clone(),
@@ -145,18 +156,25 @@ impl Services {
         }
     }
 
-    /// Returns whether the message was passed to the LAN.
-    fn dispatch_delivery(&self, delivery @ Delivery { flow, .. }: &Delivery) -> bool {
+    /// Returns whether the message was passed to the LAN, or `None` if its outcome follows later.
+    fn dispatch_delivery(&self, delivery @ Delivery { flow, .. }: &Delivery) -> Option<bool> {
         match self
             .services
             .get(&flow.name)
             .filter(|service| service.uplink.service.peers.contains(&flow.source))
         {
-            Some(service) => service.inject_message(delivery),
+            Some(service) => {
+                let injection = service.inject_message(delivery);
+                let Some(queue) = self.outcome_queues.get(&flow.name) else {
+                    return Some(matches!(injection, Injection::Complete(true)));
+                };
+                let _ = queue.send((delivery.clone(), injection));
+                None
+            }
             None => {
                 let detail = format_args!("no service {:?} has peer {:?}", flow.name, flow.source);
                 self.alarms.raise(AlarmKind::MessageUnexpected, detail);
-                false
+                Some(false)
             }
         }
     }

@@ -17,6 +17,7 @@ mod monitor;
 mod neighbor;
 mod order;
 mod priority;
+mod receipt;
 mod recent;
 mod redundancy;
 mod route;

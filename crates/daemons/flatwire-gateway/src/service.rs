@@ -14,6 +14,7 @@ use crate::config::{Device, GatewayConfig, Service};
 use crate::goose::GooseAdapter;
 use crate::lan::LanStatus;
 use crate::order::OrderFilter;
+use crate::receipt::Injection;
 use crate::recent::{HISTORY_DURATION, RecentMessages};
 use crate::tcp::{Role, TcpAdapter, TcpInjector, open_listener};
 use crate::udp::UdpAdapter;
@@ -24,8 +25,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The sockets of one service.
 pub(crate) trait Adapter: Send + Sync {
-    /// Passes a peer's message, whose bound ends at `expiry`, to the LAN, or raises an alarm and returns false.
-    fn inject_message(&self, message: &Bytes, expiry: Instant, lan: &LanStatus) -> bool;
+    /// Passes a peer's message, whose bound ends at `expiry`, to the LAN, or raises an alarm.
+    fn inject_message(&self, message: &Bytes, expiry: Instant, lan: &LanStatus) -> Injection;
     /// Reports the losses that only the kernel has seen. Returns false if the socket must be replaced.
     fn check_socket(&self, lan: &LanStatus) -> bool;
 }
@@ -55,8 +56,8 @@ impl RunningService {
         })
     }
 
-    /// Returns whether the message of `delivery` was passed to the LAN.
-    pub(crate) fn inject_message(&self, delivery: &Delivery) -> bool {
+    /// Passes the message of `delivery` to the LAN.
+    pub(crate) fn inject_message(&self, delivery: &Delivery) -> Injection {
         let Delivery { flow, payload: message, age_ns, .. } = delivery;
         let (now, age) = (Instant::now(), Duration::from_nanos(*age_ns));
         let expiry = now + Duration::from_nanos(flow.bound_ns).saturating_sub(age);
@@ -66,21 +67,21 @@ impl RunningService {
             let detail =
                 format_args!("a later message of peer {:?} has overtaken this one", flow.source);
             self.uplink.raise_alarm(AlarmKind::MessageFailed, detail);
-            return false;
+            return Injection::Complete(false);
         }
         let Some(adapter) = self.adapter.borrow().clone() else {
             let cause = self.lan.get_fault().unwrap_or("the socket is not open".into());
             let detail = format_args!("cannot send a peer's message: {cause}");
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
-            return false;
+            return Injection::Complete(false);
         };
-        let is_injected = adapter.inject_message(message, expiry, &self.lan);
-        if is_injected
+        let injection = adapter.inject_message(message, expiry, &self.lan);
+        if matches!(injection, Injection::Complete(true))
             && matches!(self.uplink.service.device, Device::Goose { .. } | Device::Udp { .. })
         {
             self.lock_injected_messages().record_message(Instant::now(), message.clone());
         }
-        is_injected
+        injection
     }
 
     /// Names the messages that were confirmed just before each LAN fault. Never returns.

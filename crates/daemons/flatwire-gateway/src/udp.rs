@@ -14,6 +14,7 @@ use crate::arrival::ArrivalClock;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
 use crate::neighbor::{Resolution, resolve_neighbor};
+use crate::receipt::Injection;
 use crate::service::Adapter;
 use crate::uplink::Uplink;
 
@@ -141,18 +142,18 @@ impl UdpAdapter {
 
 impl Adapter for UdpAdapter {
     /// Sends to the configured device, or else to the one that last sent.
-    fn inject_message(&self, payload: &Bytes, expiry: Instant, lan: &LanStatus) -> bool {
+    fn inject_message(&self, payload: &Bytes, expiry: Instant, lan: &LanStatus) -> Injection {
         let Some(device) = self.get_destination() else {
             let detail = "no device has sent a datagram yet, and connect is not set";
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
-            return false;
+            return Injection::Complete(false);
         };
         let result = lan.check_carrier().and_then(|()| self.send_datagram(payload, device, expiry));
         let raise_alarm = |error: anyhow::Error| {
             let detail = format_args!("cannot send a datagram: {error}");
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail)
         };
-        result.map_err(raise_alarm).is_ok()
+        Injection::Complete(result.map_err(raise_alarm).is_ok())
     }
 
     /// Also resolves the device's address ahead of the next datagram.

@@ -19,6 +19,7 @@ use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
+use crate::receipt::Injection;
 use crate::route::RouteSocket;
 use crate::service::Adapter;
 use crate::uplink::{Uplink, append_frame_identity};
@@ -172,17 +173,17 @@ impl GooseAdapter {
 impl Adapter for GooseAdapter {
     /// A frame that a gateway with this configuration would send back is refused, so no loop forms
     /// even while both gateways of a pair are active.
-    fn inject_message(&self, frame: &Bytes, _expiry: Instant, lan: &LanStatus) -> bool {
+    fn inject_message(&self, frame: &Bytes, _expiry: Instant, lan: &LanStatus) -> Injection {
         let Some(FrameSummary { control_block, .. }) = parse_frame(frame) else {
             self.uplink
                 .raise_alarm(AlarmKind::MessageUnexpected, "the message is not a GOOSE frame");
-            return false;
+            return Injection::Complete(false);
         };
         if self.interface_filters.iter().any(|filter| filter.matches(frame)) {
             let detail =
                 "a peer's frame matches the local groups and could loop; list the local publishers";
             self.uplink.raise_device_alarm(AlarmKind::MessageUnexpected, control_block, detail);
-            return false;
+            return Injection::Complete(false);
         }
         let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
         let raise_alarm = |error: anyhow::Error| {
@@ -190,7 +191,7 @@ impl Adapter for GooseAdapter {
             let detail = append_frame_identity(detail, frame);
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, control_block, detail)
         };
-        result.map_err(raise_alarm).is_ok()
+        Injection::Complete(result.map_err(raise_alarm).is_ok())
     }
 
     fn check_socket(&self, _lan: &LanStatus) -> bool {

@@ -11,6 +11,7 @@ use flatwire_sys::tcp::{TcpState, get_tcp_state};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::SockRef;
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::MessageSink;
@@ -39,6 +40,10 @@ pub(super) struct DeviceConnection<'a, S> {
     /// The payloads that have left `unwritten`, modulo 2^16.
     pub consumed_count: u16,
     pub has_written_end: bool,
+    /// The bytes of all payloads so far.
+    queued_bytes: u64,
+    /// The value of `queued_bytes` after each unacknowledged payload, and the channel that confirms it.
+    confirmations: VecDeque<(u64, oneshot::Sender<()>)>,
     timer: AcknowledgementTimer,
     /// The first error of the socket. Bytes that arrived before it can still be read.
     pub error: Option<io::Error>,
@@ -65,6 +70,8 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
             unwritten: VecDeque::new(),
             consumed_count: 0,
             has_written_end: false,
+            queued_bytes: 0,
+            confirmations: VecDeque::new(),
             timer: AcknowledgementTimer::new(Instant::now(), retransmission_count),
             error: None,
             is_unresponsive: false,
@@ -77,6 +84,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         &mut self,
         payload: Bytes,
         expiry: Instant,
+        confirmation: oneshot::Sender<()>,
     ) -> anyhow::Result<()> {
         if !payload.is_empty() {
             while self.timer.count_pending_bytes() == 0
@@ -91,6 +99,8 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
             }
             self.timer.lifetime = expiry.saturating_duration_since(Instant::now());
             ensure!(!self.timer.lifetime.is_zero(), "the data's bound ended before the write");
+            self.queued_bytes += payload.len() as u64;
+            self.confirmations.push_back((self.queued_bytes, confirmation));
         }
         self.unwritten.push_back(payload);
         Ok(())
@@ -134,7 +144,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
             self.is_unresponsive |=
                 !matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe);
             self.error = Some(error);
-            let _ = self.get_state().map(|state| self.timer.check_state(Instant::now(), state));
+            let _ = self.update_timer();
         }
     }
 
@@ -149,7 +159,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         SockRef::from(&self.socket).set_linger(None)
     }
 
-    /// Gives the device the data that was confirmed before the stream failed, and then resets it.
+    /// Gives the device the data that arrived before the stream failed, and then resets it.
     pub(crate) async fn drain_and_reset(mut self) {
         let mut deadline = Instant::now() + DRAIN_TIMEOUT;
         let mut can_read = true;
@@ -195,10 +205,27 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         get_tcp_state(&SockRef::from(&self.socket))
     }
 
+    /// Also confirms the payloads that the device has acknowledged, unless they may have been late.
+    /// Backpressure can outlast the sender's wait for an outcome, so it confirms every payload.
+    fn update_timer(&mut self) -> io::Result<Verdict> {
+        let verdict = self.timer.check_state(Instant::now(), self.get_state()?);
+        let end_bytes = match self.timer.has_backpressure() {
+            true => self.queued_bytes,
+            false => self.timer.get_acknowledged_bytes(),
+        };
+        let count = self.confirmations.partition_point(|(bytes, _)| *bytes <= end_bytes);
+        for (_, confirmation) in self.confirmations.drain(..count) {
+            if verdict != Verdict::Late {
+                let _ = confirmation.send(());
+            }
+        }
+        Ok(verdict)
+    }
+
     fn check_acknowledgements(&mut self) -> anyhow::Result<()> {
         // An end of the direction that comes late does no harm.
         let has_data = self.count_undelivered_bytes() > 0;
-        let verdict = self.timer.check_state(Instant::now(), self.get_state()?);
+        let verdict = self.update_timer()?;
         self.poll_error();
         match verdict {
             Verdict::Late if has_data => self.sink.report_device_error(

@@ -21,7 +21,7 @@ use flatwire_sys::tcp::get_tcp_state;
 use nix::libc;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -29,9 +29,11 @@ use self::connection::{DeviceConnection, ignore_would_block};
 use self::reset::register_listener;
 use self::segment::{Kind, Segment};
 use self::stream::{Stream, WINDOW_SEGMENTS};
+use self::timer::{CHECK_INTERVAL, MAX_ACKNOWLEDGEMENT_DELAY};
 use crate::alarm::AlarmKind;
 use crate::arrival::measure_recent_stall;
 use crate::lan::LanStatus;
+use crate::receipt::Injection;
 use crate::service::Adapter;
 use crate::uplink::Uplink;
 
@@ -50,10 +52,12 @@ const DEVICE_KEEPALIVE: TcpKeepalive =
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How often a connection that waits for the flow looks for data that waited for a stall.
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How long the outcome of data waits for the device's acknowledgement, unless its bound ends later.
+const CONFIRMATION_TIMEOUT: Duration = MAX_ACKNOWLEDGEMENT_DELAY.saturating_add(CHECK_INTERVAL);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
-/// A segment, and the end of its bound.
-type QueuedSegment = (Segment, Instant);
+/// A segment, the end of its bound, and the channel that confirms its payload.
+type QueuedSegment = (Segment, Instant, oneshot::Sender<()>);
 
 /// The outgoing flow of a TCP service.
 pub(crate) trait MessageSink: Send + Sync + 'static {
@@ -104,10 +108,15 @@ pub(crate) struct TcpInjector<F> {
     pub uplink: Arc<Uplink>,
 }
 
-impl<F: Fn(Bytes, Instant) -> bool + Send + Sync> Adapter for TcpInjector<F> {
+impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F> {
     /// Drops data for a LAN that is down, because the kernel would retransmit it long after its
     /// bound. The gap resets the stream. The devices of a wildcard listener share no interface.
-    fn inject_message(&self, message: &Bytes, expiry: std::time::Instant, lan: &LanStatus) -> bool {
+    fn inject_message(
+        &self,
+        message: &Bytes,
+        expiry: std::time::Instant,
+        lan: &LanStatus,
+    ) -> Injection {
         if !lan.is_wildcard
             && Segment::decode(message)
                 .is_some_and(|segment| matches!(segment.kind, Kind::Open | Kind::Data))
@@ -115,7 +124,7 @@ impl<F: Fn(Bytes, Instant) -> bool + Send + Sync> Adapter for TcpInjector<F> {
         {
             self.uplink
                 .raise_alarm(AlarmKind::DeviceError, format_args!("cannot send data: {error}"));
-            return false;
+            return Injection::Complete(false);
         }
         (self.handle_message)(message.clone(), expiry.into())
     }
@@ -162,18 +171,17 @@ impl<S: MessageSink> TcpAdapter<S> {
 
     /// Returns the handler of the peer's messages, and the future that accepts device connections.
     /// The handler wakes the stream's task directly, which therefore writes to the device before the
-    /// client library's tasks write the acknowledgement to the relays. It returns whether a stream
-    /// took the message.
+    /// client library's tasks write the acknowledgement to the relays.
     pub(crate) fn start_service(
         self: Arc<Self>,
-    ) -> (impl Fn(Bytes, Instant) -> bool, impl Future<Output = ()>) {
+    ) -> (impl Fn(Bytes, Instant) -> Injection, impl Future<Output = ()>) {
         let streams = Arc::new(std::sync::Mutex::default());
         let accept_streams = self.clone().accept_streams(streams.clone());
         let handle_message = move |message, expiry| match Segment::decode(&message) {
             Some(segment) => self.dispatch_segment(&mut lock_streams(&streams), segment, expiry),
             None => {
                 self.sink.report_reset(anyhow!("the peer's service is not TCP"));
-                false
+                Injection::Complete(false)
             }
         };
         (handle_message, accept_streams)
@@ -273,10 +281,12 @@ impl<S: MessageSink> TcpAdapter<S> {
         streams: &mut Streams,
         segment: Segment,
         expiry: Instant,
-    ) -> bool {
+    ) -> Injection {
         let Segment { kind, stream_id: id, .. } = segment;
+        let has_payload = kind == Kind::Data && !segment.payload.is_empty();
+        let (confirmation, acknowledgement) = oneshot::channel();
         if let Some(queue) = streams.queues.get(&id) {
-            if queue.try_send((segment, expiry)).is_err() {
+            if queue.try_send((segment, expiry, confirmation)).is_err() {
                 streams.queues.remove(&id);
             }
         } else if let (Kind::Open, &Role::Connect(address)) = (kind, &self.role) {
@@ -285,7 +295,13 @@ impl<S: MessageSink> TcpAdapter<S> {
             let adapter = self.clone();
             streams.tasks.spawn(async move { drop(adapter.send_signal(Kind::Reset, id).await) });
         }
-        kind != Kind::Data || streams.queues.contains_key(&id)
+        match streams.queues.contains_key(&id) {
+            true if has_payload => {
+                let deadline = expiry.max(Instant::now() + CONFIRMATION_TIMEOUT);
+                Injection::Pending { acknowledgement, deadline }
+            }
+            is_queued => Injection::Complete(is_queued || kind != Kind::Data),
+        }
     }
 
     fn start_stream(

@@ -156,7 +156,10 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             && self.sent_count.wrapping_sub(self.acknowledged_count) < WINDOW_SEGMENTS
     }
 
-    async fn handle_segment(&mut self, (segment, expiry): QueuedSegment) -> anyhow::Result<()> {
+    async fn handle_segment(
+        &mut self,
+        (segment, expiry, confirmation): QueuedSegment,
+    ) -> anyhow::Result<()> {
         if segment.kind == Kind::Reset
             && segment.payload == CLOSED_PAYLOAD
             && self.has_delivered_end()
@@ -179,7 +182,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
         }
         if segment.kind == Kind::Data {
             ensure!(unwritten_count < WINDOW_SEGMENTS, "the peer gateway exceeded the window");
-            self.connection.queue_payload(segment.payload, expiry).await?;
+            self.connection.queue_payload(segment.payload, expiry, confirmation).await?;
         }
         Ok(())
     }

@@ -20,6 +20,8 @@ struct SinkState {
     wait_count: usize,
     has_stalled: bool,
     reset_causes: Vec<String>,
+    /// The payloads of both directions that have reached their gateway and are not confirmed.
+    unconfirmed_count: usize,
 }
 
 struct MemorySink(mpsc::Sender<Bytes>, watch::Sender<SinkState>);
@@ -59,6 +61,15 @@ async fn wait_for_state(state: &watch::Sender<SinkState>, is_match: impl Fn(&Sin
     state.subscribe().wait_for(is_match).await.unwrap();
 }
 
+async fn count_confirmation(
+    state: watch::Sender<SinkState>,
+    acknowledgement: oneshot::Receiver<()>,
+) {
+    if acknowledgement.await.is_ok() {
+        state.send_modify(|state| state.unconfirmed_count -= 1);
+    }
+}
+
 /// Returns the address for clients and the server's listener.
 async fn start_adapters() -> (SocketAddr, TcpListener) {
     start_adapters_with_state(&watch::Sender::default()).await
@@ -82,9 +93,15 @@ async fn start_adapters_with_state(
         let (handle_message, accept_streams) =
             TcpAdapter::new(role, sink, LanStatus::create_working()).start_service();
         tokio::spawn(accept_streams);
+        let state = listener_state.clone();
         tokio::spawn(async move {
             while let Some(message) = queue.recv().await {
-                handle_message(message, Instant::now() + LIFETIME);
+                if let Injection::Pending { acknowledgement, .. } =
+                    handle_message(message, Instant::now() + LIFETIME)
+                {
+                    state.send_modify(|state| state.unconfirmed_count += 1);
+                    tokio::spawn(count_confirmation(state.clone(), acknowledgement));
+                }
             }
         });
     }
@@ -113,7 +130,8 @@ async fn data_survives_sequence_wraparound_and_half_close() {
 
 #[tokio::test]
 async fn stalled_reader_blocks_its_writer_and_no_other_stream() {
-    let adapters = start_adapters().await;
+    let state = watch::Sender::default();
+    let adapters = start_adapters_with_state(&state).await;
     let (mut blocked_client, _stalled_server) = connect_pair(&adapters).await;
     let mut written_bytes = 0;
     while let Ok(result) =
@@ -124,6 +142,8 @@ async fn stalled_reader_blocks_its_writer_and_no_other_stream() {
     }
     let (mut client, mut server) = connect_pair(&adapters).await;
     transfer_data(&mut client, &mut server, b"unaffected").await;
+    // Backpressure must not make the sending gateway report failed messages.
+    timeout(LIFETIME, wait_for_state(&state, |state| state.unconfirmed_count == 0)).await.unwrap();
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use flatwire_sys::tcp::TcpState;
 use tokio::time::Instant;
 
 /// The longest delayed acknowledgement that RFC 1122 allows.
-const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(500);
+pub(super) const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(500);
 /// A device acknowledges a retransmission without that delay.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
 /// Linux answers window probes at most twice a second, so it can ignore two in a row.
@@ -16,7 +16,7 @@ const MAX_PROBE_COUNT: u8 = 4;
 /// For this long after backpressure, a device also gets this long to acknowledge. It may drop
 /// segments for lack of memory, and the data is a backlog, to which the bound does not apply.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(8);
-const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const CLOSED_WINDOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +73,11 @@ impl AcknowledgementTimer {
     /// Returns the written bytes that are not known to be acknowledged.
     pub(crate) fn count_pending_bytes(&self) -> u64 {
         self.written_bytes - self.acknowledged_bytes
+    }
+
+    /// Returns whether the pending bytes have waited for the device's backpressure.
+    pub(crate) fn has_backpressure(&self) -> bool {
+        self.backpressure_time.is_some() && self.count_pending_bytes() > 0
     }
 
     pub(crate) fn get_next_check(&self) -> Instant {

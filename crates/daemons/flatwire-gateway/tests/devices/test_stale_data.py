@@ -99,6 +99,27 @@ def test_command_for_a_silent_device_is_discarded_and_both_ends_are_reset(
         device.recv(16)
 
 
+def test_command_is_not_confirmed_unless_the_device_acknowledges_it(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    server, listen = host.open_socket(socket.SOCK_STREAM), ("127.0.0.1", next(PORTS))
+    server.listen()
+    connect = "{}:{}".format(*server.getsockname())
+    east = start_gateway(
+        "east", TCP_TABLE + format_table("", peer="west", connect=connect)
+    )
+    west = start_gateway(
+        "west",
+        TCP_TABLE + format_table("", peer="east", listen="{}:{}".format(*listen)),
+    )
+    east.wait_until_protected()
+    west.wait_until_protected()
+    with socket.create_connection(listen, 20) as master, server.accept()[0]:
+        host.set_device_cable(False)
+        master.sendall(b"operate")
+        west.read_alarm("message_failed", "unconfirmed at east")
+
+
 def test_command_that_waits_in_a_paused_gateway_is_discarded(
     start_gateway: StartGateway, host: DeviceHost
 ) -> None:
