@@ -89,6 +89,9 @@ impl Port {
 /// The time from the latest selected GOOSE frame until every publisher should have sent another.
 type FrameWindow = watch::Sender<Option<Range<Instant>>>;
 
+/// The MAC addresses of this host's interfaces.
+type HostAddresses = watch::Sender<BTreeSet<[u8; 6]>>;
+
 /// A service's view of its port.
 #[derive(Clone)]
 pub(crate) struct LanStatus {
@@ -97,6 +100,7 @@ pub(crate) struct LanStatus {
     pub is_wildcard: bool,
     devices: watch::Sender<KnownDevices>,
     frame_window: FrameWindow,
+    host_addresses: HostAddresses,
     socket: Arc<Socket>,
 }
 
@@ -107,6 +111,7 @@ impl LanStatus {
             state: watch::channel(PortState::default()).1,
             is_wildcard: false,
             frame_window: Default::default(),
+            host_addresses: Default::default(),
             devices: Default::default(),
             socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
         }
@@ -118,6 +123,10 @@ impl LanStatus {
 
     pub(crate) fn get_fault_count(&self) -> u64 {
         self.state.borrow().fault_count
+    }
+
+    pub(crate) fn is_host_address(&self, address: &[u8; 6]) -> bool {
+        self.host_addresses.borrow().contains(address)
     }
 
     /// Queries the kernel whether the port can send now. A send call on an interface without carrier
@@ -174,6 +183,7 @@ pub(crate) struct LanMonitor {
     /// Those of the services in their order, and then that of the heartbeats.
     ports: Vec<Port>,
     frame_window: FrameWindow,
+    host_addresses: HostAddresses,
     /// Receives the kernel's notifications, and serves for interface queries.
     socket: Arc<Socket>,
     routes: RouteSocket,
@@ -209,6 +219,7 @@ impl LanMonitor {
         let monitor = Arc::new(Self {
             ports,
             frame_window: Default::default(),
+            host_addresses: Default::default(),
             socket: Arc::new(socket),
             routes,
             alarms,
@@ -234,6 +245,7 @@ impl LanMonitor {
             is_wildcard: port.is_wildcard(),
             devices: port.devices.clone(),
             frame_window: self.frame_window.clone(),
+            host_addresses: self.host_addresses.clone(),
             socket: self.socket.clone(),
         })
     }
@@ -307,6 +319,8 @@ impl LanMonitor {
 
     fn update_ports(&self) -> io::Result<()> {
         let addresses: Vec<_> = getifaddrs()?.collect();
+        let links = addresses.iter().filter_map(|entry| entry.address?.as_link_addr()?.addr());
+        self.host_addresses.send_replace(links.collect());
         for port in &self.ports {
             let old_state = port.state.borrow().clone();
             let mut best_route = old_state.best_route.clone();

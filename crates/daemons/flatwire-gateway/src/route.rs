@@ -78,7 +78,7 @@ impl RouteSocket {
     /// Returns whether the outgoing frames of `interface` can be copies of frames that this host
     /// receives, as on a loopback device or a bridge's port.
     pub(crate) fn sends_copies(&self, interface: &str) -> bool {
-        get_interface_flags(&self.0, interface).is_ok_and(|flags| flags & libc::IFF_LOOPBACK != 0)
+        is_loopback(&self.0, interface)
             || if_nametoindex(interface).is_ok_and(|index| self.find_master(index).is_some())
     }
 
@@ -115,6 +115,10 @@ impl RouteSocket {
         }
         Ok(body.to_vec())
     }
+}
+
+pub(crate) fn is_loopback(socket: &Socket, interface: &str) -> bool {
+    get_interface_flags(socket, interface).is_ok_and(|flags| flags & libc::IFF_LOOPBACK != 0)
 }
 
 /// Returns `body` behind a netlink header.

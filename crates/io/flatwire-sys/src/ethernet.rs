@@ -21,10 +21,7 @@ pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Res
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
     socket.attach_filter(&build_group_filter(groups))?;
     set_packet_option(&socket, libc::PACKET_AUXDATA, &1i32)?;
-    // Before Linux 5.17, a mark needs `CAP_NET_ADMIN`.
-    if socket.set_mark(SENT_FRAME_MARK).is_err() {
-        set_packet_option(&socket, libc::PACKET_IGNORE_OUTGOING, &1i32)?;
-    }
+    let _ = socket.set_mark(SENT_FRAME_MARK);
     let multicast = groups.iter().map(|group| (libc::PACKET_MR_MULTICAST as u16, group));
     let promiscuous = groups.first().map(|_| (libc::PACKET_MR_PROMISC as u16, &[0; 6]));
     for (mr_type, group) in multicast.chain(promiscuous) {
@@ -36,6 +33,12 @@ pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Res
     }
     socket.bind(&build_address(interface_index))?;
     Ok(socket)
+}
+
+/// Returns whether the frames that `socket` sends are hidden from the other sockets of
+/// [`open_ethernet_socket`]. Before Linux 5.17, that needs `CAP_NET_ADMIN`.
+pub fn marks_sent_frames(socket: &Socket) -> bool {
+    socket.mark().is_ok_and(|mark| mark == SENT_FRAME_MARK)
 }
 
 /// Returns the index of the interface to which a raw `socket` is bound, or `None` after the

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
 use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
-use flatwire_sys::ethernet::{get_bound_interface, open_ethernet_socket};
+use flatwire_sys::ethernet::{get_bound_interface, marks_sent_frames, open_ethernet_socket};
 
 #[cfg(any(test, fuzzing))]
 pub use self::frame::fuzz_goose_frame;
@@ -20,7 +20,7 @@ use crate::arrival::ArrivalClock;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
 use crate::receipt::Injection;
-use crate::route::RouteSocket;
+use crate::route::{RouteSocket, is_loopback};
 use crate::service::Adapter;
 use crate::uplink::{Uplink, append_frame_identity};
 
@@ -97,9 +97,7 @@ impl GooseAdapter {
             let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             info.age += self.uplink.wait_for_previous_flow().await;
             let frame = &buffer[..info.length];
-            if !self.filter.matches(frame)
-                || info.is_outgoing
-                    && RouteSocket::open().is_ok_and(|routes| routes.sends_copies(&self.interface))
+            if !self.filter.matches(frame) || info.is_outgoing && !self.is_local_frame(frame, &lan)
             {
                 continue;
             }
@@ -118,6 +116,15 @@ impl GooseAdapter {
             let time = start.elapsed().saturating_sub(info.age);
             self.submit_frame(&mut scheduler, time, summary, frame.into(), info.age);
         }
+    }
+
+    /// Returns whether an outgoing `frame` is known to come from a publisher on this host, and not
+    /// to be a copy of a frame that the host has received or a gateway has injected.
+    fn is_local_frame(&self, frame: &[u8], lan: &LanStatus) -> bool {
+        frame.as_chunks().0.get(1).is_some_and(|source| lan.is_host_address(source))
+            && !is_loopback(&self.socket.get_socket(), &self.interface)
+            || marks_sent_frames(&self.socket.get_socket())
+                && !RouteSocket::open().is_ok_and(|routes| routes.sends_copies(&self.interface))
     }
 
     fn submit_frame(
