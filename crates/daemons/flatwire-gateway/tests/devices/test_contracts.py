@@ -1,16 +1,19 @@
 """What the default profiles carry, how devices share a flow, and how a flow is replaced."""
 
+import contextlib
 import csv
 import itertools
 import signal
 import socket
 import subprocess
+import threading
 import time
 
 import pytest
 from conftest import SERVICE, StartGateway
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
-from test_lan_faults import LONG_DEADLINE, PUBLISHER
+from test_lan_faults import LONG_DEADLINE, PUBLISHER, format_udp
+from test_pairs import intercept_requests
 
 from testbed import (
     FLATWIRE,
@@ -23,6 +26,8 @@ from testbed import (
     open_raw_socket,
     wait_until,
 )
+
+PROBE_PREFIX = b"~gateway-probe-"
 
 
 class GooseLink:
@@ -188,8 +193,6 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it_after_a_close(
 ) -> None:
     link = GooseLink(start_gateway, "")
     link.west.close()
-    # The previous test's flows must release their capacity before the links are filled.
-    time.sleep(1)
     options = [
         "--max-message-bytes",
         "512",
@@ -199,28 +202,43 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it_after_a_close(
         "50",
     ]
     names = (f"filler-{index}" for index in range(200))
-    fillers = list(
-        itertools.takewhile(lambda name: cluster.reserve_flow(name, *options), names)
-    )
-    try:
+    fillers: list[str] = []
+
+    def list_intervals() -> list[int]:
+        flows = cluster.list_flows("west")
+        specs = [flow["spec"] for flow in flows if flow["name"] == SERVICE]
+        return [spec["message_interval_ns"] for spec in specs]
+
+    def request_rate(rate: int) -> bool:
+        """Fill the links but for one filler, and return whether the change to `rate` is refused."""
+        fillers.extend(
+            itertools.takewhile(
+                lambda name: cluster.reserve_flow(name, *options), names
+            )
+        )
         assert 0 < len(fillers) < 200
         cluster.close_flow("west", fillers.pop())
         old_flows = [flow["flow"] for flow in cluster.list_flows("west")]
-        west = start_gateway("west", link.table + "flow.peak_messages_per_second = 110")
-        west.read_alarm("flow_outdated", "refused")
-        assert [flow["flow"] for flow in cluster.list_flows("west")] == old_flows
-        cluster.close_flow("west", SERVICE)
+        table = f"{link.table}flow.peak_messages_per_second = {rate}"
+        west = start_gateway("west", table)
         wait_until(
             lambda: (
-                [
-                    flow["spec"]["message_interval_ns"]
-                    for flow in cluster.list_flows("west")
-                    if flow["name"] == SERVICE
-                ]
-                == [int(1e9 / 110)]
-            ),
-            timeout_s=40,
+                west.count_alarms("flow_outdated")
+                or list_intervals() == [int(1e9 / rate)]
+            )
         )
+        if not west.count_alarms("flow_outdated"):
+            west.close()
+            return False
+        west.read_alarm("flow_outdated", "refused")
+        assert [flow["flow"] for flow in cluster.list_flows("west")] == old_flows
+        return True
+
+    try:
+        # The change fits if an earlier test's flow releases its capacity after the links are filled.
+        rate = next(filter(request_rate, range(110, 115)))
+        cluster.close_flow("west", SERVICE)
+        wait_until(lambda: list_intervals() == [int(1e9 / rate)], timeout_s=40)
         frame = build_frame(WEST_GROUP, 0)
         wait_until(lambda: link.raw.send(frame) and frame in link.received)
     finally:
@@ -258,13 +276,55 @@ def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
 ) -> None:
     link = GooseLink(start_gateway)
     link.west.close()
-    west = start_gateway("west", link.table + "flow.deadline_ms = 2001")
+    has_crashed = threading.Event()
+
+    def crash_relay() -> None:
+        cluster.crash_relay()
+        has_crashed.set()
+
+    # The second request closes the probe, whose capacity then stays booked for 4.5 s.
+    proxied_cluster = intercept_requests(cluster, [PROBE_PREFIX] * 2, crash_relay)
+    table = link.table + "flow.deadline_ms = 2001"
+    with contextlib.closing(Gateway(proxied_cluster, "west", table)) as west:
+        assert has_crashed.wait(20)
+        wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable)"))
+        assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
+
+
+def test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm(
+    start_gateway: StartGateway,
+) -> None:
+    listen, master = ("127.0.0.1", next(PORTS)), socket.socket(type=socket.SOCK_DGRAM)
+    gateways = {
+        peer: start_gateway(
+            peer, format_udp("west", connect=f"127.0.0.1:{next(PORTS)}")
+        )
+        for peer in ["east", "east2"]
+    }
+    table = format_udp("east", listen="{}:{}".format(*listen))
+
+    def count_received(peer: str) -> int:
+        return gateways[peer].read_metric('messages_total.*"received"') or 0
+
+    west = start_gateway("west", table)
+    for gateway in [west, *gateways.values()]:
+        gateway.wait_until_protected()
+    west.close()
+    west = start_gateway("west", table.replace('["east"]', '["east2"]'))
+    wait_until(lambda: master.sendto(b"operate", listen) and count_received("east2"))
+    west.close()
+    assert count_received("east") == 0
+    # The changed flow is refused, so the old one keeps serving the peer that it has.
+    table = table.replace('["east"]', '["east2", "east"]')
+    west = start_gateway("west", table + "flow.peak_messages_per_second = 200000\n")
+    west.read_alarm("flow_outdated")
     west.wait_until_protected()
-    # The probe's capacity stays booked for 4.5 s.
-    time.sleep(0.5)
-    cluster.crash_relay()
-    wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable|protected)") > 1)
-    assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
+    wait_until(
+        lambda: (
+            master.sendto(b"operate", listen) and west.count_alarms("message_failed")
+        )
+    )
+    west.read_alarm("message_failed", "not_delivered at east")
 
 
 def test_abandoned_probe_is_closed(

@@ -1,18 +1,19 @@
 """Expected failures for the gateway's rows of the README's known issues."""
 
-import contextlib
 import itertools
-import signal
 import socket
 import subprocess
+import threading
 import time
 
 import pytest
 from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
-from test_datagrams import WEST_GROUP, collect_frames, format_goose
+from test_contracts import PROBE_PREFIX
+from test_datagrams import WEST_GROUP, format_goose
 from test_lan_faults import LONG_DEADLINE, format_udp
-from test_pairs import isolate_standby
+from test_local_addresses import count_sent_frames
+from test_pairs import intercept_requests, isolate_standby
 
 from testbed import (
     FLATWIRE,
@@ -81,36 +82,41 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
         peers=["east"],
         listen=f"127.0.0.1:{next(PORTS)}",
     )
-    table += "flow = {{ deadline_ms = 1000, max_message_bytes = {} }}"
+    old_gateway = start_gateway("west", table + "flow.max_message_bytes = 100")
+    old_gateway.wait_until_protected()
+    old_gateway.close()
     options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
     names = (f"filler-{index}" for index in range(200))
-    # A host stall can put the stop before the probe or after the switch.
-    for _ in range(5):
-        with contextlib.closing(Gateway(cluster, "west", table.format(100))) as west:
-            west.wait_until_protected()
-        west = start_gateway("west", table.format(1_200))
-        west.wait_until_protected()
-        time.sleep(1.2)
-        west.process.send_signal(signal.SIGSTOP)
-        time.sleep(1.5)
-        fillers = list(
+    fillers: list[str] = []
+    is_filled = threading.Event()
+
+    def fill_links() -> None:
+        fillers.extend(
             itertools.takewhile(
                 lambda name: cluster.reserve_flow(name, *options), names
             )
         )
-        try:
-            west.process.send_signal(signal.SIGCONT)
-            time.sleep(1)
+        is_filled.set()
+
+    # After the probe, the next request with the service's name closes the old flow.
+    patterns = [PROBE_PREFIX, SERVICE.encode()]
+    proxied_cluster = intercept_requests(cluster, patterns, fill_links)
+    west = Gateway(proxied_cluster, "west", table + "flow.max_message_bytes = 1200")
+    try:
+        assert is_filled.wait(60)
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline:
+            # The new flow cannot fit now, so the old one must never close.
             if SERVICE not in [flow["name"] for flow in cluster.list_flows("west")]:
                 raise KnownIssueError("the old flow closed, and the new one is refused")
-        finally:
-            west.close()
-            for name in [*fillers, SERVICE]:
-                cluster.close_flow("west", name)
+    finally:
+        west.close()
+        for name in fillers:
+            cluster.close_flow("west", name)
 
 
 @pytest.mark.xfail(reason="known issue TE3", raises=KnownIssueError, strict=True)
-def test_frame_of_a_local_publisher_on_a_bridge_port_is_sent(
+def test_local_frame_with_a_foreign_source_address_on_a_bridge_port_is_sent(
     start_gateway: StartGateway,
 ) -> None:
     [interface] = create_lan(1)
@@ -118,8 +124,6 @@ def test_frame_of_a_local_publisher_on_a_bridge_port_is_sent(
         "west", format_goose(f"{interface}s", ["east"], WEST_GROUP) + LONG_DEADLINE
     )
     west.wait_until_protected()
-    raw, received = open_raw_socket(f"{interface}s"), collect_frames(interface)
-    wait_until(lambda: raw.send(build_frame(WEST_GROUP, 0)) and received)
-    time.sleep(0.2)
-    if not west.read_metric('messages_total.*"sent"'):
+    open_raw_socket(f"{interface}s").send(build_frame(WEST_GROUP, 0))
+    if count_sent_frames(west, open_raw_socket(interface)) == 0:
         raise KnownIssueError("a selected frame was ignored")

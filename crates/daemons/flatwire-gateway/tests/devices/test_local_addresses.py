@@ -2,7 +2,7 @@
 
 import select
 import socket
-import time
+from pathlib import Path
 
 import pytest
 from conftest import SERVICE, StartGateway
@@ -12,7 +12,9 @@ from test_lan_faults import LONG_DEADLINE, format_udp
 from testbed import (
     PORTS,
     Cluster,
+    Gateway,
     build_frame,
+    build_library,
     create_lan,
     format_table,
     open_raw_socket,
@@ -33,17 +35,56 @@ def test_frame_of_a_publisher_on_the_interface_of_the_gateway_is_carried(
         wait_until(lambda frame=frame: raw.send(frame) and frame in received)
 
 
-def test_frame_on_the_loopback_device_is_sent_once(start_gateway: StartGateway) -> None:
+def count_sent_frames(gateway: Gateway, raw: socket.socket) -> int:
+    """Return how many frames `gateway` has sent once it has read all that preceded this call.
+
+    `raw` must reach the gateway's interface from the LAN.
+    """
+    marker = build_frame(WEST_GROUP, 0).replace(b"\x88\xb8", b"\x88\xba")
+    raw.send(marker)
+    gateway.read_alarm("message_rejected", "not GOOSE")
+    return gateway.read_metric('messages_total.*"sent"') or 0
+
+
+@pytest.fixture(params=["marked", "unmarked"])
+def socket_marks(
+    request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Run the test also with gateways that cannot set `SO_MARK`."""
+    if request.param == "unmarked":
+        monkeypatch.setenv("LD_PRELOAD", build_library("unmarked_sockets.c", tmp_path))
+
+
+@pytest.mark.usefixtures("socket_marks")
+@pytest.mark.parametrize("is_bridge_port", [False, True])
+def test_frame_with_an_address_of_the_host_is_sent_once(
+    start_gateway: StartGateway, is_bridge_port: bool
+) -> None:
+    [name] = create_lan(1)
+    interface, remote = (f"{name}s", name) if is_bridge_port else (name, f"{name}s")
+    west = start_gateway(
+        "west", format_goose(interface, ["east"], WEST_GROUP) + LONG_DEADLINE
+    )
+    west.wait_until_protected()
+    raw, frame = open_raw_socket(interface), build_frame(WEST_GROUP, 0)
+    raw.send(frame[:6] + raw.getsockname()[4] + frame[12:])
+    assert count_sent_frames(west, open_raw_socket(remote)) == 1
+
+
+@pytest.mark.parametrize("source", ["020000000001", "000000000000"])
+def test_frame_on_the_loopback_device_is_sent_once(
+    start_gateway: StartGateway, source: str
+) -> None:
     west = start_gateway(
         "west", format_goose("lo", ["east"], WEST_GROUP) + LONG_DEADLINE
     )
     west.wait_until_protected()
-    open_raw_socket("lo").send(build_frame(WEST_GROUP, 0))
-    wait_until(lambda: west.read_metric('messages_total.*"sent"'))
-    time.sleep(0.1)
-    assert west.read_metric('messages_total.*"sent"') == 1
+    raw, frame = open_raw_socket("lo"), build_frame(WEST_GROUP, 0)
+    raw.send(frame[:6] + bytes.fromhex(source) + frame[12:])
+    assert count_sent_frames(west, raw) == 1
 
 
+@pytest.mark.usefixtures("socket_marks")
 @pytest.mark.parametrize("is_injected", [False, True])
 def test_frame_that_the_host_bridges_or_injects_is_not_sent(
     cluster: Cluster, start_gateway: StartGateway, is_injected: bool
@@ -68,7 +109,7 @@ def test_frame_that_the_host_bridges_or_injects_is_not_sent(
     wait_until(lambda: raw.send(build_frame(WEST_GROUP, 0)) and received)
     east.close()
     cluster.close_flow("east", "in")
-    assert not west.read_metric('messages_total.*"sent"')
+    assert count_sent_frames(west, open_raw_socket(west_lan[1])) == 0
 
 
 @pytest.mark.parametrize(

@@ -2,10 +2,12 @@
 
 import contextlib
 import copy
+import itertools
 import select
 import socket
 import threading
 import time
+from collections.abc import Callable
 
 import pytest
 from conftest import SERVICE, StartGateway
@@ -46,6 +48,8 @@ class RelayProxy:
 
     def __init__(self, path: str, relay: str) -> None:
         self.path, self.is_running = path, True
+        # Gets each chunk of a client's bytes before the relay does.
+        self.inspect_request: Callable[[bytes], None] = lambda _: None
         self.listener = socket.socket(socket.AF_UNIX)
         self.listener.bind(path)
         self.listener.listen()
@@ -62,6 +66,8 @@ class RelayProxy:
                     continue
                 with contextlib.suppress(OSError):
                     if data := source.recv(65_536):
+                        if source.getsockname() == self.path:
+                            self.inspect_request(data)
                         self.peers[source].sendall(data)
                         continue
                 self.peers.pop(source).shutdown(socket.SHUT_RDWR)
@@ -116,13 +122,14 @@ def isolate_standby(start_gateway: StartGateway) -> tuple[Gateway, Gateway]:
     proxy, (device_interface, *interfaces) = HeartbeatProxy(), create_lan(3)
     services = [format_goose(name, ["east"], WEST_GROUP) for name in interfaces]
     pair = proxy.start_pair(start_gateway, services)
-    index = pair[0].read_metric("active")
-    standby, active = pair[index], pair[1 - index]
     # The timeAllowedToLive is 3 s.
     header = WEST_GROUP.replace(":", "") + "020000000001 88b8 0003 0017 00000000"
     frame = bytes.fromhex(header + "610d 800161 81020bb8 850101 860100")
     open_raw_socket(device_interface).send(frame)
     time.sleep(0.5)
+    wait_until(lambda: sum(gateway.read_metric("active") for gateway in pair) == 1)
+    index = pair[0].read_metric("active")
+    standby, active = pair[index], pair[1 - index]
     run_ip(f"link set {interfaces[index]}s nomaster")
     proxy.is_running = False
     return active, standby
@@ -176,12 +183,20 @@ def test_unreachable_device_does_not_outweigh_a_goose_service(
     )
     tables += format_udp("east", connect=f"{host.device_ip}:{next(PORTS)}")
     pair = proxy.start_pair(start_gateway, [tables] * 2)
-    wait_until(lambda: sum(gateway.read_metric("active") for gateway in pair) == 1)
+    lost_counts = {gateway: gateway.count_alarms("partner_lost") for gateway in pair}
     proxy.is_running = False
-    time.sleep(0.05)
-    standby_count = sum(gateway.count_alarms("standby") for gateway in pair)
-    time.sleep(3)
-    assert sum(gateway.count_alarms("standby") for gateway in pair) <= standby_count + 1
+    wait_until(
+        lambda: all(
+            gateway.count_alarms("partner_lost") > count
+            for gateway, count in lost_counts.items()
+        )
+    )
+    # Three checks of the device take 1.5 s. A stall can add takeovers, but no resignation.
+    time.sleep(2)
+    for gateway in pair:
+        count = gateway.count_alarms("standby")
+        for alarm in itertools.islice(gateway.iter_alarms("standby"), count):
+            assert "most of the LAN is down" not in alarm["detail"]
 
 
 def test_wildcard_standby_without_its_heartbeat_interface_asks_the_relays(
@@ -213,6 +228,28 @@ def start_relay_proxies(cluster: Cluster) -> tuple[list[RelayProxy], Cluster]:
     proxied_cluster = copy.copy(cluster)
     proxied_cluster.summary = {"endpoints": {"west": [proxy.path for proxy in proxies]}}
     return proxies, proxied_cluster
+
+
+def intercept_requests(
+    cluster: Cluster, patterns: list[bytes], action: Callable[[], object]
+) -> Cluster:
+    """Return a `cluster` that runs `action` once endpoint west has sent each of `patterns` in turn.
+
+    The request with the last pattern waits for it.
+    """
+    proxies, proxied_cluster = start_relay_proxies(cluster)
+    remaining, lock = patterns.copy(), threading.Lock()
+
+    def inspect_request(data: bytes) -> None:
+        with lock:
+            if remaining and remaining[0] in data:
+                remaining.pop(0)
+                if not remaining:
+                    action()
+
+    for proxy in proxies:
+        proxy.inspect_request = inspect_request
+    return proxied_cluster
 
 
 def test_resigned_gateway_does_not_return_before_a_relay_answers(

@@ -9,7 +9,7 @@ from test_contracts import build_state
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
 from test_lan_faults import LONG_DEADLINE, wait_for_lan
 
-from testbed import create_lan, open_raw_socket, run_ip, wait_until
+from testbed import build_library, create_lan, open_raw_socket, run_ip, wait_until
 
 
 def test_vlan_interface_raises_lan_down_and_gets_no_frame(
@@ -42,9 +42,7 @@ def test_failed_bond_member_names_the_frames_that_were_confirmed_just_before(
     start_gateway(
         "west", format_goose(west_lan[0], ["east"], WEST_GROUP) + LONG_DEADLINE
     )
-    source, library = Path(__file__).with_name("bond_members.c"), tmp_path / "bond.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("LD_PRELOAD", build_library("bond_members.c", tmp_path))
     bond = east_lan[0].partition("p")[0]
     east = start_gateway("east", format_goose(bond, ["west"], EAST_GROUP))
     raw, received = open_raw_socket(west_lan[1]), collect_frames(east_lan[1])
