@@ -5,3 +5,17 @@
 - **Fix.** The option is gone. No loop forms, since a gateway never injects a frame that it selects. A local frame does not count as evidence that the LAN works.
 - **Test.** `test_frame_of_a_publisher_on_the_interface_of_the_gateway_is_carried`.
 - **Cost.** The kernel passes each outgoing frame of that interface through the socket's filter. It was not measured.
+
+## On a bridge's port and on Linux 5.16
+
+The fix of [TI1](TI1-goose-loops.md) ignored all outgoing frames there, because they can be bridged or injected copies.
+
+- **Fix.** An outgoing frame whose source address belongs to an interface of the host is local in every set-up. Publishers normally use their interface's address.
+- **Test.** `test_frame_with_an_address_of_the_host_is_sent_once`; three of its four cases failed before. A preloaded library refuses `SO_MARK` as Linux 5.16 does.
+- **Open.** A local publisher with a foreign source address, such as a replayed capture, is still ignored there. `test_local_frame_with_a_foreign_source_address_on_a_bridge_port_is_sent` is the expected failure.
+
+| Not built | Why |
+|---|---|
+| A filter on the frame's ingress interface | Only eBPF can read it, which needs `CAP_BPF` |
+| A lookup in the bridge's forwarding table | With VLAN filtering or without learning, bridged frames look local, which is TI1 again |
+| A second socket that records the frames that other interfaces receive | It sees every packet of the host, and a local frame also arrives at a veth peer |
