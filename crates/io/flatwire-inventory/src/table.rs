@@ -54,6 +54,13 @@ struct Table<'a> {
     absent_columns: RefCell<BTreeSet<String>>,
 }
 
+impl<'a> Table<'a> {
+    fn new(path: &'a Path, text: &'a str, header: &'a StringRecord) -> Self {
+        let columns = header.iter().map(normalize_keyword).collect();
+        Self { path, text, header, columns, decimal_mark: None, absent_columns: RefCell::default() }
+    }
+}
+
 /// One data row of a table.
 pub struct Row<'a> {
     table: &'a Table<'a>,
@@ -180,6 +187,14 @@ fn find_header(text: &str, required_columns: &[&str]) -> Option<(u8, usize, Stri
     })
 }
 
+/// Fails unless the table at `path` has `required_columns`.
+pub fn check_columns(path: &Path, required_columns: &[&str]) -> Result<(), FileError> {
+    let text = read_text(path)?;
+    let (.., header) = find_header(&text, required_columns).unwrap_or_default();
+    let table = Table::new(path, &text, &header);
+    validate_header(&Row { table: &table, record: &header }, required_columns)
+}
+
 /// Reads the table at `path` and converts each data row with `parse_row`.
 pub fn read_table<T>(
     path: &Path,
@@ -197,19 +212,20 @@ pub fn parse_table<T>(
     mut parse_row: impl FnMut(&Row<'_>) -> Result<T, FileError>,
 ) -> Result<Vec<T>, FileError> {
     let (delimiter, header_index, header) = find_header(text, required_columns).unwrap_or_default();
-    let columns = header.iter().map(normalize_keyword).collect();
-    let mut table = Table {
-        path,
-        text,
-        header: &header,
-        columns,
-        decimal_mark: None,
-        absent_columns: RefCell::default(),
-    };
+    let mut table = Table::new(path, text, &header);
     table.decimal_mark = scan_records(&table, delimiter, header_index, required_columns)?;
     validate_header(&Row { table: &table, record: &header }, required_columns)?;
 
     let is_blank = |field: &str| field.trim().is_empty();
+    // A sort can move the header below data rows, which must not be skipped like titles.
+    for record in iter_records(text, delimiter).take(header_index) {
+        let row = Row { table: &table, record: &record };
+        if record.iter().filter(|field| !is_blank(field)).count() > 1 && parse_row(&row).is_ok() {
+            return Err(row.create_error(
+                "the row is above the header but reads as data; move the header to the first line",
+            ));
+        }
+    }
     let rows = iter_records(text, delimiter)
         .skip(header_index + 1)
         .filter(|record| !record.iter().all(is_blank) && *record != header)

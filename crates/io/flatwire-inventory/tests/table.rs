@@ -40,6 +40,16 @@ fn errors_name_the_file_line_and_cause() {
 }
 
 #[test]
+fn data_row_above_the_header_is_an_error_and_a_title_is_not() {
+    let error = parse_links("Links\nA,1\na,latency_ms\nx,2\n").unwrap_err();
+    assert!(error.starts_with("links.csv, line 2: the row is above the header"), "{error}");
+    for title in ["Links,", "Exported,2027-01-09", ",Delay", "Links,by site,draft"] {
+        let text = format!("{title}\na,latency_ms\nx,2\n");
+        assert_eq!(parse_links(&text), Ok(vec![("x".into(), 2.0)]), "{title}");
+    }
+}
+
+#[test]
 fn only_numeric_columns_decide_the_decimal_mark() {
     for text in [
         "a,latency_ms,a_address\nx,2.125,192.168.100.101\n",

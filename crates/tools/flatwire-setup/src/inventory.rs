@@ -6,7 +6,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::Context;
-use flatwire_inventory::table::{Row, read_table};
+use flatwire_inventory::table::{Row, check_columns};
 use flatwire_inventory::{FileError, Flow, Inventory, normalize_group_name, read_deployment_flows};
 use flatwire_model::{AdminState, Network, Planner};
 
@@ -93,7 +93,7 @@ pub(crate) fn check_optional_tables(directory: &Path, previous: &Network) -> any
         ("users.csv", "certificate_file", "certificates", previous.policy.credentials.len()),
     ];
     for (file, column, kind, count) in uses.into_iter().filter(|(.., count)| *count > 0) {
-        read_table(&directory.join(file), &["name", column], |_| Ok(())).with_context(|| {
+        check_columns(&directory.join(file), &["name", column]).with_context(|| {
             format!("the previous version has {count} {kind}, which require {file} with column {column}; to remove them, delete only their rows")
         })?;
     }
