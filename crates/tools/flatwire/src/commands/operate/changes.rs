@@ -80,14 +80,35 @@ fn compare_elements<T: PartialEq>(
 
 /// Names the endpoints that have no home relay in the grid's largest connected part once all
 /// draining relays and links are switched off. It omits those that `down_links` alone cut off.
+/// A part with a planner takes precedence.
 pub(crate) fn list_cut_off_endpoints<'a>(
     network: &'a Network,
     down_links: &[LinkId],
 ) -> Vec<&'a str> {
     let find_connected = |states: &[AdminState], down_links| {
-        let roots = network.planners.iter().map(|planner| planner.relay);
-        let components = roots.map(|root| find_reachable_relays(network, root, states, down_links));
-        components.max_by_key(BTreeSet::len).unwrap_or_default()
+        let relays = (0..network.relays.len()).map(RelayId::from_index);
+        let mut roots =
+            Vec::from_iter(relays.filter(|&id| states.contains(&network.get_relay(id).state)));
+        // A stub relay does not join its neighbors, so it is a root only in a grid of stubs.
+        if roots.iter().any(|&id| network.get_relay(id).transit) {
+            roots.retain(|&id| network.get_relay(id).transit);
+        }
+        let mut components = Vec::<BTreeSet<_>>::new();
+        for root in roots {
+            if !components.iter().any(|relays| relays.contains(&root)) {
+                components.push(find_reachable_relays(network, root, states, down_links));
+            }
+        }
+        let has_planner = |relays: &BTreeSet<_>| {
+            let mut planners = network.planners.iter();
+            planners.any(|planner| {
+                planner.state != AdminState::Removed && relays.contains(&planner.relay)
+            })
+        };
+        components
+            .into_iter()
+            .max_by_key(|relays| (has_planner(relays), relays.len()))
+            .unwrap_or_default()
     };
     let components = [
         find_connected(&[AdminState::Active], &[]),
@@ -148,6 +169,29 @@ mod tests {
         assert_eq!(describe_changes(&current, &next), ["drain relay b"]);
         assert!(list_cut_off_endpoints(&current, &[]).is_empty());
         assert_eq!(list_cut_off_endpoints(&next, &[]), ["single", "behind"]);
+    }
+
+    #[test]
+    fn cut_off_endpoints_do_not_depend_on_a_stub_or_draining_relay_of_a_planner() {
+        for planner_index in 0..5 {
+            let mut network = Network::default();
+            let relays @ [a, b, drained, stub, x] = ["a", "b", "drained", "stub", "x"]
+                .map(|name| network.add_relay(name, SiteId(0)).unwrap());
+            for ends in [[a, b], [a, drained], [a, stub], [stub, x], [drained, x]] {
+                network.add_link(Link::new(ends, 0, 0)).unwrap();
+            }
+            network.add_planner("planner", relays[planner_index]).unwrap();
+            network.add_endpoint("behind", &[x]).unwrap();
+            network.add_endpoint("sink", &[b]).unwrap();
+            network.relays[stub.to_index()].transit = false;
+            network.relays[drained.to_index()].state = AdminState::Draining;
+            let expected = if relays[planner_index] == x { "sink" } else { "behind" };
+            assert_eq!(
+                list_cut_off_endpoints(&network, &[]),
+                [expected],
+                "planner_index {planner_index}"
+            );
+        }
     }
 
     #[test]
