@@ -47,3 +47,5 @@ Found by models that reviewed the fix above; shown in virtual time.
 - **Rejected.** A signature takes 64 bytes of each batch, against a planned 500 for a whole setup. Requiring two relays to agree would lose a grant whose egress is down.
   Counting the gaps for each follower would discard every reply on a line so slow that its replies are over 3 intervals apart.
 - **Limit.** A planner that has missed the rotation of the leader's key cannot verify the MACs made after it.
+- **A regression, found by reading.** The poll took the relays from the ledger, which after a restart has its snapshot's version. With the new rule, a planner that had since moved from a dead relay never passed.
+  The poll now uses the latest known version, and so also reaches added relays (`check_finds_a_moved_planner_although_the_ledger_has_an_earlier_version`).

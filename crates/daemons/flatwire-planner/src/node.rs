@@ -189,7 +189,7 @@ pub fn start_planner(
     if let Some(config) = &node_config {
         transport.set_alternate_keys(config.read_alternate_keys(&network, NodeId::Planner(id)));
     }
-    let (driver, rpc) = RpcDriver::new(transport, network.version, version_keys, clock);
+    let (driver, rpc) = RpcDriver::new(transport, network.clone(), version_keys, clock);
     let (gate, recorder, status) =
         (BootGate::default(), ActivityRecorder::default(), Arc::default());
     let replica = SharedReplica::new(recorder.clone());
@@ -214,12 +214,8 @@ pub fn start_planner(
     let (reachability, election_delay) =
         (failover.reachability.clone(), failover.election_delay.clone());
     let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
-    let rollback_check = RollbackCheck::new(
-        rpc.clone(),
-        replica.clone(),
-        reachability.clone(),
-        lost_planners.clone(),
-    );
+    let rollback_check =
+        RollbackCheck::new(rpc.clone(), reachability.clone(), lost_planners.clone());
     tasks.spawn(Runtime::scope(rng.random(), async move {
         tokio::join!(
             serve_peers(failover.clone(), rollback_check, peer_requests),

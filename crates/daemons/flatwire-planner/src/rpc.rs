@@ -45,6 +45,8 @@ pub(crate) struct RpcClient {
     pub last_chunk_time: Arc<Mutex<Option<Instant>>>,
     /// Whether the ledger has marked the relays as unverified since all planners were last stopped.
     pub is_restart_recorded: Arc<AtomicBool>,
+    /// The latest known version. The ledger of a restarted planner can have a much earlier one.
+    pub network: Arc<Mutex<Arc<Network>>>,
     pub quorum_contact: QuorumContact,
     pub version_keys: VersionKeys,
     pub watermark: Watermark,
@@ -96,7 +98,7 @@ impl RpcClient {
 /// Drives a [`Transport`]. It is a separate task so that admission work never delays a heartbeat.
 pub(crate) struct RpcDriver {
     transport: Transport,
-    network_version: u64,
+    network: Arc<Mutex<Arc<Network>>>,
     clock: Clock,
     actions: mpsc::UnboundedReceiver<Action>,
     callbacks: BTreeMap<RequestId, ReplyCallback>,
@@ -108,13 +110,15 @@ pub(crate) struct RpcDriver {
 impl RpcDriver {
     pub(crate) fn new(
         transport: Transport,
-        network_version: u64,
+        network: Arc<Network>,
         version_keys: VersionKeys,
         clock: Clock,
     ) -> (Self, RpcClient) {
         let (sender, actions) = mpsc::unbounded_channel();
         let (callbacks, transfer_timeouts) = (BTreeMap::new(), TransferTimeouts::default());
+        let network = Arc::new(Mutex::new(network));
         let client = RpcClient {
+            network: network.clone(),
             actions: sender,
             transfer_timeouts: transfer_timeouts.clone(),
             last_chunk_time: Arc::default(),
@@ -127,7 +131,7 @@ impl RpcDriver {
         (
             Self {
                 transport,
-                network_version,
+                network,
                 clock,
                 actions,
                 callbacks,
@@ -198,8 +202,10 @@ impl RpcDriver {
                 self.callbacks.insert(request, callback);
             }
             Action::Reply(handle, body) => self.transport.send_reply(now_ns, handle, body),
-            Action::SetNetwork(network, private_key) if network.version > self.network_version => {
-                self.network_version = network.version;
+            Action::SetNetwork(network, private_key)
+                if network.version > self.network.lock().version =>
+            {
+                *self.network.lock() = network.clone();
                 self.version_keys.set_network(&network, private_key.clone());
                 if let Some(private_key) = private_key {
                     self.transport.set_private_key(private_key);

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::failover::read_vote;
-use super::{LeaderId, LogId, PeerClient, PeerRequest, Raft, Reachability, SharedReplica, Vote};
+use super::{LeaderId, LogId, PeerClient, PeerRequest, Raft, Reachability, Vote};
 use crate::epoch;
 use crate::rpc::RpcClient;
 
@@ -76,7 +76,6 @@ struct RelayPoll {
 
 pub(crate) struct RollbackCheck {
     rpc: RpcClient,
-    replica: SharedReplica,
     reachability: Arc<Mutex<Reachability>>,
     lost_planners: BTreeSet<PlannerId>,
     last_contact: Mutex<Option<LastContact>>,
@@ -88,13 +87,11 @@ pub(crate) struct RollbackCheck {
 impl RollbackCheck {
     pub(crate) fn new(
         rpc: RpcClient,
-        replica: SharedReplica,
         reachability: Arc<Mutex<Reachability>>,
         lost_planners: BTreeSet<PlannerId>,
     ) -> Self {
         Self {
             rpc,
-            replica,
             reachability,
             lost_planners,
             last_contact: Mutex::default(),
@@ -210,7 +207,7 @@ impl RollbackCheck {
     /// Returns the latest version that a relay proves to have applied, and the name of that relay.
     /// Fails if the relay of `checked` is silent, since this planner was then cut off from the others too.
     async fn poll_relays(&self, raft: &Raft, checked: PlannerId) -> PollResult {
-        let network = self.replica.lock().state.get_network().clone();
+        let network = self.rpc.network.lock().clone();
         let timeout = to_duration(raft, RELAY_TIMEOUT_INTERVAL_COUNT);
         let query_relay = |relay| async move {
             let (node, body) = (NodeId::Relay(relay), encode(&RelayRequest::AppliedVersion));

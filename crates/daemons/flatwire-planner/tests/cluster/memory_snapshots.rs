@@ -7,6 +7,8 @@ use flatwire_model::{ControlPriority, FlowId, NS_PER_S, NodeId, PlannerId, Relay
 
 use crate::failover::report_disconnect;
 use crate::harness::{Cluster, derive_key};
+use crate::network::start_signed_cluster;
+use crate::restores::publish_change;
 use crate::workload::*;
 
 /// Grants a flow with a bare majority, rolls one of that back, and stops the rest. Returns the flow
@@ -238,4 +240,30 @@ async fn check_does_not_wait_for_a_relay_that_is_out_of_service() {
     let token = cluster.submit_operation(INGRESS, create_open("b"));
     cluster.wait_until(400, |cluster| cluster.results.contains_key(&token)).await;
     expect_grant(cluster.results[&token].clone());
+}
+
+/// A restarted planner's ledger has the network of its snapshot until a leader reaches it.
+#[tokio::test(start_paused = true)]
+async fn check_finds_a_moved_planner_although_the_ledger_has_an_earlier_version() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let (restarted, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let (moved, dead) = (followers[0], followers[1]);
+    let old_disk = cluster.disks[&restarted].copy_contents();
+    let old_host = cluster.network.planners[moved.to_index()].relay;
+    cluster.advance_time(1_000).await;
+    cluster.crash_planner(moved);
+    publish_change(&mut cluster, &key, |network| {
+        network.planners[moved.to_index()].relay = RelayId(7)
+    })
+    .await;
+    cluster.crash_relay(old_host);
+    cluster.start_planner(moved);
+    cluster.advance_time(3_000).await;
+    cluster.crash_planner(dead);
+    let first = cluster.open_flow("a").await;
+    cluster.crash_planner(restarted);
+    cluster.disks.insert(restarted, old_disk);
+    cluster.start_planner(restarted);
+    let second = cluster.open_flow("b").await;
+    cluster.assert_converged([first, second]).await;
 }
