@@ -21,3 +21,17 @@
 - **Test.** `close_is_pending_until_a_silent_other_home_leaves_service`.
 - **Cost.** Such a close takes effect, but ends `pending` until the home answers or is stopped.
 - **Rejected.** Letting the home detect its own hang misses every other cause of its silence.
+
+## An attach at a home that has rejoined the other
+
+- **Cause.** The home answered from its own table. The client asked the other home only about a flow that was `down`.
+- **Fix.** A home that may have missed a close first asks the other one, if it reaches that. Each home remembers the flows that a leader has removed there, so one that has missed an open refutes nothing.
+- **Test.** `attach_at_a_rejoined_home_finds_the_flow_unless_the_other_home_has_removed_it`. Before, the attach got the grant and then waited for the other home.
+- **Cost.** One round trip between the homes for such an attach, or 250 ms if the other is silent.
+
+## No fix exists for a home that reaches nobody
+
+Home 0 is cut off. In one history, the flow is closed through home 1, which then fails. In the other, home 1 fails first. Home 0 and a new client have the same inputs in both.
+An attach needs no planner and survives the loss of a home, so it must succeed in the second, and therefore does in the first. The only escape is to confirm no close while a home is out of service,
+which stops every change of a flow for as long as that relay is dead. The same holds if home 1 has restarted since the close. The routes from home 0 stay booked, and each outcome is true.
+The expected failure is `attach_finds_no_closed_flow_at_a_home_that_missed_the_close`.

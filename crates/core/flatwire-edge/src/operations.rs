@@ -1,5 +1,6 @@
 //! Translates clients' flow operations for the planner, and its results for the clients.
 
+mod attach_check;
 mod installed_grant;
 mod repair_wait;
 
@@ -13,7 +14,7 @@ use flatwire_model::{
 };
 use rustc_hash::FxBuildHasher;
 
-pub(crate) use self::installed_grant::handle_flow_query;
+use self::attach_check::AttachChecks;
 use crate::EdgeOutput;
 use crate::context::{Client, Context};
 use crate::describe::{describe_grant, resolve_spec};
@@ -51,6 +52,7 @@ pub(crate) struct Operations {
     /// Set while this relay may have missed a close: the time from which an input from the leader
     /// shows that it has caught up.
     catch_up_ns: Option<u64>,
+    attach_checks: AttachChecks,
     token_count: u64,
 }
 
@@ -72,12 +74,7 @@ impl Operations {
         let local_id = FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count));
         let operation = match operation {
             FlowOperation::Find { name } => {
-                let reply = match ingress.find_open_grant(source, &name) {
-                    _ if !context.is_registered => OperationReply::Pending,
-                    Some(grant) => build_granted_reply(context, grant),
-                    None => OperationReply::NotFound,
-                };
-                return context.send_event(client.connection, RelayEvent::Reply { request, reply });
+                return self.start_attach(context, ingress, now_ns, client, request, name);
             }
             FlowOperation::Open { name, spec, closed_flow, epoch, open_id, is_sole_home } => {
                 check_name(&name).and_then(|()| check_spec(context, source, &spec)).and_then(

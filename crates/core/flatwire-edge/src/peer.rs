@@ -38,6 +38,8 @@ pub(crate) enum PeerMessage {
         flow: FlowId,
         /// `None` if the sending home has not read its flows since it started.
         is_closed: Option<bool>,
+        /// Whether a leader has removed the flow there. Otherwise that home may have missed its open.
+        was_removed: bool,
     },
     /// Tells an ingress the receiver of each endpoint whose other home the sending one cannot reach.
     /// `None` withdraws that statement.

@@ -18,7 +18,7 @@ use crate::endpoint_keys::EndpointKeys;
 use crate::identity::identify_session;
 use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
 use crate::keys::RecordKind;
-use crate::operations::{Operations, handle_flow_query};
+use crate::operations::Operations;
 use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus, FlowLatency};
@@ -127,6 +127,9 @@ impl Edge {
         {
             self.operations.record_leader_input(now_ns);
         }
+        if let EdgeInput::Instruction(instruction) = &input {
+            self.operations.record_instruction(instruction);
+        }
         match input {
             EdgeInput::Instruction(Instruction::Install { grant, is_ingress_enabled }) => {
                 if context.request_keys(&grant) {
@@ -179,9 +182,15 @@ impl Edge {
                     }
                 }
                 Some(PeerMessage::FlowQuery { token, flow }) => {
-                    handle_flow_query(context, ingress, peer, token, flow)
+                    self.operations.handle_flow_query(context, ingress, peer, token, flow)
                 }
-                Some(PeerMessage::FlowReport { token, flow, is_closed }) => {
+                Some(PeerMessage::FlowReport { token, flow, is_closed, was_removed }) => {
+                    self.operations.finish_attach(
+                        context,
+                        ingress,
+                        token,
+                        was_removed.then_some(flow),
+                    );
                     self.operations.handle_flow_report(context, ingress, token, flow, is_closed)
                 }
                 Some(PeerMessage::Claims(claims)) => {

@@ -69,6 +69,17 @@ impl UnservedSenders {
 
 impl Ingress {
     pub(crate) fn get_sender_presence(&self, now_ns: u64, flow: FlowId) -> Presence {
+        // The sender of a replaced circuit is the future sender of its successor.
+        let grant = self.flows.get(&flow).map(|flow| &flow.grant).filter(|_| flow.is_circuit());
+        let named_flows = grant
+            .into_iter()
+            .flat_map(|grant| self.iter_named_flows(grant.spec.source, &grant.name));
+        let mut presences =
+            [flow].into_iter().chain(named_flows).map(|flow| self.get_claim_presence(now_ns, flow));
+        presences.find(|presence| *presence != Presence::Absent).unwrap_or(Presence::Absent)
+    }
+
+    fn get_claim_presence(&self, now_ns: u64, flow: FlowId) -> Presence {
         let claim = self.flows.get(&flow).and_then(|flow| self.claims.get(&flow.claim_key));
         let Some(claim) = claim else { return Presence::Absent };
         let last_ns = self.unserved_senders.ping_times_ns.get(&claim.latest_connection);

@@ -26,19 +26,22 @@ fn find_installed_grant<'a>(ingress: &'a Ingress, operation: &Operation) -> Opti
     ingress.find_matching_grant(name, spec)
 }
 
-/// Answers the other home's [`PeerMessage::FlowQuery`].
-pub(crate) fn handle_flow_query(
-    context: &mut Context,
-    ingress: &Ingress,
-    peer: RelayId,
-    token: OperationToken,
-    flow: FlowId,
-) {
-    let is_closed = context.is_registered.then(|| !ingress.has_flow(flow));
-    context.outputs.push_back(PeerMessage::FlowReport { token, flow, is_closed }.to_output(peer));
-}
-
 impl Operations {
+    /// Answers the other home's [`PeerMessage::FlowQuery`].
+    pub(crate) fn handle_flow_query(
+        &self,
+        context: &mut Context,
+        ingress: &Ingress,
+        peer: RelayId,
+        token: OperationToken,
+        flow: FlowId,
+    ) {
+        let is_closed = context.is_registered.then(|| !ingress.has_flow(flow));
+        let was_removed = self.attach_checks.removed_flows.contains(&flow);
+        let report = PeerMessage::FlowReport { token, flow, is_closed, was_removed };
+        context.outputs.push_back(report.to_output(peer));
+    }
+
     pub(crate) fn handle_link_state(&mut self, context: &mut Context, now_ns: u64) {
         if !context.can_reach_majority() {
             self.catch_up_ns = Some(u64::MAX);
@@ -78,6 +81,7 @@ impl Operations {
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, ingress: &Ingress, now_ns: u64) {
         let due = self.timeouts.extract_if(..=(now_ns, OperationToken(u64::MAX)), |_| true);
         for (_, token) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
+            self.finish_attach(context, ingress, token, None);
             let Some(pending) = self.pending.get(&token) else { continue };
             let oldest_ns = self.pending.values().next().map_or(now_ns, |first| first.submitted_ns);
             if let Some(flow) = pending.granted_flow {

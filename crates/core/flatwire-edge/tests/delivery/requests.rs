@@ -397,6 +397,41 @@ fn close_that_waits_for_a_message_delays_no_close_of_another_flow() {
 }
 
 #[test]
+fn attach_at_a_rejoined_home_finds_the_flow_unless_the_other_home_has_removed_it() {
+    for (is_closed, is_other_home_paused) in [(true, false), (false, false), (false, true)] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.crash_client(SENDER);
+        harness.is_planner_silent = true;
+        harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4)]);
+        if is_closed {
+            harness.queue_input(1, 0, RelayInput::Control(REMOVAL));
+        }
+        harness.run_ms(1_000);
+        harness.set_down_links(&[]);
+        harness.run_ms(3_000);
+        if is_other_home_paused {
+            harness.pause_relay(1, 10_000);
+        }
+        let attacher = harness.start_client(harness.grant.spec.source, false);
+        harness.clients[attacher].core.attach_flow(0, "trip".into());
+        harness.run_ms(100);
+        if is_other_home_paused {
+            harness.isolate_relay(1);
+        }
+        harness.run_ms(900);
+        let error = harness.iter_events(attacher).find_map(|event| match event {
+            EndpointEvent::Opened { result, .. } => Some(result.clone().err()),
+            _ => None,
+        });
+        assert_eq!(
+            error,
+            Some(is_closed.then_some(OperationError::NotFound)),
+            "{is_other_home_paused}"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue 1.2")]
 fn attach_finds_no_closed_flow_at_a_home_that_missed_the_close() {
     let mut harness = Harness::start(build_dual_homed_grant());
@@ -411,4 +446,20 @@ fn attach_finds_no_closed_flow_at_a_home_that_missed_the_close() {
     let is_grant =
         |event: &EndpointEvent| matches!(event, EndpointEvent::Opened { result: Ok(_), .. });
     assert!(!harness.iter_events(attacher).any(is_grant), "known issue 1.2");
+}
+
+/// The sender of a respecified circuit opens the successor through the same homes.
+#[test]
+fn sender_of_a_flow_is_present_for_the_circuit_with_its_name() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    for (flow, name, is_expected) in
+        [(FlowId(3 << 51), "trip", true), (FlowId(FLOW.0 + 1), "other", false)]
+    {
+        let grant = Arc::new(Grant { flow, name: name.into(), ..build_dual_homed_grant() });
+        let install = Instruction::Install { grant, is_ingress_enabled: true };
+        harness.broadcast_control(EdgeInput::Instruction(install));
+        harness.run_ms(10);
+        let client = flatwire_control::messages::ClientKey::Sender(flow);
+        assert_eq!(harness.relays[0].edge.get_presence(0, client).is_live(), is_expected, "{name}");
+    }
 }
