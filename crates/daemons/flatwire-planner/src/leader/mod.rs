@@ -43,7 +43,7 @@ use operations::PendingChange;
 pub(crate) use operations::Submission;
 use outbox::Outbox;
 pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
-pub(crate) use presence::CLIENT_QUERY_TIMEOUT_NS;
+pub(crate) use presence::{CLIENT_QUERY_TIMEOUT_NS, MAX_QUERY_CLIENT_COUNT};
 use proposals::{Continuation, Proposals};
 pub(crate) use recent_results::RecentResults;
 pub(crate) use registration::PageRequest;

@@ -17,7 +17,7 @@ const ANSWER_LIFETIME_NS: u64 = 500 * NS_PER_MS;
 pub(super) const ANSWER_POLL_INTERVAL_NS: u64 = 15 * NS_PER_MS;
 /// The interval at which a reroute that a client's only home prevents is tried again.
 pub(super) const SOLE_HOME_POLL_INTERVAL_NS: u64 = NS_PER_S;
-const MAX_QUERY_CLIENT_COUNT: usize = 128;
+pub(crate) const MAX_QUERY_CLIENT_COUNT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct PresenceCache {

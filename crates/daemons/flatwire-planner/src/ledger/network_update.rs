@@ -8,8 +8,8 @@ use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
 };
 use flatwire_model::{
-    AdminState, CircuitEntry, FlowId, Grant, Network, Refusal, RelayId, Route, is_route_intact,
-    iter_home_relays,
+    AdminState, CircuitEntry, FlowId, Grant, Leg, Network, Refusal, RelayId, Route,
+    is_route_intact, iter_home_relays,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,10 +29,10 @@ pub(crate) struct NetworkUpdate {
     /// The version that the transition started from. A snapshot omits it.
     #[serde(skip)]
     pub(super) completed_version: Option<u64>,
-    /// The flows that `version` closed, as `source/name`. A snapshot omits them.
+    /// The flows that `version` closed, as `source/name`. An image stores them separately.
     #[serde(skip)]
     pub closed_flows: Vec<String>,
-    /// The relays that `version` made stubs. A snapshot omits them.
+    /// The relays that `version` made stubs. An image stores them separately.
     #[serde(skip)]
     pub(super) new_stub_relays: Vec<RelayId>,
 }
@@ -317,21 +317,27 @@ impl LedgerState {
             .filter(move |record| {
                 record.iter_used_routes().any(is_draining)
                     || record.phase == FlowPhase::Active
-                        && depends_on_draining_home(network, outages, &record.grant)
+                        && depends_on_draining_home(network, outages, &record.grant, |_, _| true)
             })
             .map(|record| &*record.grant)
     }
 }
 
 /// Returns whether every working route to a destination of `grant` starts or ends at a draining relay
-/// of an endpoint that has an active one too. Any other endpoint is reported as cut off.
-fn depends_on_draining_home(network: &Network, outages: &Outages, grant: &Grant) -> bool {
+/// of an endpoint that has an active one too. Any other endpoint is reported as cut off. A route counts
+/// only if it `is_usable` for the clients.
+pub(crate) fn depends_on_draining_home(
+    network: &Network,
+    outages: &Outages,
+    grant: &Grant,
+    is_usable: impl Fn(&Leg, &Route) -> bool,
+) -> bool {
     let is_active = |relay| network.get_relay(relay).state == AdminState::Active;
     let must_leave =
         |endpoint, relay| !is_active(relay) && iter_home_relays(network, endpoint).any(is_active);
     grant.legs.iter().any(|leg| {
         let live = leg.routes.iter().filter(|route| outages.is_route_live(network, route));
-        let mut live = live.peekable();
+        let mut live = live.filter(|route| is_usable(leg, route)).peekable();
         live.peek().is_some()
             && live.all(|route| {
                 must_leave(grant.spec.source, route.ingress)

@@ -4,6 +4,7 @@
 mod announcement;
 mod circuit_rows;
 mod client_query;
+mod drain;
 mod grant_check;
 mod monitor;
 mod network_update;

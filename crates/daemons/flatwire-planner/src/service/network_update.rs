@@ -22,7 +22,6 @@ use crate::rpc::RpcClient;
 /// An archive enters the log in chunks of this size, one commit after another. A single entry would
 /// delay the heartbeats behind it for longer than the election timeout on a slow link.
 const CHUNK_BYTES: usize = 8_192;
-const MAX_LISTED_FLOW_COUNT: usize = 100;
 
 /// A version with a commit proof that the planner has received from its relay.
 pub(crate) struct KnownVersion {
@@ -180,13 +179,6 @@ pub(super) fn describe_network(state: &LedgerState) -> OperatorReply {
         rank: state.adoption.network_rank,
         is_transitional: state.get_network_update().target.is_some(),
     }
-}
-
-pub(super) fn list_flows_to_drain(state: &LedgerState, outages: &Outages) -> OperatorReply {
-    let mut grants = state.iter_flows_to_drain(outages);
-    let listed = grants.by_ref().take(MAX_LISTED_FLOW_COUNT);
-    let names: Vec<_> = listed.map(|grant| format_flow(state.get_network(), grant)).collect();
-    OperatorReply::Flows { flow_count: (names.len() + grants.count()) as u64, names }
 }
 
 pub(super) fn list_closed_flows(state: &LedgerState) -> OperatorReply {

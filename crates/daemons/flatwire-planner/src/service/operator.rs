@@ -3,14 +3,16 @@
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use futures_util::future::ready;
 use openraft::ReadPolicy;
 use openraft::type_config::TypeConfigExt;
 
 use super::Service;
+use super::drain::DrainSurvey;
 use super::monitor::answer_monitor_request;
 use super::network_update::{
     KnownVersion, PendingUpdate, build_switch_commands, build_upload_commands, check_archive,
-    describe_network, list_closed_flows, list_flows_to_drain,
+    describe_network, list_closed_flows,
 };
 use super::tenure::Tenure;
 use crate::ledger::{Command, LedgerState};
@@ -39,7 +41,10 @@ impl Service {
             _ if self.status.leader.is_none() => return Some(PlannerReply::Unavailable),
             OperatorRequest::GetCurrentNetwork => Err(describe_network(state)),
             OperatorRequest::ListClosedFlows => Err(list_closed_flows(state)),
-            OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state, outages)),
+            OperatorRequest::ListFlowsToDrain => {
+                let (survey, rpc) = (DrainSurvey::new(state, outages), self.resources.rpc.clone());
+                return self.send_read_reply(handle, async move { survey.list_flows(&rpc).await });
+            }
             OperatorRequest::Monitor(request) => {
                 let reply = answer_monitor_request(state, &self.resources, outages, &request);
                 Err(OperatorReply::Monitor(reply))
@@ -88,17 +93,7 @@ impl Service {
             }
         };
         match (commands, &mut self.tenure) {
-            (Err(reply), Some(Tenure { raft, .. })) => {
-                // A deposed leader's ledger may lack any later change.
-                let (raft, rpc) = (raft.clone(), self.resources.rpc.clone());
-                drop(Types::spawn(async move {
-                    let result = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-                    let reply =
-                        result.map_or(PlannerReply::NotLeader { leader: None }, |_| reply.into());
-                    rpc.send_reply(handle, encode(&reply));
-                }));
-                None
-            }
+            (Err(reply), _) => self.send_read_reply(handle, ready(reply)),
             (
                 Ok(commands),
                 Some(Tenure { leader: Some(leader), network_update: update @ None, .. }),
@@ -113,6 +108,26 @@ impl Service {
             }
             _ => Some(PlannerReply::Unavailable),
         }
+    }
+
+    /// Sends `reply` once a majority has confirmed the leadership, since a deposed leader's ledger may
+    /// lack any later change.
+    fn send_read_reply(
+        &self,
+        handle: ReplyHandle,
+        reply: impl Future<Output = OperatorReply> + Send + 'static,
+    ) -> Option<PlannerReply> {
+        let Some(Tenure { raft, .. }) = &self.tenure else {
+            return Some(PlannerReply::Unavailable);
+        };
+        let (raft, rpc) = (raft.clone(), self.resources.rpc.clone());
+        drop(Types::spawn(async move {
+            let (result, reply) =
+                tokio::join!(biased; raft.ensure_linearizable(ReadPolicy::ReadIndex), reply);
+            let reply = result.map_or(PlannerReply::NotLeader { leader: None }, |_| reply.into());
+            rpc.send_reply(handle, encode(&reply));
+        }));
+        None
     }
 
     /// Proposes the version that the relays run if the ledger lacks it, as after a restore. If it

@@ -202,3 +202,21 @@ async fn protected_flow_has_a_route_between_the_sole_homes_of_its_clients_while_
     cluster.advance_time(1_200).await;
     assert_eq!(read_ends(&cluster), pair_ends);
 }
+
+#[tokio::test(start_paused = true)]
+async fn drain_names_a_protected_flow_until_its_client_reaches_the_other_home() {
+    for side in 0..2 {
+        let (mut cluster, key) = start_dual_homed_cluster(false).await;
+        let (client, _, [home, other_home]) = get_client(cluster.open_flow("a").await, side);
+        attach_client(&mut cluster, client, home);
+        let drain =
+            |network: &mut Network| network.relays[home.to_index()].state = AdminState::Draining;
+        publish_change(&mut cluster, &key, drain).await;
+        assert_eq!(count_flows_to_drain(&mut cluster).await, 1, "side {side}");
+        attach_client(&mut cluster, client, other_home);
+        assert_eq!(count_flows_to_drain(&mut cluster).await, 0, "side {side}");
+        // A home that does not answer may have lost the client.
+        cluster.partitioned.insert(NodeId::Relay(other_home));
+        assert_eq!(count_flows_to_drain(&mut cluster).await, 1, "side {side}");
+    }
+}
