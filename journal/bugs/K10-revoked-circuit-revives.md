@@ -16,7 +16,7 @@ at t. Give both runs the same random numbers, delays and client requests from t 
 on the events both runs are equal from t on. By 1, A delivers. So B delivers, against 2. Empty disks are the case in which D is the installation.
 
 Nothing here depends on flatwire. An escape needs an input that differs between the runs: a counter that cannot be rolled back, as in a TPM, or a node or client that
-remembers the deletion.
+remembers the deletion. A client is no such witness: it is not told of a deletion while it is stopped, and keeps nothing across its own restart.
 
 | Rejected | Why |
 |---|---|

@@ -21,3 +21,9 @@ A majority's signatures would add nothing. Raft tolerates no lying member: one f
 
 A relay that reaches only that neighbor cannot tell it from a grid in which nothing later was committed. Its own file may be a refused
 version, so it cannot prefer that either. Any other neighbor, or a file from `flatwire fetch`, corrects it.
+
+The expected failure is `relay_with_an_empty_disk_takes_no_earlier_version_from_a_neighbor`. With a proof in the installed file, the same test shows that the offer is ignored.
+
+## A relay that stops admission
+
+Fixed; see [K28](K28-snapshot-with-memory.md).

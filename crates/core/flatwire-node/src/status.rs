@@ -15,7 +15,8 @@ pub struct RelayStatus {
     pub network_version: u64,
     /// The time since the relay started.
     pub uptime_ns: u64,
-    /// The name of `control.leader`.
+    /// The name of `control.leader`. An idle relay keeps that of a failed leader until another is elected;
+    /// the planners' own status shows whether one leads.
     pub leader: Option<String>,
     /// The links that are not removed, in port order.
     pub links: Vec<LinkStatus>,

@@ -167,6 +167,21 @@ fn commit_proof_is_valid_only_from_a_planner_and_for_one_version() {
     assert_eq!(next.unwrap().certify_commit(0, planner_key).err(), expected);
 }
 
+/// The installed file has no commit proof, so the relay cannot tell it from a refused version.
+#[test]
+#[should_panic(expected = "known issue K21")]
+fn relay_with_an_empty_disk_takes_no_earlier_version_from_a_neighbor() {
+    let (_directory, deployment) = create_deployment();
+    let planner_key = &deployment.planners[0].config.node.list_keys()[0];
+    let earlier = deployment.network.certify_commit(0, planner_key).unwrap();
+    let installed = sign_change(&deployment, |_| {}).unwrap();
+    let node = &deployment.relays[0].config.node;
+    let fetched = installed.certify_commit(0, planner_key).unwrap();
+    assert_eq!(node.select_adoption(&fetched, &earlier), Ok(Adoption::Ignore));
+    let adoption = node.select_adoption(&installed, &earlier).unwrap();
+    assert_eq!(adoption, Adoption::Ignore, "known issue K21");
+}
+
 /// Release 0.3.0 wrote the fixture. If this fails, a type of format version 1 has changed.
 #[test]
 fn network_of_format_version_1_verifies_when_read_forwarded_and_stored() {
