@@ -47,6 +47,11 @@ impl GroupNames {
                 u32::from(character)
             ));
         }
+        // A lone dash commonly means no group.
+        let is_symbol = !key.contains(char::is_alphanumeric) && key.contains(['"', '\'', '`', '^']);
+        if is_symbol || key == "ditto" {
+            return Err(format!("{COLUMN} {name:?} is a ditto mark; repeat the group's name"));
+        }
         let describe_ambiguity = |list: &str, group: &str| {
             format!(
                 "{COLUMN} {list:?} contains the group {group:?}; separate groups with ';', or rename one"

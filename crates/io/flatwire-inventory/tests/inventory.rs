@@ -33,6 +33,9 @@ fn no_shared_risk_is_lost_in_a_second_column_or_a_pasted_character() {
         ("shared_risk_group", "duct-7\u{fe0f}", "contains U+FE0F"),
         ("shared_risk_group", "duct\u{2013}7", "contains U+2013"),
         ("shared_risk_group", "duct-7\u{200b}", "contains U+200B"),
+        ("shared_risk_group", "\"\"\"\"", "is a ditto mark"),
+        ("shared_risk_group", "-''-", "is a ditto mark"),
+        ("shared_risk_group", "Ditto", "is a ditto mark"),
     ] {
         let directory = write_inventory(columns, ["duct-7", field]);
         let error = Inventory::read(directory.path()).map(drop).unwrap_err().to_string();
