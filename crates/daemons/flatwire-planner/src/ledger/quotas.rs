@@ -126,17 +126,19 @@ impl LedgerState {
     }
 
     /// Counts the uncounted flows `grants` in order, and returns those past their `max_flows`. A newer
-    /// flow with a higher limit does not count against an older one, as at a publication.
+    /// flow with a higher limit does not count against an older one, as at a publication. Nor does a
+    /// flow that `is_idle` count against one that is not.
     pub(crate) fn find_excess_flows(
         &self,
         grants: &[&Grant],
         counts_circuits: bool,
+        is_idle: impl Fn(&Grant) -> bool,
     ) -> BTreeSet<FlowId> {
         let network = self.get_committed_network();
         let mut circuit_names =
             if counts_circuits { group_circuit_names(network) } else { BTreeMap::new() };
         let (mut counted_flows, mut excess_flows) = (BTreeMap::new(), BTreeSet::new());
-        for Grant { flow, name, spec, .. } in grants {
+        for grant @ Grant { flow, name, spec, .. } in grants {
             let circuits = circuit_names.entry((spec.source, spec.class)).or_default();
             if circuits.contains(name) {
                 continue;
@@ -148,15 +150,16 @@ impl LedgerState {
                         && !self.uncounted_flows.contains(&other.flow)
                         && !circuits.contains(&other.name)
                 });
-                Vec::from_iter(
-                    others.map(|other| (other.flow, find_flow_limit(network, &other.spec))),
-                )
+                Vec::from_iter(others.map(|other| {
+                    (other.flow, find_flow_limit(network, &other.spec), is_idle(other))
+                }))
             });
-            let limit = find_flow_limit(network, spec);
-            let preceding =
-                counted.iter().filter(|(other, other_limit)| other < flow || *other_limit <= limit);
+            let (limit, is_flow_idle) = (find_flow_limit(network, spec), is_idle(grant));
+            let preceding = counted.iter().filter(|(other, other_limit, is_other_idle)| {
+                (other < flow || *other_limit <= limit) && (is_flow_idle || !is_other_idle)
+            });
             if circuits.len() + preceding.count() < limit {
-                counted.push((*flow, limit));
+                counted.push((*flow, limit, is_flow_idle));
             } else {
                 excess_flows.insert(*flow);
             }

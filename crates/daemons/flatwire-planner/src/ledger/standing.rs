@@ -51,6 +51,11 @@ impl Standing {
         subtract_multiset(legs.iter().flat_map(|leg| &leg.routes), self.iter_routes())
     }
 
+    /// Returns the routes of `legs` that the version in effect does not list, as those of a replaced circuit.
+    pub(crate) fn list_unlisted_routes<'a>(&self, legs: &'a [Leg]) -> Vec<&'a Route> {
+        subtract_multiset(legs.iter().flat_map(|leg| &leg.routes), self.iter_listed_routes())
+    }
+
     /// Returns the routes that a leader books to replace `old` by `new`. It counts on no revoked
     /// route, since one may be retired before the change is applied.
     pub(crate) fn list_added_routes(&self, old: &Grant, new: &[Leg]) -> Vec<Route> {
@@ -88,6 +93,14 @@ impl FlowRecord {
     /// Returns the routes of the grant that are booked besides the standing routes.
     pub(crate) fn list_extra_routes(&self) -> Vec<&Route> {
         subtract_multiset(self.iter_open_routes(), self.standing.iter_routes())
+    }
+
+    /// Returns the booked routes that the grant does not use, and the version in effect does not list.
+    pub(crate) fn list_obsolete_routes(&self) -> Vec<&Route> {
+        let used = subtract_multiset(self.iter_open_routes(), self.standing.iter_listed_routes());
+        let mut routes = subtract_multiset(self.standing.iter_revoked_routes(), used);
+        routes.extend(&self.retired_routes);
+        routes
     }
 
     /// Returns the routes that the grant has left, and whose ingresses may not have stopped yet.

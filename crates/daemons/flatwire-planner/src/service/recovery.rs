@@ -183,24 +183,29 @@ impl<'a> Plan<'a> {
         let mut links = context.state.get_links().clone();
         // The lost entries released these before they gave their capacity to another flow.
         for record in context.state.iter_flows() {
-            let routes = record.retired_routes.iter().chain(record.standing.iter_revoked_routes());
-            links.release_routes(&record.grant.spec, routes);
+            links.release_routes(&record.grant.spec, record.list_obsolete_routes());
         }
         for Candidate { record, .. } in candidates {
-            links.release_routes(&record.grant.spec, record.list_extra_routes());
+            links.release_routes(
+                &record.grant.spec,
+                record.standing.list_unlisted_routes(&record.grant.legs),
+            );
         }
         Self { context, links, commands: Vec::new() }
     }
 
     fn overbook_record(&mut self, record: &FlowRecord) {
-        let booking = self.links.overbook_routes(&record.grant.spec, record.list_extra_routes());
+        let booking = self.links.overbook_routes(
+            &record.grant.spec,
+            record.standing.list_unlisted_routes(&record.grant.legs),
+        );
         booking.expect("the ledger has booked these routes");
     }
 
     /// Gives the flow `legs` as its grant version `version`, if they pass the admission test.
     fn try_legs(&mut self, record: &FlowRecord, legs: &[Leg], version: u32) -> bool {
         let grant = Grant { legs: legs.to_vec(), ..Grant::clone(&record.grant) };
-        let routes = record.standing.list_extra_routes(legs);
+        let routes = record.standing.list_unlisted_routes(legs);
         let is_booked = self.links.has_valid_routes(&grant)
             && self.links.book_routes(&grant.spec, routes, Purpose::Restoration).is_ok();
         let is_untested = self.context.state.adoption.untested_flows.contains(&grant.flow);

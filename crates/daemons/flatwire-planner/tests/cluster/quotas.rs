@@ -176,3 +176,18 @@ async fn restore_applies_max_flows_while_a_home_is_down_and_the_other_has_restar
     assert!(!cluster.relays[&INGRESS].flows.is_empty(), "the ingress has not read its flows");
     assert_eq!(cluster.relays[&INGRESS].flows.len(), 1, "known issue I5");
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_counts_no_closed_flow_of_another_rule_against_a_running_flow() {
+    let (mut cluster, key) = start_with_flows(None).await;
+    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
+    let open = create_open_with_spec("closed", create_unlimited_spec());
+    expect_grant(cluster.run_operation(INGRESS, open).await);
+    cluster.open_flow("running").await;
+    let backup = create_backup(&cluster);
+    cluster.run_operation(INGRESS, create_close("closed")).await;
+    publish_change(&mut cluster, &key, set_max_flows(1)).await;
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(5_000).await;
+    assert_eq!(list_online_names(&cluster), ["closed", "running"]);
+}

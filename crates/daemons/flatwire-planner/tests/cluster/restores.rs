@@ -13,6 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::circuits::create_circuit;
 use crate::disk::Disk;
 use crate::harness::{Cluster, TestPlanner};
 use crate::network::*;
@@ -424,4 +425,72 @@ async fn restore_closes_no_flow_that_a_drain_leaves_one_route() {
     cluster.assert_converged([flow]).await;
     publish_change(&mut cluster, &key, set_states(AdminState::Active)).await;
     assert_eq!(read_legs(&cluster, INGRESS, flow)[0].routes.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_books_a_replaced_circuit_like_an_online_flow() {
+    for is_circuit_running in [true, false] {
+        let (mut cluster, key) = start_signed_cluster().await;
+        // Each flow takes over a quarter of the link, whose 16 cells are halved later.
+        let cell_bytes = u64::from(cluster.network.links[0].schedules[0].cell_bytes);
+        let small_spec = FlowSpec {
+            destinations: vec![EndpointId(2)],
+            protection: Protection::None,
+            ..create_spec(FlowClass::Trip)
+        };
+        let message_interval_ns = 1_000 * flatwire_model::NS_PER_MS / (5 * cell_bytes);
+        let spec = FlowSpec { max_message_bytes: 1_000, message_interval_ns, ..small_spec.clone() };
+        let set_circuit = |spec: &FlowSpec| {
+            let circuits = vec![create_circuit("edited", spec.clone(), 5)];
+            move |network: &mut Network| network.circuits.set_circuits(circuits)
+        };
+        publish_change(&mut cluster, &key, set_circuit(&spec)).await;
+        expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("online", spec)).await);
+        let records = cluster.read_leader_records();
+        let [online, circuit] = [0, 1].map(|index| records[index].grant.legs[0].routes[0].clone());
+        assert_eq!(online.paths[0].hops[0].direction, circuit.paths[0].hops[0].direction);
+        let backup = create_backup(&cluster);
+        publish_change(&mut cluster, &key, set_circuit(&small_spec)).await;
+        let (closure, running) = match is_circuit_running {
+            true => (create_close("online"), &records[1].grant),
+            false => (create_open_with_spec("edited", small_spec), &records[0].grant),
+        };
+        cluster.run_operation(INGRESS, closure).await;
+        cluster.advance_time(3_000).await;
+        publish_change(&mut cluster, &key, |network| {
+            let schedules = network.links.iter_mut().flat_map(|link| &mut link.schedules);
+            schedules.for_each(|schedule| schedule.cells_per_slot = 8);
+        })
+        .await;
+        restore_backup(&mut cluster, &key, &backup);
+        cluster.advance_time(8_000).await;
+        assert_eq!(read_legs(&cluster, INGRESS, running.flow), running.legs);
+        let leader = &cluster.planners[&cluster.find_leader().unwrap()].handle;
+        let verdict = leader.read_state(|state| state.get_links().check_supply([&circuit]));
+        assert_eq!(verdict, Ok(()), "is_circuit_running {is_circuit_running}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue TO5")]
+async fn admission_resumes_after_a_rollback_to_before_two_planners_were_replaced() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    cluster.advance_time(1_000).await;
+    let old_disk = cluster.disks[&FIRST_PLANNER].copy_contents();
+    for (removed, host) in [(1, 6), (2, 7)] {
+        publish_change(&mut cluster, &key, |network| {
+            network.planners[removed].state = AdminState::Removed;
+            add_planner(network, RelayId(host));
+        })
+        .await;
+        cluster.start_planner(PlannerId::from_index(removed + 2));
+        cluster.advance_time(5_000).await;
+        cluster.crash_planner(PlannerId::from_index(removed));
+    }
+    cluster.open_flow("a").await;
+    cluster.planners.clear();
+    cluster.disks = [(FIRST_PLANNER, old_disk)].into();
+    [0, 3, 4].into_iter().for_each(|id| cluster.start_planner(PlannerId(id)));
+    cluster.advance_time(5_000).await;
+    assert!(cluster.find_leader().is_some(), "known issue TO5");
 }

@@ -28,13 +28,18 @@ pub(super) fn plan_flow_counts(
     let has_restarted =
         |home: &RelayId| reports[home].position.applied_version == LedgerVersion::default();
     let get_homes = |grant: &Grant| &network.get_endpoint(grant.spec.source).home_relays;
+    let is_idle = |grant: &Grant| {
+        let mut reports = get_homes(grant).iter().filter_map(|home| reported.get(home)).peekable();
+        reports.peek().is_some()
+            && reports.all(|held| held.flows.binary_search(&grant.flow).is_err())
+    };
     let (mut held, mut disputed, mut idle) = (Vec::new(), Vec::new(), Vec::new());
     for record in state.uncounted_flows.iter().filter_map(|&flow| state.get_flow(flow)) {
         let grant = &*record.grant;
         let reporters = || get_homes(grant).iter().filter(|home| reported.contains_key(home));
         let holds_flow = |home: &RelayId| reported[home].flows.binary_search(&grant.flow).is_ok();
         if !reporters().any(holds_flow) {
-            idle.extend(reporters().next().map(|_| grant));
+            idle.extend(is_idle(grant).then_some(grant));
         } else if reporters().all(|home| holds_flow(home) || has_restarted(home)) {
             held.push(grant);
         } else {
@@ -42,7 +47,7 @@ pub(super) fn plan_flow_counts(
         }
     }
     // Later circuits can put running flows past the limit. Any other excess shows missed closes.
-    let missed_flows = state.find_excess_flows(&held, false);
+    let missed_flows = state.find_excess_flows(&held, false, is_idle);
     let missed = held.iter().filter(|grant| missed_flows.contains(&grant.flow));
     let to_group = |grant: &&Grant| (grant.spec.source, grant.spec.class);
     let outdated_groups = BTreeSet::from_iter(missed.map(to_group));
@@ -60,7 +65,7 @@ pub(super) fn plan_flow_counts(
     if !running.is_empty() {
         return running.iter().map(|grant| Command::CountFlow(grant.flow)).collect();
     }
-    let excess_flows = state.find_excess_flows(&grants, true);
+    let excess_flows = state.find_excess_flows(&grants, true, is_idle);
     let to_command = |flow| match excess_flows.contains(&flow) {
         true => Command::Close { flow, close_id: None },
         false => Command::CountFlow(flow),
