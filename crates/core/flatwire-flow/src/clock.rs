@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use flatwire_model::timing::{CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, PAUSE_BACKLOG_NS};
+use flatwire_model::timing::{
+    CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, EPOCH_OFFSET_NS, PAUSE_BACKLOG_NS,
+};
 
 /// An interval that contains `relay clock - client clock`. Delay only ever widens it, so a stall on
 /// either side cannot make a converted instant look more recent than it is.
@@ -86,9 +88,9 @@ impl ClockOffset {
         if self.is_same_clock() { sum_ns.saturating_sub(self.total_pause_ns) } else { 0 }
     }
 
-    /// Returns whether the client may read the relay's own clock, and so shares its pauses.
+    /// Returns whether the client may run on the relay's host, and so shares its pauses.
     pub(crate) fn is_same_clock(&self) -> bool {
-        (self.lower_ns..=self.upper_ns).contains(&0)
+        (self.lower_ns..=self.upper_ns).contains(&(EPOCH_OFFSET_NS as i64))
     }
 
     /// Returns the longest pause of the client's clock, if the newer `sample` proves one.

@@ -1,14 +1,11 @@
 //! The monotonic clock of a relay.
 
-use flatwire_model::NS_PER_S;
+use flatwire_model::timing::EPOCH_OFFSET_NS;
 #[cfg(not(test))]
 pub(crate) use flatwire_sys::clock::{read_unslewed_time_ns, read_wall_time_ns, sleep_for};
 
 #[cfg(test)]
 pub(crate) use crate::virtual_time::{read_unslewed_time_ns, read_wall_time_ns, sleep_for};
-
-/// The clock's value at boot. It exceeds every age, so that origin times are positive.
-const EPOCH_OFFSET_NS: u64 = 1_000 * NS_PER_S;
 
 /// The clock of all threads of a relay. It keeps counting while the process is paused or the host is
 /// suspended, and ignores the wall clock.

@@ -2,7 +2,7 @@
 
 use flatwire_flow::Bytes;
 use flatwire_flow::api::Rejection;
-use flatwire_model::timing::PAUSE_BACKLOG_NS;
+use flatwire_model::timing::{EPOCH_OFFSET_NS, PAUSE_BACKLOG_NS};
 use flatwire_model::{ClockPause, Grant, NS_PER_MS};
 
 use crate::harness::*;
@@ -124,8 +124,9 @@ fn second_stall_as_long_as_the_pause_of_the_ingress_is_not_hidden() {
 fn start_with_receiver_on_relay_host() -> Harness {
     let grant = build_grant("source", vec![("local_sink", vec![build_route(&[&[0]])])]);
     let mut harness = Harness::start(grant);
-    // This receiver reads the relay's clock. No clock advances during the pause.
-    harness.clients[RECEIVER].start_ns = harness.relays[0].offset_ns.wrapping_neg();
+    // This receiver reads the clock of the relay's host. No clock advances during the pause.
+    harness.relays[0].offset_ns += EPOCH_OFFSET_NS;
+    harness.clients[RECEIVER].start_ns = EPOCH_OFFSET_NS.wrapping_sub(harness.relays[0].offset_ns);
     harness.disconnect(RECEIVER, 0);
     harness.reconnect(RECEIVER, 0);
     harness.run_ms(2_000);
