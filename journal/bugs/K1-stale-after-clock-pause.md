@@ -15,4 +15,22 @@ have their own queue and pass. This replaces the hold of at most 32 reads.
 **Cost.** After a stall that leaves more cells than one read takes, messages wait for the rest of the backlog and one period. By calculation, that is 3% of the stall at one cell a slot, and
 up to half of it at 25. A relay that is too slow to read its cells now carries no messages, where it carried late ones.
 
-**What remains** is the last step, which the journal shows to be undecidable. A receiver's own pause is still tested only in virtual time.
+## A search with several pauses
+
+**Found by** a seeded search in the link harness, after one trip had arrived at 77.8 ms against 70 ms in TH1's script. Each seed has one to three pauses of any relay, with stalls, read limits and cut links,
+and checks every age. It is not in CI. That one trip was not reproduced; the first row fits it.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Pauses of 15 and 11 ms, then a stall: ages 14 ms too low | After a negative round trip the minimum restarts from the next cell, here a late one. The round trip then looked full, which cancelled the correction for the first pause | The correction ignores the round trip for 50 ms after a restart |
+| A pause below the round trip while another link was just cut, or its neighbor was paused: ages too low by the whole pause | Every live link had to show the fall, and a link is live for 100 ms after its last cell | A link objects only as far as its cells exclude a pause |
+| Only part of a pause was counted | The least fall counted, also after the pause was certain | Past 5 ms, the largest counts |
+
+**Tests.** `stall_after_a_second_pause_hides_no_age` and `link_that_is_cut_or_has_a_paused_neighbor_hides_no_pause_on_another` failed before. See also [TN4](TN4-local-receiver-ignores-pause.md) and [TN5](TN5-pauses-of-two-neighbors.md).
+
+**Cost.** A link that gets faster is also taken for a pause while all other links are overdue or late.
+
+**Holding all events in a backlog** is what the first fix does, unless another link has a current cell. None of the search's remaining failures occurs during a backlog, so removing that exception would fix none, and it would let one neighbor delay every flow.
+
+**What remains.** Of 4,400 seeds, 8 still understate an age by over 0.3 ms, each at the instant at which a relay resumes. In seven, a neighbor's pause makes the next cells later by as much. In one, the cut link's last cell still looks current.
+The rest is the last step, which the journal shows to be undecidable. `pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full` and `message_that_is_taken_before_the_notice_of_a_pause_is_not_stale` are the expected failures.

@@ -12,7 +12,8 @@ use flatwire_model::timing::{
 
 use crate::drift_estimate::{DriftEstimate, OffsetPair};
 use crate::offset_fall::OffsetFall;
-use crate::report_fall::ReportFall;
+use crate::pause_backlog::MAX_FALSE_PAUSE_NS;
+use crate::report_fall::{DelayedFall, ReportFall, ReversibleFall};
 use crate::round_trip_limit::RoundTripLimit;
 
 /// Timely samples after which the minimum is taken to be the link's delay, and not a stall.
@@ -54,6 +55,11 @@ impl DeclaredDelay {
     fn max_variation_ns(&self) -> i64 {
         (SEND_JITTER_NS + self.latency.jitter_ns() + self.inbound_slot_ns) as i64
             + ROUND_TRIP_MARGIN_NS
+    }
+
+    /// Returns the time in which both relays have followed a pause, and each has reported that.
+    fn compute_exchange_ns(&self) -> u64 {
+        self.max_round_trip_ns() as u64 + PAUSE_BACKLOG_NS + 3 * self.report_interval_ns
     }
 
     fn max_round_trip_ns(&self) -> i64 {
@@ -100,6 +106,14 @@ pub(crate) struct ClockFilter {
     declared: DeclaredDelay,
     fall: OffsetFall,
     report_fall: ReportFall,
+    delayed_fall: DelayedFall,
+    reversible_fall: ReversibleFall,
+    /// The slot time of the latest cell, on the neighbor's clock.
+    peer_time_ns: u64,
+    /// By how much that cell exceeded the minimum.
+    excess_ns: i64,
+    /// Until this time, the minimum may be that of a cell that waited through a stall.
+    restart_end_ns: u64,
     /// No cell has arrived since `minimum_ns` was adjusted to another cell size.
     is_minimum_estimated: bool,
     timely_sample_count: u8,
@@ -122,6 +136,11 @@ impl ClockFilter {
             declared: DeclaredDelay::default(),
             fall: OffsetFall::default(),
             report_fall: ReportFall::default(),
+            delayed_fall: DelayedFall::default(),
+            reversible_fall: ReversibleFall::default(),
+            peer_time_ns: send_ns,
+            excess_ns: 0,
+            restart_end_ns: 0,
             is_minimum_estimated: false,
             timely_sample_count: 0,
             timely_sample_ns: 0,
@@ -169,10 +188,14 @@ impl ClockFilter {
         }
         self.update_offsets(elapsed_ns, sample_ns);
         // The slew would take 2 s for each millisecond of a pause of the neighbor's clock.
-        let step_ns = self.report_fall.add_cell(sample_ns - self.minimum_ns, is_timely_sample);
+        let excess_ns = sample_ns - self.minimum_ns;
+        let mut step_ns = self.report_fall.add_cell(excess_ns, is_timely_sample);
+        step_ns +=
+            self.reversible_fall.add_cell(slot_time_ns, excess_ns - step_ns, is_timely_sample);
         self.minimum_ns += step_ns;
         self.least_round_trip_ns = self.least_round_trip_ns.saturating_add(step_ns);
         let excess_ns = sample_ns - self.minimum_ns;
+        (self.peer_time_ns, self.excess_ns) = (slot_time_ns, excess_ns);
         let verdict = match self.round_trip_ns() {
             Some(round_trip_ns) => {
                 let latencies_ns = round_trip_ns - self.declared.compute_round_trip_ns(0);
@@ -210,6 +233,12 @@ impl ClockFilter {
             let slew_ns = scale_by_ppm(gap_ns, FILTER_SLEW_PPM);
             self.relax_limit(gap_ns, rise_ns);
             self.report_fall.add_fall(-rise_ns);
+            if self.is_settled() {
+                let unreported_ns = self.fall.get_unreported_ns(self.updated_ns);
+                let round_trip_ns = self.minimum_ns + report.offset_ns + unreported_ns;
+                let delay_ns = self.declared.compute_exchange_ns();
+                self.delayed_fall.add_fall(peer_time_ns, -rise_ns, round_trip_ns, delay_ns);
+            }
             if gap_ns > 2 * self.declared.report_interval_ns {
                 self.fall.add_outage_rise(rise_ns.min(slew_ns));
             }
@@ -257,10 +286,19 @@ impl ClockFilter {
         self.fall.get_unexplained_ns(now_ns)
     }
 
+    /// Returns how much of a local pause a late cell, or a recent pause of the neighbor, may hide.
+    pub(crate) fn compute_hidden_fall_ns(&self) -> u64 {
+        let hidden_ns = self.excess_ns.max(self.delayed_fall.get_fall_ns(self.peer_time_ns));
+        let jitter_ns = self.declared.max_variation_ns().min(MAX_FALSE_PAUSE_NS as i64);
+        if hidden_ns > jitter_ns { hidden_ns as u64 } else { 0 }
+    }
+
     /// Records that the local clock was stopped for `length_ns`. The neighbor's report is too low by
     /// that much until its filter has followed.
     pub(crate) fn add_pause(&mut self, now_ns: u64, length_ns: u64) {
         self.fall.add_pause(now_ns, length_ns, self.declared.max_round_trip_ns());
+        let duration_ns = self.declared.compute_exchange_ns();
+        self.reversible_fall.add_pause(self.peer_time_ns, length_ns, duration_ns);
     }
 
     /// Returns the inbound offset to report, allowing for drift since the last cell. It omits a fall
@@ -303,8 +341,14 @@ impl ClockFilter {
     /// Returns a local time no later than the instant `peer_time_ns`, provided that the outbound
     /// direction is no faster than its least latency.
     pub(crate) fn map_to_lower_bound_ns(&self, peer_time_ns: u64) -> Option<i64> {
-        let missing_ns = (self.declared.max_round_trip_ns() - self.round_trip_ns()?).max(0);
-        let paused_ns = self.fall.get_unreported_ns(self.updated_ns).min(missing_ns);
+        let round_trip_ns = self.round_trip_ns()?;
+        let least_ns = if self.updated_ns < self.restart_end_ns { 0 } else { round_trip_ns };
+        let missing_ns = (self.declared.max_round_trip_ns() - least_ns).max(0);
+        let measured_ns = self.fall.get_unreported_ns(self.updated_ns);
+        let paused_ns = self
+            .delayed_fall
+            .compute_unreported_ns(peer_time_ns, round_trip_ns, measured_ns)
+            .min(missing_ns);
         let higher_report = self.higher_report.filter(|&(_, fall_ns)| peer_time_ns < fall_ns);
         let report = higher_report
             .map(|(report, _)| report)
@@ -350,6 +394,7 @@ impl ClockFilter {
         self.updated_ns += elapsed_ns;
         if self.has_negative_round_trip() {
             self.minimum_ns = sample_ns;
+            self.restart_end_ns = self.updated_ns + PAUSE_BACKLOG_NS;
             self.report_fall = ReportFall::default();
             self.clear_round_trips();
         }

@@ -11,7 +11,7 @@ use crate::clock_filter::scale_by_ppm;
 use crate::copies::{CopyRouter, SpareCopy};
 use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
-use crate::pause_backlog::PauseBacklog;
+use crate::pause_backlog::{MAX_FALSE_PAUSE_NS, PauseBacklog};
 use crate::queue::{HopTimes, RecordClass};
 use crate::route_source::KnownRevision;
 use crate::session::PlaintextBuffer;
@@ -307,17 +307,19 @@ impl Forwarder {
         let is_pause_proven = link.clock_pause_ns >= arrival_ns + PAUSE_BACKLOG_NS;
         self.links.0[port.to_index()] = Some(link);
         if fall_ns > 0 {
-            self.detect_clock_pause(arrival_ns, is_pause_proven.then_some(fall_ns));
+            self.detect_clock_pause(arrival_ns, fall_ns, is_pause_proven);
         }
     }
 
-    /// Takes `proven_ns`, or else the fall of the offset that all links share, for a pause of the
-    /// local clock. That is indistinguishable from links that all get faster at once.
+    /// Takes one link's `fall_ns` for a pause of the local clock, if `is_proven` or as far as all links
+    /// permit. That is indistinguishable from links that all get faster at once.
     #[cold]
-    fn detect_clock_pause(&mut self, now_ns: u64, proven_ns: Option<u64>) {
-        let falls_ns =
-            self.links.0.iter().flatten().filter_map(|link| link.get_offset_fall_ns(now_ns));
-        let length_ns = proven_ns.or_else(|| falls_ns.min()).unwrap_or(0);
+    fn detect_clock_pause(&mut self, now_ns: u64, fall_ns: u64, is_proven: bool) {
+        let max_pauses_ns =
+            self.links.0.iter().flatten().filter_map(|link| link.compute_max_pause_ns(now_ns));
+        // Once a pause is too long for jitter, the link that shows the most of it counts.
+        let is_certain = is_proven || self.clock_pauses.get_lost_ns(now_ns) > MAX_FALSE_PAUSE_NS;
+        let length_ns = if is_certain { fall_ns } else { max_pauses_ns.fold(fall_ns, u64::min) };
         let is_first_sign = now_ns >= self.pause_window_end_ns;
         if length_ns <= if is_first_sign { MIN_PAUSE_NS } else { 0 } {
             return;
@@ -325,14 +327,17 @@ impl Forwarder {
         self.pause_backlog.add_pause(length_ns);
         // The pause may have lasted until just before the next cell, which only that cell will show.
         let limits_ns = self.links.0.iter().flatten().filter_map(|link| {
-            Some(link.get_offset_fall_ns(now_ns)? + link.get_schedules()[1].period_ns())
+            Some(
+                link.compute_max_pause_ns(now_ns)?
+                    .saturating_add(link.get_schedules()[1].period_ns()),
+            )
         });
         let limit_ns = limits_ns.min().filter(|_| is_first_sign);
         let margin_ns = limit_ns.unwrap_or(0).saturating_sub(length_ns);
         if is_first_sign {
             self.pause_window_end_ns = now_ns + PAUSE_BACKLOG_NS;
         }
-        self.add_clock_pause(now_ns, length_ns, margin_ns, proven_ns.unwrap_or(0));
+        self.add_clock_pause(now_ns, length_ns, margin_ns, if is_proven { fall_ns } else { 0 });
     }
 
     /// Takes `fall_ns` of each link's fall for a pause that may have lasted `margin_ns` longer.

@@ -4,7 +4,7 @@
 use flatwire_model::NS_PER_MS;
 
 /// Jitter of the hosts causes no false pause above this length.
-const MAX_FALSE_PAUSE_NS: u64 = 5 * NS_PER_MS;
+pub(crate) const MAX_FALSE_PAUSE_NS: u64 = 5 * NS_PER_MS;
 
 #[derive(Debug, Default)]
 pub(crate) struct PauseBacklog {

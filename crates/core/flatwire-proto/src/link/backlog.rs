@@ -56,9 +56,13 @@ impl Link {
 
     /// Returns whether the latest cell is the one that the schedule predicts for `now_ns`.
     pub(crate) fn has_current_cell(&self, now_ns: u64) -> bool {
+        !self.may_hide_pause() && self.has_recent_cell(now_ns)
+    }
+
+    /// Returns whether the next cell is not overdue at `now_ns`.
+    pub(super) fn has_recent_cell(&self, now_ns: u64) -> bool {
         let limit_ns = self.compute_gap_limit_ns();
-        !self.may_hide_pause()
-            && self.peer.as_ref().is_some_and(|peer| now_ns <= peer.last_arrival_ns + limit_ns)
+        self.peer.as_ref().is_some_and(|peer| now_ns <= peer.last_arrival_ns + limit_ns)
     }
 
     /// Stops waiting for a cell after a backlog, since another link has verified the clock.

@@ -142,6 +142,13 @@ impl Link {
         Some(peer.filter.get_fall_ns(now_ns))
     }
 
+    /// Returns the longest pause of the local clock that the link's cells permit, or `None` if it has
+    /// no cell to judge by.
+    pub(crate) fn compute_max_pause_ns(&self, now_ns: u64) -> Option<u64> {
+        let peer = self.peer.as_ref().filter(|_| self.has_recent_cell(now_ns))?;
+        Some(self.get_offset_fall_ns(now_ns)?.saturating_add(peer.filter.compute_hidden_fall_ns()))
+    }
+
     /// Records `pause`, which explains `fall_ns` of the fall of each link's offset.
     pub(crate) fn add_clock_pause(&mut self, now_ns: u64, pause: ClockPause, fall_ns: u64) {
         self.queue.clock_pauses.add_pause(pause);

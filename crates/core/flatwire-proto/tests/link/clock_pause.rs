@@ -193,6 +193,57 @@ fn step_for_one_pause_does_not_cancel_the_next() {
     }
 }
 
+#[test]
+fn pause_of_a_neighbor_hides_no_pause_that_follows_it() {
+    for (first_ms, second_ms) in [(30, 35), (35, 25), (30, 30), (25, 200), (50, 65)] {
+        for gap_ms in (22..60).step_by(6) {
+            let mut harness = connect_with_least_latency(2, 20 * MS);
+            for (relay, pause_ms, gap_ms) in [(0, first_ms, gap_ms), (1, second_ms, 30)] {
+                harness.pause_with_clock(relay, pause_ms * MS);
+                harness.run_for((pause_ms + gap_ms) * MS);
+            }
+            // The harness checks that no age is too low.
+            harness.send_stream(&[0, 1], 0..500, MS);
+            harness.assert_delivered(1, 500, u64::MAX);
+            let bound_ns = harness.send_stream(&[0, 1], 0..50, MS);
+            harness.assert_delivered(1, 50, bound_ns);
+        }
+    }
+}
+
+#[test]
+fn stall_after_a_second_pause_hides_no_age() {
+    for (first_ms, gap_ms) in [(15, 2), (15, 4), (16, 3), (17, 4)] {
+        let mut network = create_line(2, Schedule::default(), 100_000_000);
+        (network.links[0].min_latency_ns, network.links[0].latency_ns) = (0, 14 * MS);
+        let mut harness = Harness::new(network);
+        harness.get_channel(1, 0).extra_latency_ns = -14 * MS as i64;
+        harness.run_for(600 * MS);
+        harness.nodes[1].cell_budget = Some(34);
+        for (pause_ms, stall_ms, gap_ms) in [(first_ms, 0, gap_ms), (11, 31, 100)] {
+            harness.pause_with_clock(1, pause_ms * MS);
+            harness.nodes[1].paused_until_ns += stall_ms * MS;
+            harness.send_stream(&[0, 1], 0..pause_ms + stall_ms + gap_ms, MS);
+        }
+        assert!(harness.nodes[1].deliveries.len() > 100);
+    }
+}
+
+#[test]
+fn link_that_is_cut_or_has_a_paused_neighbor_hides_no_pause_on_another() {
+    for (neighbor_ms, gap_ms) in [(0, 30), (70, 3), (70, 20), (10, 20), (40, 30)] {
+        let mut harness = connect_with_least_latency(3, 14 * MS);
+        harness.get_channel(2, 1).loss_rate = if neighbor_ms == 0 { 1.0 } else { 0.0 };
+        for (relay, pause_ms, gap_ms) in [(2, neighbor_ms, gap_ms), (1, 25, 5)] {
+            harness.pause_with_clock(relay, pause_ms * MS);
+            harness.run_for((pause_ms + gap_ms) * MS);
+        }
+        harness.send_stream(&[0, 1], 0..200, MS);
+        harness.assert_delivered(1, 200, u64::MAX);
+        assert!(harness.nodes[1].clock_pauses.get_total_ns() >= 25 * MS, "{neighbor_ms}, {gap_ms}");
+    }
+}
+
 /// Cuts the link for 20 s, in which the clocks drift apart by 3.6 ms.
 fn drift_during_outage(harness: &mut Harness, first_restored: (usize, usize)) {
     harness.get_channel(0, 1).loss_rate = 1.0;
@@ -445,4 +496,18 @@ fn only_link_that_gets_faster_adds_no_age() {
     harness.send_stream(&[0, 1], 0..200, MS);
     harness.assert_delivered(1, 200, u64::MAX);
     assert_eq!(harness.nodes[1].clock_pauses.get_lost_ns(0), 0, "known issue K12");
+}
+
+#[test]
+#[should_panic(expected = "known issue K1")]
+fn pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full() {
+    let mut harness = connect_with_least_latency(2, 14 * MS);
+    for (relay, pause_ms, gap_ms) in [(0, 10, 2), (1, 20, 100)] {
+        harness.pause_with_clock(relay, pause_ms * MS);
+        harness.run_for((pause_ms + gap_ms) * MS);
+    }
+    let [first_ns, second_ns] =
+        [0, 1].map(|relay| harness.nodes[relay].clock_pauses.get_total_ns());
+    assert!(first_ns >= 10 * MS && second_ns >= 10 * MS);
+    assert!(second_ns >= 20 * MS, "known issue K1");
 }
