@@ -85,6 +85,9 @@ pub(crate) enum StandbyCause {
 #[derive(Clone, Copy, Debug, Default)]
 struct Observation {
     is_heard: bool,
+    /// Whether the partner has just claimed the active role, for which it needs a relay.
+    is_partner_active: bool,
+    /// Whether it also has no more LAN faults than this gateway.
     is_partner_serving: bool,
     /// Whether the partner is silent, and this gateway has lost its own LAN.
     is_isolated: bool,
@@ -149,6 +152,8 @@ impl TakeoverTimer {
             // A gateway that has lost its own LAN cannot replace a partner.
             Some(Silence::LanRecovery) => is_isolated,
             Some(Silence::Resignation) => false,
+            // Without a relay, a better LAN serves nothing.
+            None if observation.has_relay != Some(true) => observation.is_partner_active,
             None => observation.is_partner_serving,
         };
         self.inactive_count = if is_waiting { 0 } else { self.inactive_count + 1 };
@@ -257,16 +262,14 @@ impl Partner {
             let is_one_way = self.exchange_heartbeats(false, observer.as_ref()).await;
             let fault_weight = self.lan.get_fault_weight();
             let heartbeat = self.get_recent_heartbeat();
-            let is_partner_serving = heartbeat.is_some_and(|heartbeat| {
-                self.silent_count == 0
-                    && heartbeat.is_active
-                    && heartbeat.fault_weight <= fault_weight
-            });
+            let claim = heartbeat.filter(|heartbeat| self.silent_count == 0 && heartbeat.is_active);
+            let is_partner_serving = claim.is_some_and(|claim| claim.fault_weight <= fault_weight);
             if is_partner_serving {
                 serving_time = Instant::now();
             }
             let observation = Observation {
                 is_heard: self.silent_count == 0,
+                is_partner_active: claim.is_some(),
                 is_partner_serving,
                 is_isolated: heartbeat.is_none() && self.lan.is_isolated(),
                 is_unbound: self.socket.is_none(),
@@ -437,6 +440,21 @@ mod tests {
             let observation =
                 Observation { has_receiver, has_lost_majority: true, ..Observation::default() };
             assert_eq!(count_intervals(&mut timer, observation), expected, "{silence:?}");
+        }
+    }
+
+    #[test]
+    fn standby_replaces_a_partner_with_more_lan_faults_only_if_it_has_a_relay() {
+        for (has_relay, expected) in
+            [(Some(true), Some(TAKEOVER_INTERVAL_COUNT)), (Some(false), None), (None, None)]
+        {
+            let observation = Observation {
+                is_heard: true,
+                is_partner_active: true,
+                has_relay,
+                ..Observation::default()
+            };
+            assert_eq!(count_intervals(&mut TakeoverTimer::default(), observation), expected);
         }
     }
 
