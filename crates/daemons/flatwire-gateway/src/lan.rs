@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig};
 use crate::device_socket::convert_address;
+use crate::goose::InjectedStates;
 use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::route::{RouteSocket, build_message, encode_address};
 
@@ -101,6 +102,7 @@ pub(crate) struct LanStatus {
     devices: watch::Sender<KnownDevices>,
     frame_window: FrameWindow,
     host_addresses: HostAddresses,
+    injected_states: Arc<Mutex<InjectedStates>>,
     socket: Arc<Socket>,
 }
 
@@ -112,6 +114,7 @@ impl LanStatus {
             is_wildcard: false,
             frame_window: Default::default(),
             host_addresses: Default::default(),
+            injected_states: Default::default(),
             devices: Default::default(),
             socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
         }
@@ -127,6 +130,11 @@ impl LanStatus {
 
     pub(crate) fn is_host_address(&self, address: &[u8; 6]) -> bool {
         self.host_addresses.borrow().contains(address)
+    }
+
+    /// All services share the result.
+    pub(crate) fn lock_injected_states(&self) -> MutexGuard<'_, InjectedStates> {
+        self.injected_states.lock().expect("no holder of the lock panics")
     }
 
     /// Queries the kernel whether the port can send now. A send call on an interface without carrier
@@ -184,6 +192,7 @@ pub(crate) struct LanMonitor {
     ports: Vec<Port>,
     frame_window: FrameWindow,
     host_addresses: HostAddresses,
+    injected_states: Arc<Mutex<InjectedStates>>,
     /// Receives the kernel's notifications, and serves for interface queries.
     socket: Arc<Socket>,
     routes: RouteSocket,
@@ -220,6 +229,7 @@ impl LanMonitor {
             ports,
             frame_window: Default::default(),
             host_addresses: Default::default(),
+            injected_states: Default::default(),
             socket: Arc::new(socket),
             routes,
             alarms,
@@ -246,6 +256,7 @@ impl LanMonitor {
             devices: port.devices.clone(),
             frame_window: self.frame_window.clone(),
             host_addresses: self.host_addresses.clone(),
+            injected_states: self.injected_states.clone(),
             socket: self.socket.clone(),
         })
     }

@@ -34,7 +34,7 @@ pub(super) fn format_address(address: [u8; 6]) -> String {
     MacAddr6::from(address).to_string().to_lowercase()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct FrameSummary {
     pub control_block: ControlBlock,
     /// Equal for the repeats of one state. Covers all bytes of a malformed or encrypted PDU.

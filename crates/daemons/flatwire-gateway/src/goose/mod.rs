@@ -1,6 +1,7 @@
 //! GOOSE frames, carried byte for byte.
 
 mod frame;
+mod injected;
 mod scheduler;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use flatwire_sys::ethernet::{get_bound_interface, marks_sent_frames, open_ethern
 #[cfg(any(test, fuzzing))]
 pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame, parse_time_to_live};
+pub(crate) use self::injected::InjectedStates;
 use self::scheduler::{Contract, Scheduler, Throttle};
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
@@ -111,6 +113,15 @@ impl GooseAdapter {
                 self.report_foreign_frame(frame);
                 continue;
             };
+            if lan.lock_injected_states().has_state(Instant::now(), summary) {
+                let detail = "a peer's frame has returned from another interface and would loop; list the local publishers";
+                self.uplink.raise_device_alarm(
+                    AlarmKind::MessageUnexpected,
+                    summary.control_block,
+                    detail,
+                );
+                continue;
+            }
             let (addresses, body) = frame.split_at(ADDRESS_BYTES);
             let frame = [addresses, info.vlan_tag.as_slice().as_flattened(), body].concat();
             let time = start.elapsed().saturating_sub(info.age);
@@ -181,7 +192,7 @@ impl Adapter for GooseAdapter {
     /// A frame that a gateway with this configuration would send back is refused, so no loop forms
     /// even while both gateways of a pair are active.
     fn inject_message(&self, frame: &Bytes, _expiry: Instant, lan: &LanStatus) -> Injection {
-        let Some(FrameSummary { control_block, .. }) = parse_frame(frame) else {
+        let Some(summary @ FrameSummary { control_block, .. }) = parse_frame(frame) else {
             self.uplink
                 .raise_alarm(AlarmKind::MessageUnexpected, "the message is not a GOOSE frame");
             return Injection::Complete(false);
@@ -193,6 +204,7 @@ impl Adapter for GooseAdapter {
             return Injection::Complete(false);
         }
         let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
+        lan.lock_injected_states().record_frame(Instant::now(), summary);
         let raise_alarm = |error: anyhow::Error| {
             let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
             let detail = append_frame_identity(detail, frame);

@@ -112,6 +112,27 @@ def test_frame_that_the_host_bridges_or_injects_is_not_sent(
     assert count_sent_frames(west, open_raw_socket(west_lan[1])) == 0
 
 
+def test_injected_frame_that_returns_at_another_interface_is_not_sent(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    west_lan, east_lan = create_lan(3), create_lan(2)
+    table = format_goose(east_lan[0], ["west"], WEST_GROUP).replace(SERVICE, "in")
+    east = start_gateway("east", table + LONG_DEADLINE)
+    tables = format_table("[[goose]]", name="in", interface=west_lan[1], peers=["east"])
+    tables += format_goose(west_lan[0], ["east"], WEST_GROUP) + LONG_DEADLINE
+    west = start_gateway("west", tables)
+    west.wait_until_protected()
+    raw, received = open_raw_socket(east_lan[1]), collect_frames(west_lan[2])
+    wait_until(lambda: raw.send(build_frame(WEST_GROUP, 0)) and received)
+    east.close()
+    cluster.close_flow("east", "in")
+    # The same publisher's other states are still carried.
+    local = open_raw_socket(west_lan[2])
+    local.send(build_frame(WEST_GROUP, 1))
+    assert count_sent_frames(west, local) == 1
+    west.read_alarm("message_unexpected", "would loop")
+
+
 @pytest.mark.parametrize(
     ("wildcard", "master_ip", "gateway_ip"),
     [
