@@ -161,10 +161,10 @@ impl FlowManager {
                 result = self.reopen_flow().await;
             }
         }
-        match &self.fallback_options {
-            _ if result.is_ok() => self.fallback_options = None,
-            Some(options) => drop(self.request_flow(options).await),
-            None => {}
+        if result.is_ok() {
+            self.fallback_options = None;
+        } else if self.uplink.get_open_sender().is_none() {
+            self.restore_flow().await;
         }
         result
     }
@@ -188,17 +188,31 @@ impl FlowManager {
         self.reopen_flow().await
     }
 
-    /// Closes the service's flow, and opens it with `options`.
+    /// Closes the service's flow, and opens it with `options`. If those are refused, the old flow
+    /// takes its capacity back as soon as that is released, before another open does.
     async fn reopen_flow(&self) -> Result<(), OperationError> {
         self.client.close_flow(&self.uplink.service.name).await?;
         let start = Instant::now();
         loop {
-            match self.request_flow(&self.options).await {
+            let result = self.request_flow(&self.options).await;
+            let may_fit_later = matches!(
+                result,
                 Err(OperationError::Refused(
                     Refusal::Capacity { .. } | Refusal::RelayCapacity { .. } | Refusal::Overloaded,
-                )) if start.elapsed() < RELEASE_TIMEOUT => sleep(RELEASE_POLL_INTERVAL).await,
-                result => return result,
+                ))
+            );
+            if !may_fit_later || start.elapsed() >= RELEASE_TIMEOUT || self.restore_flow().await {
+                return result;
             }
+            sleep(RELEASE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the flow is open with `fallback_options`.
+    async fn restore_flow(&self) -> bool {
+        match &self.fallback_options {
+            Some(options) => self.request_flow(options).await.is_ok(),
+            None => false,
         }
     }
 
@@ -207,7 +221,9 @@ impl FlowManager {
         let mut hasher = DefaultHasher::new();
         self.uplink.service.name.hash(&mut hasher);
         let name = format!("{PROBE_PREFIX}{:016x}", hasher.finish());
-        let hold_time = 2 * self.options.deadline + HOLD_MARGIN;
+        // A switch may have failed because the probe's own capacity was released late.
+        let margin = if self.fallback_options.is_some() { RELEASE_TIMEOUT } else { HOLD_MARGIN };
+        let hold_time = 2 * self.options.deadline + margin;
         let result = self.client.reserve_flow(&name, self.options.clone()).await.map(drop);
         if !matches!(&result, Err(OperationError::Refused(refusal)) if *refusal != Refusal::Conflict)
         {
