@@ -12,7 +12,8 @@ The fix of [TI1](TI1-goose-loops.md) ignored all outgoing frames there, because 
 
 - **Fix.** An outgoing frame whose source address belongs to an interface of the host is local in every set-up. Publishers normally use their interface's address.
 - **Test.** `test_frame_with_an_address_of_the_host_is_sent_once`; three of its four cases failed before. A preloaded library refuses `SO_MARK` as Linux 5.16 does.
-- **Open.** A local publisher with a foreign source address, such as a replayed capture, is still ignored there. `test_local_frame_with_a_foreign_source_address_on_a_bridge_port_is_sent` is the expected failure.
+- **Open.** A local publisher with a foreign source address, such as a replayed capture, is still ignored there. So is one that sets `PACKET_QDISC_BYPASS` (TN8, found by a model tester), on any interface: the kernel gives its frames to no packet socket, so no gateway can see them.
+  `test_frame_of_any_local_publisher_is_sent` is the expected failure of both.
 
 | Not built | Why |
 |---|---|

@@ -15,3 +15,9 @@ Found by a model tester on 0.6.0. All trips were lost for the 40 s observed, and
 Take two runs in which the heartbeats stop at the same instant, both gateways keep their carrier and their relays, and no device sends for the next 120 ms; GOOSE devices answer no probe.
 In one, the active gateway's switch has failed, and in the other the standby's. The standby receives the same input in both. It must take over within 120 ms in the first and must not in the second, so any rule fails in one.
 Waiting for a publisher's frame before the takeover would move the loss to the first run, without limit at a site that only receives.
+
+## Nor can the remainders be decided
+
+- **No publisher and no `connect` device.** The two runs above then stay equal for as long as no device sends. `test_isolated_standby_returns_the_role_without_publishers_or_devices` is the expected failure.
+- **W2 with a home down.** One failed switch can leave the standby with one home, and its partner with the other home and the publishers. The standby's input is the same as when partner, publishers and that home have died. It must resign in the first run.
+- **W2 with a third client.** The relays would have to tell a gateway from other clients, which needs a new field in `Attach`; it was not built. `test_survivor_stays_active_beside_a_third_client` is the expected failure.

@@ -8,12 +8,13 @@ import socket
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 
 import pytest
 from conftest import SERVICE, StartGateway
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
 from test_lan_faults import LONG_DEADLINE, PUBLISHER, format_udp
-from test_pairs import intercept_requests
+from test_pairs import inspect_requests
 
 from testbed import (
     FLATWIRE,
@@ -49,6 +50,42 @@ class GooseLink:
 
     def wait_for_frames(self, frames: list[bytes]) -> None:
         wait_until(lambda: set(frames) <= set(self.received))
+
+
+@contextlib.contextmanager
+def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes]]:
+    """Enlarge the service of `tables`, and fill the links with trips just before its old flow closes.
+
+    Yields the requests for the service's flow from that close on.
+    """
+    options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
+    names = (f"filler-{index}" for index in range(200))
+    fillers: list[str] = []
+    requests: list[bytes] = []
+    has_probed, is_filled = threading.Event(), threading.Event()
+
+    def inspect_request(data: bytes) -> None:
+        if PROBE_PREFIX in data:
+            has_probed.set()
+        elif has_probed.is_set() and SERVICE.encode() in data:
+            if not requests:
+                fillers.extend(
+                    itertools.takewhile(
+                        lambda name: cluster.reserve_flow(name, *options), names
+                    )
+                )
+                is_filled.set()
+            requests.append(data)
+
+    tables += "\nflow.max_message_bytes = 1200\nflow.deadline_ms = 1000"
+    west = Gateway(inspect_requests(cluster, inspect_request), "west", tables)
+    try:
+        assert is_filled.wait(60)
+        yield requests
+    finally:
+        west.close()
+        for name in fillers:
+            cluster.close_flow("west", name)
 
 
 def build_state(publisher: int, control_block: int, state: int, repeat: int) -> bytes:
@@ -277,18 +314,43 @@ def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
     link = GooseLink(start_gateway)
     link.west.close()
     has_crashed = threading.Event()
+    probe_indices = itertools.count()
 
-    def crash_relay() -> None:
-        cluster.crash_relay()
-        has_crashed.set()
+    def inspect_request(data: bytes) -> None:
+        # The second request closes the probe, whose capacity then stays booked for 4.5 s.
+        if PROBE_PREFIX in data and next(probe_indices) == 1:
+            cluster.crash_relay()
+            has_crashed.set()
 
-    # The second request closes the probe, whose capacity then stays booked for 4.5 s.
-    proxied_cluster = intercept_requests(cluster, [PROBE_PREFIX] * 2, crash_relay)
+    proxied_cluster = inspect_requests(cluster, inspect_request)
     table = link.table + "flow.deadline_ms = 2001"
     with contextlib.closing(Gateway(proxied_cluster, "west", table)) as west:
         assert has_crashed.wait(20)
         wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable)"))
         assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
+
+
+def test_old_flow_is_requested_again_as_soon_as_its_replacement_is_refused(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    table = format_table(
+        "[[udp]]", name=SERVICE, profile="dnp3", listen=f"127.0.0.1:{next(PORTS)}"
+    )
+    old_gateway = start_gateway(
+        "west", table + 'peers = ["east"]\nflow.max_message_bytes = 100'
+    )
+    old_gateway.wait_until_protected()
+    old_gateway.close()
+    table += 'peers = ["east", "east2"]'
+    with fill_links_after_probe(cluster, table) as requests:
+
+        def list_opens() -> list[bool]:
+            """Return whether each open since the close was that of the new flow."""
+            return [b"east2" in data for data in requests if b"east" in data]
+
+        wait_until(lambda: False in list_opens(), 60)
+        # The client library may repeat an open.
+        assert list_opens().index(False) < 10
 
 
 def test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm(

@@ -1,31 +1,31 @@
 """Expected failures for the gateway's rows of the README's known issues."""
 
-import itertools
 import socket
 import subprocess
-import threading
 import time
 
 import pytest
 from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
-from test_contracts import PROBE_PREFIX
+from test_contracts import fill_links_after_probe
 from test_datagrams import WEST_GROUP, format_goose
 from test_lan_faults import LONG_DEADLINE, format_udp
 from test_local_addresses import count_sent_frames
-from test_pairs import intercept_requests, isolate_standby
+from test_pairs import isolate_standby
 
 from testbed import (
     FLATWIRE,
     PORTS,
+    SOL_PACKET,
     Cluster,
-    Gateway,
     build_frame,
     create_lan,
     format_table,
     open_raw_socket,
     wait_until,
 )
+
+PACKET_QDISC_BYPASS = 20
 
 
 class KnownIssueError(Exception):
@@ -71,6 +71,31 @@ def test_standby_behind_a_failed_switch_never_takes_over(
             raise KnownIssueError("a gateway without a LAN replaced its partner")
 
 
+@pytest.mark.xfail(reason="known issue U10", raises=KnownIssueError, strict=True)
+def test_isolated_standby_returns_the_role_without_publishers_or_devices(
+    start_gateway: StartGateway,
+) -> None:
+    _, standby = isolate_standby(start_gateway, has_publisher=False)
+    wait_until(lambda: standby.read_metric("active"))
+    # With a publisher or a device, it resigns within 3.5 s of its takeover.
+    time.sleep(3.5)
+    if not standby.has_resigned():
+        raise KnownIssueError("a gateway without a LAN kept the role")
+
+
+@pytest.mark.xfail(reason="known issue U10", raises=KnownIssueError, strict=True)
+def test_survivor_stays_active_beside_a_third_client(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    active, standby = isolate_standby(start_gateway)
+    active.close()
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        cluster.list_flows("west")
+        if standby.has_resigned():
+            raise KnownIssueError("the only gateway went to standby")
+
+
 @pytest.mark.xfail(reason="known issue TE1", raises=KnownIssueError, strict=True)
 def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
     cluster: Cluster, start_gateway: StartGateway
@@ -85,45 +110,31 @@ def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
     old_gateway = start_gateway("west", table + "flow.max_message_bytes = 100")
     old_gateway.wait_until_protected()
     old_gateway.close()
-    options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
-    names = (f"filler-{index}" for index in range(200))
-    fillers: list[str] = []
-    is_filled = threading.Event()
-
-    def fill_links() -> None:
-        fillers.extend(
-            itertools.takewhile(
-                lambda name: cluster.reserve_flow(name, *options), names
-            )
-        )
-        is_filled.set()
-
-    # After the probe, the next request with the service's name closes the old flow.
-    patterns = [PROBE_PREFIX, SERVICE.encode()]
-    proxied_cluster = intercept_requests(cluster, patterns, fill_links)
-    west = Gateway(proxied_cluster, "west", table + "flow.max_message_bytes = 1200")
-    try:
-        assert is_filled.wait(60)
+    [old_id] = [
+        flow["flow"] for flow in cluster.list_flows("west") if flow["name"] == SERVICE
+    ]
+    with fill_links_after_probe(cluster, table):
         deadline = time.monotonic() + 20
         while time.monotonic() < deadline:
             # The new flow cannot fit now, so the old one must never close.
-            if SERVICE not in [flow["name"] for flow in cluster.list_flows("west")]:
+            if old_id not in [flow["flow"] for flow in cluster.list_flows("west")]:
                 raise KnownIssueError("the old flow closed, and the new one is refused")
-    finally:
-        west.close()
-        for name in fillers:
-            cluster.close_flow("west", name)
 
 
 @pytest.mark.xfail(reason="known issue TE3", raises=KnownIssueError, strict=True)
-def test_local_frame_with_a_foreign_source_address_on_a_bridge_port_is_sent(
-    start_gateway: StartGateway,
+@pytest.mark.parametrize("is_bridge_port", [False, True])
+def test_frame_of_any_local_publisher_is_sent(
+    start_gateway: StartGateway, is_bridge_port: bool
 ) -> None:
-    [interface] = create_lan(1)
+    """It has a foreign source address on a bridge's port, or else bypasses the queueing discipline."""
+    [name] = create_lan(1)
+    interface, remote = (f"{name}s", name) if is_bridge_port else (name, f"{name}s")
     west = start_gateway(
-        "west", format_goose(f"{interface}s", ["east"], WEST_GROUP) + LONG_DEADLINE
+        "west", format_goose(interface, ["east"], WEST_GROUP) + LONG_DEADLINE
     )
     west.wait_until_protected()
-    open_raw_socket(f"{interface}s").send(build_frame(WEST_GROUP, 0))
-    if count_sent_frames(west, open_raw_socket(interface)) == 0:
+    raw = open_raw_socket(interface)
+    raw.setsockopt(SOL_PACKET, PACKET_QDISC_BYPASS, not is_bridge_port)
+    raw.send(build_frame(WEST_GROUP, 0))
+    if count_sent_frames(west, open_raw_socket(remote)) == 0:
         raise KnownIssueError("a selected frame was ignored")

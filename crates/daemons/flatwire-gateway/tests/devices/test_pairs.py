@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import itertools
 import select
 import socket
 import threading
@@ -117,7 +116,9 @@ def test_cut_of_the_heartbeat_path_changes_the_roles_at_most_once(
     assert sum(gateway.count_alarms("active") for gateway in pair) <= takeover_count + 1
 
 
-def isolate_standby(start_gateway: StartGateway) -> tuple[Gateway, Gateway]:
+def isolate_standby(
+    start_gateway: StartGateway, has_publisher: bool = True
+) -> tuple[Gateway, Gateway]:
     """Return the active gateway, and a standby that has lost its LAN but not its carrier."""
     proxy, (device_interface, *interfaces) = HeartbeatProxy(), create_lan(3)
     services = [format_goose(name, ["east"], WEST_GROUP) for name in interfaces]
@@ -125,7 +126,8 @@ def isolate_standby(start_gateway: StartGateway) -> tuple[Gateway, Gateway]:
     # The timeAllowedToLive is 3 s.
     header = WEST_GROUP.replace(":", "") + "020000000001 88b8 0003 0017 00000000"
     frame = bytes.fromhex(header + "610d 800161 81020bb8 850101 860100")
-    open_raw_socket(device_interface).send(frame)
+    if has_publisher:
+        open_raw_socket(device_interface).send(frame)
     time.sleep(0.5)
     wait_until(lambda: sum(gateway.read_metric("active") for gateway in pair) == 1)
     index = pair[0].read_metric("active")
@@ -193,10 +195,7 @@ def test_unreachable_device_does_not_outweigh_a_goose_service(
     )
     # Three checks of the device take 1.5 s. A stall can add takeovers, but no resignation.
     time.sleep(2)
-    for gateway in pair:
-        count = gateway.count_alarms("standby")
-        for alarm in itertools.islice(gateway.iter_alarms("standby"), count):
-            assert "most of the LAN is down" not in alarm["detail"]
+    assert not any(gateway.has_resigned() for gateway in pair)
 
 
 def test_wildcard_standby_without_its_heartbeat_interface_asks_the_relays(
@@ -230,22 +229,13 @@ def start_relay_proxies(cluster: Cluster) -> tuple[list[RelayProxy], Cluster]:
     return proxies, proxied_cluster
 
 
-def intercept_requests(
-    cluster: Cluster, patterns: list[bytes], action: Callable[[], object]
-) -> Cluster:
-    """Return a `cluster` that runs `action` once endpoint west has sent each of `patterns` in turn.
-
-    The request with the last pattern waits for it.
-    """
-    proxies, proxied_cluster = start_relay_proxies(cluster)
-    remaining, lock = patterns.copy(), threading.Lock()
+def inspect_requests(cluster: Cluster, callback: Callable[[bytes], None]) -> Cluster:
+    """Return a `cluster` in which each request of endpoint west waits for `callback`."""
+    (proxies, proxied_cluster), lock = start_relay_proxies(cluster), threading.Lock()
 
     def inspect_request(data: bytes) -> None:
         with lock:
-            if remaining and remaining[0] in data:
-                remaining.pop(0)
-                if not remaining:
-                    action()
+            callback(data)
 
     for proxy in proxies:
         proxy.inspect_request = inspect_request
