@@ -168,6 +168,11 @@ impl Resequencer {
         let session = &mut self.sessions[index];
         let mut emit = |release| emit(self.order.check_release(release));
         if session.is_decided(sequence) {
+            // This belongs to a later session that starts too low, or is a duplicate with a false
+            // age, whose outcome is final by now. Only the first needs an answer.
+            if arrival.is_exclusive && session.retention_ns < *arrival.origin_ns.start() {
+                emit(Release::Gap(arrival.to_gap()));
+            }
             return None;
         }
         session.latest_sequence = sequence;

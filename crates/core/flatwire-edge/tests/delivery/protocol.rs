@@ -209,6 +209,32 @@ fn restarted_ingress_delivers_or_rejects_a_session_that_starts_below_an_earlier_
 }
 
 #[test]
+fn session_that_a_receiver_takes_for_an_expired_one_gets_a_failure_notice() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    send_in_new_session(&mut harness, 1, 1_000);
+    harness.restart_relay(0);
+    harness.run_ms(200);
+    send_in_new_session(&mut harness, 2, 5);
+    let (flow, verdict) = (FLOW, Verdict::NotDelivered);
+    let expected = RelayEvent::Receipt { flow, sequence: 5, leg_index: 0, verdict };
+    assert!(harness.unrouted_events.contains(&expected), "{:?}", harness.unrouted_events);
+}
+
+#[test]
+fn withheld_copy_with_a_false_age_is_neither_delivered_again_nor_reported_as_failed() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[1][3].loss_percent = 100;
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(2_000);
+    let record = harness.records.iter().find(|record| record.relays == [1, 3]).unwrap();
+    let (origin_ns, body) = (harness.now_ns, record.body.clone());
+    harness.queue_input(3, 0, RelayInput::Record { origin_ns, is_age_imprecise: false, body });
+    harness.run_ms(2_000);
+    assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
+    assert_eq!(harness.get_outcomes(SENDER), [flatwire_flow::Outcome::Confirmed]);
+}
+
+#[test]
 fn senders_without_a_session_number_are_separate_sessions() {
     let mut harness = Harness::start(build_single_homed_grant());
     for sequence in [1 << 60, 1 << 50] {
