@@ -6,7 +6,9 @@ use std::sync::Arc;
 use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Refusal, assess_leg};
 
 use crate::search::search_placement;
-use crate::{Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair};
+use crate::{
+    ClientHomes, Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair,
+};
 
 /// Most flows for which other routes are searched on behalf of one request.
 const MAX_CANDIDATE_COUNT: usize = 32;
@@ -42,7 +44,7 @@ impl MoveCandidates {
 }
 
 /// Finds reroutes after whose hold time `spec` fits. Their added routes fit together, beside the
-/// routes that they replace, and each flow keeps its bound and its protection.
+/// routes that they replace, and each flow keeps its bound, its protection and its ends.
 pub fn find_moves(
     ledger: &Ledger,
     outages: &Outages,
@@ -93,6 +95,8 @@ fn preserves_guarantees(
         || repair.added.iter().any(|route| route.paths.len() > 1)
         || repair.legs.iter().zip(&grant.legs).any(|(leg, old_leg)| {
             assess(leg).combine_worst(assess(old_leg)) != assess(old_leg)
+                // A client may reach only one of its homes, and nobody has asked them.
+                || !ClientHomes::Unknown.allows_replacement(network, outages, grant, [old_leg, leg])
                 || !list_common_risks(network, leg).is_subset(&list_common_risks(network, old_leg))
         })
     {
