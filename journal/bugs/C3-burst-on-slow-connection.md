@@ -11,6 +11,16 @@ still queues 32 KiB at once. No size of these buffers is a fix: one message of 1
 It cannot know that the line has just become slow, so it writes the burst there too. If the bottleneck is a FIFO outside the host, such as a modem's queue, no later byte overtakes, even on a second connection.
 A window that is small enough for the slow line makes the burst late on the fast one.
 
+**Second failed attempt.** The library held its other requests while a window of payload was unanswered, and let trips pass. Two runs each, in a debug build on busy cores, with the test's burst:
+
+| Window | Trip's result at 50 kB/s | The burst on a Unix socket |
+|---|---|---|
+| None | `unconfirmed` | 2 and 4 ms |
+| 32 KiB | `confirmed` after 0.65 s | 18 and 24 ms |
+| 16 KiB | `confirmed` after 0.29 s | 44 ms |
+
+Either window passes the test, whose bound is 1 s. Neither meets 40 ms, and both make an admitted burst late on every healthy connection, so it was dropped.
+
 **Not built.** Interleaved parts with a measured window, or a second connection, would help on a line that is steadily slow or queues fairly. The second changes the API's order, on which leases and the confirmation
 of pauses rely. A program gets that effect by sending its trips through a second `Client`.
 
