@@ -16,8 +16,10 @@
 - **Fix.** A future with no reference but asyncio's, and no other callback, is treated as that of `to_thread`.
 - **Tests.** `test_cancelled_receive_in_a_custom_executor_takes_no_message` and the `executor` cases of `test_cancellation_in_any_loop_iteration_loses_no_message` failed before. The tester's script loses 0 of 200.
 - **Cost.** It relies on CPython's reference counts. In any pool's thread, `receive` now waits and takes in two calls. One that starts just after its wrapper was cancelled waits up to 50 ms for a blocked loop.
+- **Regression (TQ3).** I limited the wait for asyncio's link to 50 ms, against a deadlock with an executor whose `submit` blocks. A model tester then lost 9 of 44 messages in a busy interpreter.
+  The limit now applies only inside such a `submit`. `test_cancellation_after_a_slow_submission_loses_no_message` failed before.
 
 ## Open: the result of the program's own function
 
 `receive` has then returned to the program, whose function may have operated a breaker before it returns the message. Keeping the message for the next call would duplicate that,
-and withholding the confirmation would make it false. The library sees the same calls in both cases. `test_message_that_a_function_returns_to_a_cancelled_task_is_kept` is the expected failure.
+and withholding the confirmation would make it false. The library sees the same calls in both cases. An executor that wraps each call in a function is such a program. `test_message_that_a_function_returns_to_a_cancelled_task_is_kept` is the expected failure.

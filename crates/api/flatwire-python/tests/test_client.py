@@ -238,6 +238,26 @@ def test_cancelled_receive_in_a_custom_executor_takes_no_message(
     assert receiver.receive(5).payload == b"OPEN"
 
 
+def test_cancellation_after_a_slow_submission_loses_no_message(sender, receiver):
+    flow = open_trip_flow(sender, "slow-submission", deadline_ms=4000)
+    assert_delivery(flow, receiver, b"first")
+
+    class SlowExecutor(ThreadPoolExecutor):
+        def _adjust_thread_count(self):
+            super()._adjust_thread_count()
+            # As in a busy interpreter, the new thread runs long before `submit` returns.
+            time.sleep(0.3)
+
+    async def cancel_receive(executor):
+        loop = asyncio.get_running_loop()
+        assert loop.run_in_executor(executor, receiver.receive, 10).cancel()
+
+    flow.send(b"OPEN")
+    with SlowExecutor() as executor:
+        asyncio.run(cancel_receive(executor))
+    assert receiver.receive(5).payload == b"OPEN"
+
+
 def test_blocked_loop_reads_the_future_that_the_program_submitted(sender, receiver):
     flow = open_trip_flow(sender, "blocked-loop", deadline_ms=4000)
 

@@ -26,7 +26,9 @@ SUBMISSION_CHECK_INTERVAL_S = 0.0001
 SUBMITTING_CODE = (
     asyncio.to_thread.__code__,
     asyncio.BaseEventLoop.run_in_executor.__code__,
-    # uvloop's `run_in_executor` has no frame.
+)
+# No program code runs below these. uvloop's `run_in_executor` has no frame of its own.
+LINKING_CODE = (
     concurrent.futures.ThreadPoolExecutor.submit.__code__,
     asyncio.wrap_future.__code__,
 )
@@ -42,12 +44,11 @@ def receive_message(client: Client, timeout_s: float | None) -> Message:
     is_submitted_directly = get_submitted_function(work_item) == client.receive
     is_owned_by_asyncio = is_submitted_by_asyncio(work_item)
     while True:
-        # The thread can start before asyncio has linked the two futures. The wait is limited,
-        # since the submission may be another one that an executor blocks until this one ends.
-        is_unlinked = (
-            is_submitted_directly
-            and time.monotonic() < start_s + CANCELLATION_CHECK_INTERVAL_S
-            and is_submission_in_progress()
+        # The thread can start before asyncio has linked the two futures. If no link is certain to
+        # come, an executor's own `submit` may be blocking another call until this one ends.
+        is_unlinked = is_submitted_directly and is_submission_in_progress(
+            includes_custom_submit=is_owned_by_asyncio
+            or time.monotonic() < start_s + CANCELLATION_CHECK_INTERVAL_S
         )
         is_owned_by_asyncio = is_owned_by_asyncio or has_only_asyncio_reader(work_item)
         awaited = find_awaited_future(work_item.future) if is_owned_by_asyncio else None
@@ -224,10 +225,14 @@ def find_awaited_future(source: object) -> asyncio.Future[Any] | None:
     return None
 
 
-def is_submission_in_progress() -> bool:
+def is_submission_in_progress(*, includes_custom_submit: bool) -> bool:
     """Return whether any thread is passing a function from asyncio to an executor."""
     return any(
-        frame.f_code in SUBMITTING_CODE
+        frame.f_code in LINKING_CODE
+        or (
+            frame.f_code in SUBMITTING_CODE
+            and (includes_custom_submit or frame is top_frame)
+        )
         for top_frame in sys._current_frames().values()
         for frame in iter_frames(top_frame)
     )
