@@ -140,26 +140,19 @@ impl FlowManager {
     }
 
     /// Resumes an installed flow at once, which needs no planner, and then replaces it if the
-    /// configuration has changed. A flow to an endpoint that is not a peer is never used.
+    /// configuration has changed.
     async fn open_flow(&mut self) -> Result<(), OperationError> {
-        let mut has_former_peer = false;
+        let mut unused_sender = None;
         if self.uplink.get_open_sender().is_none()
             && let Ok(sender) = self.client.attach_flow(&self.uplink.service.name).await
         {
-            let destinations = &sender.get_info().spec.destinations;
-            has_former_peer =
-                destinations.iter().any(|name| !self.options.destinations.contains(name));
-            if !has_former_peer {
-                self.uplink.set_sender(sender);
-            }
+            unused_sender = self.adopt_sender(sender);
         }
         let mut result = self.request_flow(&self.options).await;
-        if result == Err(OperationError::Refused(Refusal::Conflict)) {
-            if let Some(sender) = self.uplink.get_open_sender() {
-                result = self.replace_flow(&sender).await;
-            } else if has_former_peer {
-                result = self.reopen_flow().await;
-            }
+        if result == Err(OperationError::Refused(Refusal::Conflict))
+            && let Some(sender) = self.uplink.get_open_sender().or(unused_sender.map(Arc::new))
+        {
+            result = self.replace_flow(&sender).await;
         }
         if result.is_ok() {
             self.fallback_options = None;
@@ -171,8 +164,18 @@ impl FlowManager {
 
     async fn request_flow(&self, options: &FlowOptions) -> Result<(), OperationError> {
         let sender = self.client.open_flow(&self.uplink.service.name, options.clone()).await?;
-        self.uplink.set_sender(sender);
+        self.adopt_sender(sender);
         Ok(())
+    }
+
+    /// Sends on the flow of `sender`, or returns `sender` if that flow reaches only former peers.
+    fn adopt_sender(&self, sender: FlowSender) -> Option<FlowSender> {
+        let destinations = &sender.get_info().spec.destinations;
+        if !destinations.iter().any(|name| self.options.destinations.contains(name)) {
+            return Some(sender);
+        }
+        self.uplink.set_sender(sender);
+        None
     }
 
     async fn replace_flow(&mut self, sender: &FlowSender) -> Result<(), OperationError> {

@@ -208,8 +208,9 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
     /// Also confirms the payloads that the device has acknowledged, unless they may have been late.
     /// Backpressure can outlast the sender's wait for an outcome, so it confirms every payload.
     fn update_timer(&mut self) -> io::Result<Verdict> {
-        let verdict = self.timer.check_state(Instant::now(), self.get_state()?);
-        let end_bytes = match self.timer.has_backpressure() {
+        let now = Instant::now();
+        let verdict = self.timer.check_state(now, self.get_state()?);
+        let end_bytes = match self.timer.has_backpressure(now) {
             true => self.queued_bytes,
             false => self.timer.get_acknowledged_bytes(),
         };

@@ -75,9 +75,9 @@ impl AcknowledgementTimer {
         self.written_bytes - self.acknowledged_bytes
     }
 
-    /// Returns whether the pending bytes have waited for the device's backpressure.
-    pub(crate) fn has_backpressure(&self) -> bool {
-        self.backpressure_time.is_some() && self.count_pending_bytes() > 0
+    /// Returns whether backpressure held the pending bytes at the check at `now`.
+    pub(crate) fn has_backpressure(&self, now: Instant) -> bool {
+        self.backpressure_time == Some(now) && self.count_pending_bytes() > 0
     }
 
     pub(crate) fn get_next_check(&self) -> Instant {
@@ -190,6 +190,20 @@ mod tests {
         timer.record_write(start, 10);
         let verdict = timer.check_state(start + MAX_ACKNOWLEDGEMENT_DELAY, unanswered);
         assert_eq!(verdict, Verdict::Unresponsive);
+    }
+
+    #[test]
+    fn backpressure_ends_with_the_open_window_although_bytes_stay_pending() {
+        let start = Instant::now();
+        let mut timer = AcknowledgementTimer::new(start, 0);
+        timer.record_write(start, 10);
+        for (now, is_window_closed, unacknowledged_bytes) in
+            [(start, true, 10), (start + CHECK_INTERVAL, false, 5)]
+        {
+            let state = TcpState { is_window_closed, unacknowledged_bytes, ..TcpState::default() };
+            timer.check_state(now, state);
+            assert_eq!(timer.has_backpressure(now), is_window_closed);
+        }
     }
 
     #[test]

@@ -372,7 +372,11 @@ def test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm(
     for gateway in [west, *gateways.values()]:
         gateway.wait_until_protected()
     west.close()
-    west = start_gateway("west", table.replace('["east"]', '["east2"]'))
+    # A short deadline shortens the wait after the probe.
+    changed_table = table.replace('["east"]', '["east2"]').replace(
+        LONG_DEADLINE, "flow.deadline_ms = 500\n"
+    )
+    west = start_gateway("west", changed_table)
     wait_until(lambda: master.sendto(b"operate", listen) and count_received("east2"))
     west.close()
     assert count_received("east") == 0
@@ -387,6 +391,25 @@ def test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm(
         )
     )
     west.read_alarm("message_failed", "not_delivered at east")
+
+
+@pytest.mark.parametrize(
+    ("old_peers", "alarm_kind"),
+    [('["east", "east2"]', "flow_outdated"), ('["east2"]', "flow_unavailable")],
+)
+def test_refused_removal_of_a_peer_keeps_the_old_flow(
+    cluster: Cluster, start_gateway: StartGateway, old_peers: str, alarm_kind: str
+) -> None:
+    """The old flow carries the traffic only if it reaches a remaining peer."""
+    table = format_udp("east", listen=f"127.0.0.1:{next(PORTS)}")
+    old_table = table.replace('["east"]', old_peers) + "flow.max_message_bytes = 100"
+    west = start_gateway("west", old_table)
+    west.wait_until_protected()
+    west.close()
+    old_flows = [flow["flow"] for flow in cluster.list_flows("west")]
+    west = start_gateway("west", table + "flow.peak_messages_per_second = 200000")
+    west.read_alarm(alarm_kind, "refused")
+    assert [flow["flow"] for flow in cluster.list_flows("west")] == old_flows
 
 
 def test_abandoned_probe_is_closed(
