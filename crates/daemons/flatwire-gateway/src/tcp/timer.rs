@@ -207,6 +207,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue K4")]
+    fn data_behind_a_slow_line_is_not_delivered_after_its_bound() {
+        // The device acknowledges one of the 10 bytes every 400 ms.
+        let build_state = |time_ms: u64| TcpState {
+            unacknowledged_bytes: 10u64.saturating_sub(time_ms / 400),
+            ..TcpState::default()
+        };
+        assert!(find_verdict(100, build_state).is_some(), "known issue K4");
+    }
+
+    #[test]
     fn closed_window_is_backpressure_while_probes_are_answered() {
         let build_state = |probe_count| TcpState {
             unacknowledged_bytes: 10,
