@@ -31,3 +31,34 @@ Not run: `clients`, `circuit-disks`, `outdated-routes`, `short-stalls`, `double-
 | 235 protected opens with no fault | All `protected`, on disjoint routes |
 | 169 more, with a stall of 4 to 120 ms every 0.3 s | None refused or `down`, all on disjoint routes. Three were `degraded` when the open returned, as in K9 |
 | 150 relay starts, half of them stalled for up to 200 ms at once | All answered within 1.9 s |
+
+## The fault-free run over 8 hops
+
+A model tester's run of 16 relays on four cores had 8 of about 24,600 outcomes `not_delivered` with no measured stall. Its script is gone, so a model rebuilt it: two routes of 8 hops, periods of 2 ms,
+a protected and an unprotected trip flow with a bound of 42 ms, and a Python process that sends and receives. It also captured every cell, and ran two probes on each core.
+
+| Run | Outcomes | Missed | Of those, with no stall over 10 ms |
+|---|---|---|---|
+| 60 s | 18,326 | 16 | 3, at messages 6,014 and 6,015 |
+| 90 s | 27,200 | 3 | 3, at messages 6,010 and 6,011 |
+| 45 s, with `gc.callbacks` | 13,662 | 2 | 2, at message 6,008 |
+| 80 s, with `gc.disable()` | 24,442 | 0 | 0 |
+
+**Cause.** The cells of those messages crossed the route in under 12 ms. In the third run, a full garbage collection of the Python process started 6 ms after the send, and held the interpreter's lock for 50 ms.
+The application thus took no message within the bound, and `not_delivered` was true. A probe in another process cannot see that stall. The other 13 misses had stalls over 10 ms and late cells on every route.
+
+The original run has the same symptom, but cannot be checked. **Wrong guess:** that the relays' small delays add up over 8 hops.
+
+## New seeds and injected stalls, on a candidate of 0.8.0
+
+Seven relays and three planners on four cores, with dual-homed endpoints. About once a second, a random process stopped for 4 to 550 ms, beside two protected flows and a loop of opens and closes.
+
+| Seed | Stalls | Messages | Opens | Result |
+|---|---|---|---|---|
+| 8201 | 78 | 12,674 | 765 | One refusal that named a home which had stopped for 550 ms. Two opens were `degraded`, as in K9 |
+| 8202, beside a compiler | 62 | 9,820 | 527 | Nothing |
+
+Every message was confirmed and in order. No result was late, no open was `down` or `NoRoute`, all routes were disjoint, and no log named `HighLatency`.
+
+The plan `short-stalls` with seed 8101 starved on four cores, and was stopped after 17 faults. Its record, with stalls of up to 1.7 s, passed the checks of duplicates, integrity, order, age, outcomes, disjoint routes
+and owed deliveries; the last says little, since a core was stalled nearly throughout. The seven further plans of that series did not run.

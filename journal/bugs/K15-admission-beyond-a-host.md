@@ -48,3 +48,6 @@ were not traced. So the charges stay: 50 µs for each message would cut the docu
 **Still open.** Admission trusts the stated speed, as in the last two rows. A relay that refused opens by its own measurement would refuse trips whenever
 its host is briefly busy, so it only reports the fault, and its short test misses a quota. The expected failure is
 `relay_that_is_slower_than_stated_refuses_what_it_cannot_carry`.
+
+**Not built.** A relay could advertise a speed limit from its cgroup's quota and its speed test, neither of which a busy host lowers much, and the leader could admit by the lower of that and the stated speed.
+A refusal by the relay alone would cover only the ingress. This needs a new field in the link state and in the planner's report; no code was tried.

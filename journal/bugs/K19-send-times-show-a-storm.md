@@ -26,6 +26,9 @@ Four earlier runs of 120 blocks, before the change of the guard, had p ≥ 0.18.
 
 **Test.** `send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard` is the expected failure. It now has a host at half its speed.
 
+**Failed attempt.** We gave the guard its whole estimate before the lead and the gaps got any time. The expected failure still failed, and a relay with 8 links of 50 cells a millisecond lost its gaps
+and exceeded the 70% that lets it catch up.
+
 ## The spacing within a slot is the host's
 
 `bench leak --network netns --snapshot-bytes 64 --watch ingress,control-center,transit,idle --blocks 190` ran six times on a quiet host with 32 cores. Every run found a leak (p = 0.001), always in

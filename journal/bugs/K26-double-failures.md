@@ -24,3 +24,16 @@ The same 280 trials on 0.7.0 again cost trips in 3 (`FLATWIRE_SEED=4030 FLATWIRE
 a trip in 2, both in run 4035, about 163 ms after the failures. That gain is within chance. A change also discards the cached detours.
 
 **Why a rest must remain.** A path without a reservation has only its padding, and the schedule may not follow the load. If the trips of the failed routes exceed that padding, some miss under any routing.
+
+## A traced trial
+
+On a candidate of 0.8.0, 1 of 224 trials cost a trip (`FLATWIRE_RUN_COUNT=7`, seeds 4010, 4030, 4050 and 9100; run 9102). One home of the source had crashed, and the other's booked link was cut.
+The flow's copies took 19 to 26 ms, where its repaired route took 5 ms. The trip was sent 11 ms before that repair.
+
+| Attempt, for a flow with no route in service | Trips that run 9102 missed |
+|---|---|
+| None | 1 |
+| A copy to each egress | 3 |
+| The copy goes to the route's own egress, and not to its partner's | 2 |
+
+More copies cost more trips, and another egress does not help, so we infer that the padding was the limit. Neither change was kept. **Wrong guess:** that the repair removes the flow from the copy's egress; it stays there.
