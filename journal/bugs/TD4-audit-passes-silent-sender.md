@@ -12,6 +12,7 @@ Release 0.5.0 had no allowance, and so [failed healthy runs](4.8-lab-and-audit-v
 
 **Without `sender_address`.** The audit now uses the two other sources that it can have: the `links.csv` of an inventory beside `schedule.csv`, and the file of the opposite direction, which must not hold
 the same cells. The test is `inventory_or_the_opposite_file_shows_a_silent_sender`. An address of `links.csv` refuses no file, since translation may have changed it.
+A model tester found that the first version ignored an address without a port (TQ5); the audit now shares the inventory's parser.
 
 **Limit.** With a single file and no address anywhere, the input is byte for byte that of a correct capture of a link whose addresses are swapped, so no check can separate them. Refusing both would refuse
 every one-way capture that follows the manual of 0.7.0. A direction bit in `cell_index` would change the link protocol, and would not help existing captures. `silent_sender_fails_without_a_sender_address` is the expected failure.

@@ -14,8 +14,8 @@ use flatwire_leak::{
     LeakReport, LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test, serialize_cells,
 };
 use flatwire_model::{NS_PER_S, NS_PER_US, PACKET_OVERHEAD_BYTES};
-use flatwire_scenario::FileError;
 use flatwire_scenario::table::{parse_table, read_table, read_text, write_table};
+use flatwire_scenario::{FileError, LinkAddress};
 use rayon::prelude::*;
 
 /// Reads `schedule.csv` and any `line_rates.csv` and `links.csv` beside it, keyed by the capture
@@ -68,8 +68,9 @@ fn read_inventory_addresses(
         for (sender, receiver, column) in [("a", "b", "a_address"), ("b", "a", "b_address")] {
             let name = format!("{}__{}", row.get_text(sender)?, row.get_text(receiver)?);
             if let Some(schedule) = schedules.get_mut(&name) {
-                schedule.inventory_address =
-                    row.get_optional_text(column).and_then(|text| text.parse().ok());
+                schedule.inventory_address = row
+                    .get_optional_text(column)
+                    .and_then(|text| Some(text.parse::<LinkAddress>().ok()?.0));
             }
         }
         Ok(())

@@ -333,11 +333,15 @@ fn untested_leaks_are_reported_with_their_cause() {
 
 /// Returns a raw-IP capture of 1 s of [`SCHEDULE`], from 10.0.0.2:7 to 10.0.0.1:7.
 fn create_pcap() -> Vec<u8> {
+    create_pcap_with_port(7)
+}
+
+fn create_pcap_with_port(port: u16) -> Vec<u8> {
     let mut bytes = [0xa1b2_c3d4_u32, 0x4_0002, 0, 0, 36, 101].map(u32::to_le_bytes).concat();
     for index in 0..1_000 {
         bytes.extend([1, 1_000 * index, 36, 540].map(u32::to_le_bytes).concat());
         bytes.extend([0x45, 0, 2, 28, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 2, 10, 0, 0, 1]);
-        bytes.extend([0, 7, 0, 7, 2, 8, 0, 0]);
+        bytes.extend([port, port, 520, 0].map(u16::to_be_bytes).concat());
         bytes.extend(u64::from(index).to_be_bytes());
     }
     bytes
@@ -373,17 +377,19 @@ fn inventory_or_the_opposite_file_shows_a_silent_sender() {
     let rows = "a,b,cell_bytes,period_us,cells_per_slot\na,b,512,1000,1\nb,a,512,1000,1\n";
     std::fs::write(&schedule_file, rows).unwrap();
     let paths = ["a__b.pcap", "b__a.pcap"].map(|name| directory.path().join(name));
-    paths.iter().for_each(|path| std::fs::write(path, create_pcap()).unwrap());
+    paths.iter().for_each(|path| std::fs::write(path, create_pcap_with_port(7_460)).unwrap());
     let audit_files = |paths: &[_]| {
         let options = LeakTestOptions { measures_sensitivity: false, line_rate_bps: None };
         audit_capture_files(paths, &read_schedules(&schedule_file).unwrap(), &[], options)
             .map(|audit| audit.has_passed())
     };
-    assert!(audit_files(&paths).unwrap_err().to_string().contains("only cells from 10.0.0.2:7"));
-    // The second row's addresses are translated before the capture point.
-    for (addresses, expected) in
-        [("10.0.0.1:7,10.0.0.2:7", [false, true]), ("10.1.0.1:7,10.1.0.2:7", [true; 2])]
-    {
+    assert!(audit_files(&paths).unwrap_err().to_string().contains("only cells from 10.0.0.2:7460"));
+    // The last row's addresses are translated before the capture point.
+    for (addresses, expected) in [
+        ("10.0.0.1:7460,10.0.0.2:7460", [false, true]),
+        ("10.0.0.1,10.0.0.2", [false, true]),
+        ("10.1.0.1:7,10.1.0.2:7", [true; 2]),
+    ] {
         let rows = format!("a,b,a_address,b_address\na,b,{addresses}\n");
         std::fs::write(directory.path().join("links.csv"), rows).unwrap();
         assert_eq!([0, 1].map(|index| audit_files(&paths[index..=index]).unwrap()), expected);

@@ -11,7 +11,7 @@ mod scenario;
 pub use fault::{Fault, FaultAction, PlannerTarget};
 use flatwire_inventory::time;
 pub use flatwire_inventory::{
-    FileError, Flow, Inventory, PlanArguments, create_forecast, read_schedule_file,
+    FileError, Flow, Inventory, LinkAddress, PlanArguments, create_forecast, read_schedule_file,
     resolve_protection, table, write_plan,
 };
 pub use manifest::Manifest;

@@ -2,6 +2,7 @@
 
 mod circuit_file;
 mod inventory;
+mod link_address;
 mod number;
 pub mod output;
 mod plan;
@@ -14,6 +15,7 @@ mod workload;
 
 pub use flatwire_text::FileError;
 pub use inventory::{Inventory, MAX_LATENCY_MS, add_planners, resolve_relay, write_inventory};
+pub use link_address::LinkAddress;
 pub use plan::{PlanArguments, read_previous_plan, resolve_protection, write_plan};
 pub use schedule_file::read_schedule_file;
 pub use shared_risk::normalize_group_name;

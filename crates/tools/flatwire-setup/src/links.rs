@@ -1,20 +1,17 @@
 //! The addresses and interfaces in `links.csv`.
 
 use std::collections::HashSet;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::Path;
 
-use flatwire_inventory::FileError;
 use flatwire_inventory::table::{Row, read_table};
+use flatwire_inventory::{FileError, LinkAddress};
 use flatwire_model::Network;
 use flatwire_relay::interfaces::StaticNeighbor;
 use macaddr::MacAddr6;
 
 use crate::inventory::parse_field;
 use crate::nodes::resolve_relay;
-
-/// The UDP port of a link address that has none.
-const DEFAULT_LINK_PORT: u16 = 7_460;
 
 /// The Ethernet interface at one end of a watched link.
 #[derive(Clone, Debug)]
@@ -60,10 +57,7 @@ pub(crate) fn read_link_ends(
 }
 
 fn read_address(row: &Row<'_>, column: &str) -> Result<SocketAddr, FileError> {
-    let address = match row.get_text(column)?.parse::<IpAddr>() {
-        Ok(address) => SocketAddr::new(address, DEFAULT_LINK_PORT),
-        Err(_) => parse_field(row, column)?,
-    };
+    let LinkAddress(address) = parse_field(row, column)?;
     if !address.is_ipv4()
         || address.ip().is_unspecified()
         || address.ip().is_multicast()
