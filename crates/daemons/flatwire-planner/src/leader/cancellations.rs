@@ -2,15 +2,16 @@
 //! finds no flow cancel every earlier request for that name, from any process.
 //!
 //! The ledger does so by advancing the endpoint's request epoch, which makes all of the endpoint's
-//! requests stale. The leader exempts the other names, so a stream of cancellations starves no open.
+//! requests stale. The leader exempts the other names until a client uses the new epoch. If that makes a
+//! request stale twice, later epochs wait for its retry, so a stream of cancellations starves no open.
 //!
 //! Those epochs are multiples of [`EPOCH_INCREMENT`]. Any other shows that a client has abandoned an
 //! attempt, and also cancels the endpoint's opens in progress. Clients repeat those that they await.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use flatwire_control::messages::OperationResult;
-use flatwire_model::{EndpointId, Refusal};
+use flatwire_model::{EndpointId, NS_PER_MS, Refusal};
 
 use super::proposals::Continuation;
 use super::{Context, Leader, Requester, Submission};
@@ -22,6 +23,15 @@ const EPOCH_INCREMENT: u64 = 1 << 32;
 /// 2^31 cancellations.
 const MAX_CHOSEN_EPOCH: u64 = 1 << 63;
 const MAX_NAME_COUNT: usize = 65_536;
+/// Longest time for which the requests with later epochs are repeated, so that a retry can arrive.
+const RETRY_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
+
+/// The next request for `name`, whose client has been given `epoch` or a later one.
+struct AwaitedRetry {
+    name: String,
+    epoch: u64,
+    expiry_ns: u64,
+}
 
 /// Returns whether a client with `epoch` has yet to learn an epoch from a planner.
 pub(super) fn is_initial_epoch(epoch: u64) -> bool {
@@ -41,6 +51,9 @@ pub(super) struct Cancellations {
     proposed_epochs: HashMap<EndpointId, u64>,
     /// The highest epoch that has followed an abandoned attempt.
     retry_epochs: HashMap<EndpointId, u64>,
+    /// The names whose latest request was stale because of another name's.
+    stale_names: HashSet<FlowKey>,
+    awaited_retries: HashMap<EndpointId, AwaitedRetry>,
 }
 
 impl Cancellations {
@@ -63,6 +76,27 @@ impl Cancellations {
         };
         *highest = epoch.max(*highest);
         epoch == *highest
+    }
+
+    /// Returns whether a request for `key` with `epoch` would make an awaited retry stale.
+    fn check_awaited_retry(&mut self, now_ns: u64, key: &FlowKey, epoch: u64) -> bool {
+        let Some(retry) = self.awaited_retries.get(&key.0) else { return false };
+        if retry.name != key.1 && now_ns < retry.expiry_ns {
+            return epoch > retry.epoch;
+        }
+        self.awaited_retries.remove(&key.0);
+        false
+    }
+
+    fn record_stale_request(&mut self, now_ns: u64, key: &FlowKey, ledger_epoch: u64) {
+        if self.stale_names.len() >= MAX_NAME_COUNT {
+            self.stale_names.clear();
+        }
+        if !self.stale_names.insert(key.clone()) {
+            let (name, expiry_ns) = (key.1.clone(), now_ns + RETRY_TIMEOUT_NS);
+            let retry = AwaitedRetry { name, epoch: ledger_epoch, expiry_ns };
+            self.awaited_retries.entry(key.0).or_insert(retry);
+        }
     }
 
     /// Returns whether a request with `epoch` may be an abandoned attempt.
@@ -95,7 +129,9 @@ impl Leader {
         if !epoch.is_multiple_of(EPOCH_INCREMENT) && is_known_source(context, key) {
             self.cancel_opens_in_progress(context, source, epoch);
         }
-        if self.cancellations.observe_epoch(source, epoch, ledger_epoch) {
+        let is_later = self.cancellations.check_awaited_retry(context.now_ns, key, epoch);
+        if !is_later && self.cancellations.observe_epoch(source, epoch, ledger_epoch) {
+            self.cancellations.stale_names.remove(key);
             if epoch > ledger_epoch && is_known_source(context, key) {
                 // Once this commits, an abandoned attempt is either in progress or can never start.
                 self.proposals.push_command(Command::AdvanceRequestEpoch { source, epoch });
@@ -109,6 +145,8 @@ impl Leader {
                     return Some(submission);
                 }
             }
+        } else if !is_later && !is_initial_epoch(epoch) {
+            self.cancellations.record_stale_request(context.now_ns, key, ledger_epoch);
         }
         if is_initial_epoch(epoch) && is_known_source(context, key) {
             self.assign_epoch(context, requester, key);

@@ -173,3 +173,29 @@ async fn request_with_the_highest_epoch_does_not_disable_cancellation() {
     let result = cluster.wait_for_result(token).await;
     assert!(matches!(result, OperationResult::StaleEpoch { .. }), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn cancellations_of_a_nearer_process_starve_no_open() {
+    let mut cluster = start_cluster(5).await;
+    let mut epochs = [learn_epoch(&mut cluster).await; 2];
+    for _ in 0..4 {
+        // The open is under way for as long as the other process takes for these requests.
+        for _ in 0..10 {
+            let token =
+                cluster.submit_attempt(INGRESS, set_epoch(create_close("unused"), epochs[0]));
+            if let OperationResult::StaleEpoch { epoch } = cluster.wait_for_result(token).await {
+                epochs[0] = epoch;
+            }
+        }
+        let token = cluster.submit_attempt(INGRESS, set_epoch(create_open("a"), epochs[1]));
+        match cluster.wait_for_result(token).await {
+            OperationResult::StaleEpoch { epoch } => epochs[1] = epoch,
+            result => {
+                let flow = expect_grant(result);
+                cluster.run_operation(INGRESS, create_close("unused")).await;
+                return cluster.assert_converged([flow]).await;
+            }
+        }
+    }
+    panic!("each attempt of the open was stale");
+}
