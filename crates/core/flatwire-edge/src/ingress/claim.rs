@@ -167,7 +167,7 @@ impl Claim {
     }
 
     /// Returns the time after which no message of this or an earlier session can be delivered.
-    fn compute_drained_ns(&self) -> u64 {
+    pub(crate) fn compute_drained_ns(&self) -> u64 {
         let is_unresolved =
             |message: &&SentMessage| message.verdicts[..message.grant.leg_count].contains(&None);
         let last_unresolved = self.messages.iter().rfind(is_unresolved);

@@ -2,7 +2,7 @@
 
 use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::{Message, Rejection, RelayEvent, SessionRank, Verdict};
-use flatwire_model::{FlowId, NS_PER_MS, RelayId};
+use flatwire_model::{EndpointId, FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
 use super::claim::Claim;
@@ -94,6 +94,9 @@ impl Ingress {
             bucket_full_ns = installed.rate_limiter.compute_full_ns(context.pause_totals);
             context.request_keys(&installed.grant);
         }
+        let closed_ns =
+            names.first().and_then(|name| self.find_closed_drain_ns(client.endpoint, name));
+        drained_ns = drained_ns.max(closed_ns.filter(|&time_ns| time_ns > now_ns).unwrap_or(0));
         let status = self.compute_status(context, now_ns, key, &claim);
         context.send_event(connection, RelayEvent::Claimed { flow, drained_ns, bucket_full_ns });
         context.send_event(connection, RelayEvent::Status { flow, status: status.clone() });
@@ -102,6 +105,13 @@ impl Ingress {
         self.claims.insert(key, claim);
         self.connection_claims.entry(connection).or_default().insert(flow);
         Ok(())
+    }
+
+    /// Returns the time after which no message of a closed online flow with this `name` can be delivered.
+    fn find_closed_drain_ns(&self, source: EndpointId, name: &str) -> Option<u64> {
+        let flows = self.iter_named_flows(source, name);
+        let closed = flows.filter(|&id| !id.is_circuit() && !self.has_flow(id));
+        closed.filter_map(|id| Some(self.claims.get(&(id, source))?.compute_drained_ns())).max()
     }
 
     /// Ends status reports. Receipts still reach the connection.

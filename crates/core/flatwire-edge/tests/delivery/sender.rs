@@ -187,3 +187,38 @@ fn fence_of_an_earlier_session_of_the_same_client_does_not_end_the_later_one() {
     harness.run_ms(500);
     harness.send(SENDER, "trip").unwrap();
 }
+
+#[test]
+fn flow_whose_homes_each_serve_one_destination_is_not_down() {
+    let remote_routes = vec![build_route(&[&[0, 2]]), build_route(&[&[1, 2]])];
+    let legs = vec![("sink", remote_routes), ("local_sink", vec![build_route(&[&[0]])])];
+    let mut harness = Harness::start(build_grant("dual_source", legs));
+    harness.isolate_relay(0);
+    harness.run_ms(100);
+    assert_eq!(harness.clients[SENDER].core.get_flow_state(FLOW), Some(FlowState::Degraded));
+}
+
+#[test]
+fn reopened_name_waits_for_the_messages_of_its_closed_generation() {
+    let mut grant = Grant { bound_ns: NS_PER_S, ..build_single_homed_grant() };
+    grant.spec.deadline_ns = NS_PER_S;
+    let mut harness = Harness::start(grant.clone());
+    harness.run_ms(1_500);
+    [2, 4].into_iter().for_each(|relay| harness.conditions[0][relay].delay_ms = 500);
+    harness.send(SENDER, "earlier").unwrap();
+    harness.run_ms(10);
+    grant.flow = FlowId(FLOW.0 + 1);
+    let (flow, grant) = (grant.flow, Arc::new(grant));
+    for instruction in
+        [Instruction::Remove(FLOW), Instruction::Install { grant, is_ingress_enabled: true }]
+    {
+        harness.broadcast_control(EdgeInput::Instruction(instruction));
+    }
+    harness.run_ms(10);
+    harness.clients[SENDER].core.attach_flow(0, "trip".into());
+    harness.run_ms(400);
+    assert_eq!(harness.clients[SENDER].core.get_flow_state(flow), None);
+    harness.run_ms(700);
+    assert_eq!(harness.get_payloads(RECEIVER), ["earlier"]);
+    assert_eq!(harness.clients[SENDER].core.get_flow_state(flow), Some(FlowState::Protected));
+}

@@ -274,7 +274,15 @@ impl Session {
             .filter_map(|home_index| self.get_health(context, home_index))
             .filter(|health| health.local_route_counts.iter().any(|&count| count > 0));
         let health = match (views.next(), views.next()) {
-            (Some(first), Some(second)) => combine_views(first, second),
+            (Some(first), Some(second)) => match combine_views(first, second) {
+                FlowHealth::DOWN if self.serves_all_legs([first, second]) => {
+                    let is_unprotected = self.info.spec.protection == Protection::None;
+                    let state =
+                        if is_unprotected { FlowState::Protected } else { FlowState::Degraded };
+                    FlowHealth { state, ..FlowHealth::DOWN }
+                }
+                health => health,
+            },
             (Some(only), None) => only.local_health,
             (None, _) => FlowHealth::DOWN,
         };
@@ -287,6 +295,23 @@ impl Session {
         });
         let degraded = FlowHealth { state: FlowState::Degraded, ..FlowHealth::DOWN };
         if has_rivals { health.combine_worst(degraded) } else { health }
+    }
+
+    /// Returns whether each destination has a route in both `views`, or one inside a home. The other
+    /// home counts that as failed once its relay has lost all links.
+    fn serves_all_legs(&self, views: [&RouteHealth; 2]) -> bool {
+        self.info.spec.destinations.iter().enumerate().all(|(leg_index, destination)| {
+            let has_route = |counts: &[u8]| counts.get(leg_index) > Some(&0);
+            let is_internal = self.info.routes.iter().any(|route| {
+                route.destination == *destination && route.paths.iter().all(|path| path.len() == 1)
+            });
+            views.iter().any(|view| has_route(&view.local_route_counts))
+                && views.iter().all(|view| {
+                    is_internal
+                        || has_route(&view.local_route_counts)
+                        || has_route(&view.remote_route_counts)
+                })
+        })
     }
 
     /// Returns the receivers that the next message names. A silent home may still pass it on.
