@@ -15,3 +15,5 @@
 - **Why no fix exists.** While the home is silent, nothing distinguishes its stall from a crash, and ADM3 requires the refusal. A grant between two stalls promises that the flow survives the loss of its other home (DEL6).
   That is false for each message whose slack is under the stall, which the hold-down has just measured several times. B4 then requires the refusal too.
   Only a flow whose bound covers the stall could be granted. Its link would need a declared latency that covers the stall, and a longer silence timeout, which delays every repair (not built).
+- **Attempt at that.** With a silence timeout of 200 ms on all links, and the default of K24 changed in the same build, five simulations failed, among them `ingress_or_egress_crash_interrupts_only_single_homed_flows`.
+  STA7 promises 100 ms, and the script's links declare no latency that covers the stall, so a timeout that follows the declared latency would not change its result. It was undone.

@@ -34,6 +34,8 @@ Three storms on 60 relays (seeds 1 to 3) refused no setup for capacity with or w
 **Why `drain` stays open.** The last row would be its fix. On that grid it still leaves circuits without a replacement, and `plan` was still searching for faster lines when we stopped it.
 It would also change every circuit at the first `configure` after the upgrade.
 
+We tried that default on the expected failure's grid. A search still found no route for some circuits, and the simulations took 85 s instead of 47 s on a shared host, so it was undone.
+
 `drain` cannot raise schedules, since it has no inventory and so does not know which are fixed. Marking the relay's links `draining` makes `configure` move every circuit.
 
 **Tests.** `setups_of_one_relay_beyond_the_margin_of_its_links_outlast_a_relay_failure` and `replanning_moves_every_circuit_off_the_draining_links_of_a_relay`. The expected failure is

@@ -22,28 +22,22 @@ leader's link state once they have answered, it is aborted and the open is repea
 | A new leader granted an inherited open although its egress was out of service | It asks the source's homes, and aborts the flow if none has it enabled | `new_leader_grants_no_inherited_flow_whose_egress_has_failed` | A round trip, or 1 s if a home is silent |
 | The answering relay knew of a failed route, and passed the grant on | It waits for the repair, up to 3 s from the request. A flow that it already had does not wait | `new_flow_whose_route_fails_before_the_answer_is_granted_after_its_repair` | Without a repair, the sender starts 3 s later |
 
-**Still open.** In four runs, 1 or 2 of the opens still returned `degraded`. Three later runs timed each open. An open took 22 to 43 ms, and the two
-degraded ones had started 22 and 31 ms before the crash. They returned 250 ms later, after the wait for the dead home. Every later open was refused.
-So the home crashes between its answers to the leader and to the client, and the flow had its protection when it was granted.
+## A crash between the leader's answer and the end of the open
 
-**Rejected.** The client could close such a flow and open it again. It cannot tell a flow that its open created from one that it regained, and a
-close that arrives late would end a running flow.
-An open's identifier could now tell the two apart, but another process may have been granted the same flow meanwhile, and closing it would drop an admitted flow.
-A further round of confirmations only moves the window: some message is the last that the home sends.
+**How it showed.** In four runs, 1 or 2 of the opens still returned `degraded`. They had started 22 and 31 ms before the crash, and returned 250 ms later, after the wait for the dead home.
 
-A withdrawal that the leader permits only while it has granted the flow to nobody else was designed too. But homes hand out a flow without the leader, to `attach_flow`
-and while the planners are silent, so it could still end another process's flow. Answering `pending` would pass the script and leave the same flow reserved.
+**Wrong guess.** An earlier entry argued that no fix exists: another process may have attached at the crashed home, so a refusal could drop an admitted flow. But an attach completes only once the
+other home knows its claim, if the homes have a path, and one of the two senders is then fenced. Every other request that sees the flow passes the leader.
 
-The expected failure is `open_is_refused_if_a_home_crashes_before_the_answer`, in virtual time. It replaces the script, which needed up to 60 runs to meet the race.
+**Fix.** A relay marks a grant that may be new. If the flow is not `protected` when its session would start, because a route or a home that the client had has failed, the library sends `Withdraw`.
+The leader closes the flow only if that open created it, no other open, close or list has seen it, and its own link state shows the loss. The library then repeats the open, and gets other routes or the refusal.
+If the leader declines, the open returns the flow. If no planner answers, it ends `pending`.
 
-## Why no fix exists
+**Tests.** `open_is_refused_if_a_home_crashes_before_the_answer`, which was the expected failure, the three tests after it, `open_whose_flow_has_lost_its_protection_is_withdrawn` and `withdrawal_closes_no_flow_that_an_answer_has_shown`.
 
-Let the other home H crash just after its last message, and before the client has its answer. Take two histories:
+**Cost.** A new operation in the API and the control protocol. Such an open takes 0.5 s longer, and the withdrawn route from a crashed home stays booked until that returns. A process that attaches to a name during its
+first open, while that is withdrawn, sees the flow close.
 
-1. No other process has used the flow.
-2. A process that reaches only H has attached to the flow there, which needs no planner (API3), and has been told that it is open.
+**Rejected.** A further round of confirmations only moves the window. Answering `pending` would leave the same flow reserved. An unconditional close could end another process's flow.
 
-The leader, the answering home and the client have the same inputs in both. A refusal must free the name, and in the second history that drops an admitted flow (B7). So neither may refuse.
-If H instead hands out a flow only after a further message from the leader, the same two histories arise once that message is sent.
-If that message follows the client's answer, a sender that fails over to H finds no flow while the planners are down, although it was granted `full` protection (DEL6).
-`degraded` is therefore the only true answer.
+**Still open.** The leader keeps the withdrawable flows in memory, so its successor declines (`open_is_withdrawn_by_the_next_leader`). A flow that another request has seen must stay, and earlier libraries withdraw nothing.

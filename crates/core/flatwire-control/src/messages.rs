@@ -31,6 +31,10 @@ pub const EPOCH_SHIFT: u32 = 32;
 /// A wait for a commit that takes this long means that admission has stopped.
 pub const COMMIT_STALL_NS: u64 = crate::OPERATION_TIMEOUT_NS;
 
+/// The time after a flow's booking during which [`Operation::Withdraw`] can close it. It covers the
+/// installation, a relay's wait for a repair and the start of a sender session.
+pub const WITHDRAWAL_TIMEOUT_NS: u64 = 15 * flatwire_model::NS_PER_S;
+
 /// Serializes a message body.
 pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
     postcard::to_vec(message).expect("control messages contain only serializable types")
@@ -100,6 +104,9 @@ pub enum Operation {
     /// The client of `endpoint` is attached only to `home`, and no route of `flow` serves it.
     /// The relay repeats this while it holds, and the ledger does not store it.
     MoveFlow { flow: FlowId, endpoint: EndpointId, home: RelayId },
+    /// Closes `flow` only if the open `open_id` created it, no other request has seen it, and it is not
+    /// protected. The result is `Closed`, and `was_open` is false if the flow stays.
+    Withdraw { source: EndpointId, name: String, flow: FlowId, epoch: u64, open_id: u64 },
 }
 
 /// Returns a `close_id` for a client that sends none. The upper half advances with its `epoch`.

@@ -120,6 +120,8 @@ impl Operations {
                     )
                 })
             }
+            FlowOperation::Withdraw { name, flow, epoch, open_id } => check_name(&name)
+                .map(|()| (Operation::Withdraw { source, name, flow, epoch, open_id }, None)),
             FlowOperation::List { after } => {
                 if self.pending_list_counts.get(&source) >= Some(&MAX_PENDING_LIST_COUNT) {
                     let reply = OperationReply::Pending;
@@ -256,8 +258,13 @@ impl Operations {
         if matches!(operation, Operation::List { .. }) {
             *self.pending_list_counts.entry(pending.client.endpoint).or_default() += 1;
         }
+        let other_home = context.find_other_home(pending.client.endpoint);
         self.pending.insert(token, pending);
-        if context.can_reach_planner() {
+        // The other side of a partition may have the leader.
+        let prefers_other_home = matches!(operation, Operation::Open { is_sole_home: false, .. })
+            && other_home.is_some_and(|home| !context.can_reach_relay(home))
+            && !context.can_reach_majority();
+        if context.can_reach_planner() && !prefers_other_home {
             self.start_timeout(ingress, now_ns, token, &operation);
             context.outputs.push_back(EdgeOutput::Operation { token, operation });
         } else {

@@ -336,6 +336,9 @@ pub enum FlowOperation {
     },
     /// Lists one page of flows with identifiers past `after`.
     List { after: Option<FlowId> },
+    /// Closes `flow` only if the open `open_id` created it, no other request has seen it, and it is not
+    /// protected. The answer is `Closed`, and `was_open` is false if the flow stays.
+    Withdraw { name: String, flow: FlowId, epoch: u64, open_id: u64 },
 }
 
 /// The answer to a [`FlowOperation`].
@@ -344,6 +347,8 @@ pub enum FlowOperation {
 pub enum OperationReply {
     /// Answers `Open` and `Find`.
     Granted(Box<FlowInfo>),
+    /// Like `Granted`, for an open that may have created the flow, so that `Withdraw` may apply.
+    Withdrawable(Box<FlowInfo>),
     /// The operation changed nothing.
     Refused(Refusal),
     /// The client repeats `Open` with this `closed_flow`, or `Close` with it as `flow`.

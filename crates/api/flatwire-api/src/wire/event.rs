@@ -32,7 +32,12 @@ impl From<RelayEvent> for proto::Event {
                 Kind::Pong(Pong { client_ns, relay_ns, has_receiver, has_other_client })
             }
             RelayEvent::Reply { request, reply } => {
-                Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
+                let is_withdrawable = matches!(reply, OperationReply::Withdrawable(_));
+                Kind::Reply(proto::Reply {
+                    request: request.0,
+                    kind: Some(reply.into()),
+                    is_withdrawable,
+                })
             }
             RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
                 Kind::Claimed(Claimed { flow: flow.0, drained_ns, bucket_full_ns })
@@ -104,7 +109,12 @@ impl TryFrom<proto::Event> for RelayEvent {
             }
             Kind::Reply(reply) => Self::Reply {
                 request: RequestId(reply.request),
-                reply: require_field(reply.kind, "Reply.kind")?.try_into()?,
+                reply: match require_field(reply.kind, "Reply.kind")?.try_into()? {
+                    OperationReply::Granted(info) if reply.is_withdrawable => {
+                        OperationReply::Withdrawable(info)
+                    }
+                    reply => reply,
+                },
             },
             Kind::Claimed(Claimed { flow, drained_ns, bucket_full_ns }) => {
                 Self::Claimed { flow: FlowId(flow), drained_ns, bucket_full_ns }
@@ -161,7 +171,9 @@ impl TryFrom<proto::Event> for RelayEvent {
 impl From<OperationReply> for reply::Kind {
     fn from(reply: OperationReply) -> Self {
         match reply {
-            OperationReply::Granted(info) => Self::Granted(Box::new((*info).into())),
+            OperationReply::Granted(info) | OperationReply::Withdrawable(info) => {
+                Self::Granted(Box::new((*info).into()))
+            }
             OperationReply::Refused(refusal) => Self::Refused(refusal.into()),
             OperationReply::StaleEpoch { epoch } => Self::StaleEpoch(epoch),
             OperationReply::StaleGeneration { closed_flow } => Self::StaleGeneration(closed_flow.0),

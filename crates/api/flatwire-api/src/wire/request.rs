@@ -214,6 +214,9 @@ impl From<FlowOperation> for operation::Kind {
                 })
             }
             FlowOperation::List { after } => Self::List(List { after: encode_id(after) }),
+            FlowOperation::Withdraw { name, flow, epoch, open_id } => {
+                Self::Withdraw(operation::Withdraw { name, flow: flow.0, epoch, open_id })
+            }
         }
     }
 }
@@ -239,6 +242,9 @@ impl TryFrom<operation::Kind> for FlowOperation {
                 Self::Close { name, flow: flow.map(FlowId), epoch, close_id, confirms_generation }
             }
             Kind::List(List { after }) => Self::List { after: after.map(FlowId) },
+            Kind::Withdraw(operation::Withdraw { name, flow, epoch, open_id }) => {
+                Self::Withdraw { name, flow: FlowId(flow), epoch, open_id }
+            }
         })
     }
 }

@@ -1,8 +1,9 @@
 //! Holds back the grant of a new flow whose route has failed since the leader's answer.
 //!
-//! The flow cannot be refused any more, since another process may already send on it.
+//! The relay cannot refuse the flow, since another process may already send on it. Its client may ask
+//! the leader to withdraw it.
 
-use flatwire_control::messages::OperationToken;
+use flatwire_control::messages::{Operation, OperationToken, WITHDRAWAL_TIMEOUT_NS};
 use flatwire_flow::api::OperationReply;
 use flatwire_model::{FlowId, FlowState, NS_PER_MS, NS_PER_S};
 
@@ -36,6 +37,17 @@ impl Operations {
             pending.granted_flow = Some(flow);
             self.timeouts.insert((now_ns + CHECK_INTERVAL_NS, token));
         } else {
+            // An abandoned attempt, which shows in the low bits of the epoch, may have installed the flow.
+            let may_be_new = !pending.was_installed
+                || matches!(pending.operation, Operation::Open { epoch, .. } if epoch as u32 != 0)
+                    && ingress
+                        .is_installed_since(flow, now_ns.saturating_sub(WITHDRAWAL_TIMEOUT_NS));
+            let reply = match reply {
+                OperationReply::Granted(info) if may_be_new && !flow.is_circuit() => {
+                    OperationReply::Withdrawable(info)
+                }
+                reply => reply,
+            };
             self.send_reply(context, token, reply);
         }
     }

@@ -7,7 +7,7 @@ use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_edge::{Edge, describe_grant};
 use flatwire_flow::api::{OperationReply, Rejection, RelayEvent, RequestId};
 use flatwire_flow::{EndpointCore, EndpointEvent, OperationError};
-use flatwire_model::{FlowId, Grant, NS_PER_MS, Refusal, RelayId};
+use flatwire_model::{FlowId, Grant, NS_PER_MS, Protection, Refusal, RelayId};
 
 use crate::harness::*;
 
@@ -316,19 +316,60 @@ fn restarted_sender_regains_a_degraded_flow_without_a_repair() {
     assert!(harness.send(sender, "trip").is_ok());
 }
 
-#[test]
-#[should_panic(expected = "known issue K9")]
-fn open_is_refused_if_a_home_crashes_before_the_answer() {
+/// Crashes a home before the answer to an open. The leader then gives `results`, the last one first.
+fn open_during_crash(results: Vec<OperationResult>) -> (Harness, usize) {
     let mut harness = Harness::start(build_dual_homed_grant());
     let sender = open_new_flow(&mut harness, |harness| {
         let other_home = 1 - harness.operations.last().unwrap().0;
         harness.crash_relay(other_home);
     });
+    harness.scripted_results = results;
     harness.run_ms(5_000);
-    if find_open_error(&harness, sender).is_none() {
-        assert!(harness.send(sender, "trip").is_ok());
-        assert_eq!(harness.get_states(sender), [], "known issue K9");
-    }
+    (harness, sender)
+}
+
+#[test]
+fn open_is_refused_if_a_home_crashes_before_the_answer() {
+    let refusal = Refusal::HomeUnavailable { relay: "r1".into(), protection: Protection::Full };
+    let withdrawn = OperationResult::Closed { was_open: true };
+    let (mut harness, sender) =
+        open_during_crash(vec![OperationResult::Refused(refusal.clone()), withdrawn]);
+    assert_eq!(find_open_error(&harness, sender), Some(OperationError::Refused(refusal)));
+    assert_eq!(harness.send(sender, "trip"), Err(Rejection::NotOpen));
+    let [
+        (_, Operation::Open { open_id: Some(first_id), .. }),
+        (_, Operation::Withdraw { flow: FLOW, open_id, .. }),
+        (_, Operation::Open { open_id: Some(second_id), .. }),
+    ] = harness.operations[..]
+    else {
+        panic!("unexpected operations {:?}", harness.operations)
+    };
+    assert!(first_id == open_id && second_id != open_id);
+}
+
+#[test]
+fn open_gets_its_flow_if_the_leader_declines_the_withdrawal() {
+    let (mut harness, sender) =
+        open_during_crash(vec![OperationResult::Closed { was_open: false }]);
+    assert!(harness.send(sender, "trip").is_ok());
+    assert_eq!(harness.operations.len(), 2);
+}
+
+#[test]
+fn open_is_pending_if_its_withdrawal_gets_no_answer() {
+    let (mut harness, sender) = open_during_crash(vec![OperationResult::Pending; 1_000]);
+    harness.run_ms(11_000);
+    assert_eq!(find_open_error(&harness, sender), Some(OperationError::Pending));
+}
+
+#[test]
+fn open_of_a_client_that_reaches_one_home_is_not_withdrawn() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_relay(1);
+    let sender = open_new_flow(&mut harness, |_| ());
+    harness.run_ms(3_000);
+    assert!(harness.send(sender, "trip").is_ok());
+    assert_eq!(harness.operations.len(), 1);
 }
 
 /// Returns whether home 0 grants a flow that was closed during its partition, while no planner

@@ -199,6 +199,22 @@ fn flow_whose_homes_each_serve_one_destination_is_not_down() {
 }
 
 #[test]
+fn open_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let mut network = build_network();
+    for relay in [2, 3] {
+        network.add_planner(&format!("p{relay}"), RelayId(relay)).unwrap();
+    }
+    let Relay { edge, offset_ns, .. } = &mut harness.relays[0];
+    edge.handle_network(harness.now_ns + *offset_ns, Arc::new(network));
+    harness.set_down_links(&PARTITION_LINKS);
+    harness.operations.clear();
+    harness.start_sender();
+    harness.run_ms(100);
+    assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]));
+}
+
+#[test]
 fn reopened_name_waits_for_the_messages_of_its_closed_generation() {
     let mut grant = Grant { bound_ns: NS_PER_S, ..build_single_homed_grant() };
     grant.spec.deadline_ns = NS_PER_S;

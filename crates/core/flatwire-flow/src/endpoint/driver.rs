@@ -131,6 +131,7 @@ impl EndpointCore {
         self.operations.handle_timeout(&mut self.context, now_ns);
         self.finish_closes(now_ns);
         self.sender.handle_timeout(&mut self.context, now_ns);
+        self.start_withdrawals();
         if let Some(receiver) = &mut self.receiver {
             receiver.handle_timeout(now_ns);
         }
@@ -204,11 +205,11 @@ impl EndpointCore {
                 self.age_waiting_messages(now_ns, MAX_BOUND_NS);
             }
             RelayEvent::Reply { request, reply } => {
-                if let Some((request, info)) =
+                if let Some(start) =
                     self.operations.handle_reply(context, now_ns, home_index, request, reply)
                 {
                     let rank = self.rank_clock.create_rank(now_ns, self.rng.next_u64() >> 2);
-                    sender.start_session(context, now_ns, request, info, rank);
+                    sender.start_session(context, now_ns, start, rank);
                 }
                 self.finish_closes(now_ns);
             }

@@ -113,6 +113,8 @@ impl EndpointCore {
     /// Reports that nobody awaits `request`. It starts no sender session, unless it has started one,
     /// and the next open or close of its name ends it as `Pending`.
     pub fn cancel_operation(&mut self, request: RequestId) {
+        self.start_withdrawals();
+        self.sender.cancel_withdrawal(request);
         self.operations.cancel_operation(request);
     }
 
@@ -260,6 +262,12 @@ impl EndpointCore {
             self.sender.find_close_hold_ns(request).filter(|&expiry_ns| expiry_ns > now_ns)
         };
         self.operations.release_closes(&mut self.context, now_ns, find_hold_ns);
+    }
+
+    fn start_withdrawals(&mut self) {
+        for (_, open, info) in self.sender.unprotected_opens.drain(..) {
+            self.operations.start_withdrawal(&mut self.context, open, info);
+        }
     }
 
     fn finish_closes(&mut self, now_ns: u64) {

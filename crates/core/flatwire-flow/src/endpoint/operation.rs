@@ -1,5 +1,7 @@
 //! Retries of idempotent flow operations across home relays, one attempt at a time.
 
+mod withdrawal;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use flatwire_model::{
     FlowId, FlowState, MAX_DESTINATION_COUNT, MAX_NAME_BYTES, NS_PER_MS, Refusal,
 };
 
+pub(super) use self::withdrawal::NewOpen;
 use super::home::Context;
 use super::{EndpointEvent, OperationError};
 use crate::api::{ClientRequest, FlowInfo, FlowOperation, OperationReply, RequestId};
@@ -35,6 +38,17 @@ struct Operation {
     /// The homes that answered `NotFound`.
     not_found_mask: u8,
     listed_flows: Vec<FlowInfo>,
+    /// Whether every home was responsive at the first attempt.
+    had_all_homes: Option<bool>,
+    /// While `operation` is a withdrawal: the open, and its grant.
+    withdrawn_open: Option<Box<(FlowOperation, Arc<FlowInfo>)>>,
+}
+
+/// A granted flow whose `request` needs a sender session to complete.
+pub(super) struct SessionStart {
+    pub request: RequestId,
+    pub info: Arc<FlowInfo>,
+    pub new_open: Option<NewOpen>,
 }
 
 impl Operation {
@@ -43,21 +57,27 @@ impl Operation {
         match &self.operation {
             FlowOperation::Open { name, spec, .. } => info.name == *name && info.spec == *spec,
             FlowOperation::Find { name } => info.name == *name,
-            FlowOperation::Close { .. } | FlowOperation::List { .. } => false,
+            FlowOperation::Close { .. }
+            | FlowOperation::List { .. }
+            | FlowOperation::Withdraw { .. } => false,
         }
     }
 
     /// Returns the name that the operation opens or closes.
     fn get_modified_name(&self) -> Option<&str> {
         match &self.operation {
-            FlowOperation::Open { name, .. } | FlowOperation::Close { name, .. } => Some(name),
+            FlowOperation::Open { name, .. }
+            | FlowOperation::Close { name, .. }
+            | FlowOperation::Withdraw { name, .. } => Some(name),
             FlowOperation::Find { .. } | FlowOperation::List { .. } => None,
         }
     }
 
     fn get_epoch_mut(&mut self) -> Option<&mut u64> {
         match &mut self.operation {
-            FlowOperation::Open { epoch, .. } | FlowOperation::Close { epoch, .. } => Some(epoch),
+            FlowOperation::Open { epoch, .. }
+            | FlowOperation::Close { epoch, .. }
+            | FlowOperation::Withdraw { epoch, .. } => Some(epoch),
             FlowOperation::Find { .. } | FlowOperation::List { .. } => None,
         }
     }
@@ -76,7 +96,7 @@ fn check_names(operation: &FlowOperation) -> Result<(), Refusal> {
     let (name, destinations) = match operation {
         FlowOperation::Open { name, spec, .. } => (name, &spec.destinations[..]),
         FlowOperation::Find { name } | FlowOperation::Close { name, .. } => (name, &[][..]),
-        FlowOperation::List { .. } => return Ok(()),
+        FlowOperation::List { .. } | FlowOperation::Withdraw { .. } => return Ok(()),
     };
     let cause = if destinations.len() > MAX_DESTINATION_COUNT {
         format!("a flow must have 1 to {MAX_DESTINATION_COUNT} destinations")
@@ -140,6 +160,8 @@ impl Operations {
             has_abandoned_attempt: false,
             not_found_mask: 0,
             listed_flows: Vec::new(),
+            had_all_homes: None,
+            withdrawn_open: None,
         };
         self.operations.insert(request, Box::new(operation));
         self.timeouts.insert((deadline_ns, request));
@@ -224,7 +246,7 @@ impl Operations {
         home_index: usize,
         attempt: RequestId,
         reply: OperationReply,
-    ) -> Option<(RequestId, Arc<FlowInfo>)> {
+    ) -> Option<SessionStart> {
         let request = RequestId(attempt.0 & ((1 << ATTEMPT_SHIFT) - 1));
         let operation = self.operations.get_mut(&request)?;
         let is_latest = attempt.0 >> ATTEMPT_SHIFT == u64::from(operation.attempt);
@@ -235,7 +257,9 @@ impl Operations {
             (reply, _) => reply,
         };
         match reply {
-            OperationReply::Granted(info) if !operation.matches_grant(&info) => {
+            OperationReply::Granted(info) | OperationReply::Withdrawable(info)
+                if !operation.matches_grant(&info) =>
+            {
                 self.fail(context, request, OperationError::Refused(Refusal::Conflict))
             }
             OperationReply::Granted(info)
@@ -250,16 +274,23 @@ impl Operations {
                 self.retry_at_other_home(now_ns, home_index, request);
             }
             OperationReply::Granted(info) => {
-                if self.remove(request)?.starts_session {
-                    return Some((request, info.into()));
-                }
-                context
-                    .events
-                    .push_back(EndpointEvent::Opened { request, result: Ok(info.into()) });
+                return self.finish_open(context, request, info.into(), false);
+            }
+            OperationReply::Withdrawable(info) => {
+                return self.finish_open(context, request, info.into(), true);
+            }
+            OperationReply::Closed { was_open } if operation.withdrawn_open.is_some() => {
+                return self.finish_withdrawal(context, request, was_open);
             }
             // A relay gives this refusal without the ledger, so it does not cancel an earlier attempt.
-            OperationReply::Refused(Refusal::Overloaded) if operation.has_abandoned_attempt => {
+            OperationReply::Refused(Refusal::Overloaded)
+                if operation.has_abandoned_attempt || operation.withdrawn_open.is_some() =>
+            {
                 self.retry_at_other_home(now_ns, home_index, request)
+            }
+            // The flow may still be open.
+            OperationReply::Refused(_) if operation.withdrawn_open.is_some() => {
+                self.abandon_operation(context, request)
             }
             OperationReply::Refused(refusal) => {
                 self.fail(context, request, OperationError::Refused(refusal))
@@ -386,6 +417,9 @@ impl Operations {
         {
             operation.home_index = Some(home_index);
             operation.was_sent = true;
+            operation.had_all_homes.get_or_insert_with(|| {
+                (0..context.homes.len()).all(|index| context.is_responsive(index))
+            });
             if let Some(epoch) = operation.get_epoch_mut() {
                 (*epoch, self.sent_epoch) = (self.epoch, self.epoch);
             }
@@ -402,7 +436,9 @@ impl Operations {
     fn fail(&mut self, context: &mut Context, request: RequestId, error: OperationError) {
         let Some(operation) = self.remove(request) else { return };
         context.events.push_back(match operation.operation {
-            FlowOperation::Open { .. } | FlowOperation::Find { .. } => {
+            FlowOperation::Open { .. }
+            | FlowOperation::Find { .. }
+            | FlowOperation::Withdraw { .. } => {
                 EndpointEvent::Opened { request, result: Err(error) }
             }
             FlowOperation::Close { .. } => {

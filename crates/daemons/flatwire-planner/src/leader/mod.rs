@@ -24,6 +24,7 @@ mod sequencer;
 mod settling;
 mod trip_priority;
 mod verification;
+mod withdrawals;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -50,6 +51,7 @@ pub(crate) use registration::PageRequest;
 use repair::RepairQueue;
 use search::{SearchResult, SearchTask};
 use sequencer::Sequencer;
+use withdrawals::WithdrawableFlows;
 
 use crate::ledger::{
     AppliedBatch, Batch, Command, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation,
@@ -128,6 +130,7 @@ pub(crate) struct Leader {
     /// The opens that wait until a new flow with their name is granted or aborted.
     conflicting_opens: BTreeMap<FlowId, Vec<Submission>>,
     cancellations: Cancellations,
+    withdrawable_flows: WithdrawableFlows,
     recent_results: RecentResults,
     unplaced_opens: UnplacedOpens,
     sequencer: Sequencer,
@@ -156,6 +159,7 @@ impl Leader {
             pending_changes: HashMap::new(),
             conflicting_opens: BTreeMap::new(),
             cancellations: Cancellations::default(),
+            withdrawable_flows: WithdrawableFlows::default(),
             recent_results,
             unplaced_opens: UnplacedOpens::default(),
             sequencer: Sequencer::new(context.state, first_flow),

@@ -60,7 +60,8 @@ impl Leader {
         }
         let (key, epoch) = match &submission.operation {
             Operation::Open { name, spec, epoch, .. } => ((spec.source, name.clone()), *epoch),
-            Operation::Close { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
+            Operation::Close { source, name, epoch, .. }
+            | Operation::Withdraw { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
             &Operation::AdoptCircuit(flow) => return self.adopt_circuit(context, requester, flow),
             &Operation::MoveFlow { flow, endpoint, home: relay } => {
                 let home = SoleHome { endpoint, relay };
@@ -69,9 +70,10 @@ impl Leader {
             &Operation::List { source, after } if is_confirmed => {
                 let result = list_flows(context.state, &self.outbox.new_flows, source, after);
                 if let OperationResult::Listed { grants, .. } = &result {
-                    grants
-                        .iter()
-                        .for_each(|grant| _ = self.outbox.inherited_flows.remove(&grant.flow));
+                    for grant in grants {
+                        self.outbox.inherited_flows.remove(&grant.flow);
+                        self.withdrawable_flows.remove_flow(grant.flow);
+                    }
                 }
                 return self.outbox.queue_result(requester, result, None);
             }
@@ -95,6 +97,9 @@ impl Leader {
             return self.send_result(context, requester, result, flow);
         }
         let Some(submission) = self.check_epoch(context, submission, &key, epoch) else { return };
+        if let Operation::Withdraw { flow, open_id, .. } = submission.operation {
+            return self.withdraw_open(context, requester, key, (flow, open_id));
+        }
         if let Operation::Close { close_id, flow, .. } = submission.operation
             && let flow @ Some(_) = context.state.find_close_request(&key, close_id).or_else(|| {
                 // A client with epoch 0 has never repeated a request.
@@ -116,6 +121,9 @@ impl Leader {
         }
         let is_new_client = is_initial_epoch(epoch) && is_known_source(context, &key);
         let record = select_open_flow(context.state, &key, &submission.operation);
+        if let Some(record) = record.filter(|record| created_flow != Some(record.grant.flow)) {
+            self.withdrawable_flows.remove_flow(record.grant.flow);
+        }
         match (submission.operation, record) {
             (
                 Operation::Open { spec, closed_flow: known_flow, open_id, is_sole_home, .. },
@@ -262,7 +270,7 @@ impl Leader {
         }
     }
 
-    fn start_close(&mut self, requester: Requester, key: FlowKey, flow: Option<FlowId>) {
+    pub(super) fn start_close(&mut self, requester: Requester, key: FlowKey, flow: Option<FlowId>) {
         self.pending_changes.insert(key.clone(), PendingChange::new(requester, None));
         self.proposals.push_continuation(Continuation::Close { key, flow });
     }
@@ -313,6 +321,7 @@ impl Leader {
         }
         self.proposals.push_command(Command::BookRequest { grant, open_id: change.open_id });
         self.pending_changes.insert(key, change);
+        self.withdrawable_flows.insert_flow(context.now_ns, flow);
         self.activate_flow(flow);
     }
 
@@ -413,7 +422,7 @@ impl Leader {
     }
 
     /// Sends `result` with the instruction for `flow`, and stores it for duplicate submissions.
-    fn send_result(
+    pub(super) fn send_result(
         &mut self,
         context: &Context,
         requester: Requester,

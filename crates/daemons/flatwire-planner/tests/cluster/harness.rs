@@ -350,8 +350,9 @@ impl Cluster {
                 ControlOutput::Edge(EdgeInput::OperationResult { token, result }) => {
                     if let OperationResult::StaleEpoch { epoch: current_epoch } = result
                         && let Some(operation) = self.operations.get_mut(&token)
-                        && let Operation::Open { epoch, .. } | Operation::Close { epoch, .. } =
-                            operation
+                        && let Operation::Open { epoch, .. }
+                        | Operation::Close { epoch, .. }
+                        | Operation::Withdraw { epoch, .. } = operation
                     {
                         *epoch = current_epoch;
                         relay.control.submit_operation(now_ns, token, operation.clone());

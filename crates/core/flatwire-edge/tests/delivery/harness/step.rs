@@ -145,6 +145,7 @@ impl Harness {
             EdgeOutput::Operation { token, operation } => {
                 let result = self.scripted_results.pop().unwrap_or(match operation {
                     Operation::Open { .. } => OperationResult::Granted(FLOW),
+                    Operation::Withdraw { .. } => OperationResult::Closed { was_open: false },
                     _ => OperationResult::Pending,
                 });
                 self.operations.push((index, operation));
