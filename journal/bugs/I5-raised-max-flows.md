@@ -17,9 +17,9 @@
 
 ## A home that is down
 
-- **Cause.** The recovery waited for every home, although one that has run throughout has seen each close.
-- **Fix.** A flow counts as closed if such a home lacks it and no reporting relay holds it. A source's flows of one class are counted once each is decided.
+- **Cause.** The recovery waited for every home of the source, although the egresses show which flows are closed.
+- **Fix.** A flow counts as closed if all homes of a destination have reported and not restarted, and no reporting relay holds it. A source's flows of one class are counted once each is decided.
 - **Test.** `restore_applies_max_flows_while_a_home_is_down`, which was the expected failure.
-- **Cost.** If that home and the egresses all missed an open, and the other home is down, the recovery can close that flow and keep an older one. It logs the name.
-- **Remains.** If the only reporting home has restarted or missed a close, the reports are the same whichever flow runs at the absent home. Closing any could stop a running flow, so all stay
+- **Failed attempt.** Taking the word of one home of the source closed a running flow; see [TP2](TP2-restore-closes-flow-that-a-home-missed.md).
+- **Remains.** If those relays have restarted, are absent or may have missed a close, the reports do not show which flow runs at the absent home. Closing any could stop a running flow, so all stay
   (`restore_applies_max_flows_while_a_home_is_down_and_the_other_has_restarted`). Keeping them booked but not installed would meet the quota; that needs a new phase in the ledger, and was not built.

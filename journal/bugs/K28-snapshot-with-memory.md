@@ -42,7 +42,7 @@ Found by models that reviewed the fix above; shown in virtual time.
 | A voter that was cut off during its poll passed the candidate, and reused that poll | Silence counted as consent | Each check polls anew, and fails if the candidate's own relay is silent. Only the list of silent relays is reused, to shorten the wait | `poll_during_which_the_voter_is_cut_off_passes_no_candidate` |
 | A relay could stop admission by claiming a later entry (a regression) | Its word was enough | Each batch carries a 4-byte MAC of its version for each planner, under their static Diffie-Hellman key | `relay_that_invents_a_later_entry_does_not_stop_admission` |
 
-- **Cost.** A round trip to every relay in each failover, and about 1 s if a relay is in service and silent. 17 bytes in each batch with three planners, 27 with five.
+- **Cost.** A round trip in each failover, of at most one interval since [TP3](TP3-failover-waits-for-the-slowest-relay.md). 17 bytes in each batch with three planners, 27 with five.
   After a stall of 225 ms, a follower takes entries two round trips later.
 - **Rejected.** A signature takes 64 bytes of each batch, against a planned 500 for a whole setup. Requiring two relays to agree would lose a grant whose egress is down.
   Counting the gaps for each follower would discard every reply on a line so slow that its replies are over 3 intervals apart.

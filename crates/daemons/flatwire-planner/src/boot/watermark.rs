@@ -33,6 +33,11 @@ pub(crate) struct Watermark {
 }
 
 impl Watermark {
+    /// Returns the log position in the watermark of another planner.
+    pub(crate) fn decode_floor(bytes: &[u8]) -> Option<LogId> {
+        decode_watermark(bytes).map(|(_, clearance)| clearance.floor)
+    }
+
     /// Takes the relay's answer to an empty watermark.
     pub(crate) fn handle_reply(&self, bytes: &[u8]) {
         *self.reply.lock() = decode(bytes);

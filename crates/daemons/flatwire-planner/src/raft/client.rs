@@ -45,6 +45,8 @@ pub(crate) enum PeerRequest {
     /// [`VoteResponse`].
     Vote {
         request: VoteRequest<Types>,
+        /// The time since the candidate last led or followed.
+        silence_ms: u64,
         /// As in `Append`.
         outage_count: u32,
     },
@@ -167,6 +169,7 @@ impl PeerClient {
                 return Err(PeerError::Unavailable.into());
             }
             contact.record_reply(self.peer);
+            contact.record_contact();
         }
         Ok(reply.into_result())
     }
@@ -243,7 +246,9 @@ impl RaftNetworkV2<Types> for PeerClient {
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let outage_count = self.rpc.quorum_contact.count_outages();
-        let response = self.call_peer(PeerRequest::Vote { request, outage_count }).await?;
+        let silence_ms = self.rpc.quorum_contact.get_silence_ms();
+        let response =
+            self.call_peer(PeerRequest::Vote { request, silence_ms, outage_count }).await?;
         self.rpc.quorum_contact.record_reply(self.peer);
         Ok(response)
     }

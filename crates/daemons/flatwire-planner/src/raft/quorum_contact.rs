@@ -17,6 +17,8 @@ struct ContactState {
     peers: Vec<PlannerId>,
     max_silence: Duration,
     reply_times: BTreeMap<PlannerId, Instant>,
+    /// The time at which this planner last led or followed.
+    contact_time: Option<Instant>,
     has_quorum: bool,
     outage_count: u32,
 }
@@ -31,6 +33,14 @@ impl QuorumContact {
         let peers = raft.voter_ids().filter(|id| id != raft.node_id()).collect();
         let mut state = self.0.lock();
         (state.peers, state.max_silence) = (peers, get_max_silence(raft));
+    }
+
+    pub(super) fn record_contact(&self) {
+        self.0.lock().contact_time = Some(Instant::now());
+    }
+
+    pub(super) fn get_silence_ms(&self) -> u64 {
+        self.0.lock().contact_time.map_or(u64::MAX, |time| time.elapsed().as_millis() as u64)
     }
 
     pub(super) fn record_reply(&self, peer: PlannerId) {

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::failover::read_vote;
 use super::{LeaderId, LogId, PeerClient, PeerRequest, Raft, Reachability, Vote};
+use crate::boot::Watermark;
 use crate::epoch;
 use crate::rpc::RpcClient;
 
@@ -28,6 +29,8 @@ const MAX_SILENCE_INTERVAL_COUNT: u64 = 3;
 const RELAY_TIMEOUT_INTERVAL_COUNT: u64 = 6;
 /// In heartbeat intervals. It covers the election timeout, and so the next attempt of an election.
 const POLL_LIFETIME_INTERVAL_COUNT: u64 = 12;
+/// In heartbeat intervals. It exceeds the election timeout, so an ordinary failover awaits no distant relay.
+const MAX_FAILOVER_INTERVAL_COUNT: u64 = 12;
 const LINK_STATE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 fn to_duration(raft: &Raft, interval_count: u64) -> Duration {
@@ -109,17 +112,26 @@ impl RollbackCheck {
         let (mut last_contact, period) = (self.last_contact.lock(), (vote.leader_id, outage_count));
         let period = last_contact.map_or(period, |contact| contact.period.max(period));
         *last_contact = Some(LastContact { time: Instant::now(), period });
+        self.rpc.quorum_contact.record_contact();
     }
 
-    /// Returns whether this planner may vote for the candidate of `vote`.
+    /// Returns whether neither this planner nor its peer has been without a leader for longer than a failover.
+    fn is_failover(&self, raft: &Raft, peer_silence_ms: u64) -> bool {
+        self.rpc.quorum_contact.get_silence_ms().max(peer_silence_ms)
+            <= MAX_FAILOVER_INTERVAL_COUNT * raft.config().heartbeat_interval
+    }
+
+    /// Returns whether this planner may vote for a candidate that has had no leader for `silence_ms`.
     pub(super) async fn check_candidate(
         &self,
         raft: &Raft,
         vote: Vote,
         last_log_id: Option<LogId>,
+        silence_ms: u64,
     ) -> bool {
+        let is_failover = self.is_failover(raft, silence_ms);
         let _guard = self.lock.lock().await;
-        self.check_position(raft, vote, || ready(Some(to_version(last_log_id)))).await
+        self.check_position(raft, vote, is_failover, || ready(Some(to_version(last_log_id)))).await
     }
 
     /// Returns whether this planner may take entries from the leader of `vote`.
@@ -132,13 +144,18 @@ impl RollbackCheck {
         if is_continuous || vote.leader_id < read_vote(raft).leader_id {
             return true;
         }
+        let is_failover = self.is_failover(raft, 0)
+            && self
+                .last_contact
+                .lock()
+                .is_some_and(|contact| contact.period >= (vote.leader_id, outage_count));
         let client = self.create_client(vote.leader_id.node_id);
         let read_leader_position = || async { client.call_peer(PeerRequest::Position).await.ok() };
         let Ok(_guard) = self.lock.try_lock() else { return false };
         let committed =
             raft.with_raft_state(|state| to_version(state.local_committed().copied())).await;
         let is_valid = read_leader_position().await >= committed.ok()
-            && self.check_position(raft, vote, read_leader_position).await;
+            && self.check_position(raft, vote, is_failover, read_leader_position).await;
         if is_valid {
             self.record_contact(vote, outage_count);
         }
@@ -150,6 +167,7 @@ impl RollbackCheck {
         &self,
         raft: &Raft,
         vote: Vote,
+        is_failover: bool,
         read_checked_position: impl Fn() -> F,
     ) -> bool {
         let is_reached = async |version| read_checked_position().await >= Some(version);
@@ -160,7 +178,7 @@ impl RollbackCheck {
             }
         };
         let check_relays = async {
-            match self.read_applied_version(raft, vote).await {
+            match self.read_applied_version(raft, vote, is_failover).await {
                 Ok(Some((version, relay))) if !is_reached(version).await => Err(Some(relay)),
                 Ok(_) => Ok(()),
                 Err(_) => Err(None),
@@ -188,17 +206,34 @@ impl RollbackCheck {
         let queries = Vec::from_iter(ids.map(|id| async move {
             match id == *raft.node_id() {
                 true => read_position(raft).await,
-                false => self.create_client(id).call_peer(PeerRequest::Position).await.ok(),
+                false => tokio::select! {
+                    biased;
+                    Ok(position) = async { self.create_client(id).call_peer(PeerRequest::Position).await } => Some(position),
+                    Some(position) = self.read_final_position(raft, id) => Some(position),
+                    else => None,
+                },
             }
         }));
         let positions: Option<Vec<_>> = join_all(queries).await.into_iter().collect();
         Some(positions?.into_iter().max().unwrap_or_default())
     }
 
+    /// Returns the end of the synced log of `planner`, if its relay reports that it has stopped.
+    async fn read_final_position(&self, raft: &Raft, planner: PlannerId) -> Option<LedgerVersion> {
+        let relay = NodeId::Relay(self.rpc.network.lock().planners.get(planner.to_index())?.relay);
+        let (body, timeout) = (
+            encode(&RelayRequest::FinalWatermark(planner)),
+            to_duration(raft, RELAY_TIMEOUT_INTERVAL_COUNT),
+        );
+        let reply = self.rpc.call_node(relay, ControlPriority::Restoration, body, timeout).await;
+        let RelayReply::FinalWatermark(bytes) = decode(&reply.ok()?)? else { return None };
+        Some(to_version(Some(Watermark::decode_floor(&bytes)?)))
+    }
+
     /// Returns the latest version that a relay has applied, and that relay's name. A relay in an earlier
     /// epoch than `vote` does not count, since it reads its flows again.
-    async fn read_applied_version(&self, raft: &Raft, vote: Vote) -> PollResult {
-        let latest = self.poll_relays(raft, vote.leader_id.node_id).await?;
+    async fn read_applied_version(&self, raft: &Raft, vote: Vote, is_failover: bool) -> PollResult {
+        let latest = self.poll_relays(raft, vote.leader_id.node_id, is_failover).await?;
         Ok(latest.filter(|(version, _)| {
             epoch::from_term(version.term) >= epoch::from_term(vote.leader_id.term)
         }))
@@ -206,7 +241,7 @@ impl RollbackCheck {
 
     /// Returns the latest version that a relay proves to have applied, and the name of that relay.
     /// Fails if the relay of `checked` is silent, since this planner was then cut off from the others too.
-    async fn poll_relays(&self, raft: &Raft, checked: PlannerId) -> PollResult {
+    async fn poll_relays(&self, raft: &Raft, checked: PlannerId, is_failover: bool) -> PollResult {
         let network = self.rpc.network.lock().clone();
         let timeout = to_duration(raft, RELAY_TIMEOUT_INTERVAL_COUNT);
         let query_relay = |relay| async move {
@@ -239,10 +274,12 @@ impl RollbackCheck {
                 && planner.is_some_and(|planner| !unreachable.contains(&planner.relay));
             silent_relays.iter().all(|relay| {
                 let is_unreachable = unreachable.contains(relay);
-                is_unreachable && is_link_state_current
+                let is_optional = is_failover
+                    && planner.is_none_or(|planner| planner.relay != *relay)
                     || missing_relays.contains(relay)
-                        && (is_unreachable || 2 * silent_relays.len() < relay_count)
-                        && start.elapsed() >= to_duration(raft, 1)
+                        && (is_unreachable || 2 * silent_relays.len() < relay_count);
+                is_unreachable && is_link_state_current
+                    || is_optional && start.elapsed() >= to_duration(raft, 1)
             })
         };
         while !queries.is_empty() && !is_complete(&silent_relays) {

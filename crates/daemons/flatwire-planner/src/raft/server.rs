@@ -88,11 +88,12 @@ impl PeerServer {
                 encode(&reply)
             }
             (Some(PeerRequest::Position), Some(raft)) => encode(&read_position(&raft).await),
-            (Some(PeerRequest::Vote { request, outage_count }), Some(raft))
+            (Some(PeerRequest::Vote { request, silence_ms, outage_count }), Some(raft))
                 if self.may_support(&request) =>
             {
                 let VoteRequest { vote, last_log_id, .. } = request;
-                if !self.rollback_check.check_candidate(&raft, vote, last_log_id).await {
+                if !self.rollback_check.check_candidate(&raft, vote, last_log_id, silence_ms).await
+                {
                     return encode(&None::<VoteResponse<Types>>);
                 }
                 let response = raft.vote(request).await.ok();

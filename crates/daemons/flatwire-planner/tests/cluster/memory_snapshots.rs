@@ -55,26 +55,45 @@ async fn assert_grant_survives(mut cluster: Cluster, flow: FlowId, stopped: Vec<
     cluster.assert_converged([flow]).await;
 }
 
+/// Rolls a follower back just after a grant, as its leader stops. Returns the flow and that leader.
+async fn roll_back_grant_at_once(cluster: &mut Cluster) -> (FlowId, PlannerId) {
+    cluster.advance_time(1_000).await;
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let snapshot = cluster.planners.remove(&followers[0]).unwrap();
+    let old_disk = cluster.disks[&followers[0]].clone();
+    cluster.crash_planner(followers[0]);
+    cluster.start_planner(followers[0]);
+    cluster.advance_time(100).await;
+    cluster.partitioned.insert(NodeId::Planner(followers[1]));
+    let flow = cluster.open_flow("a").await;
+    cluster.crash_planner(leader);
+    cluster.planners.insert(followers[0], snapshot);
+    cluster.disks.insert(followers[0], old_disk);
+    cluster.partitioned.clear();
+    report_disconnect(cluster, leader);
+    (flow, leader)
+}
+
 #[tokio::test(start_paused = true)]
 async fn fast_rollback_before_a_failover_does_not_erase_a_grant() {
     for seed in 1..4 {
         let mut cluster = start_cluster(seed).await;
-        cluster.advance_time(1_000).await;
-        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
-        let snapshot = cluster.planners.remove(&followers[0]).unwrap();
-        let old_disk = cluster.disks[&followers[0]].clone();
-        cluster.crash_planner(followers[0]);
-        cluster.start_planner(followers[0]);
-        cluster.advance_time(100).await;
-        cluster.partitioned.insert(NodeId::Planner(followers[1]));
-        let flow = cluster.open_flow("a").await;
-        cluster.crash_planner(leader);
-        cluster.planners.insert(followers[0], snapshot);
-        cluster.disks.insert(followers[0], old_disk);
-        cluster.partitioned.clear();
-        report_disconnect(&mut cluster, leader);
+        let (flow, leader) = roll_back_grant_at_once(&mut cluster).await;
         assert_grant_survives(cluster, flow, vec![leader]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K28")]
+async fn fast_rollback_does_not_erase_a_grant_whose_relays_answer_late() {
+    let mut cluster = start_cluster(1).await;
+    let (_, leader) = roll_back_grant_at_once(&mut cluster).await;
+    cluster.partitioned.extend([INGRESS, EGRESS].map(NodeId::Relay));
+    cluster.advance_time(800).await;
+    cluster.partitioned.clear();
+    cluster.start_planner(leader);
+    cluster.advance_time(5_000).await;
+    assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");
 }
 
 #[tokio::test(start_paused = true)]
@@ -266,4 +285,20 @@ async fn check_finds_a_moved_planner_although_the_ledger_has_an_earlier_version(
     cluster.start_planner(restarted);
     let second = cluster.open_flow("b").await;
     cluster.assert_converged([first, second]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failover_keeps_its_time_limits_while_a_relay_is_silent() {
+    for (seed, has_exited) in (0..6).zip([true, false].into_iter().cycle()) {
+        let mut cluster = start_cluster(seed).await;
+        cluster.advance_time(1_000).await;
+        cluster.partitioned.insert(NodeId::Relay(RelayId(7)));
+        let leader = cluster.find_leader().unwrap();
+        cluster.crash_planner(leader);
+        if has_exited {
+            report_disconnect(&mut cluster, leader);
+        }
+        let timeout_ms = if has_exited { 70 } else { 800 };
+        cluster.wait_until(timeout_ms, |cluster| cluster.find_leader().is_some()).await;
+    }
 }

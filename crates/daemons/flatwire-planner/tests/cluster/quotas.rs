@@ -191,3 +191,31 @@ async fn restore_counts_no_closed_flow_of_another_rule_against_a_running_flow() 
     cluster.advance_time(5_000).await;
     assert_eq!(list_online_names(&cluster), ["closed", "running"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_takes_no_flow_for_closed_whose_open_the_reporting_home_has_missed() {
+    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
+    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
+    let mut outdated = cluster.relays.remove(&SECOND_HOME).unwrap();
+    cluster.report_links(SECOND_HOME);
+    let protection = flatwire_model::Protection::None;
+    let spec = FlowSpec { protection, ..create_spec(FlowClass::Trip) };
+    for name in ["closed", "running"] {
+        expect_grant(
+            cluster.run_operation(INGRESS, create_open_with_spec(name, spec.clone())).await,
+        );
+    }
+    let backup = create_backup(&cluster);
+    cluster.run_operation(INGRESS, create_close("closed")).await;
+    publish_change(&mut cluster, &key, set_max_flows(1)).await;
+    restore_backup(&mut cluster, &key, &backup);
+    let absent = [INGRESS, EGRESS].map(|relay| cluster.relays.remove_entry(&relay).unwrap());
+    outdated.control.handle_network(cluster.get_now_ns(), cluster.network.clone());
+    cluster.relays.insert(SECOND_HOME, outdated);
+    [INGRESS, EGRESS, SECOND_HOME].into_iter().for_each(|relay| cluster.report_links(relay));
+    cluster.advance_time(5_000).await;
+    cluster.relays.extend(absent);
+    [INGRESS, EGRESS].into_iter().for_each(|relay| cluster.report_links(relay));
+    cluster.advance_time(8_000).await;
+    assert_eq!(list_online_names(&cluster), ["running"]);
+}

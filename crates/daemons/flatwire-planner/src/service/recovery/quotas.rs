@@ -54,8 +54,11 @@ pub(super) fn plan_flow_counts(
     let (outdated, running): (Vec<_>, Vec<_>) =
         held.into_iter().partition(|grant| outdated_groups.contains(&to_group(grant)));
     let mut grants = [outdated, disputed, idle].concat();
+    // A home of the source can have missed the open, but an egress has installed every granted flow.
     let is_closed = |grant: &Grant| {
-        get_homes(grant).iter().any(|home| reported.contains_key(home) && !has_restarted(home))
+        let is_witness = |home| reported.contains_key(home) && !has_restarted(home);
+        (grant.spec.destinations.iter())
+            .any(|&id| network.get_endpoint(id).home_relays.iter().all(is_witness))
             && reported.values().all(|held| held.flows.binary_search(&grant.flow).is_err())
     };
     let undecided = (grants.iter())
