@@ -6,3 +6,4 @@
 - **Test.** `test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm`.
 - **Cost.** A service whose peers were all replaced carries nothing until the switch, which follows the probe by twice the bound and 0.5 s.
 - **Remains.** A flow cannot skip a destination, so one of several peers that was removed gets messages until the switch. The first fix stopped that too, and caused [TQ2](TQ2-removed-peer-stops-trips.md).
+  `test_removed_peer_of_several_gets_nothing` is the expected failure.

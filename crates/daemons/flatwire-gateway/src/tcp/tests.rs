@@ -58,7 +58,7 @@ impl MessageSink for MemorySink {
 }
 
 async fn wait_for_state(state: &watch::Sender<SinkState>, is_match: impl Fn(&SinkState) -> bool) {
-    state.subscribe().wait_for(is_match).await.unwrap();
+    timeout(LIFETIME, state.subscribe().wait_for(is_match)).await.unwrap().unwrap();
 }
 
 async fn count_confirmation(
@@ -143,7 +143,7 @@ async fn stalled_reader_blocks_its_writer_and_no_other_stream() {
     let (mut client, mut server) = connect_pair(&adapters).await;
     transfer_data(&mut client, &mut server, b"unaffected").await;
     // Backpressure must not make the sending gateway report failed messages.
-    timeout(LIFETIME, wait_for_state(&state, |state| state.unconfirmed_count == 0)).await.unwrap();
+    wait_for_state(&state, |state| state.unconfirmed_count == 0).await;
 }
 
 #[tokio::test]
@@ -316,4 +316,16 @@ async fn connections_above_the_limit_share_one_timeout() {
     wait_for_state(&state, |state| state.reset_causes.len() >= excess_count).await;
     let causes = &state.borrow().reset_causes[..excess_count];
     assert!(causes.iter().all(|cause| cause.contains("exceeds the limit")), "{causes:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue TI5")]
+async fn stall_resets_a_stream_whose_device_writes_ahead_of_the_flow() {
+    let state = watch::Sender::default();
+    let (mut client, mut server) = connect_pair(&start_adapters_with_state(&state).await).await;
+    let mut data = [7; 30_000];
+    client.write_all(&data).await.unwrap();
+    server.read_u8().await.unwrap();
+    state.send_modify(|state| state.has_stalled = true);
+    assert!(server.read_exact(&mut data[1..]).await.is_err(), "known issue TI5");
 }

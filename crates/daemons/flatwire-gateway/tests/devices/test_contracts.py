@@ -81,6 +81,7 @@ def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes
     west = Gateway(inspect_requests(cluster, inspect_request), "west", tables)
     try:
         assert is_filled.wait(60)
+        assert 0 < len(fillers) < 200
         yield requests
     finally:
         west.close()
@@ -266,6 +267,11 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it_after_a_close(
         )
         if not west.count_alarms("flow_outdated"):
             west.close()
+            # The change was right only if nearly the old flow fits beside the new one.
+            fillers.append(next(names))
+            old_options = ["--max-message-bytes", "512", "--burst-messages", "7"]
+            old_options += ["--peak-messages-per-second", "88"]
+            wait_until(lambda: cluster.reserve_flow(fillers[-1], *old_options))
             return False
         west.read_alarm("flow_outdated", "refused")
         assert [flow["flow"] for flow in cluster.list_flows("west")] == old_flows
@@ -314,11 +320,10 @@ def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
     link = GooseLink(start_gateway)
     link.west.close()
     has_crashed = threading.Event()
-    probe_indices = itertools.count()
 
     def inspect_request(data: bytes) -> None:
-        # The second request closes the probe, whose capacity then stays booked for 4.5 s.
-        if PROBE_PREFIX in data and next(probe_indices) == 1:
+        # Only the probe's close names no peer. Its capacity then stays booked for 4.5 s.
+        if PROBE_PREFIX in data and b"east" not in data and not has_crashed.is_set():
             cluster.crash_relay()
             has_crashed.set()
 
