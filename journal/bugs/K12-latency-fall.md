@@ -26,3 +26,17 @@ in the second. The relay acts alike in both, and must not deliver a stale messag
 
 Only a bound that books a false pause at each relay avoids this. That adds each link's jitter once more, so eight jittery hops no longer fit 40 ms.
 `only_link_that_gets_faster_adds_no_age` is the expected failure.
+
+## A reconnect lost the notice of a pause
+
+**Found by** a model's review, and reproduced in virtual time.
+
+**How it showed.** A message waited in the library of a receiver on the relay's host. The host paused for 45 ms while the connection was down, and the application took the message after the reconnect, past its bound of 40 ms.
+
+**Cause.** A notice goes only to the connections that exist, and ends with them.
+
+**Fix.** `Attached` states the sum of the relay's pauses. The library adds what it has not been told to the messages that wait.
+
+**Tests.** `reconnect_neither_loses_nor_repeats_the_notice_of_a_pause`. `sender_that_reconnects_before_it_confirms_a_pause_states_true_origins` passes without the fix, since a new connection measures its offset again.
+
+**Cost.** An optional field. A message that the other home brought between the pause and the reconnect is aged too. One that is taken before the reconnect remains K1.

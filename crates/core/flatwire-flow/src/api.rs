@@ -137,8 +137,9 @@ pub struct OutcomeReport {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum RelayEvent {
-    /// Answers `Attach`. `home_count` is the endpoint's number of home relays.
-    Attached { relay: String, home_count: u8, client_ns: u64, relay_ns: u64 },
+    /// Answers `Attach`. `home_count` is the endpoint's number of home relays. `total_pause_ns`
+    /// is the sum of the earlier pauses of this run of the relay, or 0 before release 0.8.0.
+    Attached { relay: String, home_count: u8, client_ns: u64, relay_ns: u64, total_pause_ns: u64 },
     /// The relay ends the connection, and a retry would fail again.
     Detached { reason: String },
     /// Answers `Ping`. `has_receiver` is whether a receiver of the endpoint is connected to this

@@ -384,13 +384,14 @@ impl Edge {
         self.check_home(endpoint)?;
         let relay = network.get_relay(self.context.relay).name.clone();
         let home_count = self.context.get_home_relays(endpoint).len() as u8;
+        let total_pause_ns = self.context.clock_pauses.get_total_ns();
         self.connections.insert(connection, endpoint);
         self.context
             .pause_notices
             .extend(confirms_pauses.then_some((connection, Default::default())));
         self.context.send_event(
             connection,
-            RelayEvent::Attached { relay, home_count, client_ns, relay_ns: now_ns },
+            RelayEvent::Attached { relay, home_count, client_ns, relay_ns: now_ns, total_pause_ns },
         );
         Ok(())
     }

@@ -156,6 +156,48 @@ fn message_that_waited_on_the_paused_host_of_its_receiver_is_not_delivered() {
 }
 
 #[test]
+fn reconnect_neither_loses_nor_repeats_the_notice_of_a_pause() {
+    // The bound of 40 ms allows for the shorter pause once, but not twice.
+    for (pause_ms, is_delivered) in [(25, true), (45, false)] {
+        // The connection ends before the pause, before its notice is read, or before its confirmation.
+        for notice_ms in [None, Some(0), Some(1)] {
+            let mut harness = start_with_receiver_on_relay_host();
+            harness.send(SENDER, "early").unwrap();
+            harness.run_ms(3);
+            if notice_ms.is_none() {
+                harness.disconnect(RECEIVER, 0);
+            }
+            report_pause(&mut harness, 0, pause_ms);
+            harness.run_ms(notice_ms.unwrap_or(0));
+            harness.reconnect(RECEIVER, 0);
+            harness.run_ms(4);
+            harness.clients[RECEIVER].is_taking = true;
+            let expected = &["early", "fresh"][usize::from(!is_delivered)..];
+            let payloads = send_fresh_message(&mut harness);
+            assert_eq!(payloads, expected, "pause_ms = {pause_ms}, notice_ms = {notice_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn sender_that_reconnects_before_it_confirms_a_pause_states_true_origins() {
+    for (delay_ms, expected) in [(0, &["early", "fresh"][..]), (60, &["fresh"])] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.run_ms(1_000);
+        pause_relay_and_clock(&mut harness, 0, 100);
+        harness.run_ms(100);
+        report_pause(&mut harness, 0, 100);
+        harness.run_ms(1);
+        harness.reconnect(SENDER, 0);
+        harness.run_ms(10);
+        harness.send(SENDER, "early").unwrap();
+        harness.delay_requests(0, delay_ms);
+        harness.run_ms(100);
+        assert_eq!(send_fresh_message(&mut harness), expected, "delay_ms = {delay_ms}");
+    }
+}
+
+#[test]
 fn ingress_egress_and_receiver_together_count_a_pause_once() {
     // The bound of 40 ms allows for the shorter pause once, but not twice.
     for (pause_ms, is_delivered) in [(25, true), (45, false)] {

@@ -75,9 +75,13 @@ impl EndpointCore {
                 self.handle_relay_event(now_ns, home_index, RelayEvent::Detached { reason });
                 self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
             }
-            RelayEvent::Attached { relay, home_count, client_ns, relay_ns } => {
+            RelayEvent::Attached { relay, home_count, client_ns, relay_ns, total_pause_ns } => {
                 self.context.set_relay_name(home_index, &relay);
                 self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
+                let missed_ns = self.context.take_missed_pause_ns(home_index, total_pause_ns);
+                if missed_ns > 0 {
+                    self.age_waiting_messages(now_ns, missed_ns);
+                }
                 self.handle_attached(now_ns, home_index, home_count.into());
             }
             RelayEvent::Detached { reason } => {

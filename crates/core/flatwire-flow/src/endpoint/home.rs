@@ -76,6 +76,8 @@ pub(super) struct Context {
     max_ping_interval_ns: u64,
     /// The latest clock offset of each home, which outlasts its connection.
     last_offsets: [Option<ClockOffset>; MAX_HOME_COUNT],
+    /// The sum of the pauses that each home has stated, once it has been attached.
+    total_pauses_ns: [Option<u64>; MAX_HOME_COUNT],
 }
 
 impl Context {
@@ -89,6 +91,7 @@ impl Context {
             events: VecDeque::new(),
             max_ping_interval_ns,
             last_offsets: [None; _],
+            total_pauses_ns: [None; _],
         }
     }
 
@@ -207,8 +210,23 @@ impl Context {
         }
     }
 
+    /// Stores the `total_pause_ns` of a home that has just attached, and returns the part that this
+    /// client's clock has shared without a notice.
+    pub(crate) fn take_missed_pause_ns(&mut self, home_index: usize, total_pause_ns: u64) -> u64 {
+        let known_ns = self.total_pauses_ns[home_index].replace(total_pause_ns);
+        let is_same_clock =
+            self.get_offset(home_index).is_some_and(|offset| offset.is_same_clock());
+        // A lower total is that of a restarted relay.
+        let compute_missed_ns =
+            |known_ns| total_pause_ns.checked_sub(known_ns).unwrap_or(total_pause_ns);
+        known_ns.filter(|_| is_same_clock).map_or(0, compute_missed_ns)
+    }
+
     /// Widens the offset of a home by a pause of its clock. The next round trip confirms the pause.
     pub(crate) fn handle_relay_pause(&mut self, now_ns: u64, home_index: usize, length_ns: u64) {
+        if let Some(total_ns) = &mut self.total_pauses_ns[home_index] {
+            *total_ns = total_ns.saturating_add(length_ns);
+        }
         if let Home::Connected(Connection { offset: Some(offset), next_ping_ns, .. }) =
             &mut self.homes[home_index]
         {
