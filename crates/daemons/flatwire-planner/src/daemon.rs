@@ -134,7 +134,8 @@ async fn serve_version(
     }
 }
 
-/// After a key rotation, the local version can list a key that no longer exists. The relay's cannot.
+/// After a key rotation, the local version can list a key that no longer exists. The relay's cannot,
+/// unless it is older than `network_file`, as on a planner's new host that was cut off.
 async fn wait_for_options(
     config: &PlannerConfig,
     lost_planner_names: &[String],
@@ -147,8 +148,18 @@ async fn wait_for_options(
     }
     tracing::warn!(%error, "waiting for the relay's network version, which may list another key");
     let _ = sync.from_relay.wait_for(Option::is_some).await;
-    sync.adopt_relay_version();
-    load_options(config, lost_planner_names, sync.current.get_network())
+    loop {
+        sync.adopt_relay_version();
+        let result = load_options(config, lost_planner_names, sync.current.get_network());
+        let may_catch_up = result.is_err()
+            && config.node.read_installed_network().is_ok_and(|installed| {
+                installed.get_network().version > sync.current.get_network().version
+                    && load_options(config, lost_planner_names, installed.get_network()).is_ok()
+            });
+        if !may_catch_up || sync.from_relay.changed().await.is_err() {
+            return result;
+        }
+    }
 }
 
 fn load_options(

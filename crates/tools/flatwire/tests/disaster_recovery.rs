@@ -252,6 +252,25 @@ async fn planner_on_a_new_host_replaces_a_lost_one_and_votes() {
     }
 }
 
+#[tokio::test]
+async fn planner_with_only_the_key_of_its_network_file_waits_for_its_outdated_relay() {
+    let mut ring = start_with_planners(3).await;
+    wait_for_voters(&ring, &["planner", "p1", "p2"]).await;
+    wipe_planner(&mut ring, 2);
+    let node = &ring.deployment.planners[2].config.node;
+    fs::remove_file(node.key_directory.join("node.key")).unwrap();
+    let key = create_key(node);
+    let replace_key = |network: &mut Network| network.planners[2].public_key = key;
+    fs::copy(write_next_version(&ring, replace_key).await, &node.network_file).unwrap();
+    let state_directory = node.state_directory.clone();
+    ring.restart_planner_at(2, "");
+    // The planner stores the relay's version, which lists the previous key.
+    retry_until_ok(async || fs::metadata(state_directory.join("network.toml"))).await;
+    wait_for_ledger_version(&ring, 1).await;
+    publish_change(&ring, replace_key).await;
+    wait_for_voters(&ring, &["planner", "p1", "p2"]).await;
+}
+
 /// Waits until each of the planners `names` is trusted, and has exactly them as its voters.
 async fn wait_for_voters(ring: &Ring, names: &[&str]) {
     let client = ring.create_management_client(0);
