@@ -242,7 +242,14 @@ pub fn start_planner(
     };
     tasks.spawn(Runtime::scope(rng.random(), Service::new(resources).run(relay_requests)));
 
-    let poller = Poller { id, clock, network, rpc: rpc.clone(), lost_planners };
+    let poller = Poller {
+        id,
+        clock,
+        network,
+        known_version: known_version.clone(),
+        rpc: rpc.clone(),
+        lost_planners,
+    };
     let consensus = run_consensus(
         poller,
         gate.clone(),

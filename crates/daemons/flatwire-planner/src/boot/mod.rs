@@ -6,18 +6,20 @@ mod gate;
 mod model;
 mod poll;
 mod rule;
+mod voter_reset;
 mod watermark;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use openraft::storage::RaftLogStorage;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{RaftLogReader, StorageHelper};
 use tokio::time::sleep;
 
 pub(crate) use gate::{BootGate, MemberReport};
 use gate::{Stage, create_report};
 pub(crate) use poll::Poller;
+use poll::Round;
 pub(crate) use watermark::Watermark;
 
 use crate::PlannerError;
@@ -52,7 +54,9 @@ pub(crate) async fn start_raft(
     let local = MemberReport { ledger_id: storage.read_value(tables::LEDGER_ID_KEY)?, report };
     gate.set_stage(Stage::Suspect(local.clone()));
 
-    let (ledger_id, clearance) = poller.obtain_clearance(local, &unknown_planners).await?;
+    let mut round = poller.obtain_clearance(local, &unknown_planners).await?;
+    let voter_reset = voter_reset::plan_voter_reset(poller, membership.effective(), &mut round);
+    let Round { ledger_id, clearance, .. } = round;
     poller.rpc.watermark.set_clearance(ledger_id, clearance);
     // A fence can end before the local log, whose entries Raft acknowledges without another write.
     poller.rpc.watermark.raise_floor(last_log_id);
@@ -62,6 +66,12 @@ pub(crate) async fn start_raft(
     })?;
     if Some(clearance.vote) > vote {
         log_store.save_vote(&Vote { leader_id: clearance.vote, committed: false }).await?;
+    }
+    if let Some(entry) = voter_reset {
+        if last_purged_or_stored < last_log_id {
+            log_store.purge(clearance.floor).await?;
+        }
+        log_store.blocking_append([entry]).await.map_err(PlannerError::from_consensus)?;
     }
     state_machine.set_boot_vote(clearance.vote);
     let config = create_config(compute_heartbeat_interval_ms(&poller.network));
@@ -118,7 +128,7 @@ pub(crate) async fn wait_until_trusted(
 async fn lower_floor(poller: &Poller, gate: &BootGate, raft: &Raft) -> Result<(), PlannerError> {
     loop {
         sleep(REPOLL_INTERVAL).await;
-        let (ledger_id, clearance) =
+        let Round { ledger_id, clearance, .. } =
             poller.obtain_clearance(read_local_report(gate).await?, &BTreeSet::new()).await?;
         if !gate.reaches_floor(Some(clearance.floor)) {
             gate.set_stage(Stage::Cleared {

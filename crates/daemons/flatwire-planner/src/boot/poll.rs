@@ -17,6 +17,7 @@ use super::watermark::decode_watermark;
 use crate::clock::Clock;
 use crate::raft::{LeaderId, LogId, PeerClient, PeerRequest, list_members};
 use crate::rpc::RpcClient;
+use crate::service::SharedKnownVersion;
 use crate::storage::LedgerId;
 use crate::{PlannerError, epoch};
 
@@ -32,17 +33,18 @@ pub(crate) struct Poller {
     pub id: PlannerId,
     pub clock: Clock,
     pub network: Arc<Network>,
+    pub known_version: SharedKnownVersion,
     pub rpc: RpcClient,
     /// Members that the operator has declared lost.
     pub lost_planners: BTreeSet<PlannerId>,
 }
 
 /// The result of polling every member once.
-struct Round {
-    ledger_id: LedgerId,
-    clearance: Clearance<LeaderId, LogId>,
+pub(super) struct Round {
+    pub ledger_id: LedgerId,
+    pub clearance: Clearance<LeaderId, LogId>,
     /// `None` if a fence or the watermark ended the round.
-    reports: Option<BTreeMap<PlannerId, Report<LeaderId, LogId>>>,
+    pub reports: Option<BTreeMap<PlannerId, Report<LeaderId, LogId>>>,
 }
 
 impl Poller {
@@ -54,10 +56,12 @@ impl Poller {
         &self,
         local: MemberReport,
         unknown_planners: &BTreeSet<PlannerId>,
-    ) -> Result<(LedgerId, Clearance<LeaderId, LogId>), PlannerError> {
+    ) -> Result<Round, PlannerError> {
         let Round { ledger_id, mut clearance, reports } =
             self.run_round(local.clone(), unknown_planners).await?;
-        let Some(reports) = reports else { return Ok((ledger_id, clearance)) };
+        let Some(reports) = reports else {
+            return Ok(Round { ledger_id, clearance, reports: None });
+        };
         if is_quorum_lost(&reports) || !self.lost_planners.iter().all(|id| reports.contains_key(id))
         {
             tracing::warn!("committed entries may be lost; relays will read their flows again");
@@ -66,7 +70,7 @@ impl Poller {
         let second = self
             .run_round(MemberReport { ledger_id: Some(ledger_id), ..local }, unknown_planners)
             .await?;
-        Ok((ledger_id, clearance.merge_round(second.clearance)))
+        Ok(Round { clearance: clearance.merge_round(second.clearance), ..second })
     }
 
     /// Waits for a fence or for one report from each possible voter, whichever comes first.
@@ -224,7 +228,7 @@ impl Poller {
 }
 
 /// Moves the vote into the epoch after that of the most advanced log.
-fn advance_epoch(clearance: &mut Clearance<LeaderId, LogId>, clock: Clock) {
+pub(super) fn advance_epoch(clearance: &mut Clearance<LeaderId, LogId>, clock: Clock) {
     let term = epoch::select_next_term(clearance.floor.leader_id.term, clock.read_unix_time_ms());
     clearance.vote = clearance.vote.max(LeaderId { term, node_id: epoch::NONEXISTENT_PLANNER });
 }

@@ -1,10 +1,14 @@
 //! A ledger that lacks flows which relays still run.
 
-use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, NodeId, RelayId};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_model::{
+    AdminState, EndpointId, FlowClass, FlowId, FlowSpec, NodeId, PlannerId, RelayId,
+};
 use flatwire_planner::Storage;
 
 use crate::disk::Disk;
 use crate::harness::Cluster;
+use crate::restores::publish_change;
 use crate::workload::*;
 
 /// Replaces every disk with a newly initialized one, while the relays keep running.
@@ -204,4 +208,70 @@ async fn relay_drops_the_lost_flow_although_the_first_leader_after_a_rollback_fa
         cluster.partitioned.clear();
         cluster.wait_until(15_000, |cluster| cluster.relays[&INGRESS].flows.is_empty()).await;
     }
+}
+
+/// Opens a flow, and replaces all but a minority of `planner_count` planners. Then stops all, and returns
+/// that minority's disks to the time before. Returns the flow, the version in effect and its planners.
+async fn roll_back_across_replacements(
+    planner_count: usize,
+) -> (Cluster, FlowId, SignedNetwork, Vec<PlannerId>) {
+    let (key, mut network) =
+        (SecretKey::generate(KeyKind::Authority), create_network(planner_count, 16));
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    let mut cluster = Cluster::start(network, 1).await;
+    let flow = cluster.open_flow("kept").await;
+    cluster.advance_time(1_000).await;
+    let old_disks = cluster.disks.iter().map(|(id, disk)| (*id, disk.copy_contents())).collect();
+    for removed in planner_count / 2..planner_count {
+        publish_change(&mut cluster, &key, |network| {
+            network.planners[removed].state = AdminState::Removed;
+            add_planner(network, network.planners[removed].relay);
+        })
+        .await;
+        cluster.crash_planner(PlannerId::from_index(removed));
+        cluster.start_planner(*cluster.list_planners().last().unwrap());
+        cluster.advance_time(5_000).await;
+    }
+    cluster.open_flow("lost").await;
+    let members = std::mem::take(&mut cluster.planners).into_keys().collect();
+    cluster.disks = old_disks;
+    let signed = SignedNetwork::sign(&cluster.network, &key).unwrap();
+    (cluster, flow, signed, members)
+}
+
+fn start_with_committed_network(cluster: &mut Cluster, ids: &[PlannerId], signed: &SignedNetwork) {
+    for &id in ids {
+        cluster.start_planner(id);
+        cluster.planners[&id].handle.handle_committed_network(signed, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_resumes_after_a_rollback_to_before_most_planners_were_replaced() {
+    for planner_count in [3, 5] {
+        let (mut cluster, kept, signed, members) =
+            roll_back_across_replacements(planner_count).await;
+        start_with_committed_network(&mut cluster, &members, &signed);
+        cluster.wait_until(5_000, |cluster| cluster.find_leader().is_some()).await;
+        let first = cluster.open_flow("first").await;
+        cluster.advance_time(3_000).await;
+        assert!(
+            cluster.planners.values().all(|planner| planner.handle.get_status().voters == members)
+        );
+        cluster.crash_planner(members[0]);
+        let second = cluster.open_flow("second").await;
+        cluster.assert_converged([kept, first, second]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_ledger_keeps_its_voters_while_a_successor_is_silent_or_the_version_is_unproven() {
+    let (mut cluster, _, signed, members) = roll_back_across_replacements(3).await;
+    start_with_committed_network(&mut cluster, &members[..2], &signed);
+    cluster.advance_time(5_000).await;
+    assert_eq!(cluster.find_leader(), None);
+    members[..2].iter().for_each(|&id| cluster.crash_planner(id));
+    members.iter().for_each(|&id| cluster.start_planner(id));
+    cluster.advance_time(5_000).await;
+    assert_eq!(cluster.find_leader(), None);
 }
