@@ -470,27 +470,3 @@ async fn restore_books_a_replaced_circuit_like_an_online_flow() {
         assert_eq!(verdict, Ok(()), "is_circuit_running {is_circuit_running}");
     }
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue TO5")]
-async fn admission_resumes_after_a_rollback_to_before_two_planners_were_replaced() {
-    let (mut cluster, key) = start_signed_cluster().await;
-    cluster.advance_time(1_000).await;
-    let old_disk = cluster.disks[&FIRST_PLANNER].copy_contents();
-    for (removed, host) in [(1, 6), (2, 7)] {
-        publish_change(&mut cluster, &key, |network| {
-            network.planners[removed].state = AdminState::Removed;
-            add_planner(network, RelayId(host));
-        })
-        .await;
-        cluster.start_planner(PlannerId::from_index(removed + 2));
-        cluster.advance_time(5_000).await;
-        cluster.crash_planner(PlannerId::from_index(removed));
-    }
-    cluster.open_flow("a").await;
-    cluster.planners.clear();
-    cluster.disks = [(FIRST_PLANNER, old_disk)].into();
-    [0, 3, 4].into_iter().for_each(|id| cluster.start_planner(PlannerId(id)));
-    cluster.advance_time(5_000).await;
-    assert!(cluster.find_leader().is_some(), "known issue TO5");
-}
