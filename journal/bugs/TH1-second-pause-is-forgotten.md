@@ -7,3 +7,4 @@
 - **Test.** `step_for_one_pause_does_not_cancel_the_next`.
 - **Cost.** 8 bytes for each link.
 - **Rejected.** Without the cap, a step that is read before its pause is measured would leave ages overstated for hours.
+- **Lead.** Two close pauses might leave a round trip that is too short, and so overstate ages. In 175 pairs of 2 to 70 ms, 1 to 120 ms apart, in virtual time, the link was in service with precise ages 2 s later.
