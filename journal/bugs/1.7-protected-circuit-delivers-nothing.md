@@ -42,3 +42,6 @@ No rule at the restarted ingress can be both safe and live. Take two runs, which
 In the first, the flow is open. In the second, the ingress confirmed its close while the other home and the egress were cut off, and the capacity went to another flow.
 Transit relays hold no flows, so every relay that knows the circuit gives the same answers in both. A record of the close on the ingress's disk would separate them,
 but an old disk would then overload a link. The state `down` is true, and the same holds for every online flow.
+
+That argument covers only rules at the ingress. If the ledger freed a replaced circuit's routes after the egress had confirmed the close, and then the ingress, an egress that still holds the grant could describe it
+to a restarted ingress. The egress would also have to confirm each repair first. This was not built: it changes the order of release that the circuit model checks.

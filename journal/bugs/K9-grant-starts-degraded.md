@@ -35,6 +35,8 @@ If the leader declines, the open returns the flow. If no planner answers, it end
 
 **Tests.** `open_is_refused_if_a_home_crashes_before_the_answer`, which was the expected failure, the three tests after it, `open_whose_flow_has_lost_its_protection_is_withdrawn` and `withdrawal_closes_no_flow_that_an_answer_has_shown`.
 
+The script passed 6 of 6 runs, and failed 2 of 3 on the earlier relays.
+
 **Cost.** A new operation in the API and the control protocol. Such an open takes 0.5 s longer, and the withdrawn route from a crashed home stays booked until that returns. A process that attaches to a name during its
 first open, while that is withdrawn, sees the flow close.
 

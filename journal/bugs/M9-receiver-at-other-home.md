@@ -24,7 +24,7 @@ An egress asks 100 ms after its receiver disconnects or subscribes elsewhere. Th
 **Third fix: the state.** It stayed `protected` until the move, and for good without a leader or capacity. The egress now sends the ingress the legs that it asks to move
 (`UnservedLegs`). Their routes are out of service until the flow has moved or the receiver returns, through the check that already covered an egress that missed a repair.
 A silent receiver is noticed after 1 s, not after up to 2 s. The tests are `flow_that_awaits_its_move_to_the_home_of_its_receiver_is_not_protected`, which was the expected
-failure, and `unprotected_flow_is_down_while_its_receiver_reaches_only_the_other_home`. The cost is one message for each request to move, and one every 300 ms while such a flow is `down`.
+failure, and `unprotected_flow_is_down_while_its_receiver_reaches_only_the_other_home`. On real processes without planners, the state was `down` in each phase whose message was lost, and `protected` before the fix. The cost is one message for each request to move, and one every 300 ms while such a flow is `down`.
 
 **No fix exists for the rest.** A flow with one route has one egress. The messages between the failure of the receiver's connection and the new route have no admitted route, and get true notices.
 The state follows after 100 to 200 ms, as for a link, or after 1 s for a silent failure. The leader's view, which the console shows, rests on the link state alone.
