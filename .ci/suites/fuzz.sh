@@ -4,6 +4,8 @@ source "$(dirname "$0")/../suite.sh"
 
 # Sanitizers need a nightly compiler, and the fuzzed crates have no unsafe code.
 options=(--sanitizer none --debug-assertions --codegen-units 16)
+# Debug information would take half of the build's disk space.
+export RUSTFLAGS=-Cdebuginfo=0
 
 prepare_suite() {
     command -v cargo-fuzz >/dev/null || cargo install --locked --debug cargo-fuzz --version 0.13.2

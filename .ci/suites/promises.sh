@@ -10,7 +10,7 @@ prepare_suite() {
 
 run_suite() {
     tests/promises/run.sh --run --safety-only \
-        --plans clock-pauses setup-storm short-power-loss late-restore circuits repaired-restore short "$@"
+        --plans clock-pauses setup-storm short-power-loss late-restore circuits repaired-restore short first-boot "$@"
 }
 
 dispatch_suite "$@"

@@ -8,3 +8,8 @@
 - **Cost:** a title that is also a valid row is now an error.
 - **Rejected:** judging by the count of filled fields, which refuses export details such as `Exported,2027-01-09` in two-column tables.
 - **Limit:** a row above the header that is itself invalid, or has one field, still counts as a title.
+
+## TP4: a regression
+
+The tester of this fix found that `sites.csv` refused nearly every title with two fields, since any `kind` is valid. That table now skips such rows again,
+and `relays.csv` reports a missing site. Test: `title_with_two_fields_is_no_site`.

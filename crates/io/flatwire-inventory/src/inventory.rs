@@ -58,6 +58,10 @@ pub fn resolve_relay(network: &Network, row: &Row<'_>, name: &str) -> Result<Rel
 }
 
 fn add_site(network: &mut Network, row: &Row<'_>) -> Result<SiteId, FileError> {
+    // Any two fields would read as a site. A relay at a skipped site is an error in `relays.csv`.
+    if row.is_above_header() {
+        return Err(row.create_error("the row is a title"));
+    }
     let get_coordinate =
         |column| row.get_optional_number(column, -MAX_COORDINATE_KM..=MAX_COORDINATE_KM);
     let site = Site {

@@ -81,6 +81,10 @@ impl Row<'_> {
         ))
     }
 
+    pub(crate) fn is_above_header(&self) -> bool {
+        get_offset(self.record) < get_offset(self.table.header)
+    }
+
     /// Returns the header row of this row's table.
     pub fn to_header(&self) -> Row<'_> {
         Row { table: self.table, record: self.table.header }

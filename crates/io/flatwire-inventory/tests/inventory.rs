@@ -75,3 +75,15 @@ fn deployment_refuses_a_flow_whose_meaning_depends_on_messages_csv() {
         assert_eq!(read_deployment_flows(directory, &network).is_ok(), expected, "{text}");
     }
 }
+
+#[test]
+fn title_with_two_fields_is_no_site() {
+    let directory = write_inventory("note", ["", ""]);
+    let read_sites = |text| {
+        std::fs::write(directory.path().join("sites.csv"), text).unwrap();
+        Inventory::read(directory.path()).map(|inventory| inventory.network.sites.len())
+    };
+    assert_eq!(read_sites("Revision,3\nname,kind\nwest,control_center\n").unwrap(), 1);
+    let error = read_sites("west,control_center\nname,kind\n").unwrap_err().to_string();
+    assert!(error.contains("site \"west\" is not defined"), "{error}");
+}

@@ -134,10 +134,18 @@ impl Cluster {
 
 /// Lists the name of each thread of process `pid`, with the kernel function in which it waits.
 fn describe_threads(pid: u32) -> String {
-    let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let descriptions = tasks.map(|task| {
+    let list_tasks = || {
+        let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        Vec::from_iter(tasks.map(|task| task.path()))
+    };
+    // A listing can end early at a thread that exits, and then differs from the next.
+    let (mut previous_tasks, mut tasks) = (list_tasks(), list_tasks());
+    while tasks != previous_tasks {
+        previous_tasks = std::mem::replace(&mut tasks, list_tasks());
+    }
+    let descriptions = tasks.iter().map(|task| {
         let [name, function] = ["comm", "wchan"]
-            .map(|file| std::fs::read_to_string(task.path().join(file)).unwrap_or_default());
+            .map(|file| std::fs::read_to_string(task.join(file)).unwrap_or_default());
         match function.as_str() {
             "" | "0" => name.trim().to_owned(),
             function => format!("{} in {function}", name.trim()),
