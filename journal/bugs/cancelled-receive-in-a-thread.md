@@ -18,6 +18,8 @@
 - **Cost.** It relies on CPython's reference counts. In any pool's thread, `receive` now waits and takes in two calls. One that starts just after its wrapper was cancelled waits up to 50 ms for a blocked loop.
 - **Regression (TQ3).** I limited the wait for asyncio's link to 50 ms, against a deadlock with an executor whose `submit` blocks. A model tester then lost 9 of 44 messages in a busy interpreter.
   The limit now applies only inside such a `submit`. `test_cancellation_after_a_slow_submission_loses_no_message` failed before.
+- **Regression (TR1).** That fix waited for a `submit` of any pool, so a model tester's `receive` hung while other threads kept submitting. It now waits only for the call that holds its own future.
+  `test_receive_times_out_while_another_submission_is_blocked` failed before.
 
 ## Open: the result of the program's own function
 

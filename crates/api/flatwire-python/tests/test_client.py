@@ -258,6 +258,21 @@ def test_cancellation_after_a_slow_submission_loses_no_message(sender, receiver)
     assert receiver.receive(5).payload == b"OPEN"
 
 
+def test_receive_times_out_while_another_submission_is_blocked(receiver):
+    is_blocked, results = threading.Event(), []
+
+    class BlockingExecutor(ThreadPoolExecutor):
+        def _adjust_thread_count(self):
+            is_blocked.set()
+            results.append(future.exception(10))
+
+    with ThreadPoolExecutor(1) as executor, BlockingExecutor() as other_executor:
+        executor.submit(is_blocked.wait)
+        future = executor.submit(receiver.receive, 0.01)
+        other_executor.submit(str)
+    assert isinstance(results[0], TimeoutError)
+
+
 def test_blocked_loop_reads_the_future_that_the_program_submitted(sender, receiver):
     flow = open_trip_flow(sender, "blocked-loop", deadline_ms=4000)
 

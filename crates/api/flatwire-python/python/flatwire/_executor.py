@@ -27,7 +27,7 @@ SUBMITTING_CODE = (
     asyncio.to_thread.__code__,
     asyncio.BaseEventLoop.run_in_executor.__code__,
 )
-# No program code runs below these. uvloop's `run_in_executor` has no frame of its own.
+# These hold the future until it is linked. uvloop's `run_in_executor` has no frame of its own.
 LINKING_CODE = (
     concurrent.futures.ThreadPoolExecutor.submit.__code__,
     asyncio.wrap_future.__code__,
@@ -47,8 +47,9 @@ def receive_message(client: Client, timeout_s: float | None) -> Message:
         # The thread can start before asyncio has linked the two futures. If no link is certain to
         # come, an executor's own `submit` may be blocking another call until this one ends.
         is_unlinked = is_submitted_directly and is_submission_in_progress(
+            work_item.future,
             includes_custom_submit=is_owned_by_asyncio
-            or time.monotonic() < start_s + CANCELLATION_CHECK_INTERVAL_S
+            or time.monotonic() < start_s + CANCELLATION_CHECK_INTERVAL_S,
         )
         is_owned_by_asyncio = is_owned_by_asyncio or has_only_asyncio_reader(work_item)
         awaited = find_awaited_future(work_item.future) if is_owned_by_asyncio else None
@@ -225,10 +226,13 @@ def find_awaited_future(source: object) -> asyncio.Future[Any] | None:
     return None
 
 
-def is_submission_in_progress(*, includes_custom_submit: bool) -> bool:
-    """Return whether any thread is passing a function from asyncio to an executor."""
+def is_submission_in_progress(source: object, *, includes_custom_submit: bool) -> bool:
+    """Return whether any thread may be about to link the executor's future `source` to asyncio."""
     return any(
-        frame.f_code in LINKING_CODE
+        (
+            frame.f_code in LINKING_CODE
+            and any(value is source for value in tuple(frame.f_locals.values()))
+        )
         or (
             frame.f_code in SUBMITTING_CODE
             and (includes_custom_submit or frame is top_frame)
