@@ -198,8 +198,8 @@ fn flow_whose_homes_each_serve_one_destination_is_not_down() {
     assert_eq!(harness.clients[SENDER].core.get_flow_state(FLOW), Some(FlowState::Degraded));
 }
 
-#[test]
-fn open_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
+/// Cuts home 0 off with one of three planners.
+fn start_with_minority_home() -> Harness {
     let mut harness = Harness::start(build_dual_homed_grant());
     let mut network = build_network();
     for relay in [2, 3] {
@@ -209,9 +209,27 @@ fn open_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
     edge.handle_network(harness.now_ns + *offset_ns, Arc::new(network));
     harness.set_down_links(&PARTITION_LINKS);
     harness.operations.clear();
+    harness
+}
+
+#[test]
+fn open_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
+    let mut harness = start_with_minority_home();
     harness.start_sender();
     harness.run_ms(100);
     assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]));
+}
+
+#[test]
+#[should_panic(expected = "known issue TM2")]
+fn close_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
+    let mut harness = start_with_minority_home();
+    harness.is_planner_silent = true;
+    let client = harness.start_client(harness.grant.spec.source, false);
+    harness.clients[client].core.close_flow(0, "trip".into());
+    harness.run_ms(1_000);
+    assert!(matches!(harness.operations.last(), Some((_, Operation::Close { .. }))));
+    assert!(harness.operations.iter().any(|(relay, _)| *relay == 1), "known issue TM2");
 }
 
 #[test]
