@@ -30,6 +30,9 @@ and checks every age. It is not in CI. That one trip was not reproduced; the fir
 
 **Cost.** A link that gets faster is also taken for a pause while all other links are overdue or late.
 
+**Regression (TR2).** At first a cell counted as late past 5 ms, also within its link's declared jitter. A model tester lost about 20 trips when another link got faster. The declared jitter now applies, so the counts below precede this rule.
+`link_that_gets_faster_is_no_pause_while_another_is_late_within_its_jitter` failed before. After a real gap at that instant, the false pause remains, and leaves that link's ages too high until the slew has ended.
+
 **Holding all events in a backlog** is what the first fix does, unless another link has a current cell. None of the search's remaining failures occurs during a backlog, so removing that exception would fix none, and it would let one neighbor delay every flow.
 
 **What remains.** Of 4,400 seeds, 8 still understate an age by over 0.3 ms, each at the instant at which a relay resumes. In seven, a neighbor's pause makes the next cells later by as much. In one, the cut link's last cell still looks current.

@@ -288,9 +288,12 @@ impl ClockFilter {
 
     /// Returns how much of a local pause a late cell, or a recent pause of the neighbor, may hide.
     pub(crate) fn compute_hidden_fall_ns(&self) -> u64 {
-        let hidden_ns = self.excess_ns.max(self.delayed_fall.get_fall_ns(self.peer_time_ns));
-        let jitter_ns = self.declared.max_variation_ns().min(MAX_FALSE_PAUSE_NS as i64);
-        if hidden_ns > jitter_ns { hidden_ns as u64 } else { 0 }
+        let jitter_ns = self.declared.max_variation_ns();
+        let late_ns = if self.excess_ns > jitter_ns { self.excess_ns } else { 0 };
+        // A report is a minimum, which varies less than single cells.
+        let fall_ns = self.delayed_fall.get_fall_ns(self.peer_time_ns);
+        let is_pause = fall_ns > jitter_ns.min(MAX_FALSE_PAUSE_NS as i64);
+        late_ns.max(if is_pause { fall_ns } else { 0 }) as u64
     }
 
     /// Records that the local clock was stopped for `length_ns`. The neighbor's report is too low by

@@ -511,3 +511,18 @@ fn pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full() {
     assert!(first_ns >= 10 * MS && second_ns >= 10 * MS);
     assert!(second_ns >= 20 * MS, "known issue K1");
 }
+
+#[test]
+fn link_that_gets_faster_is_no_pause_while_another_is_late_within_its_jitter() {
+    let mut network = create_line(3, Schedule::default(), 100_000_000);
+    (network.links[0].min_latency_ns, network.links[0].latency_ns) = (5 * MS, 13 * MS);
+    (network.links[1].min_latency_ns, network.links[1].latency_ns) = (5 * MS, 30 * MS);
+    let mut harness = Harness::new(network);
+    for (extra_ms, duration_ms) in [(-8, 600), (-1, 30)] {
+        harness.get_channel(0, 1).extra_latency_ns = extra_ms * MS as i64;
+        harness.run_for(duration_ms * MS);
+    }
+    harness.get_channel(2, 1).extra_latency_ns = -25 * MS as i64;
+    harness.run_for(200 * MS);
+    assert_eq!(harness.nodes[1].clock_pauses.get_total_ns(), 0);
+}
