@@ -30,7 +30,7 @@ pub(super) struct Stream<'a, 'b, S> {
     /// How many of the sent segments the peer has consumed.
     acknowledged_count: u16,
     has_sent_end: bool,
-    /// Whether the last read filled its buffer or the window, so that the device is writing ahead of the flow.
+    /// Whether the peer's window has been full since the last read that emptied the socket.
     has_backlog: bool,
     reported_count: u16,
     is_peer_closed: bool,
@@ -137,7 +137,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
         Ok(())
     }
 
-    /// The bound does not apply to a backlog.
+    /// The bound does not apply to a backlog of the peer's backpressure.
     fn check_waiting_data(&self) -> anyhow::Result<()> {
         if self.has_backlog {
             Ok(())
@@ -219,11 +219,11 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
         let message_bytes = self.adapter.sink.get_max_message_bytes();
         let mut buffer = vec![0; message_bytes.saturating_sub(HEADER_BYTES).max(1)];
         self.check_waiting_data()?;
-        self.has_backlog = false;
+        let had_backlog = std::mem::take(&mut self.has_backlog);
         match ignore_would_block(self.connection.socket.try_read(&mut buffer)) {
             Ok(None) => return Ok(None),
             Ok(Some(read_bytes)) => {
-                self.has_backlog = read_bytes == buffer.len();
+                self.has_backlog = had_backlog && read_bytes == buffer.len();
                 buffer.truncate(read_bytes)
             }
             Err(error) => {

@@ -16,12 +16,16 @@ const LIFETIME: Duration = Duration::from_secs(600);
 #[derive(Default)]
 struct SinkState {
     lacks_tokens: bool,
+    /// The messages after which `lacks_tokens` is set.
+    remaining_token_count: Option<u16>,
     /// How often a stream has begun to wait while `lacks_tokens` was set.
     wait_count: usize,
     has_stalled: bool,
     reset_causes: Vec<String>,
     /// The payloads of both directions that have reached their gateway and are not confirmed.
     unconfirmed_count: usize,
+    /// The payloads that are confirmed, or no longer can be.
+    outcome_count: usize,
 }
 
 struct MemorySink(mpsc::Sender<Bytes>, watch::Sender<SinkState>);
@@ -33,6 +37,11 @@ impl MessageSink for MemorySink {
     }
 
     fn send_message(&self, payload: Bytes) -> Result<(), Rejection> {
+        self.1.send_modify(|state| {
+            state.lacks_tokens |= state.remaining_token_count == Some(1);
+            state.remaining_token_count =
+                state.remaining_token_count.and_then(|count| count.checked_sub(1));
+        });
         if !payload[segment::HEADER_BYTES..].starts_with(LOST_PAYLOAD) {
             self.0.try_send(payload).unwrap();
         }
@@ -65,9 +74,11 @@ async fn count_confirmation(
     state: watch::Sender<SinkState>,
     acknowledgement: oneshot::Receiver<()>,
 ) {
-    if acknowledgement.await.is_ok() {
-        state.send_modify(|state| state.unconfirmed_count -= 1);
-    }
+    let is_confirmed = acknowledgement.await.is_ok();
+    state.send_modify(|state| {
+        state.unconfirmed_count -= usize::from(is_confirmed);
+        state.outcome_count += 1;
+    });
 }
 
 /// Returns the address for clients and the server's listener.
@@ -319,13 +330,42 @@ async fn connections_above_the_limit_share_one_timeout() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue TI5")]
 async fn stall_resets_a_stream_whose_device_writes_ahead_of_the_flow() {
     let state = watch::Sender::default();
     let (mut client, mut server) = connect_pair(&start_adapters_with_state(&state).await).await;
+    state.send_modify(|state| state.remaining_token_count = Some(1));
     let mut data = [7; 30_000];
     client.write_all(&data).await.unwrap();
     server.read_u8().await.unwrap();
-    state.send_modify(|state| state.has_stalled = true);
-    assert!(server.read_exact(&mut data[1..]).await.is_err(), "known issue TI5");
+    state.send_modify(|state| (state.has_stalled, state.lacks_tokens) = (true, false));
+    assert!(server.read_exact(&mut data[1..]).await.is_err());
+    assert!(state.borrow().reset_causes[0].contains("during a stall"));
+}
+
+#[tokio::test]
+async fn stall_does_not_reset_a_backlog_behind_a_full_window() {
+    let state = watch::Sender::default();
+    let (mut client, mut server) = connect_pair(&start_adapters_with_state(&state).await).await;
+    state.send_modify(|state| state.remaining_token_count = Some(WINDOW_SEGMENTS + 1));
+    let mut data = [7; 30_000];
+    client.write_all(&data).await.unwrap();
+    wait_for_state(&state, |state| state.lacks_tokens).await;
+    state.send_modify(|state| (state.has_stalled, state.lacks_tokens) = (true, false));
+    server.read_exact(&mut data).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue K4")]
+async fn data_behind_a_closed_window_is_not_confirmed() {
+    let state = watch::Sender::default();
+    let adapters = start_adapters_with_state(&state).await;
+    SockRef::from(&adapters.1).set_recv_buffer_size(1).unwrap();
+    let (mut client, server) = connect_pair(&adapters).await;
+    let data = [7; 10_000];
+    client.write_all(&data).await.unwrap();
+    let message_count = data.len().div_ceil(256 - segment::HEADER_BYTES);
+    wait_for_state(&state, |state| state.outcome_count >= message_count).await;
+    let received_bytes = get_tcp_state(&SockRef::from(&server)).unwrap().unread_bytes;
+    assert!(received_bytes < data.len() as u64 / 2, "the window did not close");
+    assert!(state.borrow().unconfirmed_count > 0, "known issue K4");
 }
