@@ -21,7 +21,7 @@ Known from the journal entry `gateway-faults`. **Partly fixed.** `test_known_iss
 ## What a gateway cannot know
 
 - **Frames and datagrams.** Cut the cable between the switch and a device that only listens. The gateway's inputs are those of a run without the cut, for any length of time, so it confirms in both runs or in neither.
-- **TCP.** An acknowledgement does not say when the data arrived, and behind a closed window none may come before the outcome is due. Leaving that data `unconfirmed` would raise alarms on every healthy transfer to a slow reader.
+- **TCP.** An acknowledgement does not say when the data arrived, and behind a closed window none may come before the outcome is due. Leaving that data `unconfirmed` would raise alarms on every healthy transfer to a slow reader. `data_behind_a_closed_window_is_not_confirmed` is the expected failure.
 - **Takeovers.** A partner can die just before or just after it injects a frame, with nothing else different. A standby that repeats the frame duplicates a trip in one run, and one that does not loses it in the other.
   That forces some loss, but not 120 ms of it: a shorter timeout would lose less, and turn more stalls into takeovers.
 - **The takeover of up to 2 s.** A wildcard standby whose heartbeats lose their carrier cannot tell a dead partner from its own isolation ([U1](U1-wildcard-standby-displaces-partner.md)), so it waits for the relays, which keep a receiver for 1 s.

@@ -14,6 +14,8 @@ pub struct TcpState {
     pub unacknowledged_bytes: u64,
     /// Whether the peer's receive window holds back the next segment.
     pub is_window_closed: bool,
+    /// Whether `unacknowledged_bytes` exceeds that window.
+    pub is_window_exceeded: bool,
     /// Window or keepalive probes since the peer's last answer.
     pub probe_count: u8,
     /// Segments retransmitted since the start.
@@ -22,6 +24,8 @@ pub struct TcpState {
     pub received_count: u32,
     /// The smoothed round-trip time.
     pub round_trip_time: Duration,
+    /// The recent minimum of the round-trip time, which excludes queueing.
+    pub min_round_trip_time: Duration,
     /// The time since the peer's last acknowledgement.
     pub idle_time: Duration,
     /// Whether data was sent or retransmitted after that acknowledgement.
@@ -52,10 +56,12 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
         unacknowledged_bytes: queued_bytes.max(0) as u64,
         is_window_closed: info.tcpi_snd_wnd == 0
             || info.tcpi_unacked == 0 && info.tcpi_snd_wnd < next_bytes,
+        is_window_exceeded: queued_bytes.max(0) as u32 > info.tcpi_snd_wnd,
         probe_count: info.tcpi_probes,
         retransmission_count: info.tcpi_total_retrans,
         received_count: info.tcpi_segs_in,
         round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
+        min_round_trip_time: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         idle_time: Duration::from_millis(info.tcpi_last_ack_recv.into()),
         is_answer_due: info.tcpi_last_data_sent < info.tcpi_last_ack_recv,
         unread_bytes: unread_bytes.max(0) as u64,

@@ -126,7 +126,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
     }
 
     /// Checks the acknowledgements if that is due, and writes what the kernel takes. Fails if the
-    /// device has stopped acknowledging.
+    /// device has stopped acknowledging, or acknowledges too late.
     pub(crate) fn advance_output(&mut self) -> anyhow::Result<()> {
         if self.timer.count_pending_bytes() > 0 && Instant::now() >= self.timer.get_next_check() {
             self.check_acknowledgements()?;
@@ -216,7 +216,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         };
         let count = self.confirmations.partition_point(|(bytes, _)| *bytes <= end_bytes);
         for (_, confirmation) in self.confirmations.drain(..count) {
-            if verdict != Verdict::Late {
+            if !matches!(verdict, Verdict::Late | Verdict::Overdue) {
                 let _ = confirmation.send(());
             }
         }
@@ -233,6 +233,12 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
                 self.device,
                 "data was retransmitted after its bound, and may have reached the device late",
             ),
+            Verdict::Overdue if has_data && self.error.is_none() => {
+                self.is_unresponsive = true;
+                bail!(
+                    "the line to the device is slower than the flow, and data may have been late"
+                );
+            }
             Verdict::Unresponsive if has_data && self.error.is_none() => {
                 self.is_unresponsive = true;
                 bail!("the device stopped acknowledging data");

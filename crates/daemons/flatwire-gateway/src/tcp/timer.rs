@@ -1,7 +1,8 @@
-//! Detects a device that has stopped acknowledging, before the kernel retransmits stale data.
+//! Detects a device that acknowledges late or not at all, before the kernel sends more stale data.
 //!
 //! `TCP_USER_TIMEOUT` would also end a connection whose device only keeps its window closed.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use flatwire_sys::tcp::TcpState;
@@ -24,6 +25,8 @@ pub(super) enum Verdict {
     Responsive,
     /// The device acknowledged data that the kernel had retransmitted after its bound.
     Late,
+    /// The device acknowledges and its window has room, but the oldest write is past its deadline.
+    Overdue,
     Unresponsive,
 }
 
@@ -40,6 +43,10 @@ pub(super) struct AcknowledgementTimer {
     has_late_retransmission: bool,
     /// The latest time at which backpressure held data, unless the device has acknowledged all since.
     backpressure_time: Option<Instant>,
+    /// `written_bytes` after each unacknowledged write, and the deadline of its acknowledgement.
+    write_deadlines: VecDeque<(u64, Instant)>,
+    /// The latest time at which writes waited for the receive window, unless that backlog has ended.
+    window_backlog_time: Option<Instant>,
     next_check: Instant,
 }
 
@@ -54,6 +61,8 @@ impl AcknowledgementTimer {
             retransmission_time: None,
             has_late_retransmission: false,
             backpressure_time: None,
+            write_deadlines: VecDeque::new(),
+            window_backlog_time: None,
             next_check: now,
         }
     }
@@ -61,9 +70,11 @@ impl AcknowledgementTimer {
     pub(crate) fn record_write(&mut self, now: Instant, written_bytes: usize) {
         if self.count_pending_bytes() == 0 {
             (self.wait_start, self.next_check) = (now, now + CHECK_INTERVAL);
-            self.backpressure_time = None;
+            (self.backpressure_time, self.window_backlog_time) = (None, None);
         }
         self.written_bytes += written_bytes as u64;
+        let deadline = now + self.lifetime.max(MAX_ACKNOWLEDGEMENT_DELAY);
+        self.write_deadlines.push_back((self.written_bytes, deadline));
     }
 
     pub(crate) fn get_acknowledged_bytes(&self) -> u64 {
@@ -109,7 +120,11 @@ impl AcknowledgementTimer {
             self.acknowledged_bytes = self.acknowledged_bytes.max(acknowledged_bytes);
             (self.wait_start, self.retransmission_time) = (now, None);
             let is_late = std::mem::take(&mut self.has_late_retransmission);
-            return if is_late { Verdict::Late } else { Verdict::Responsive };
+            return match self.check_write_deadlines(now, state) {
+                true => Verdict::Overdue,
+                false if is_late => Verdict::Late,
+                false => Verdict::Responsive,
+            };
         }
         let delayed_time = self.wait_start + MAX_ACKNOWLEDGEMENT_DELAY;
         let expected_time = self
@@ -119,6 +134,29 @@ impl AcknowledgementTimer {
             true => Verdict::Unresponsive,
             false => Verdict::Responsive,
         }
+    }
+
+    /// Returns whether the oldest unacknowledged write is overdue, and the receive window is not the cause.
+    fn check_write_deadlines(&mut self, now: Instant, state: TcpState) -> bool {
+        let is_window_limited = state.is_window_exceeded || self.backpressure_time == Some(now);
+        let end_bytes =
+            if is_window_limited { self.written_bytes } else { self.acknowledged_bytes };
+        let count = self.write_deadlines.partition_point(|(bytes, _)| *bytes <= end_bytes);
+        self.write_deadlines.drain(..count);
+        if is_window_limited {
+            // One entry replaces those of the backlog, so that the queue does not grow with it.
+            self.write_deadlines.push_back((end_bytes, now));
+            self.window_backlog_time = Some(now);
+            return false;
+        }
+        let is_overdue = self
+            .write_deadlines
+            .front()
+            .is_some_and(|(_, deadline)| now >= *deadline + state.min_round_trip_time);
+        // The backlog ends with the first timely acknowledgement after `BACKLOG_TIMEOUT`.
+        self.window_backlog_time =
+            self.window_backlog_time.filter(|time| is_overdue || now < *time + BACKLOG_TIMEOUT);
+        is_overdue && self.window_backlog_time.is_none()
     }
 }
 
@@ -207,14 +245,66 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue K4")]
     fn data_behind_a_slow_line_is_not_delivered_after_its_bound() {
         // The device acknowledges one of the 10 bytes every 400 ms.
         let build_state = |time_ms: u64| TcpState {
             unacknowledged_bytes: 10u64.saturating_sub(time_ms / 400),
             ..TcpState::default()
         };
-        assert!(find_verdict(100, build_state).is_some(), "known issue K4");
+        assert_eq!(find_verdict(100, build_state), Some((800, Verdict::Overdue)));
+        assert_eq!(find_verdict(4_000, build_state), None);
+    }
+
+    /// Writes 10 bytes each 10 ms for a minute, and returns the time of the first other verdict than
+    /// `Responsive`. Both closures get the time in milliseconds.
+    fn find_stream_failure_ms(
+        count_acknowledged_bytes: impl Fn(u64) -> u64,
+        is_window_exceeded: impl Fn(u64) -> bool,
+    ) -> Option<u64> {
+        let start = Instant::now();
+        let mut timer = AcknowledgementTimer::new(start, 0);
+        timer.lifetime = Duration::from_millis(100);
+        (10..60_000).step_by(10).find(|&time_ms| {
+            let now = start + Duration::from_millis(time_ms);
+            timer.record_write(now, 10);
+            let state = TcpState {
+                unacknowledged_bytes: time_ms - count_acknowledged_bytes(time_ms),
+                is_window_exceeded: is_window_exceeded(time_ms),
+                is_answer_due: true,
+                ..TcpState::default()
+            };
+            timer.check_state(now, state) != Verdict::Responsive
+        })
+    }
+
+    #[test]
+    fn steady_stream_is_overdue_only_if_the_line_delays_it() {
+        let delay_by_400_ms = |time_ms: u64| time_ms.saturating_sub(400);
+        assert_eq!(find_stream_failure_ms(delay_by_400_ms, |_| false), None);
+        assert_eq!(find_stream_failure_ms(|time_ms| time_ms / 2, |_| false), Some(1_010));
+        assert_eq!(find_stream_failure_ms(|time_ms| time_ms / 2, |_| true), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue K4")]
+    fn stream_behind_a_slow_line_is_reset_before_any_data_is_late() {
+        // The write at 110 ms is the first that takes longer than the bound of 100 ms.
+        let failure_ms = find_stream_failure_ms(|time_ms| time_ms / 2, |_| false).unwrap();
+        assert!(failure_ms <= 210, "known issue K4");
+    }
+
+    #[test]
+    fn deadlines_apply_again_once_the_stream_has_caught_up_after_backpressure() {
+        // The backlog of 10 s is gone at 30 s, and the line's rate halves at 40 s.
+        let count_acknowledged_bytes = |time_ms: u64| match time_ms {
+            ..10_000 => time_ms / 2,
+            10_000..30_000 => time_ms * 5 / 4 - 7_510,
+            30_000..40_000 => time_ms - 10,
+            _ => time_ms / 2 + 19_990,
+        };
+        let failure_ms =
+            find_stream_failure_ms(count_acknowledged_bytes, |time_ms| time_ms < 10_000);
+        assert_eq!(failure_ms, Some(40_990));
     }
 
     #[test]
