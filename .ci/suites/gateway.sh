@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Carries real protocol stacks and sample captures through gateways, across 8 hops and a relay
 # crash. Needs root. Everything runs in new network and PID namespaces, which end with the suite.
+# SHARD_COUNT and SHARD_INDEX (from 0) select a part of the test files.
 source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
@@ -9,9 +10,13 @@ prepare_suite() {
 }
 
 run_suite() {
+    local index files=(crates/daemons/flatwire-gateway/tests/devices/test_*.py) selected_files=()
+    for ((index = ${SHARD_INDEX:-0}; index < ${#files[@]}; index += ${SHARD_COUNT:-1})); do
+        selected_files+=("${files[index]}")
+    done
     unshare --net --pid --mount-proc --kill-child sh -c 'ip link set lo up && "$@"' sh \
         "$suite_directory/venv/bin/python" -B -m pytest -q -p no:cacheprovider \
-        crates/daemons/flatwire-gateway/tests/devices "$@"
+        "${selected_files[@]}" "$@"
 }
 
 dispatch_suite "$@"
