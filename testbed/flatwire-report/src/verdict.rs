@@ -48,7 +48,8 @@ pub struct LinkReport {
 }
 
 impl LinkReport {
-    pub(crate) fn new(
+    /// Audits the capture with the name `A__B`, and compares it with the stalls of `run`.
+    pub fn new(
         name: &str,
         capture: &Capture,
         schedule: &Schedule,
