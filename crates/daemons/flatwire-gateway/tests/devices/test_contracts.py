@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import SERVICE, StartGateway
@@ -64,16 +65,30 @@ def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes
     requests: list[bytes] = []
     has_probed, is_filled = threading.Event(), threading.Event()
 
+    def reserve_filler(name: str) -> bool:
+        is_granted = cluster.reserve_flow(name, *options)
+        fillers.extend([name] * is_granted)
+        return is_granted
+
+    def fill_links() -> None:
+        """Open in batches, since serial opens would outlast the timeout of the held close.
+
+        An open can be refused for a concurrent one, so only a lone refusal shows full links.
+        The last pass takes any capacity of closed flows that was released late.
+        """
+        with ThreadPoolExecutor(10) as executor:
+            for batch_size, delay_s in [(10, 0), (1, 0), (1, 2)]:
+                time.sleep(delay_s)
+                while batch := list(itertools.islice(names, batch_size)):
+                    if not all(list(executor.map(reserve_filler, batch))):
+                        break
+
     def inspect_request(data: bytes) -> None:
         if PROBE_PREFIX in data:
             has_probed.set()
         elif has_probed.is_set() and SERVICE.encode() in data:
             if not requests:
-                fillers.extend(
-                    itertools.takewhile(
-                        lambda name: cluster.reserve_flow(name, *options), names
-                    )
-                )
+                fill_links()
                 is_filled.set()
             requests.append(data)
 
