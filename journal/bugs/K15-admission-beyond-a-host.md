@@ -49,5 +49,26 @@ were not traced. So the charges stay: 50 µs for each message would cut the docu
 its host is briefly busy, so it only reports the fault, and its short test misses a quota. The expected failure is
 `relay_that_is_slower_than_stated_refuses_what_it_cannot_carry`.
 
-**Not built.** A relay could advertise a speed limit from its cgroup's quota and its speed test, neither of which a busy host lowers much, and the leader could admit by the lower of that and the stated speed.
-A refusal by the relay alone would cover only the ingress. This needs a new field in the link state and in the planner's report; no code was tried.
+## Failed attempts: a refusal by the relay
+
+The ingress applied `compute_required_speeds` to its open flows and the new one, and refused an open beyond a limit. Neither of two limits was kept.
+The runs are on real processes of a debug build, on four cores of a busy host, with alarm flows of 2,000 messages a second.
+
+**The speed test's result divided by 0.7, while the fault `host speed` stands.** The expected failure passed. Ten runs that stated 85 or 113, three of them beside eight memory-bound
+loops, admitted as many flows as without a limit. But 300 speed tests in a row on those cores gave 75 to 113, a ratio below 0.7. So a relay that states 113 and starts at a slow moment
+would refuse opens, trips included, that it admits today. A busy host with no CPU limit must not get a new refusal, and no measurement can guarantee that.
+
+**The speed times the quota in `cpu.max`, if that is below one core.** A host without a quota has no limit. The quota was a mock file, for r0 only; no real cgroup was tried.
+
+| Quota of r0, which states 85 | Flows enter at | Flows end at | Admitted |
+|---|---|---|---|
+| None | r0 | r0 | 37 |
+| 5% | r0 | r0 | 1 |
+| None | r2 | r0 | 43, the limit of r2 |
+| 5% | r2 | r0 | **43** |
+
+So it does not protect a control center's relay, where most flows end. It also leaves the expected failure, whose host has no quota.
+The code shows two more faults of both limits, which were not run. An open with a request epoch above 0 must go to the planner, which grants it.
+And a restarted relay that does not have a flow back yet can refuse the open of that flow, although the ledger holds it.
+
+**Not built.** The leader would have to apply the quota's limit, to both ends of a route. That needs a new field in the link state and in the planner's report.
