@@ -25,6 +25,6 @@ Known from the journal entry `gateway-faults`. **Partly fixed.** `test_known_iss
 - **Takeovers.** A partner can die just before or just after it injects a frame, with nothing else different. A standby that repeats the frame duplicates a trip in one run, and one that does not loses it in the other.
   That forces some loss, but not 120 ms of it: a shorter timeout would lose less, and turn more stalls into takeovers.
 - **The takeover of up to 2 s.** A wildcard standby whose heartbeats lose their carrier cannot tell a dead partner from its own isolation ([U1](U1-wildcard-standby-displaces-partner.md)), so it waits for the relays, which keep a receiver for 1 s.
-  Faster pings could shorten that; they were not built. `wildcard_standby_replaces_a_partner_that_lost_power_within_120_ms` is the expected failure.
+  Three such takeovers took 1.24 to 1.49 s. Faster pings could shorten that; they were not built. `wildcard_standby_replaces_a_partner_that_lost_power_within_120_ms` is the expected failure.
 
 The repeated takeovers with a cut heartbeat path are fixed (`2.14-gateway-pair.md`).

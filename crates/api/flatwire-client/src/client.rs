@@ -197,7 +197,7 @@ impl Client {
         self.get_shared().lock_state().core.has_receiver()
     }
 
-    /// For a receiver, returns whether the endpoint had another live client at the latest pings.
+    /// For a receiver, returns whether another client was polling the endpoint's key at the latest pings.
     /// Returns `None` if the home relays that answer cannot tell.
     pub fn has_other_client(&self) -> Option<bool> {
         self.get_shared().lock_state().core.has_other_client()

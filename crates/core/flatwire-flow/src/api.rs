@@ -144,7 +144,7 @@ pub enum RelayEvent {
     Detached { reason: String },
     /// Answers `Ping`. `has_receiver` is whether a receiver of the endpoint is connected to this
     /// relay and has pinged it within a second. Relays before release 0.6.0 omit it.
-    /// `has_other_client` is the same for the endpoint's other clients, from release 0.8.0.
+    /// `has_other_client` is whether another client has sent `GetEndpointKey` in that time, from release 0.8.0.
     Pong {
         client_ns: u64,
         relay_ns: u64,

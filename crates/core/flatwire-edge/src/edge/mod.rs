@@ -434,7 +434,10 @@ impl Edge {
                 context.send_event(client.connection, pong);
                 self.report_served_legs(now_ns, client.endpoint)
             }
-            ClientRequest::GetEndpointKey => context.send_endpoint_key(client),
+            ClientRequest::GetEndpointKey => {
+                egress.record_key_request(now_ns, client);
+                context.send_endpoint_key(client)
+            }
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }

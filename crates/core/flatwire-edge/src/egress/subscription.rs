@@ -37,8 +37,8 @@ pub(super) struct Subscription {
     latest_connection: ConnectionId,
     pub disconnected_ns: u64,
     pub last_ping_ns: u64,
-    /// The latest ping of the endpoint's other connections.
-    last_other_ping_ns: u64,
+    /// The latest `GetEndpointKey` of the endpoint's other connections.
+    last_other_key_request_ns: u64,
     /// The endpoint's other home has reported another session. Messages are held until that has ended.
     pub has_rival: bool,
     /// That hold has ended for lack of a path, and the receiver has yet to learn when the rival left.
@@ -151,7 +151,7 @@ impl Egress {
             latest_connection: client.connection,
             disconnected_ns: now_ns,
             last_ping_ns: now_ns,
-            last_other_ping_ns: now_ns,
+            last_other_key_request_ns: now_ns,
             has_rival,
             had_rival: false,
             check_start_ns: now_ns,
@@ -281,16 +281,24 @@ impl Egress {
         self.subscriptions.get_mut(&client.endpoint).is_some_and(|subscription| {
             if subscription.connection == Some(client.connection) {
                 subscription.last_ping_ns = now_ns;
-            } else {
-                subscription.last_other_ping_ns = now_ns;
             }
             subscription.is_live(now_ns)
         })
     }
 
-    /// Returns whether a client of `endpoint` other than its receiver may be sending pings.
+    pub(crate) fn record_key_request(&mut self, now_ns: u64, client: Client) {
+        if let Some(subscription) = self.subscriptions.get_mut(&client.endpoint)
+            && subscription.connection != Some(client.connection)
+        {
+            subscription.last_other_key_request_ns = now_ns;
+        }
+    }
+
+    /// Returns whether a client of `endpoint` other than its receiver may be polling the endpoint's
+    /// key, as only the gateways of a redundant pair do.
     pub(crate) fn has_other_client(&self, now_ns: u64, endpoint: EndpointId) -> Option<bool> {
-        Some(now_ns < self.subscriptions.get(&endpoint)?.last_other_ping_ns + RECEIVER_SILENCE_NS)
+        let request_ns = self.subscriptions.get(&endpoint)?.last_other_key_request_ns;
+        Some(now_ns < request_ns + RECEIVER_SILENCE_NS)
     }
 
     pub(crate) fn handle_disconnect(&mut self, now_ns: u64, client: Client) {

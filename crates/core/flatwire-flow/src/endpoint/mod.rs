@@ -207,7 +207,7 @@ impl EndpointCore {
         self.context.has_receiver()
     }
 
-    /// For a receiver, returns whether the endpoint had another live client at the latest pings.
+    /// For a receiver, returns whether another client was polling the endpoint's key at the latest pings.
     /// Returns `None` if the home relays that answer cannot tell.
     pub fn has_other_client(&self) -> Option<bool> {
         self.context.has_other_client()

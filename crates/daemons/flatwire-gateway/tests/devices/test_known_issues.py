@@ -83,29 +83,6 @@ def test_isolated_standby_returns_the_role_without_publishers_or_devices(
         raise KnownIssueError("a gateway without a LAN kept the role")
 
 
-@pytest.mark.xfail(reason="known issue U10", raises=KnownIssueError, strict=True)
-def test_survivor_stays_active_beside_a_third_client(
-    cluster: Cluster, start_gateway: StartGateway
-) -> None:
-    wait_until(lambda: cluster.reserve_flow("third"))
-    command = [FLATWIRE, "send", "third", "--endpoint", "west"]
-    command += [f"--relay={relay}" for relay in cluster.summary["endpoints"]["west"]]
-    # The client stays connected while it waits for its input.
-    client = subprocess.Popen(command, stdin=subprocess.PIPE)
-    try:
-        active, standby = isolate_standby(start_gateway)
-        active.close()
-        deadline = time.monotonic() + 20
-        while time.monotonic() < deadline:
-            assert client.poll() is None
-            if standby.has_resigned():
-                raise KnownIssueError("the only gateway went to standby")
-    finally:
-        client.kill()
-        client.wait()
-        cluster.close_flow("west", "third")
-
-
 @pytest.mark.xfail(reason="known issue TE1", raises=KnownIssueError, strict=True)
 def test_changed_service_keeps_a_flow_if_trips_take_the_probed_capacity(
     cluster: Cluster, start_gateway: StartGateway

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import select
 import socket
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from test_datagrams import WEST_GROUP, format_goose
 from test_lan_faults import format_udp, wait_for_lan
 
 from testbed import (
+    FLATWIRE,
     PORTS,
     Cluster,
     Gateway,
@@ -147,15 +149,37 @@ def test_standby_behind_a_failed_switch_returns_the_role(
     )
 
 
-def test_survivor_stays_active_if_its_partner_and_the_publishers_fail_together(
-    start_gateway: StartGateway,
-) -> None:
+def check_survivor_stays_active(start_gateway: StartGateway) -> None:
+    """Stop the active gateway and its publisher, and check that the standby keeps the role."""
     active, standby = isolate_standby(start_gateway)
     active.close()
     wait_until(lambda: standby.read_metric("active"))
     standby_count = standby.count_alarms("standby")
     time.sleep(3.5)
     assert standby.count_alarms("standby") == standby_count
+
+
+def test_survivor_stays_active_if_its_partner_and_the_publishers_fail_together(
+    start_gateway: StartGateway,
+) -> None:
+    check_survivor_stays_active(start_gateway)
+
+
+def test_survivor_stays_active_beside_a_third_client(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    wait_until(lambda: cluster.reserve_flow("third"))
+    command = [FLATWIRE, "send", "third", "--endpoint", "west"]
+    command += [f"--relay={relay}" for relay in cluster.summary["endpoints"]["west"]]
+    # The client stays connected while it waits for its input.
+    client = subprocess.Popen(command, stdin=subprocess.PIPE)
+    try:
+        check_survivor_stays_active(start_gateway)
+        assert client.poll() is None
+    finally:
+        client.kill()
+        client.wait()
+        cluster.close_flow("west", "third")
 
 
 def test_standby_that_reaches_no_device_returns_the_role(
