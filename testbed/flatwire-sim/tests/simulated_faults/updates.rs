@@ -5,6 +5,7 @@ use std::sync::Arc;
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{FlowState, Network, Protection, RelayId, Schedule};
 use flatwire_scenario::FaultAction::SetLossRate;
+use flatwire_sim::SimulationResult;
 
 use crate::grid::{Grid, MEDIUM, MS, finish_checked};
 use crate::results::{assert_no_missed_trip, get_states, list_unconfirmed_times_ms};
@@ -40,8 +41,8 @@ fn replacing_every_key_and_schedule_costs_no_trip_even_without_protection() {
     }
 }
 
-/// Returns the state of a flow whose egress misses a version with `change` during an outage of its links.
-fn measure_state_at_outdated_egress(change: fn(&mut Network)) -> FlowState {
+/// Runs a flow whose egress misses a version with `change` during an outage of its links.
+fn run_with_outdated_egress(change: fn(&mut Network)) -> SimulationResult {
     let mut grid = Grid::create_ring(MEDIUM, 3.0);
     grid.add_flow("d0", "f1", 20).spec.protection = Protection::None;
     let egress = grid.get_relay("f1");
@@ -57,7 +58,12 @@ fn measure_state_at_outdated_egress(change: fn(&mut Network)) -> FlowState {
     for &port in &network.get_relay(egress).ports {
         simulation.update_relay(network.get_receiver(port), network.clone(), None);
     }
-    let result = simulation.finish_replay();
+    simulation.finish_replay()
+}
+
+/// Returns the last state of the flow of [`run_with_outdated_egress`].
+fn measure_state_at_outdated_egress(change: fn(&mut Network)) -> FlowState {
+    let result = run_with_outdated_egress(change);
     let state = get_states(&result, 0, [2_900])[0];
     assert!(
         state == FlowState::Down || list_unconfirmed_times_ms(&result, 0).last() < Some(&2_000)
@@ -76,4 +82,14 @@ fn links_of_a_returned_relay_that_lacks_a_change_of_schedules_stay_out_of_servic
         network.links.iter_mut().for_each(|link| link.schedules[0].cells_per_slot += 1)
     });
     assert_eq!(state, FlowState::Down);
+}
+
+#[test]
+#[should_panic(expected = "known issue V6")]
+fn flow_is_not_down_at_a_returned_relay_that_lacks_only_an_added_endpoint() {
+    let result = run_with_outdated_egress(|network| {
+        network.add_endpoint("added", &[RelayId(0)]).unwrap();
+    });
+    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&2_000));
+    assert_eq!(get_states(&result, 0, [2_900]), [FlowState::Protected], "known issue V6");
 }

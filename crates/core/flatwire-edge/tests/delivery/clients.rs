@@ -396,3 +396,25 @@ fn unprotected_flow_is_down_while_its_receiver_reaches_only_the_other_home() {
     harness.run_ms(30);
     assert_eq!(harness.get_states(SENDER), [FlowState::Down, FlowState::Protected]);
 }
+
+#[test]
+#[should_panic(expected = "known issue M9")]
+fn unprotected_flow_loses_no_message_while_it_moves_to_the_home_of_its_receiver() {
+    let mut grant = build_grant("dual_source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);
+    grant.spec.protection = Protection::None;
+    let mut harness = Harness::start(grant.clone());
+    harness.disconnect(RECEIVER, 0);
+    harness.run_ms(10);
+    harness.send(SENDER, "before the move").unwrap();
+    harness.run_ms(150);
+    assert!(matches!(harness.operations.last(), Some((2, Operation::MoveFlow { .. }))));
+    (grant.version, grant.legs[0].routes[0]) = (2, build_route(&[&[0, 3]]));
+    let install = Instruction::Install { grant: grant.into(), is_ingress_enabled: true };
+    harness.broadcast_control(EdgeInput::Instruction(install));
+    harness.run_ms(50);
+    harness.send(SENDER, "after the move").unwrap();
+    harness.run_until_outcomes();
+    let outcomes = harness.get_outcomes(SENDER);
+    assert_eq!(outcomes[1..], [Confirmed]);
+    assert_eq!(outcomes[0], Confirmed, "known issue M9");
+}
