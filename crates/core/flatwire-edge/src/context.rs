@@ -164,13 +164,7 @@ impl Context {
 
     /// Returns whether links in service lead to the relay of some planner.
     pub(crate) fn can_reach_planner(&mut self) -> bool {
-        self.down_links.is_empty()
-            || self
-                .network
-                .clone()
-                .planners
-                .iter()
-                .any(|planner| self.can_reach_relay(planner.relay))
+        self.down_links.is_empty() || self.count_planners().0 > 0
     }
 
     /// Returns whether links in service lead to `peer`.
@@ -194,10 +188,24 @@ impl Context {
 
     /// Returns whether links in service lead to the relays of a majority of planners.
     pub(crate) fn can_reach_majority(&mut self) -> bool {
+        let (reached_count, unreached_count) = self.count_planners();
+        reached_count > unreached_count
+    }
+
+    /// Returns whether the relays of a majority of planners are out of reach.
+    pub(crate) fn is_cut_off_from_majority(&mut self) -> bool {
+        let (reached_count, unreached_count) = self.count_planners();
+        unreached_count > reached_count
+    }
+
+    /// Counts the planners in reach and those out of reach, without the removed ones.
+    fn count_planners(&mut self) -> (usize, usize) {
         let network = self.network.clone();
+        let present =
+            network.planners.iter().filter(|planner| planner.state != AdminState::Removed);
         let reached_count =
-            network.planners.iter().filter(|planner| self.can_reach_relay(planner.relay)).count();
-        2 * reached_count > network.planners.len()
+            present.clone().filter(|planner| self.can_reach_relay(planner.relay)).count();
+        (reached_count, present.count() - reached_count)
     }
 
     pub(crate) fn find_other_home(&self, endpoint: EndpointId) -> Option<RelayId> {

@@ -263,7 +263,7 @@ impl Operations {
         // The other side of a partition may have the leader.
         let prefers_other_home = matches!(operation, Operation::Open { is_sole_home: false, .. })
             && other_home.is_some_and(|home| !context.can_reach_relay(home))
-            && !context.can_reach_majority();
+            && context.is_cut_off_from_majority();
         if context.can_reach_planner() && !prefers_other_home {
             self.start_timeout(ingress, now_ns, token, &operation);
             context.outputs.push_back(EdgeOutput::Operation { token, operation });

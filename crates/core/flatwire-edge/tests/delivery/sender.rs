@@ -6,7 +6,7 @@ use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation};
 use flatwire_flow::Outcome::Confirmed;
 use flatwire_flow::api::Rejection;
-use flatwire_model::{FlowId, FlowState, Grant, NS_PER_S, Protection, RelayId};
+use flatwire_model::{AdminState, FlowId, FlowState, Grant, NS_PER_S, Protection, RelayId};
 
 use crate::harness::*;
 
@@ -218,6 +218,26 @@ fn open_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
     harness.start_sender();
     harness.run_ms(100);
     assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]));
+}
+
+#[test]
+fn open_is_submitted_unless_a_majority_of_the_present_planners_is_out_of_reach() {
+    // A planner that is listed as active may not be a voter yet.
+    for (added_count, state) in [(2, AdminState::Removed), (1, AdminState::Active)] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        let mut network = build_network();
+        for (index, relay) in [3, 2, 2, 0].into_iter().take(2 + added_count).enumerate() {
+            network.add_planner(&format!("p{index}"), RelayId(relay)).unwrap();
+        }
+        network.planners[3..].iter_mut().for_each(|planner| planner.state = state);
+        let Relay { edge, offset_ns, .. } = &mut harness.relays[1];
+        edge.handle_network(harness.now_ns + *offset_ns, Arc::new(network));
+        harness.set_down_links(&PARTITION_LINKS);
+        harness.operations.clear();
+        harness.start_sender();
+        harness.run_ms(100);
+        assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]), "{state:?}");
+    }
 }
 
 #[test]
