@@ -44,4 +44,15 @@ Transit relays hold no flows, so every relay that knows the circuit gives the sa
 but an old disk would then overload a link. The state `down` is true, and the same holds for every online flow.
 
 That argument covers only rules at the ingress. If the ledger freed a replaced circuit's routes after the egress had confirmed the close, and then the ingress, an egress that still holds the grant could describe it
-to a restarted ingress. The egress would also have to confirm each repair first. This was not built: it changes the order of release that the circuit model checks.
+to a restarted ingress. The egress would also have to confirm each repair first.
+
+## Failed attempt: the egress describes the circuit
+
+A prototype of 20 lines reversed `ReplacedCircuits`: an egress offered the grant to a starting ingress, which enabled the routes to that egress.
+The expected failure passed, with `protected` 170 ms after the restart, and so did the other tests of replaced circuits.
+
+It revives a closed flow. In a simulation the egress was cut off, the sender closed the flow, the planners stopped, the egress returned and the ingress restarted.
+An open with the old specification was then granted. Without the prototype it is not.
+
+A later release of the routes would not prevent that grant. The answer to the close would have to wait for every egress, so a replaced circuit could not be closed while one is down.
+That variant was not built. It also needs a new order of release in the ledger and in the circuit model, and does not help if both ends restart.

@@ -25,9 +25,20 @@ An ingress now holds such a flow's records until they are at most 500 ms ahead.
 
 - If the bucket refills more slowly, a second burst would exceed the booking and delay other flows. Starting with an empty bucket would instead reject
   messages within the contract of a flow that reports `protected`.
-- A new sender's first message could overtake its predecessor's last one, which is deliverable for a whole bound.
+- A receiver fails a new sender's messages if it reads one of the predecessor's after they were sent.
 
 Two runs show that no rule at the ingress helps. In one, the sender was idle before the crash and sends a burst 1 s after the restart. In the other, a faulty sender has also sent one just before the crash, and its
 records still wait in transit. The ingress and the egress see the same in both. The first burst is within its contract; the second would delay other flows.
 
 **Rejected.** Booking one more burst covers one restart but not the next. Booking one for every possible restart would multiply the demand of a flow with one message in 10 s by about 20.
+
+## Two failed attempts
+
+Both ran in the edge's harness, with a bound of 4 s and 100 messages a second.
+
+- **An empty bucket after 550 ms.** The expected failure passed. Of a burst of 300 within the contract, 1 s after the restart, 254 were rejected while the flow was `protected`.
+- **A new sender waits only for the bucket.** It started after 0.62 s instead of 4.02 s. Order is safe, since the receiver keeps it between sessions. But with a receiver that stalled across the restart
+  for 0.8 s, 8 of 194 accepted messages failed, and 68 with 2 s. With the wait, none did.
+
+The second half may have a safe fix, which was not built. An egress drops the previous boot's keys with the new session, so each home of a destination could report when it holds no unacknowledged
+message of the flow. That needs a new peer message, and a way to shorten a wait that `Claimed` has already announced.

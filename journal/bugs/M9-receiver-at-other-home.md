@@ -28,3 +28,4 @@ failure, and `unprotected_flow_is_down_while_its_receiver_reaches_only_the_other
 
 **No fix exists for the rest.** A flow with one route has one egress. The messages between the failure of the receiver's connection and the new route have no admitted route, and get true notices.
 The state follows after 100 to 200 ms, as for a link, or after 1 s for a silent failure. The leader's view, which the console shows, rests on the link state alone.
+The expected failure is `unprotected_flow_loses_no_message_while_it_moves_to_the_home_of_its_receiver`. It does not cover the console.

@@ -24,4 +24,8 @@ Take a running circuit whose hop budgets and fixed delays add up to its bound, o
 
 So whichever change comes first breaks the bound or the supply, and B4 demands a refusal. That is what `publish` gives, after the warning of `configure`. Only `--force`, or deleting the row for one version, gets past it.
 
-Earlier plans could leave slack for slots of the largest size, up to 1 ms a hop. We did not build that: it helps no circuit that is already planned, and a trip over 8 hops has no such slack (N14).
+## Failed attempt: slack for the largest slot
+
+A prototype fitted each route with slack for slots of 95% of the present period, and without it where that did not fit. One sequence of three rows with `--min-period-us 2000` no longer needed `--force`,
+but the expected failure still had one such version. The cause of that one was not traced. The cover changed by −15% to +12% on the example inventory, also for plans that need no `--force`.
+It was not kept: it helps no circuit that is already planned, and a trip over 8 hops has no such slack (N14).

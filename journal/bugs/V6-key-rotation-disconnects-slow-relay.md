@@ -25,3 +25,4 @@
 - **Its cost.** 4 bytes in each link-state record. Until such a relay has the version, the leader may choose it as a home, as it does with an outdated relay whose links never failed. That open or repair waits for the version, or is refused after 3 s.
 - **Not changed.** After a version that changes one of those parts, the links stay out of service. Messages may pass, but no bound holds for them
   (`links_of_a_returned_relay_that_lacks_a_change_of_schedules_stay_out_of_service`). `links_of_a_returning_relay_stay_down_until_it_has_the_current_network` raised only the version's number, and now also changes a schedule.
+  That includes changes that affect no running flow. The expected failure is `flow_is_not_down_at_a_returned_relay_that_lacks_only_an_added_endpoint`.
