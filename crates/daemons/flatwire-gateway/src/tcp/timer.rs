@@ -149,10 +149,11 @@ impl AcknowledgementTimer {
             self.window_backlog_time = Some(now);
             return false;
         }
+        // A write can wait one round trip for the congestion window, and takes another to be acknowledged.
         let is_overdue = self
             .write_deadlines
             .front()
-            .is_some_and(|(_, deadline)| now >= *deadline + state.min_round_trip_time);
+            .is_some_and(|(_, deadline)| now >= *deadline + 2 * state.min_round_trip_time);
         // The backlog ends with the first timely acknowledgement after `BACKLOG_TIMEOUT`.
         self.window_backlog_time =
             self.window_backlog_time.filter(|time| is_overdue || now < *time + BACKLOG_TIMEOUT);
@@ -253,6 +254,17 @@ mod tests {
         };
         assert_eq!(find_verdict(100, build_state), Some((800, Verdict::Overdue)));
         assert_eq!(find_verdict(4_000, build_state), None);
+    }
+
+    #[test]
+    fn write_may_wait_one_round_trip_for_the_congestion_window() {
+        let build_state = |time_ms: u64| TcpState {
+            unacknowledged_bytes: 10u64.saturating_sub(time_ms / 600 * 4),
+            round_trip_time: Duration::from_millis(600),
+            min_round_trip_time: Duration::from_millis(600),
+            ..TcpState::default()
+        };
+        assert_eq!(find_verdict(100, build_state), None);
     }
 
     /// Writes 10 bytes each 10 ms for a minute, and returns the time of the first other verdict than
