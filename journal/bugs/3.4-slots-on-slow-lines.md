@@ -31,3 +31,6 @@ Plans still keep a slot within 1 ms.
 `written_slot_may_take_over_one_millisecond_of_its_line` replaces the test of the refusal.
 
 **Cost.** The audit of such a slot needs the line rate, which `schedule --csv` and the lab write.
+
+**A redefinition, not a change on the wire.** Two reviewing models judged that measuring each cell against its own time narrows "within 1 ms of its slot".
+The cells of a long slot leave as before. It was kept because issue 21 asks for the time that the published schedule gives each cell, and a shared script needs such a slot.

@@ -11,3 +11,4 @@
 - **Not built.** Blocking the writer at the line's rate needs a variable window in the gateways' protocol. The fixed 64 segments take over 1 s on that line.
 - **Tests.** `data_behind_a_slow_line_is_not_delivered_after_its_bound` was the expected failure. `steady_stream_is_overdue_only_if_the_line_delays_it` and `deadlines_apply_again_once_the_stream_has_caught_up_after_backpressure` cover the exemptions.
   `stream_behind_a_slow_line_is_reset_before_any_data_is_late` is the remainder's expected failure.
+- The allowance for the acknowledgement is two round trips since [TU1](TU1-reset-in-slow-start.md).
