@@ -1,7 +1,7 @@
 //! Holds back the grant of a new flow whose route has failed since the leader's answer.
 //!
 //! The relay cannot refuse the flow, since another process may already send on it. Its client may ask
-//! the leader to withdraw it.
+//! the leader to withdraw it, unless this relay knows of such a process.
 
 use flatwire_control::messages::{Operation, OperationToken, WITHDRAWAL_TIMEOUT_NS};
 use flatwire_flow::api::OperationReply;
@@ -42,8 +42,11 @@ impl Operations {
                 || matches!(pending.operation, Operation::Open { epoch, .. } if epoch as u32 != 0)
                     && ingress
                         .is_installed_since(flow, now_ns.saturating_sub(WITHDRAWAL_TIMEOUT_NS));
+            // The leader does not learn of an attach.
+            let is_withdrawable =
+                may_be_new && !flow.is_circuit() && !ingress.has_other_sender(pending.client, flow);
             let reply = match reply {
-                OperationReply::Granted(info) if may_be_new && !flow.is_circuit() => {
+                OperationReply::Granted(info) if is_withdrawable => {
                     OperationReply::Withdrawable(info)
                 }
                 reply => reply,

@@ -504,3 +504,29 @@ fn sender_of_a_flow_is_present_for_the_circuit_with_its_name() {
         assert_eq!(harness.relays[0].edge.get_presence(0, client).is_live(), is_expected, "{name}");
     }
 }
+
+/// Attaches another process to a new flow `attach_delay_ms` after the failure of a route during its open.
+/// Returns whether a withdrawal is submitted.
+fn withdraws_attached_flow(attach_delay_ms: u64) -> bool {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    open_new_flow(&mut harness, |harness| harness.set_down_links(&[(0, 2)]));
+    harness.is_planner_silent = true;
+    harness.run_ms(attach_delay_ms);
+    let attacher = harness.start_client(harness.grant.spec.source, false);
+    harness.clients[attacher].core.attach_flow(0, "trip".into());
+    harness.run_ms(1_000);
+    assert!(harness.send(attacher, "trip").is_ok());
+    harness.run_ms(3_000);
+    harness.operations.iter().any(|(_, operation)| matches!(operation, Operation::Withdraw { .. }))
+}
+
+#[test]
+fn open_does_not_withdraw_a_flow_to_which_another_process_has_attached() {
+    assert!(!withdraws_attached_flow(100));
+}
+
+#[test]
+#[should_panic(expected = "known issue TS3")]
+fn process_that_attaches_after_the_answer_to_an_open_keeps_its_flow() {
+    assert!(!withdraws_attached_flow(3_200), "known issue TS3");
+}
