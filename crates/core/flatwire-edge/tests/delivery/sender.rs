@@ -276,3 +276,36 @@ fn reopened_name_waits_for_the_messages_of_its_closed_generation() {
     assert_eq!(harness.get_payloads(RECEIVER), ["earlier"]);
     assert_eq!(harness.clients[SENDER].core.get_flow_state(flow), Some(FlowState::Protected));
 }
+
+#[test]
+#[should_panic(expected = "known issue TS2")]
+fn name_that_is_reopened_at_the_other_home_keeps_the_order_of_messages() {
+    let mut grant = build_grant("dual_source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
+    (grant.bound_ns, grant.spec.deadline_ns) = (NS_PER_S, NS_PER_S);
+    grant.spec.protection = Protection::None;
+    let mut harness = Harness::start(grant.clone());
+    harness.run_ms(1_500);
+    harness.conditions[0][2].delay_ms = 500;
+    harness.send(SENDER, "earlier").unwrap();
+    harness.run_ms(10);
+    let flow = FlowId(FLOW.0 + 1);
+    (grant.flow, grant.legs[0].routes[0]) = (flow, build_route(&[&[1, 2]]));
+    let install = Instruction::Install { grant: grant.into(), is_ingress_enabled: true };
+    for instruction in [Instruction::Remove(FLOW), install] {
+        harness.broadcast_control(EdgeInput::Instruction(instruction));
+    }
+    let sender = harness.start_client(harness.grant.spec.source, false);
+    harness.disconnect(sender, 0);
+    harness.clients[sender].core.attach_flow(0, "trip".into());
+    for _ in 0..300 {
+        harness.run_ms(10);
+        let Client { core, start_ns, .. } = &mut harness.clients[sender];
+        if core.send(harness.now_ns - *start_ns, flow, "later".into()).is_ok() {
+            break;
+        }
+    }
+    harness.run_ms(1_000);
+    let payloads = harness.get_payloads(RECEIVER);
+    assert_eq!(payloads.len(), 2);
+    assert_eq!(payloads, ["earlier", "later"], "known issue TS2");
+}
