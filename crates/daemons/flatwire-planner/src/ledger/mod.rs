@@ -37,7 +37,7 @@ use divergence::compute_route_digest;
 pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
 use paged_map::PagedMap;
-pub(crate) use quotas::QuotaScope;
+pub(crate) use quotas::{FlowActivity, QuotaScope};
 pub(crate) use record::{
     FlowKey, Reservation, collect_relays, create_flow_key, has_same_links, iter_egresses,
     iter_source_relays, subtract_multiset,

@@ -16,6 +16,17 @@ pub(crate) enum QuotaScope {
     NewExcess,
 }
 
+/// What the relays' reports show about a restored flow, in ascending precedence for `max_flows`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FlowActivity {
+    /// No reporting home of the source holds it, or one of them and a destination's homes lack it.
+    Idle,
+    /// One home of the source holds it, and another lacks it without having restarted.
+    Disputed,
+    /// No report contradicts that it runs.
+    Held,
+}
+
 /// Returns the `max_flows` that applies to `spec`, or `usize::MAX` if none does.
 fn find_flow_limit(network: &Network, spec: &FlowSpec) -> usize {
     let limits = BTreeSet::from_iter(network.policy.rules.iter().filter_map(|rule| rule.max_flows));
@@ -127,12 +138,12 @@ impl LedgerState {
 
     /// Counts the uncounted flows `grants` in order, and returns those past their `max_flows`. A newer
     /// flow with a higher limit does not count against an older one, as at a publication. Nor does a
-    /// flow that `is_idle` count against one that is not.
+    /// flow count against one for which `get_activity` is higher.
     pub(crate) fn find_excess_flows(
         &self,
         grants: &[&Grant],
         counts_circuits: bool,
-        is_idle: impl Fn(&Grant) -> bool,
+        get_activity: impl Fn(&Grant) -> FlowActivity,
     ) -> BTreeSet<FlowId> {
         let network = self.get_committed_network();
         let mut circuit_names =
@@ -151,15 +162,15 @@ impl LedgerState {
                         && !circuits.contains(&other.name)
                 });
                 Vec::from_iter(others.map(|other| {
-                    (other.flow, find_flow_limit(network, &other.spec), is_idle(other))
+                    (other.flow, find_flow_limit(network, &other.spec), get_activity(other))
                 }))
             });
-            let (limit, is_flow_idle) = (find_flow_limit(network, spec), is_idle(grant));
-            let preceding = counted.iter().filter(|(other, other_limit, is_other_idle)| {
-                (other < flow || *other_limit <= limit) && (is_flow_idle || !is_other_idle)
+            let (limit, activity) = (find_flow_limit(network, spec), get_activity(grant));
+            let preceding = counted.iter().filter(|(other, other_limit, other_activity)| {
+                (other < flow || *other_limit <= limit) && *other_activity >= activity
             });
             if circuits.len() + preceding.count() < limit {
-                counted.push((*flow, limit, is_flow_idle));
+                counted.push((*flow, limit, activity));
             } else {
                 excess_flows.insert(*flow);
             }

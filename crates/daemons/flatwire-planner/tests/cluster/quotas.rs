@@ -219,3 +219,46 @@ async fn restore_takes_no_flow_for_closed_whose_open_the_reporting_home_has_miss
     cluster.advance_time(8_000).await;
     assert_eq!(list_online_names(&cluster), ["running"]);
 }
+
+/// Restores a backup from before the close of a flow of the unlimited rule, which one home has missed.
+async fn assert_missed_close_keeps_running_flow(is_open_missed: bool) {
+    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
+    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
+    let open = create_open_with_spec("closed", create_unlimited_spec());
+    expect_grant(cluster.run_operation(INGRESS, open).await);
+    let protection = flatwire_model::Protection::None;
+    let spec = FlowSpec { protection, ..create_spec(FlowClass::Trip) };
+    let open_running = async |cluster: &mut Cluster| {
+        let open = create_open_with_spec("running", spec.clone());
+        expect_grant(cluster.run_operation(INGRESS, open).await);
+    };
+    if !is_open_missed {
+        open_running(&mut cluster).await;
+    }
+    cluster.advance_time(100).await;
+    let mut outdated = cluster.relays.remove(&SECOND_HOME).unwrap();
+    cluster.report_links(SECOND_HOME);
+    if is_open_missed {
+        open_running(&mut cluster).await;
+    }
+    let backup = create_backup(&cluster);
+    cluster.run_operation(INGRESS, create_close("closed")).await;
+    publish_change(&mut cluster, &key, set_max_flows(1)).await;
+    restore_backup(&mut cluster, &key, &backup);
+    assert_eq!(outdated.flows.len(), if is_open_missed { 1 } else { 2 });
+    outdated.control.handle_network(cluster.get_now_ns(), cluster.network.clone());
+    cluster.relays.insert(SECOND_HOME, outdated);
+    cluster.report_links(SECOND_HOME);
+    cluster.advance_time(8_000).await;
+    assert_eq!(list_online_names(&cluster), ["closed", "running"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_counts_no_flow_whose_close_one_home_has_missed_against_a_running_flow() {
+    assert_missed_close_keeps_running_flow(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_keeps_a_running_flow_if_one_home_has_missed_its_open_and_another_close() {
+    assert_missed_close_keeps_running_flow(true).await;
+}
