@@ -210,10 +210,11 @@ async fn relay_drops_the_lost_flow_although_the_first_leader_after_a_rollback_fa
     }
 }
 
-/// Opens a flow, and replaces all but a minority of `planner_count` planners. Then stops all, and returns
-/// that minority's disks to the time before. Returns the flow, the version in effect and its planners.
+/// Opens a flow, and replaces the last `replaced_count` of `planner_count` planners. Then stops all, and returns
+/// the other disks to the time before. Returns the flow, the version in effect and its planners.
 async fn roll_back_across_replacements(
     planner_count: usize,
+    replaced_count: usize,
 ) -> (Cluster, FlowId, SignedNetwork, Vec<PlannerId>) {
     let (key, mut network) =
         (SecretKey::generate(KeyKind::Authority), create_network(planner_count, 16));
@@ -222,7 +223,7 @@ async fn roll_back_across_replacements(
     let flow = cluster.open_flow("kept").await;
     cluster.advance_time(1_000).await;
     let old_disks = cluster.disks.iter().map(|(id, disk)| (*id, disk.copy_contents())).collect();
-    for removed in planner_count / 2..planner_count {
+    for removed in planner_count - replaced_count..planner_count {
         publish_change(&mut cluster, &key, |network| {
             network.planners[removed].state = AdminState::Removed;
             add_planner(network, network.planners[removed].relay);
@@ -250,7 +251,7 @@ fn start_with_committed_network(cluster: &mut Cluster, ids: &[PlannerId], signed
 async fn admission_resumes_after_a_rollback_to_before_most_planners_were_replaced() {
     for planner_count in [3, 5] {
         let (mut cluster, kept, signed, members) =
-            roll_back_across_replacements(planner_count).await;
+            roll_back_across_replacements(planner_count, planner_count / 2 + 1).await;
         start_with_committed_network(&mut cluster, &members, &signed);
         cluster.wait_until(5_000, |cluster| cluster.find_leader().is_some()).await;
         let first = cluster.open_flow("first").await;
@@ -266,7 +267,7 @@ async fn admission_resumes_after_a_rollback_to_before_most_planners_were_replace
 
 #[tokio::test(start_paused = true)]
 async fn old_ledger_keeps_its_voters_while_a_successor_is_silent_or_the_version_is_unproven() {
-    let (mut cluster, _, signed, members) = roll_back_across_replacements(3).await;
+    let (mut cluster, _, signed, members) = roll_back_across_replacements(3, 2).await;
     start_with_committed_network(&mut cluster, &members[..2], &signed);
     cluster.advance_time(5_000).await;
     assert_eq!(cluster.find_leader(), None);
@@ -274,4 +275,15 @@ async fn old_ledger_keeps_its_voters_while_a_successor_is_silent_or_the_version_
     members.iter().for_each(|&id| cluster.start_planner(id));
     cluster.advance_time(5_000).await;
     assert_eq!(cluster.find_leader(), None);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue TT2")]
+async fn admission_resumes_without_a_lost_planner_after_a_rollback_across_one_replacement() {
+    let (mut cluster, _, signed, mut members) = roll_back_across_replacements(3, 1).await;
+    cluster.lost_planners.insert(members.remove(1));
+    start_with_committed_network(&mut cluster, &members, &signed);
+    cluster.advance_time(10_000).await;
+    assert!(cluster.planners[&members[0]].handle.get_status().voters.contains(&members[0]));
+    assert!(cluster.find_leader().is_some(), "known issue TT2");
 }
