@@ -216,9 +216,11 @@ pub fn start_planner(
     let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
     let rollback_check =
         RollbackCheck::new(rpc.clone(), reachability.clone(), lost_planners.clone());
+    let server = PeerServer::new(failover.clone(), rollback_check, replica.clone());
+    let peer_rpc = rpc.clone();
     tasks.spawn(Runtime::scope(rng.random(), async move {
         tokio::join!(
-            serve_peers(failover.clone(), rollback_check, peer_requests),
+            serve_peers(&server, &peer_rpc, peer_requests),
             failover.clone().run(hint_receiver),
             failover.hand_over_when_isolated()
         );
@@ -295,11 +297,10 @@ fn connect_transport(
 }
 
 async fn serve_peers(
-    failover: Failover,
-    rollback_check: RollbackCheck,
+    server: &PeerServer,
+    rpc: &RpcClient,
     mut requests: mpsc::Receiver<(ReplyHandle, Vec<u8>)>,
 ) {
-    let (server, rpc) = (&PeerServer::new(failover.clone(), rollback_check), &failover.rpc);
     stream::poll_fn(|context| requests.poll_recv(context))
         .for_each_concurrent(MAX_CONCURRENT_PEER_REQUEST_COUNT, |(handle, body)| async move {
             rpc.send_reply(handle, server.serve_request(&body).await);

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::client::{AppendReply, PeerRequest, SnapshotChunk};
 use super::rollback_check::read_position;
-use super::{Failover, LeaderId, LogId, RollbackCheck, Snapshot, Types, Vote};
+use super::{Failover, LeaderId, LogId, RollbackCheck, SharedReplica, Snapshot, Types, Vote};
 use crate::boot::BootGate;
 
 const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,6 +28,7 @@ pub(crate) struct PeerServer {
     gate: BootGate,
     failover: Failover,
     rollback_check: RollbackCheck,
+    replica: SharedReplica,
     partial_snapshot: Mutex<PartialSnapshot>,
     /// The greatest vote and last log identifier of the append requests passed to Raft.
     submitted: Mutex<Option<(LeaderId, Option<LogId>)>>,
@@ -35,11 +36,16 @@ pub(crate) struct PeerServer {
 }
 
 impl PeerServer {
-    pub(crate) fn new(failover: Failover, rollback_check: RollbackCheck) -> Self {
+    pub(crate) fn new(
+        failover: Failover,
+        rollback_check: RollbackCheck,
+        replica: SharedReplica,
+    ) -> Self {
         Self {
             gate: failover.gate.clone(),
             failover,
             rollback_check,
+            replica,
             partial_snapshot: Mutex::default(),
             submitted: Mutex::default(),
             submission: Notify::new(),
@@ -71,6 +77,12 @@ impl PeerServer {
             ) => {
                 let vote = request.vote;
                 if !self.rollback_check.check_leader(&raft, vote, outage_count).await {
+                    return encode(&None::<AppendReply>);
+                }
+                let entry_ids = request.entries.iter().map(|entry| entry.log_id);
+                let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
+                if self.replica.lock().detect_replaced_entries(log_ids) {
+                    let _ = raft.shutdown().await;
                     return encode(&None::<AppendReply>);
                 }
                 self.failover

@@ -53,6 +53,23 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
+    /// Returns whether one of a leader's `log_ids` is of a later epoch than `last_applied` without a
+    /// higher index, and then sets `divergence`. Raft would skip such an entry as already applied.
+    pub(super) fn detect_replaced_entries(
+        &mut self,
+        mut log_ids: impl Iterator<Item = LogId>,
+    ) -> bool {
+        let to_epoch = |log_id: LogId| crate::epoch::from_term(log_id.leader_id.term);
+        let is_replaced = self.last_applied.is_some_and(|applied| {
+            log_ids
+                .any(|log_id| log_id.index <= applied.index && to_epoch(log_id) > to_epoch(applied))
+        });
+        if is_replaced {
+            self.divergence = Some("it has applied entries that a later epoch has replaced".into());
+        }
+        is_replaced
+    }
+
     fn apply_entry(&mut self, entry: Entry) -> io::Result<()> {
         if let Some(log_id) = self.last_applied {
             self.summaries.record_state(log_id.index, &self.state);

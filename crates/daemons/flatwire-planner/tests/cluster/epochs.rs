@@ -4,7 +4,8 @@ use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_model::{
     AdminState, EndpointId, FlowClass, FlowId, FlowSpec, NodeId, PlannerId, RelayId,
 };
-use flatwire_planner::Storage;
+use flatwire_planner::{PlannerError, Storage};
+use futures_util::FutureExt;
 
 use crate::disk::Disk;
 use crate::harness::Cluster;
@@ -286,4 +287,35 @@ async fn admission_resumes_without_a_lost_planner_after_a_rollback_across_one_re
     cluster.advance_time(10_000).await;
     assert!(cluster.planners[&members[0]].handle.get_status().voters.contains(&members[0]));
     assert!(cluster.find_leader().is_some(), "known issue TT2");
+}
+
+#[tokio::test(start_paused = true)]
+async fn planner_that_was_declared_lost_discards_the_entries_that_a_later_epoch_has_replaced() {
+    let mut cluster = start_cluster(6).await;
+    let (lost, others) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let kept = cluster.open_flow("kept").await;
+    cluster.advance_time(100).await;
+    let old_disks =
+        Vec::from_iter(others.iter().map(|id| (*id, cluster.disks[id].copy_contents())));
+    for index in 0..20 {
+        let flow_name = format!("lost-{index}");
+        cluster.open_flow(&flow_name).await;
+        cluster.run_operation(INGRESS, create_close(&flow_name)).await;
+    }
+    cluster.open_flow("lost").await;
+    cluster.partitioned.insert(NodeId::Planner(lost));
+    others.iter().for_each(|&id| cluster.crash_planner(id));
+    cluster.disks.extend(old_disks);
+    cluster.lost_planners.insert(lost);
+    others.iter().for_each(|&id| cluster.start_planner(id));
+    let new = cluster.open_flow("new").await;
+    cluster.partitioned.clear();
+    cluster.advance_time(5_000).await;
+    let failure = cluster.planners.get_mut(&lost).unwrap().handle.wait_for_failure().now_or_never();
+    assert!(matches!(failure, Some(PlannerError::DivergedLedger(_))), "{failure:?}");
+    // The daemon restarts it on an empty disk.
+    cluster.disks.remove(&lost);
+    cluster.lost_planners.clear();
+    cluster.start_planner(lost);
+    cluster.assert_converged([kept, new]).await;
 }
