@@ -93,6 +93,8 @@ def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes
             requests.append(data)
 
     tables += "\nflow.max_message_bytes = 1200\nflow.deadline_ms = 1000"
+    # Links that refuse another 40 ms trip can still have room for a small flow with a longer bound.
+    tables += "\nflow.peak_messages_per_second = 400"
     west = Gateway(inspect_requests(cluster, inspect_request), "west", tables)
     try:
         assert is_filled.wait(60)
