@@ -4,6 +4,7 @@ import contextlib
 import csv
 import itertools
 import signal
+import re
 import socket
 import subprocess
 import threading
@@ -30,6 +31,8 @@ from testbed import (
 )
 
 PROBE_PREFIX = b"~gateway-probe-"
+# The field `close` of an operation, with its length, and then the name of the flow.
+CLOSE_PATTERN = re.compile(rb"\x22.\x0a\x06" + SERVICE.encode(), re.DOTALL)
 
 
 class GooseLink:
@@ -88,6 +91,9 @@ def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes
             has_probed.set()
         elif has_probed.is_set() and SERVICE.encode() in data:
             if not requests:
+                # After a refused probe or a reconnect, other requests name the flow too.
+                if not CLOSE_PATTERN.search(data):
+                    return
                 fill_links()
                 is_filled.set()
             requests.append(data)
