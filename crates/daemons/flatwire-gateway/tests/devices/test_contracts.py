@@ -3,8 +3,8 @@
 import contextlib
 import csv
 import itertools
-import signal
 import re
+import signal
 import socket
 import subprocess
 import threading
