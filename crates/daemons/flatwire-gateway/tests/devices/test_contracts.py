@@ -131,6 +131,30 @@ def build_state(publisher: int, control_block: int, state: int, repeat: int) -> 
     return (header + bytes([0x61, len(fields)]) + fields).ljust(60, b"\0")
 
 
+# This test comes first: after the others in this file, the fill leaves room for the new flow.
+def test_old_flow_is_requested_again_as_soon_as_its_replacement_is_refused(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    table = format_table(
+        "[[udp]]", name=SERVICE, profile="dnp3", listen=f"127.0.0.1:{next(PORTS)}"
+    )
+    old_gateway = start_gateway(
+        "west", table + 'peers = ["east"]\nflow.max_message_bytes = 100'
+    )
+    old_gateway.wait_until_protected()
+    old_gateway.close()
+    table += 'peers = ["east", "east2"]'
+    with fill_links_after_probe(cluster, table) as requests:
+
+        def list_opens() -> list[bool]:
+            """Return whether each open since the close was that of the new flow."""
+            return [b"east2" in data for data in requests if b"east" in data]
+
+        wait_until(lambda: False in list_opens(), 60)
+        # The client library may repeat an open.
+        assert list_opens().index(False) < 10
+
+
 @pytest.mark.parametrize("changes_state", [False, True])
 def test_storm_of_one_publisher_costs_another_no_trip(
     start_gateway: StartGateway, changes_state: bool
@@ -356,29 +380,6 @@ def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
         assert has_crashed.wait(20)
         wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable)"))
         assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
-
-
-def test_old_flow_is_requested_again_as_soon_as_its_replacement_is_refused(
-    cluster: Cluster, start_gateway: StartGateway
-) -> None:
-    table = format_table(
-        "[[udp]]", name=SERVICE, profile="dnp3", listen=f"127.0.0.1:{next(PORTS)}"
-    )
-    old_gateway = start_gateway(
-        "west", table + 'peers = ["east"]\nflow.max_message_bytes = 100'
-    )
-    old_gateway.wait_until_protected()
-    old_gateway.close()
-    table += 'peers = ["east", "east2"]'
-    with fill_links_after_probe(cluster, table) as requests:
-
-        def list_opens() -> list[bool]:
-            """Return whether each open since the close was that of the new flow."""
-            return [b"east2" in data for data in requests if b"east" in data]
-
-        wait_until(lambda: False in list_opens(), 60)
-        # The client library may repeat an open.
-        assert list_opens().index(False) < 10
 
 
 def test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm(
