@@ -131,6 +131,8 @@ pub(crate) struct Leader {
     conflicting_opens: BTreeMap<FlowId, Vec<Submission>>,
     cancellations: Cancellations,
     withdrawable_flows: WithdrawableFlows,
+    /// Withdrawn flows whose close may not be applied yet. No list shows them.
+    withdrawn_flows: Vec<FlowId>,
     recent_results: RecentResults,
     unplaced_opens: UnplacedOpens,
     sequencer: Sequencer,
@@ -160,6 +162,7 @@ impl Leader {
             conflicting_opens: BTreeMap::new(),
             cancellations: Cancellations::default(),
             withdrawable_flows: WithdrawableFlows::default(),
+            withdrawn_flows: Vec::new(),
             recent_results,
             unplaced_opens: UnplacedOpens::default(),
             sequencer: Sequencer::new(context.state, first_flow),

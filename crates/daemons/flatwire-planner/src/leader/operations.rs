@@ -1,6 +1,5 @@
 //! Opens, closes and lists. Operations on one flow name are handled one at a time.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_admission::SoleHome;
@@ -68,7 +67,10 @@ impl Leader {
                 return self.move_flow(context, requester, flow, home);
             }
             &Operation::List { source, after } if is_confirmed => {
-                let result = list_flows(context.state, &self.outbox.new_flows, source, after);
+                let is_hidden = |flow| {
+                    self.outbox.new_flows.contains(&flow) || self.withdrawn_flows.contains(&flow)
+                };
+                let result = list_flows(context.state, is_hidden, source, after);
                 if let OperationResult::Listed { grants, .. } = &result {
                     for grant in grants {
                         self.outbox.inherited_flows.remove(&grant.flow);
@@ -485,7 +487,7 @@ fn check_home_relay(
 
 fn list_flows(
     state: &LedgerState,
-    new_flows: &BTreeSet<FlowId>,
+    is_hidden: impl Fn(FlowId) -> bool,
     source: Option<EndpointId>,
     after: Option<FlowId>,
 ) -> OperationResult {
@@ -494,9 +496,7 @@ fn list_flows(
         None => &mut state.iter_flows_after(after),
     };
     let mut grants = records
-        .filter(|record| {
-            record.phase == FlowPhase::Active && !new_flows.contains(&record.grant.flow)
-        })
+        .filter(|record| record.phase == FlowPhase::Active && !is_hidden(record.grant.flow))
         .map(|record| record.grant.clone());
     let page = grants.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
     OperationResult::Listed { grants: page, has_more: grants.next().is_some() }

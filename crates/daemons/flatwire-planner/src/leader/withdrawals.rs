@@ -48,6 +48,10 @@ impl Leader {
                 .state
                 != FlowState::Protected
         {
+            self.withdrawn_flows.retain(|&flow| {
+                state.get_flow(flow).is_some_and(|record| record.phase == FlowPhase::Active)
+            });
+            self.withdrawn_flows.push(flow);
             self.proposals.push_command(Command::Close { flow, close_id: Some(open_id) });
             return self.start_close(requester, key, Some(flow));
         }

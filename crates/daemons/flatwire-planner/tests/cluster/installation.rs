@@ -322,3 +322,30 @@ async fn open_is_withdrawn_by_the_next_leader() {
     crash_second_home(&mut cluster).await;
     assert!(withdraw_open(&mut cluster, flow, OPEN_ID).await, "known issue K9");
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_list_shows_no_flow_that_is_withdrawn() {
+    let mut withdrawal_count = 0;
+    for (list_ms, withdrawal_ms) in (0..30).map(|list_ms| (list_ms, 15)) {
+        let (mut cluster, flow) = open_dual_homed_flow().await;
+        crash_second_home(&mut cluster).await;
+        let (source, name) = (EndpointId(INGRESS.0.into()), "a".into());
+        let mut operations = [
+            (list_ms, Operation::List { source: None, after: None }),
+            (withdrawal_ms, Operation::Withdraw { source, name, flow, epoch: 0, open_id: OPEN_ID }),
+        ];
+        operations.sort_by_key(|(time_ms, _)| *time_ms);
+        let [(first_ms, first), (second_ms, second)] = operations;
+        let first = cluster.submit_operation(INGRESS, first);
+        cluster.advance_time(second_ms - first_ms).await;
+        let second = cluster.submit_operation(INGRESS, second);
+        let results = [cluster.wait_for_result(first).await, cluster.wait_for_result(second).await];
+        let is_withdrawn = results.contains(&OperationResult::Closed { was_open: true });
+        let is_listed = results.iter().any(
+            |result| matches!(result, OperationResult::Listed { grants, .. } if !grants.is_empty()),
+        );
+        assert_ne!(is_listed, is_withdrawn, "list_ms = {list_ms}");
+        withdrawal_count += u32::from(is_withdrawn);
+    }
+    assert!(withdrawal_count > 0);
+}
