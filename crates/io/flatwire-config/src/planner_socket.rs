@@ -26,7 +26,7 @@ use crate::{CommitProof, SignedNetwork};
 pub const QUEUE_DATAGRAM_COUNT: usize = 16_384;
 /// Selects the connection that carries committed networks. No planner has this identifier.
 pub const VERSION_CHANNEL: u8 = u8::MAX;
-const PROTOCOL_VERSION: u8 = 6;
+const PROTOCOL_VERSION: u8 = 7;
 const MAX_FRAME_BYTES: usize = 4_096;
 /// The pause between two attempts to reach the relay.
 pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
