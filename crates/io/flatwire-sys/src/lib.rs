@@ -6,9 +6,11 @@
 pub mod clock;
 pub mod cpu_claim;
 pub mod ethernet;
+pub mod interface_stack;
 pub mod interrupts;
 pub mod local_stream;
 pub mod memory;
+pub mod netlink;
 pub mod notifier;
 pub mod priority;
 pub mod supervision;
