@@ -21,9 +21,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixListener;
 
 use crate::clock::Clock;
-use crate::ledger::{
-    Batch, Command, LedgerImage, Rejection, version_1, version_2, version_3, version_4, version_5,
-};
+use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_6};
 use crate::raft::SharedReplica;
 use crate::storage::FORMAT_VERSION;
 use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
@@ -73,20 +71,15 @@ impl Backup {
         let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, rest) = header.ok_or(PlannerError::InvalidBackup)?;
         let version = u32::from_be_bytes(*version);
-        let decode_body = match version {
-            1 => decode_version_1,
-            2 => version_2::decode_with_image,
-            3 => version_3::decode_with_image,
-            4 => version_4::decode_with_image,
-            5 => version_5::decode_with_image,
-            FORMAT_VERSION => decode,
-            _ => return Err(PlannerError::UnsupportedFormat(version)),
-        };
+        if !(1..=FORMAT_VERSION).contains(&version) {
+            return Err(PlannerError::UnsupportedFormat(version));
+        }
         let parts = rest.split_at_checked(SHA256_OUTPUT_LEN);
         let verified =
             parts.filter(|(checksum, body)| compute_checksum(version, body).as_ref() == *checksum);
-        let (term, image) =
-            verified.and_then(|(_, body)| decode_body(body)).ok_or(PlannerError::InvalidBackup)?;
+        let (term, image) = verified
+            .and_then(|(_, body)| decode_body(version, body))
+            .ok_or(PlannerError::InvalidBackup)?;
         Ok(Self { term, image })
     }
 
@@ -125,9 +118,20 @@ fn compute_checksum(version: u32, body: &[u8]) -> Digest {
     context.finish()
 }
 
-fn decode_version_1(body: &[u8]) -> Option<(u64, LedgerImage)> {
-    let (term, image): (u64, version_1::LedgerImage) = decode(body)?;
-    Some((term, image.try_into().ok()?))
+/// Returns the term and the image in a `body` of format `version`.
+fn decode_body(version: u32, body: &[u8]) -> Option<(u64, LedgerImage)> {
+    match version {
+        1 => {
+            let (term, image): (u64, version_1::LedgerImage) = decode(body)?;
+            Some((term, image.try_into().ok()?))
+        }
+        FORMAT_VERSION => decode(body),
+        _ => {
+            let (term, image): (u64, version_6::LedgerImage) =
+                version_6::decode_with_image(version, body)?;
+            Some((term, image.into()))
+        }
+    }
 }
 
 impl Storage {
@@ -174,7 +178,7 @@ impl LedgerState {
         }
         let commands = vec![
             Command::UploadNetwork { offset: 0, bytes: compress_network(&network.to_bytes()) },
-            Command::AdoptNetworkWithQuotas { rank },
+            Command::AdoptCommittedNetwork { rank },
         ];
         let applied = self.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
         if let Some(Err(Rejection::Refused(refusal))) = applied.results.into_iter().last() {

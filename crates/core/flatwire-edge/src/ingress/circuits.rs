@@ -27,10 +27,8 @@ impl Ingress {
     /// Finds the oldest open flow with this `name` and `spec`, which a circuit may have replaced.
     pub(crate) fn find_matching_grant(&self, name: &str, spec: &FlowSpec) -> Option<&Grant> {
         let flows = self.iter_named_flows(spec.source, name).filter_map(|id| self.flows.get(&id));
-        let circuits = flows.filter(|flow| flow.is_open() && flow.grant.flow.is_circuit());
-        let online = self.iter_named_flows(spec.source, name).find(|id| !id.is_circuit());
-        let online = online.and_then(|id| self.flows.get(&id)).filter(|flow| flow.is_open());
-        circuits.chain(online).map(|flow| &*flow.grant).filter(|grant| grant.spec == *spec).last()
+        let open_flows = flows.filter(|flow| flow.is_open() && flow.grant.spec == *spec);
+        open_flows.map(|flow| &*flow.grant).last()
     }
 
     /// Makes the session of `rank` on `flow` replace those of other connections on the other open flows

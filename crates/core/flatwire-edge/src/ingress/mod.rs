@@ -137,10 +137,8 @@ impl Ingress {
     }
 
     pub(crate) fn find_open_grant(&self, source: EndpointId, name: &str) -> Option<&Grant> {
-        // The identifiers of circuits say nothing about their age relative to other flows.
         let mut flows = self.iter_named_flows(source, name).filter_map(|id| self.flows.get(&id));
-        let flow = flows.find(|flow| flow.is_open() || !flow.grant.flow.is_circuit())?;
-        flow.is_open().then_some(&flow.grant)
+        Some(&flows.find(|flow| flow.is_open())?.grant)
     }
 
     /// Resolves the paths' ports again, after a change of the network description.

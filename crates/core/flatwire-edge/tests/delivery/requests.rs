@@ -530,3 +530,20 @@ fn open_does_not_withdraw_a_flow_to_which_another_process_has_attached() {
 fn process_that_attaches_after_the_answer_to_an_open_keeps_its_flow() {
     assert!(!withdraws_attached_flow(3_200), "known issue TS3");
 }
+
+/// A restore reopens an earlier generation of a name, and removes the later one.
+#[test]
+fn restored_flow_is_found_while_the_ingress_retains_a_later_generation() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_client(SENDER);
+    let (restored, later_flow) = (harness.grant.clone(), FlowId(FLOW.0 + 1));
+    harness.broadcast_control(REMOVAL);
+    install_grant(&mut harness, Grant { flow: later_flow, ..build_dual_homed_grant() }.into());
+    install_grant(&mut harness, restored);
+    harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(later_flow)));
+    let attacher = harness.start_client(harness.grant.spec.source, false);
+    harness.clients[attacher].core.attach_flow(0, "trip".into());
+    harness.run_ms(300);
+    assert_eq!(find_open_error(&harness, attacher), None);
+    assert!(harness.send(attacher, "trip").is_ok());
+}

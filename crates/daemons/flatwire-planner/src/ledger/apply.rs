@@ -69,14 +69,8 @@ impl LedgerState {
                 self.adoption.record_publication(epoch);
                 Ok(())
             }
-            Command::AdoptNetworkWithQuotas { rank } => {
-                self.adopt_network_with_quotas(*rank, &mut released)
-            }
-            Command::CountFlow(flow) => {
-                self.uncounted_flows.remove(flow);
-                Ok(())
-            }
-            Command::AdoptCommittedNetwork { rank } => {
+            Command::CountFlow(_) => Ok(()),
+            Command::AdoptCommittedNetwork { rank } | Command::AdoptNetworkWithQuotas { rank } => {
                 self.adopt_committed_network(*rank, &mut released)
             }
             Command::RaiseNetworkRank(rank) => {
@@ -277,7 +271,6 @@ impl LedgerState {
         }
         record.start_revision(relays);
         self.unindex_open_flow(&grant);
-        self.uncounted_flows.remove(&flow);
         self.open_requests.remove(flow);
         Ok(())
     }

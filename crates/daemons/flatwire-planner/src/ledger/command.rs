@@ -70,9 +70,9 @@ pub(crate) enum Command {
     CompleteTransition { version: u64 },
     /// Commits the uploaded network, and switches the ledger to its transitional form.
     PublishNetwork { version: u64, operator: String, is_forced: bool },
-    /// Like `AdoptCommittedNetwork`. It leaves each flow whose `max_flows` is lowered to `CountFlow` or `Close`.
+    /// The form of `AdoptCommittedNetwork` in format versions 5 and 6.
     AdoptNetworkWithQuotas { rank: u64 },
-    /// Keeps a flow under the `max_flows` of an adopted version.
+    /// Written by format versions 5 and 6. It has no effect.
     CountFlow(FlowId),
 }
 

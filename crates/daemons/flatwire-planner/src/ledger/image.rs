@@ -1,6 +1,6 @@
 //! The serializable form of the ledger, used by snapshots and backups.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_model::{FlowId, Network, Refusal, RelayId};
@@ -22,11 +22,7 @@ pub(crate) struct LedgerImage {
     pub(super) flows: Vec<FlowRecord>,
     pub(super) network_update: NetworkUpdate,
     pub(super) extension: ImageExtension,
-    /// Added by format version 4.
     pub(super) unverified_relays: BTreeMap<RelayId, u64>,
-    /// Added by format version 5.
-    pub(super) uncounted_flows: BTreeSet<FlowId>,
-    /// Added by format version 6.
     pub(super) version_effects: VersionEffects,
 }
 
@@ -83,7 +79,6 @@ impl LedgerState {
                 reread_sequences: self.reread_sequences.clone(),
             },
             unverified_relays: self.unverified_relays.clone(),
-            uncounted_flows: self.uncounted_flows.clone(),
             version_effects: VersionEffects {
                 closed_flows: self.network_update.closed_flows.clone(),
                 new_stub_relays: self.network_update.new_stub_relays.clone(),
@@ -110,7 +105,6 @@ impl LedgerState {
             adoption: image.extension.adoption,
             reread_sequences: image.extension.reread_sequences,
             unverified_relays: image.unverified_relays,
-            uncounted_flows: image.uncounted_flows,
             ..Self::new(image.network)
         };
         for (flow, open_id) in image.extension.open_requests {

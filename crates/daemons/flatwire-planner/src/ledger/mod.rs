@@ -17,9 +17,7 @@ mod tests;
 mod tombstones;
 pub(crate) mod version_1;
 pub(crate) mod version_2;
-pub(crate) mod version_3;
-pub(crate) mod version_4;
-pub(crate) mod version_5;
+pub(crate) mod version_6;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -37,7 +35,7 @@ use divergence::compute_route_digest;
 pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
 use paged_map::PagedMap;
-pub(crate) use quotas::{FlowActivity, QuotaScope};
+pub(crate) use quotas::QuotaScope;
 pub(crate) use record::{
     FlowKey, Reservation, collect_relays, create_flow_key, has_same_links, iter_egresses,
     iter_source_relays, subtract_multiset,
@@ -68,8 +66,6 @@ pub struct LedgerState {
     /// The relays that have not answered since a restart of all planners, each with a log index that
     /// it can have applied only if that restart lost entries.
     pub(crate) unverified_relays: BTreeMap<RelayId, u64>,
-    /// The open flows whose `max_flows` an adopted version has lowered, until their homes have reported.
-    pub(crate) uncounted_flows: BTreeSet<FlowId>,
     tombstones: Tombstones,
     open_requests: open_requests::OpenRequests,
     request_epochs: BTreeMap<EndpointId, u64>,
@@ -100,7 +96,6 @@ impl LedgerState {
             registrations: BTreeMap::new(),
             reread_sequences: BTreeMap::new(),
             unverified_relays: BTreeMap::new(),
-            uncounted_flows: BTreeSet::new(),
             tombstones: Tombstones::default(),
             open_requests: Default::default(),
             request_epochs: BTreeMap::new(),

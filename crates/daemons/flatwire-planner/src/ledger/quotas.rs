@@ -1,4 +1,4 @@
-//! Applies a lowered `max_flows` to the flows that are open.
+//! Applies a published version's lowered `max_flows` to the flows that are open.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,17 +14,6 @@ pub(crate) enum QuotaScope {
     LoweredLimit,
     /// Those within the previous `max_flows`, as in stored format version 4.
     NewExcess,
-}
-
-/// What the relays' reports show about a restored flow, in ascending precedence for `max_flows`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum FlowActivity {
-    /// No reporting home of the source holds it, or one of them and a destination's homes lack it.
-    Idle,
-    /// One home of the source holds it, and another lacks it without having restarted.
-    Disputed,
-    /// No report contradicts that it runs.
-    Held,
 }
 
 /// Returns the `max_flows` that applies to `spec`, or `usize::MAX` if none does.
@@ -114,67 +103,5 @@ impl LedgerState {
             self.network_update.closed_flows.push(label);
             self.close_flow(flow, None, released)
         })
-    }
-
-    /// Only the relays know which flows the lost entries have closed, so this marks the flows whose
-    /// `max_flows` the adopted version lowers, and leaves them to the recovery.
-    pub(super) fn adopt_network_with_quotas(
-        &mut self,
-        rank: u64,
-        released: &mut Vec<Reservation>,
-    ) -> Result<(), Rejection> {
-        let previous = self.get_network().clone();
-        self.adopt_committed_network(rank, released)?;
-        let adopted = self.get_committed_network();
-        if previous.policy.rules != adopted.policy.rules {
-            let grants = iter_online_grants(self.iter_flows());
-            let lowered =
-                grants.filter(|grant| is_limit_lowered([&previous, adopted], &grant.spec));
-            let flows = Vec::from_iter(lowered.map(|grant| grant.flow));
-            self.uncounted_flows.extend(flows);
-        }
-        Ok(())
-    }
-
-    /// Counts the uncounted flows `grants` in order, and returns those past their `max_flows`. A newer
-    /// flow with a higher limit does not count against an older one, as at a publication. Nor does a
-    /// flow count against one for which `get_activity` is higher.
-    pub(crate) fn find_excess_flows(
-        &self,
-        grants: &[&Grant],
-        counts_circuits: bool,
-        get_activity: impl Fn(&Grant) -> FlowActivity,
-    ) -> BTreeSet<FlowId> {
-        let network = self.get_committed_network();
-        let mut circuit_names =
-            if counts_circuits { group_circuit_names(network) } else { BTreeMap::new() };
-        let (mut counted_flows, mut excess_flows) = (BTreeMap::new(), BTreeSet::new());
-        for grant @ Grant { flow, name, spec, .. } in grants {
-            let circuits = circuit_names.entry((spec.source, spec.class)).or_default();
-            if circuits.contains(name) {
-                continue;
-            }
-            let counted = counted_flows.entry((spec.source, spec.class)).or_insert_with(|| {
-                let others = iter_online_grants(self.iter_source_flows(spec.source, None));
-                let others = others.filter(|other| {
-                    other.spec.class == spec.class
-                        && !self.uncounted_flows.contains(&other.flow)
-                        && !circuits.contains(&other.name)
-                });
-                Vec::from_iter(others.map(|other| {
-                    (other.flow, find_flow_limit(network, &other.spec), get_activity(other))
-                }))
-            });
-            let (limit, activity) = (find_flow_limit(network, spec), get_activity(grant));
-            let preceding = counted.iter().filter(|(other, other_limit, other_activity)| {
-                (other < flow || *other_limit <= limit) && *other_activity >= activity
-            });
-            if circuits.len() + preceding.count() < limit {
-                counted.push((*flow, limit, activity));
-            } else {
-                excess_flows.insert(*flow);
-            }
-        }
-        excess_flows
     }
 }

@@ -1,12 +1,9 @@
-//! The batches and the ledger image of stored format version 2, and their conversions. That format
-//! has the current encodings of the commands and records.
+//! The batches of stored format version 2, and their conversion. That format has the current encodings
+//! of the commands and records.
 
-use flatwire_control::messages::encode;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 
 use super::Command;
-use super::image::ImageExtension;
 
 #[derive(Deserialize)]
 pub(crate) struct Batch {
@@ -29,9 +26,4 @@ impl From<Batch> for super::Batch {
             leader_state: None,
         }
     }
-}
-
-/// Decodes a value whose last field is a ledger image, which `bytes` has in format version 2.
-pub(crate) fn decode_with_image<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    super::version_3::decode_with_image(&[bytes, &encode(&ImageExtension::default())].concat())
 }

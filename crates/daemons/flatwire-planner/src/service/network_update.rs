@@ -79,7 +79,7 @@ impl PendingUpdate {
                     self.propose_next_command(leader)
                 }
                 Command::PublishNetwork { .. }
-                | Command::AdoptNetworkWithQuotas { .. }
+                | Command::AdoptCommittedNetwork { .. }
                 | Command::RaiseNetworkRank(_)
                 | Command::OpenLinks { .. }
                 | Command::CompleteTransition { .. } => {

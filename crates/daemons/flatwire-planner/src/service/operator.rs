@@ -159,7 +159,7 @@ impl Service {
             vec![Command::RaiseNetworkRank(rank)]
         } else if signed.check_continuity(state.get_network()).is_ok() {
             tracing::warn!(network.version, "adopting the relays' network version");
-            build_upload_commands(archive, Command::AdoptNetworkWithQuotas { rank })
+            build_upload_commands(archive, Command::AdoptCommittedNetwork { rank })
         } else if state.adoption.has_published {
             tracing::warn!(
                 network.version,

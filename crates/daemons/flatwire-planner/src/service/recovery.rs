@@ -3,8 +3,6 @@
 //! Each relay reports its flows before it is first served in an epoch. The leader commits the routes
 //! that differ, and only then decides whether a flow fits.
 
-mod quotas;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{Ledger, Outages, Purpose, find_restored_placement};
@@ -60,18 +58,14 @@ struct Candidate<'a> {
     reported: Option<&'a Grant>,
 }
 
-/// Returns the next commands that bring the ledger into line with `reports`: first for the quotas, then
-/// for the routes. Once both are applied, the same reports give none.
+/// Returns the commands that bring the ledger's routes into line with `reports`. Once they are applied,
+/// the same reports give none.
 pub(super) fn plan_recovery(context: &Context, reports: &Reports) -> Vec<Command> {
     let reported = ReportedFlows::from_iter(reports.iter().filter_map(|(&relay, report)| {
         let flows = report.earlier_flows.as_ref()?;
         (!context.has_registration(relay) && is_report_usable(context, report))
             .then_some((relay, flows))
     }));
-    let commands = quotas::plan_flow_counts(context, reports, &reported);
-    if !commands.is_empty() {
-        return commands;
-    }
     let candidates = list_candidates(context, &reported);
     if candidates.is_empty() {
         return Vec::new();

@@ -300,10 +300,7 @@ impl Tenure {
                 && let Some(record) = context.state.get_flow(*flow)
             {
                 let flow = format_flow(context.state.get_network(), &record.grant);
-                tracing::warn!(
-                    flow,
-                    "closing a restored flow that exceeds max_flows, or for which no route fits"
-                );
+                tracing::warn!(flow, "closing a restored flow for which no route fits");
             }
         }
         for commands in commands.chunks(MAX_RECOVERY_BATCH_COMMAND_COUNT) {

@@ -1,4 +1,4 @@
-//! The migration of a database from format versions 1 to 5.
+//! The migration of a database from format versions 1 to 6.
 
 use std::sync::Arc;
 
@@ -12,9 +12,7 @@ use serde::de::DeserializeOwned;
 use super::tables::{self, SnapshotHeader};
 use super::{FORMAT_VERSION, LedgerId, Storage};
 use crate::PlannerError;
-use crate::ledger::{
-    Batch, Command, LedgerImage, version_1, version_2, version_3, version_4, version_5,
-};
+use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_6};
 use crate::raft::{self, LogId, Vote};
 
 #[derive(Deserialize)]
@@ -48,20 +46,16 @@ impl Storage {
         })
     }
 
-    pub(super) fn migrate_from_version_2(&self) -> Result<(), PlannerError> {
-        self.migrate_rows::<version_2::Batch>(2, version_2::decode_with_image)
-    }
-
-    pub(super) fn migrate_from_version_3(&self) -> Result<(), PlannerError> {
-        self.migrate_rows::<Batch>(3, version_3::decode_with_image)
-    }
-
-    pub(super) fn migrate_from_version_4(&self) -> Result<(), PlannerError> {
-        self.migrate_rows::<Batch>(4, version_4::decode_with_image)
-    }
-
-    pub(super) fn migrate_from_version_5(&self) -> Result<(), PlannerError> {
-        self.migrate_rows::<Batch>(5, version_5::decode_with_image)
+    /// Migrates from a `format_version` of 2 to 6.
+    pub(super) fn migrate_from_version(&self, format_version: u32) -> Result<(), PlannerError> {
+        let decode_image = |bytes: &[u8]| {
+            version_6::decode_with_image::<version_6::LedgerImage>(format_version, bytes)
+                .map(Into::into)
+        };
+        match format_version {
+            2 => self.migrate_rows::<version_2::Batch>(format_version, decode_image),
+            _ => self.migrate_rows::<Batch>(format_version, decode_image),
+        }
     }
 
     /// Rewrites every row of `format_version`, whose batches have type `B`, in the current format.
@@ -69,7 +63,7 @@ impl Storage {
     fn migrate_rows<B: DeserializeOwned + Into<Batch>>(
         &self,
         format_version: u32,
-        decode_image: fn(&[u8]) -> Option<LedgerImage>,
+        decode_image: impl Fn(&[u8]) -> Option<LedgerImage>,
     ) -> Result<(), PlannerError> {
         let mut entries: Vec<_> =
             self.read_entries::<Entry<B>>()?.into_iter().map(Into::into).collect();
@@ -164,7 +158,10 @@ mod tests {
             let storage = Storage::open_directory(&directory).unwrap();
             // The row of the format version has no checksum.
             let unchecked = Storage { checksum_bytes: 0, ..storage.clone() };
-            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(6_u32));
+            assert_eq!(
+                unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(),
+                Some(FORMAT_VERSION)
+            );
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
             let mut state = LedgerState::from_image(decode(&snapshot.snapshot).unwrap()).unwrap();
             for entry in storage.read_entries::<raft::Entry>().unwrap() {

@@ -29,7 +29,7 @@ use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
 /// The version of the tables, of every encoding in them, and of the results of log entries.
-pub(crate) const FORMAT_VERSION: u32 = 6;
+pub(crate) const FORMAT_VERSION: u32 = 7;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
 const DAMAGED_FILE_NAME: &str = "ledger.redb.damaged";
 const CACHE_BYTES: usize = 16 << 20;
@@ -145,12 +145,8 @@ impl Storage {
         }
         checksum::verify_rows(&unchecked.database.begin_read().map_err(redb::Error::from)?)?;
         let storage = Self { checksum_bytes: checksum::CHECKSUM_BYTES, ..unchecked };
-        match format_version {
-            2 => storage.migrate_from_version_2()?,
-            3 => storage.migrate_from_version_3()?,
-            4 => storage.migrate_from_version_4()?,
-            5 => storage.migrate_from_version_5()?,
-            _ => {}
+        if (2..FORMAT_VERSION).contains(&format_version) {
+            storage.migrate_from_version(format_version)?;
         }
         Ok(storage)
     }

@@ -1,8 +1,11 @@
 //! Changes of `max_flows` beside circuits, and across a restore.
 
 use flatwire_config::SecretKey;
+use flatwire_control::messages::OperationResult;
 use flatwire_control::operator::OperatorReply;
-use flatwire_model::{EndpointId, FlowClass, FlowRule, FlowSpec, NamePattern, Network, RelayId};
+use flatwire_model::{
+    EndpointId, FlowClass, FlowRule, FlowSpec, NamePattern, Network, Protection, Refusal, RelayId,
+};
 
 use crate::circuits::create_circuit;
 use crate::harness::Cluster;
@@ -80,185 +83,32 @@ async fn lowered_max_flows_applies_although_it_was_already_exceeded() {
     assert!(list_online_names(&cluster).is_empty());
 }
 
+/// The faults are those under which the relays' reports show least about which flows run.
 #[tokio::test(start_paused = true)]
-async fn restore_reopens_no_flow_past_max_flows() {
-    for (is_last_flow_closed, expected_name) in [(false, "c"), (true, "a")] {
-        let (mut cluster, key) = start_with_flows(None).await;
-        let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
-        cluster.run_operations(is_last_flow_closed.then(|| create_close("c")).into_iter()).await;
-        restore_backup(&mut cluster, &key, &backup);
-        cluster.advance_time(5_000).await;
-        assert_eq!(list_online_names(&cluster), [expected_name]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_counts_no_newer_flow_of_an_unlimited_rule_against_max_flows() {
-    let (mut cluster, key) = start_with_flows(None).await;
-    let open = create_open_with_spec("d", create_unlimited_spec());
-    expect_grant(cluster.run_operation(INGRESS, open).await);
-    let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
-    restore_backup(&mut cluster, &key, &backup);
-    cluster.start_relay(INGRESS);
-    cluster.advance_time(5_000).await;
-    assert_eq!(list_online_names(&cluster), ["a", "d"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_keeps_the_running_flow_if_one_home_restarts_and_one_reports_late() {
-    for restarted_home in [INGRESS, SECOND_HOME] {
+async fn restore_keeps_every_flow_and_admits_none_past_a_lowered_max_flows() {
+    for (is_home_down, is_home_restarted) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
         let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
         let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
+        if is_home_down {
+            cluster.crash_relay(SECOND_HOME);
+        }
         restore_backup(&mut cluster, &key, &backup);
-        cluster.start_relay(restarted_home);
-        let paused = cluster.relays.remove(&SECOND_HOME).unwrap();
-        cluster.report_links(SECOND_HOME);
-        cluster.advance_time(5_000).await;
-        cluster.crash_planner(cluster.find_leader().unwrap());
-        cluster.relays.insert(SECOND_HOME, paused);
-        cluster.report_links(SECOND_HOME);
+        if is_home_restarted {
+            cluster.start_relay(INGRESS);
+        }
         cluster.advance_time(8_000).await;
-        assert_eq!(list_online_names(&cluster), ["c"], "restarted_home {restarted_home}");
+        assert_eq!(list_online_names(&cluster), ["a", "b", "c"]);
+        assert_eq!(cluster.relays[&INGRESS].flows.len(), 3);
+
+        let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+        for name in ["a", "b", "c"] {
+            let result =
+                cluster.run_operation(INGRESS, create_open_with_spec("d", spec.clone())).await;
+            assert!(matches!(result, OperationResult::Refused(Refusal::Policy(_))), "{result:?}");
+            cluster.run_operation(INGRESS, create_close(name)).await;
+        }
+        expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("d", spec)).await);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_keeps_no_flow_past_max_flows_for_a_home_that_missed_its_close() {
-    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
-    cluster.advance_time(100).await;
-    let mut paused = cluster.relays.remove(&SECOND_HOME).unwrap();
-    cluster.report_links(SECOND_HOME);
-    let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
-    restore_backup(&mut cluster, &key, &backup);
-    paused.control.handle_network(cluster.get_now_ns(), cluster.network.clone());
-    cluster.relays.insert(SECOND_HOME, paused);
-    cluster.report_links(SECOND_HOME);
-    cluster.advance_time(8_000).await;
-    assert_eq!(list_online_names(&cluster), ["c"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_repeats_a_forced_close_that_the_only_home_has_missed() {
-    let (mut cluster, key) = start_with_flows(None).await;
-    let backup = create_backup(&cluster);
-    // The relays get the version, but no removal.
-    let next = create_next_version(&cluster, &key, set_max_flows(1));
-    update_relays(&mut cluster, &next);
-    restore_backup(&mut cluster, &key, &backup);
-    cluster.advance_time(5_000).await;
-    assert_eq!(list_online_names(&cluster), ["a"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_applies_max_flows_while_a_home_is_down() {
-    for (is_last_flow_closed, expected_name) in [(false, "c"), (true, "a")] {
-        let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
-        let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
-        cluster.run_operations(is_last_flow_closed.then(|| create_close("c")).into_iter()).await;
-        cluster.advance_time(100).await;
-        cluster.crash_relay(SECOND_HOME);
-        restore_backup(&mut cluster, &key, &backup);
-        cluster.advance_time(8_000).await;
-        let installed = cluster.relays[&INGRESS].flows.values();
-        assert_eq!(Vec::from_iter(installed.map(|(grant, _)| &grant.name)), [expected_name]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue I5")]
-async fn restore_applies_max_flows_while_a_home_is_down_and_the_other_has_restarted() {
-    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
-    let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
-    cluster.crash_relay(SECOND_HOME);
-    restore_backup(&mut cluster, &key, &backup);
-    cluster.start_relay(INGRESS);
-    cluster.advance_time(8_000).await;
-    assert!(!cluster.relays[&INGRESS].flows.is_empty(), "the ingress has not read its flows");
-    assert_eq!(cluster.relays[&INGRESS].flows.len(), 1, "known issue I5");
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_counts_no_closed_flow_of_another_rule_against_a_running_flow() {
-    let (mut cluster, key) = start_with_flows(None).await;
-    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
-    let open = create_open_with_spec("closed", create_unlimited_spec());
-    expect_grant(cluster.run_operation(INGRESS, open).await);
-    cluster.open_flow("running").await;
-    let backup = create_backup(&cluster);
-    cluster.run_operation(INGRESS, create_close("closed")).await;
-    publish_change(&mut cluster, &key, set_max_flows(1)).await;
-    restore_backup(&mut cluster, &key, &backup);
-    cluster.advance_time(5_000).await;
-    assert_eq!(list_online_names(&cluster), ["closed", "running"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_takes_no_flow_for_closed_whose_open_the_reporting_home_has_missed() {
-    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
-    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
-    let mut outdated = cluster.relays.remove(&SECOND_HOME).unwrap();
-    cluster.report_links(SECOND_HOME);
-    let protection = flatwire_model::Protection::None;
-    let spec = FlowSpec { protection, ..create_spec(FlowClass::Trip) };
-    for name in ["closed", "running"] {
-        expect_grant(
-            cluster.run_operation(INGRESS, create_open_with_spec(name, spec.clone())).await,
-        );
-    }
-    let backup = create_backup(&cluster);
-    cluster.run_operation(INGRESS, create_close("closed")).await;
-    publish_change(&mut cluster, &key, set_max_flows(1)).await;
-    restore_backup(&mut cluster, &key, &backup);
-    let absent = [INGRESS, EGRESS].map(|relay| cluster.relays.remove_entry(&relay).unwrap());
-    outdated.control.handle_network(cluster.get_now_ns(), cluster.network.clone());
-    cluster.relays.insert(SECOND_HOME, outdated);
-    [INGRESS, EGRESS, SECOND_HOME].into_iter().for_each(|relay| cluster.report_links(relay));
-    cluster.advance_time(5_000).await;
-    cluster.relays.extend(absent);
-    [INGRESS, EGRESS].into_iter().for_each(|relay| cluster.report_links(relay));
-    cluster.advance_time(8_000).await;
-    assert_eq!(list_online_names(&cluster), ["running"]);
-}
-
-/// Restores a backup from before the close of a flow of the unlimited rule, which one home has missed.
-async fn assert_missed_close_keeps_running_flow(is_open_missed: bool) {
-    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
-    cluster.run_operations(["a", "b", "c"].into_iter().map(create_close)).await;
-    let open = create_open_with_spec("closed", create_unlimited_spec());
-    expect_grant(cluster.run_operation(INGRESS, open).await);
-    let protection = flatwire_model::Protection::None;
-    let spec = FlowSpec { protection, ..create_spec(FlowClass::Trip) };
-    let open_running = async |cluster: &mut Cluster| {
-        let open = create_open_with_spec("running", spec.clone());
-        expect_grant(cluster.run_operation(INGRESS, open).await);
-    };
-    if !is_open_missed {
-        open_running(&mut cluster).await;
-    }
-    cluster.advance_time(100).await;
-    let mut outdated = cluster.relays.remove(&SECOND_HOME).unwrap();
-    cluster.report_links(SECOND_HOME);
-    if is_open_missed {
-        open_running(&mut cluster).await;
-    }
-    let backup = create_backup(&cluster);
-    cluster.run_operation(INGRESS, create_close("closed")).await;
-    publish_change(&mut cluster, &key, set_max_flows(1)).await;
-    restore_backup(&mut cluster, &key, &backup);
-    assert_eq!(outdated.flows.len(), if is_open_missed { 1 } else { 2 });
-    outdated.control.handle_network(cluster.get_now_ns(), cluster.network.clone());
-    cluster.relays.insert(SECOND_HOME, outdated);
-    cluster.report_links(SECOND_HOME);
-    cluster.advance_time(8_000).await;
-    assert_eq!(list_online_names(&cluster), ["closed", "running"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_counts_no_flow_whose_close_one_home_has_missed_against_a_running_flow() {
-    assert_missed_close_keeps_running_flow(false).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_keeps_a_running_flow_if_one_home_has_missed_its_open_and_another_close() {
-    assert_missed_close_keeps_running_flow(true).await;
 }

@@ -1,4 +1,4 @@
-//! Files that were written with format version 1 stay readable. If one of these tests fails, an
+//! Files that were written with an earlier format version stay readable. If one of these tests fails, an
 //! encoding has changed: that needs a new format version and a migration, not a new fixture.
 
 use std::path::PathBuf;
@@ -11,6 +11,7 @@ use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::disk::Disk;
 use crate::harness::Cluster;
+use crate::network::start_signed_cluster;
 use crate::workload::*;
 
 const DATABASE_FIXTURE: &str = "version-1.redb.deflate";
@@ -60,7 +61,7 @@ async fn planners_start_from_a_version_1_database() {
 
     for id in cluster.list_planners() {
         cluster.crash_planner(id);
-        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [6]);
+        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [7]);
         cluster.start_planner(id);
     }
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
@@ -120,8 +121,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x07";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(7))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x08";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(8))));
 }
 
 #[test]
@@ -135,8 +136,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[7]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(7))));
+    write_metadata(&disk, "format_version", &[8]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(8))));
 }
 
 #[test]
@@ -154,8 +155,19 @@ async fn planners_start_from_the_databases_of_formats_3_and_4_and_read_their_bac
         let mut cluster = start_cluster(2).await;
         restart_from_fixture(&mut cluster, &format!("release-{release}.redb.deflate"));
         cluster.assert_converged([FlowId(1), FlowId(3)]).await;
-        assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [6]));
+        assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [7]));
         let backup = Backup::from_bytes(&read_fixture(&format!("release-{release}.backup")));
         assert_eq!(backup.unwrap().count_open_flows(), 2);
     }
+}
+
+/// The fixture's snapshot has the open flow `a` and the closed flow `b`. Its log opens `c` and `d`, and closes `d`.
+#[tokio::test(start_paused = true)]
+async fn planners_start_from_a_database_of_format_6_and_read_its_backup() {
+    let (mut cluster, _) = start_signed_cluster().await;
+    restart_from_fixture(&mut cluster, "release-0.8.0.redb.deflate");
+    cluster.assert_converged([FlowId(1), FlowId(7_160_758_154)]).await;
+    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [7]));
+    let backup = Backup::from_bytes(&read_fixture("release-0.8.0.backup")).unwrap();
+    assert_eq!(Backup::from_bytes(&backup.to_bytes()).unwrap().count_open_flows(), 2);
 }
