@@ -7,6 +7,7 @@ source "$(dirname "$0")/../hosts.sh"
 source "$(dirname "$0")/../deployment/monitoring.sh"
 source "$(dirname "$0")/../deployment/host_faults.sh"
 source "$(dirname "$0")/../deployment/watched_links.sh"
+source "$(dirname "$0")/../deployment/interface_stacks.sh"
 
 prepare_suite() {
     install_packages iproute2 nftables tcpdump faketime prometheus
@@ -129,6 +130,7 @@ has_firewall center-1 10.1.0.2
 start_relay center-1
 
 check_interface_faults
+check_interface_stacks
 check_diverted_routes
 check_shared_firewall
 check_unlisted_link

@@ -20,6 +20,8 @@ pub(crate) struct LocalLink {
     /// The neighbor's address in the network file.
     pub listed_peer: Option<SocketAddr>,
     pub is_between_sites: bool,
+    /// The size of the cells that this relay sends.
+    pub cell_bytes: u16,
 }
 
 /// Returns each link of `relay` that is not removed.
@@ -42,6 +44,7 @@ pub(crate) fn list_local_links(
             address: PortAddress { port: network.get_port(direction), local, peer },
             listed_peer: listed_addresses.map(|ends| ends[direction.to_reverse().to_side()]),
             is_between_sites: neighbor.site != network.get_relay(relay).site,
+            cell_bytes: network.get_schedule(direction).cell_bytes,
         })
     };
     directions.map(describe_link).collect()

@@ -32,6 +32,8 @@ pub struct Interface {
     pub has_carrier: bool,
     /// Whether its frames have Ethernet addresses, unlike those of PPP or TUN.
     pub is_ethernet: bool,
+    /// The name of its root queueing discipline.
+    pub qdisc: String,
     /// Its IP addresses.
     pub addresses: Vec<IpAddr>,
     /// The packets that it has sent. A driver may count a batch with segmentation offload as one.
@@ -92,6 +94,7 @@ impl Interface {
         for attribute in attributes {
             match attribute {
                 LinkAttribute::IfName(name) => interface.name = name,
+                LinkAttribute::Qdisc(name) => interface.qdisc = name,
                 LinkAttribute::Mtu(mtu) => interface.mtu = mtu,
                 LinkAttribute::Controller(index) => interface.controller = Some(index),
                 LinkAttribute::Link(index @ 1..) => interface.linked_index = Some(index),

@@ -1,5 +1,6 @@
 //! Loads and watches the rule set that keeps a host from adding anything to a watched link.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use anyhow::{Context, ensure};
@@ -18,6 +19,8 @@ pub(crate) struct Firewall {
     notifications: Option<OwnedFd>,
     /// The arguments of the last call that found its rules in the kernel.
     verified_state: Option<(RuleSet, Vec<u32>)>,
+    /// The interfaces that other relays of this host use too, as of the last listing.
+    pub shared_interfaces: BTreeSet<String>,
 }
 
 impl Firewall {
@@ -37,20 +40,31 @@ impl Firewall {
             .take()
             .is_some_and(|(rules, indices)| rules == rule_set && indices == device_indices);
         if (has_notification || !is_unchanged)
-            && let Some(script) = rule_set.format_update(&list_table(runner)?)
+            && let Some(script) = self.compare_table(&rule_set, runner)?
         {
             if is_unchanged {
                 tracing::warn!("another program removed or changed the firewall; loading it again");
             }
             runner.run_command("nft", &["-f", "-"], &script)?;
             ensure!(
-                rule_set.format_update(&list_table(runner)?).is_none(),
+                self.compare_table(&rule_set, runner)?.is_none(),
                 "the table differs from the rules that were just loaded"
             );
             tracing::info!("firewall loaded");
         }
         self.verified_state = Some((rule_set, device_indices));
         Ok(())
+    }
+
+    /// Returns the script that establishes `rule_set`, or `None` if the kernel has it.
+    fn compare_table(
+        &mut self,
+        rule_set: &RuleSet,
+        runner: &mut CommandRunner,
+    ) -> anyhow::Result<Option<String>> {
+        let listing = list_table(runner)?;
+        self.shared_interfaces = rule_set.list_shared_interfaces(&listing);
+        Ok(rule_set.format_update(&listing))
     }
 
     /// Returns whether any rule set has changed since the last call.

@@ -1,61 +1,36 @@
-//! Snapshots of the kernel's interfaces, routes and neighbors.
+//! The kernel's state of a link's interface, routes and neighbors.
 
 use std::fs;
 use std::net::IpAddr;
 
 use anyhow::{Context, ensure};
+use flatwire_sys::interface_stack::{Interface, InterfaceTable};
 use macaddr::MacAddr6;
-use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use nix::net::if_::InterfaceFlags;
 
-/// One entry for each interface, and one for each of its addresses.
-pub(crate) struct InterfaceTable(Vec<InterfaceAddress>);
-
-impl InterfaceTable {
-    pub(crate) fn read() -> anyhow::Result<Self> {
-        Ok(Self(getifaddrs().context("cannot list the interfaces")?.collect()))
-    }
-
-    /// Returns the index of the interface `name`, if it exists.
-    pub(crate) fn find_index(&self, name: &str) -> Option<u32> {
-        let mut entries = self.0.iter().filter(|entry| entry.interface_name == name);
-        entries.find_map(|entry| Some(entry.address?.as_link_addr()?.ifindex() as u32))
-    }
-
-    /// Returns whether the interface `name` has `address`.
-    pub(crate) fn has_address(&self, name: &str, address: IpAddr) -> bool {
-        self.0
-            .iter()
-            .any(|entry| entry.interface_name == name && get_ip_address(entry) == Some(address))
-    }
-
-    /// Checks that cells from `address` can leave through `interface`, which by default is the one
-    /// that has the address.
-    pub(crate) fn check_link(
-        &self,
-        interface: Option<&str>,
-        address: IpAddr,
-    ) -> anyhow::Result<()> {
-        let owner = self.0.iter().find(|entry| get_ip_address(entry) == Some(address));
-        if let Some(name) = interface.or(owner.map(|entry| &*entry.interface_name)) {
-            let entry = self.0.iter().find(|entry| entry.interface_name == name);
-            let flags = entry.with_context(|| format!("{name} does not exist"))?.flags;
-            ensure!(flags.contains(InterfaceFlags::IFF_UP), "{name} is down");
-            ensure!(flags.contains(InterfaceFlags::IFF_LOWER_UP), "{name} has no carrier");
+/// Checks that cells from `address` can leave through the interface `name`, which by default is the
+/// one that has the address. Returns that interface.
+pub(crate) fn check_link<'a>(
+    interfaces: &'a InterfaceTable,
+    name: Option<&str>,
+    address: IpAddr,
+) -> anyhow::Result<Option<&'a Interface>> {
+    let owner = interfaces.find_by_address(address);
+    let interface = match name {
+        Some(name) => {
+            Some(interfaces.find_by_name(name).with_context(|| format!("{name} does not exist"))?)
         }
-        ensure!(
-            owner.is_some() || address.is_loopback() || address.is_unspecified(),
-            "{} lacks the address {address}",
-            interface.unwrap_or("the host")
-        );
-        Ok(())
+        None => owner,
+    };
+    if let Some(Interface { name, is_up, has_carrier, .. }) = interface {
+        ensure!(is_up, "{name} is down");
+        ensure!(has_carrier, "{name} has no carrier");
     }
-}
-
-fn get_ip_address(entry: &InterfaceAddress) -> Option<IpAddr> {
-    let address = entry.address?;
-    let ipv4_address = address.as_sockaddr_in().map(|address| address.ip().into());
-    ipv4_address.or(address.as_sockaddr_in6().map(|address| address.ip().into()))
+    ensure!(
+        owner.is_some() || address.is_loopback() || address.is_unspecified(),
+        "{} lacks the address {address}",
+        name.unwrap_or("the host")
+    );
+    Ok(interface)
 }
 
 /// The text of the IPv4 neighbor table and of the main routing table.

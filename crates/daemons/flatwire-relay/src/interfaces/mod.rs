@@ -5,9 +5,11 @@
 //! only after a change.
 
 mod command;
+mod counters;
 mod firewall;
 mod kernel;
 mod neighbors;
+mod ports;
 mod route;
 mod rule_set;
 
@@ -17,11 +19,13 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Context;
 use flatwire_config::RelayConfig;
 use flatwire_model::RelayId;
+use flatwire_sys::interface_stack::{Interface, InterfaceTable};
 use tokio::sync::oneshot;
 
-use self::kernel::{InterfaceTable, StaticEntries};
+use self::kernel::StaticEntries;
 pub use self::neighbors::{StaticNeighbor, format_neighbors};
 use self::rule_set::RuleSet;
 pub use self::rule_set::{FirewallRule, format_firewall};
@@ -57,6 +61,8 @@ pub(crate) struct InterfaceMonitor {
     neighbors: Vec<StaticNeighbor>,
     links: Vec<LocalLink>,
     firewall: firewall::Firewall,
+    filtered_ports: ports::FilteredPorts,
+    port_counters: ports::PortCounters,
     runner: command::CommandRunner,
     faults: FaultGroup,
 }
@@ -70,6 +76,8 @@ impl InterfaceMonitor {
             neighbors: Vec::new(),
             links,
             firewall: Default::default(),
+            filtered_ports: Default::default(),
+            port_counters: Default::default(),
             runner: Default::default(),
             faults: FaultGroup::default(),
         };
@@ -117,62 +125,32 @@ impl InterfaceMonitor {
     }
 
     fn repair_interfaces(&mut self, causes: &mut BTreeMap<String, String>) -> anyhow::Result<()> {
-        let interfaces = InterfaceTable::read()?;
-        let neighbors: Vec<_> = self.links.iter().map(|link| self.find_neighbor(link)).collect();
+        let interfaces = InterfaceTable::read().context("cannot list the interfaces")?;
         let mut entries = StaticEntries::default();
         if !self.neighbors.is_empty() {
             entries = StaticEntries::read()?;
-            let rules = self.links.iter().zip(&neighbors).filter_map(|(link, neighbor)| {
-                let (local, peer) = (link.address.local, link.address.peer);
-                // The firewall of a listed interface must also pass an unlisted link that uses it.
-                let carries_link = |StaticNeighbor { interface, .. }: &&StaticNeighbor| {
-                    interfaces.has_address(interface, local.ip())
-                        || entries.has_route(peer.ip(), interface)
-                };
-                let interface = &neighbor
-                    .as_ref()
-                    .or_else(|| self.neighbors.iter().find(carries_link))?
-                    .interface;
-                let needs_arp = neighbor.is_none()
-                    && entries.find_permanent_mac(peer.ip(), interface).is_none();
-                Some(FirewallRule { interface, local, peer, needs_arp })
-            });
-            // `nft` refuses the whole rule set if one device does not exist.
-            let devices =
-                self.neighbors.iter().filter_map(|StaticNeighbor { interface, .. }| {
-                    Some((interface.as_str(), interfaces.find_index(interface)?))
-                });
-            let (names, device_indices) = devices.unzip();
-            let rule_set = RuleSet::new(self.relay, &names, &rules.collect::<Vec<_>>());
-            let result = self.firewall.ensure_loaded(rule_set, device_indices, &mut self.runner);
-            causes.extend(result.err().map(|error| ("firewall".to_owned(), format!("{error:#}"))));
+            self.watch_interfaces(&interfaces, &entries, causes);
         }
-        for (link, neighbor) in self.links.iter().zip(&neighbors) {
-            let route_result = match neighbor {
+        for link in &self.links {
+            let neighbor = self.find_neighbor(link);
+            let route_result = match &neighbor {
                 Some(neighbor) if !entries.has_unreachable_route(neighbor.address) => {
                     neighbors::install_unreachable_route(neighbor, &mut self.runner)
                 }
                 _ => Ok(()),
             };
-            let interface = neighbor.as_ref().map(|neighbor| neighbor.interface.as_str());
-            let result = interfaces.check_link(interface, link.address.local.ip());
-            let result = result.and_then(|()| match neighbor {
-                Some(neighbor) => {
-                    let check_route = || route::check_route(link.address.local, link.address.peer.port(), neighbor, &interfaces);
-                    let mac = entries.find_permanent_mac(neighbor.address, &neighbor.interface);
-                    if check_route().is_err() {
-                        neighbors::remove_host_routes(neighbor, &mut self.runner)?;
-                    } else if mac == Some(neighbor.mac) && entries.has_route(neighbor.address, &neighbor.interface) {
-                        return Ok(());
-                    }
-                    neighbors::install_neighbor(neighbor, &mut self.runner)?;
-                    check_route()
+            let name = neighbor.as_ref().map(|neighbor| neighbor.interface.as_str());
+            let result = kernel::check_link(&interfaces, name, link.address.local.ip());
+            let result = result.and_then(|interface| match neighbor.as_ref().zip(interface) {
+                Some((neighbor, interface)) => {
+                    repair_route(link, neighbor, interface, &entries, &mut self.runner)?;
+                    ports::check_stack(&interfaces, interface)
                 }
                 None if link.is_between_sites && link.listed_peer.is_some() => {
                     let file = self.neighbors_file.display();
                     anyhow::bail!("it has no firewall or static neighbor of its own, because {file} does not list its address")
                 }
-                _ => Ok(()),
+                None => Ok(()),
             });
             if let Err(error) = result.and(route_result) {
                 causes
@@ -180,6 +158,56 @@ impl InterfaceMonitor {
             }
         }
         Ok(())
+    }
+
+    /// Filters the listed interfaces and those below them, and compares their counters with the cells sent.
+    fn watch_interfaces(
+        &mut self,
+        interfaces: &InterfaceTable,
+        entries: &StaticEntries,
+        causes: &mut BTreeMap<String, String>,
+    ) {
+        let (mut rules, mut watched_links) = (Vec::new(), Vec::new());
+        for link in &self.links {
+            let (local, peer, neighbor) =
+                (link.address.local, link.address.peer, self.find_neighbor(link));
+            // The firewall of a listed interface must also pass an unlisted link that uses it.
+            let carries_link = |interface: &&Interface| {
+                interface.addresses.contains(&local.ip())
+                    || entries.has_route(peer.ip(), &interface.name)
+            };
+            let find_interface =
+                |neighbor: &StaticNeighbor| interfaces.find_by_name(&neighbor.interface);
+            let top = match &neighbor {
+                Some(neighbor) => find_interface(neighbor),
+                None => self.neighbors.iter().filter_map(find_interface).find(carries_link),
+            };
+            let Some(top) = top else { continue };
+            let needs_arp =
+                neighbor.is_none() && entries.find_permanent_mac(peer.ip(), &top.name).is_none();
+            let stack = ports::list_filtered_stack(interfaces, top).into_iter();
+            rules.extend(stack.map(|Interface { name, .. }| FirewallRule {
+                interface: name,
+                local,
+                peer,
+                needs_arp,
+            }));
+            watched_links.push((link, top));
+        }
+        // `nft` refuses the whole rule set if one device does not exist.
+        let devices = self.filtered_ports.update_ports(interfaces, &self.neighbors);
+        let (names, device_indices) = devices.into_iter().unzip();
+        let rule_set = RuleSet::new(self.relay, &names, &rules);
+        let result = self.firewall.ensure_loaded(rule_set, device_indices, &mut self.runner);
+        causes.extend(result.err().map(|error| ("firewall".to_owned(), format!("{error:#}"))));
+
+        let shared_interfaces = &self.firewall.shared_interfaces;
+        for name in
+            self.port_counters.list_leaking_ports(interfaces, &watched_links, shared_interfaces)
+        {
+            let cause = "it has sent packets other than this relay's cells onto a watched line";
+            causes.insert(format!("port {name}"), cause.to_owned());
+        }
     }
 
     /// Returns the static neighbor that `link` needs. An override keeps the interface and the MAC
@@ -191,4 +219,26 @@ impl InterfaceMonitor {
         });
         Some(StaticNeighbor { address: link.address.peer.ip(), ..neighbors.next()?.clone() })
     }
+}
+
+/// Makes the cells of `link` go directly to `neighbor` through `interface`.
+fn repair_route(
+    link: &LocalLink,
+    neighbor: &StaticNeighbor,
+    interface: &Interface,
+    entries: &StaticEntries,
+    runner: &mut command::CommandRunner,
+) -> anyhow::Result<()> {
+    let check_route = || {
+        route::check_route(link.address.local, link.address.peer.port(), neighbor, interface.index)
+    };
+    let has_mac = !interface.is_ethernet
+        || entries.find_permanent_mac(neighbor.address, &interface.name) == Some(neighbor.mac);
+    if check_route().is_err() {
+        neighbors::remove_host_routes(neighbor, runner)?;
+    } else if has_mac && entries.has_route(neighbor.address, &interface.name) {
+        return Ok(());
+    }
+    neighbors::install_neighbor(neighbor, interface.is_ethernet, runner)?;
+    check_route()
 }

@@ -31,10 +31,15 @@ impl StaticNeighbor {
         name.len() <= MAX_INTERFACE_NAME_BYTES && name.chars().all(is_allowed)
     }
 
+    fn format_route(&self) -> String {
+        format!("route replace {} dev {}\n", self.address, self.interface)
+    }
+
     fn format_commands(&self) -> String {
         let Self { address, interface, mac } = self;
         format!(
-            "route replace {address} dev {interface}\nneighbor replace {address} lladdr {mac} dev {interface} nud permanent\n"
+            "{}neighbor replace {address} lladdr {mac} dev {interface} nud permanent\n",
+            self.format_route()
         )
     }
 }
@@ -82,14 +87,16 @@ fn parse_line(line: &str) -> anyhow::Result<Option<StaticNeighbor>> {
     }
 }
 
-/// Adds the route to `neighbor` and its permanent entry.
+/// Adds the route to `neighbor` and, if its interface `is_ethernet`, its permanent entry.
 pub(crate) fn install_neighbor(
     neighbor: &StaticNeighbor,
+    is_ethernet: bool,
     runner: &mut CommandRunner,
 ) -> anyhow::Result<()> {
     let StaticNeighbor { address, interface, .. } = neighbor;
+    let commands = if is_ethernet { neighbor.format_commands() } else { neighbor.format_route() };
     runner
-        .run_command("ip", &["-batch", "-"], &neighbor.format_commands())
+        .run_command("ip", &["-batch", "-"], &commands)
         .with_context(|| format!("cannot add the static neighbor {address} on {interface}"))?;
     tracing::info!(%address, interface, "static neighbor added");
     Ok(())

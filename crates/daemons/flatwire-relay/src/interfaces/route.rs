@@ -8,20 +8,18 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 
 use super::StaticNeighbor;
-use super::kernel::InterfaceTable;
 
 /// Checks that datagrams from `source` to `port` of `neighbor` leave through its interface, with no gateway.
 pub(crate) fn check_route(
     source: SocketAddr,
     port: u16,
     neighbor: &StaticNeighbor,
-    interfaces: &InterfaceTable,
+    interface_index: u32,
 ) -> anyhow::Result<()> {
     let StaticNeighbor { address, interface, .. } = neighbor;
     let route = query_route(source, SocketAddr::new(*address, port))
         .with_context(|| format!("no route to {address}"))?;
-    let expected_interface = interfaces.find_index(interface).map(RouteAttribute::Oif);
-    let is_direct = expected_interface.is_some_and(|expected| route.attributes.contains(&expected))
+    let is_direct = route.attributes.contains(&RouteAttribute::Oif(interface_index))
         && !route.attributes.iter().any(|attribute| {
             matches!(attribute, RouteAttribute::Gateway(_) | RouteAttribute::Via(_))
         });

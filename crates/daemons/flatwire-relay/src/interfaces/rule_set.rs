@@ -103,13 +103,23 @@ impl RuleSet {
         (!script.is_empty()).then(|| format!("table {TABLE}\n{script}"))
     }
 
+    /// Lists the interfaces on which `listing` passes the cells of another relay.
+    pub(crate) fn list_shared_interfaces(&self, listing: &str) -> BTreeSet<String> {
+        let chains = parse_chains(listing).unwrap_or_default().into_iter();
+        let shared =
+            chains.filter(|(_, lines)| lines.iter().any(|line| self.is_other_relay_rule(line)));
+        shared.filter_map(|(name, _)| Some(name.strip_prefix("egress_")?.to_owned())).collect()
+    }
+
+    fn is_other_relay_rule(&self, line: &str) -> bool {
+        is_relay_rule(line) && !line.ends_with(&self.owner_comment)
+    }
+
     /// Returns the lines that the chain `name` must have, which are none if no relay claims it.
     fn merge_chain(&self, name: &str, actual: &[String]) -> Vec<String> {
         let own_lines =
             self.chains.get(name).map_or(actual.get(..1).unwrap_or_default(), Vec::as_slice);
-        let other_rules = actual
-            .iter()
-            .filter(|line| is_relay_rule(line) && !line.ends_with(&self.owner_comment));
+        let other_rules = actual.iter().filter(|line| self.is_other_relay_rule(line));
         let lines: Vec<_> = own_lines.iter().chain(other_rules).cloned().collect();
         if lines.len() > 1 { [lines, vec![FINAL_RULE.to_owned()]].concat() } else { Vec::new() }
     }
@@ -221,6 +231,11 @@ mod tests {
     fn relay_removes_only_its_own_rules() {
         let listing = format_listing(&create_rule_set(0, &["wan0"]));
         assert!(!create_rule_set(1, &["wan1"]).format_update(&listing).unwrap().contains("wan0"));
+        assert!(create_rule_set(0, &["wan0"]).list_shared_interfaces(&listing).is_empty());
+        assert_eq!(
+            create_rule_set(1, &["wan0"]).list_shared_interfaces(&listing),
+            ["wan0".into()].into()
+        );
         let script = create_rule_set(1, &["wan0"]).format_update(&listing).unwrap();
         assert!(script.contains("sport 7460") && script.contains("sport 7461"), "{script}");
         let script = create_rule_set(0, &["wan1"]).format_update(&listing).unwrap();

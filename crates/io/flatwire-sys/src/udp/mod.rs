@@ -1,6 +1,7 @@
 //! Batched UDP with segmentation offload (GSO), receive offload (GRO) and kernel timestamps.
 //! Sending and receiving never block and never allocate.
 
+mod counter;
 mod receive;
 mod send;
 
@@ -10,6 +11,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering};
 
+pub use counter::SendCounter;
 use nix::errno::Errno;
 pub use receive::{Datagram, ReceiveBatch};
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -28,6 +30,7 @@ pub struct CellSocket {
     is_gso_enabled: bool,
     /// The `errno` of the last failed send through any duplicate, or 0.
     send_errno: Arc<AtomicI32>,
+    counter: Arc<SendCounter>,
 }
 
 impl CellSocket {
@@ -37,8 +40,13 @@ impl CellSocket {
         let socket = Socket::new(Domain::for_address(local), Type::DGRAM.nonblocking(), None)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        let socket =
-            Self { socket, peer: peer.into(), is_gso_enabled: true, send_errno: Arc::default() };
+        let socket = Self {
+            socket,
+            peer: peer.into(),
+            is_gso_enabled: true,
+            send_errno: Arc::default(),
+            counter: SendCounter::from_addresses(local, peer),
+        };
         // Probe mode sets "don't fragment", which makes the IPv4 identification field constant, and
         // ignores ICMP messages that lower the path MTU.
         if local.is_ipv4() {
@@ -73,7 +81,14 @@ impl CellSocket {
     /// Returns another handle to this socket, which sends to `peer`.
     pub fn duplicate_for_peer(&self, peer: SocketAddr) -> io::Result<Self> {
         let send_errno = self.send_errno.clone();
-        Ok(Self { socket: self.socket.try_clone()?, peer: peer.into(), send_errno, ..*self })
+        let counter = SendCounter::from_addresses(self.local_address()?, peer);
+        Ok(Self {
+            socket: self.socket.try_clone()?,
+            peer: peer.into(),
+            send_errno,
+            counter,
+            ..*self
+        })
     }
 
     /// Returns the bound address.

@@ -31,6 +31,7 @@ impl CellSocket {
     fn send_batches(&mut self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
         let batch_bytes = MAX_SEGMENT_COUNT.min(MAX_UDP_PAYLOAD_BYTES / cell_bytes) * cell_bytes;
         for batch in cells.chunks(batch_bytes) {
+            self.counter.record_batch(batch, cell_bytes, self.is_gso_enabled);
             if batch.len() == cell_bytes {
                 self.socket.send_to(batch, &self.peer)?;
                 continue;
@@ -38,7 +39,9 @@ impl CellSocket {
             if self.is_gso_enabled {
                 match self.send_segmented(batch, cell_bytes) {
                     Ok(()) => continue,
-                    Err(Errno::EIO | Errno::EINVAL | Errno::EOPNOTSUPP) => {}
+                    Err(Errno::EIO | Errno::EINVAL | Errno::EOPNOTSUPP) => {
+                        self.counter.record_batch(batch, cell_bytes, false)
+                    }
                     Err(error) => return Err(error.into()),
                 }
             }
