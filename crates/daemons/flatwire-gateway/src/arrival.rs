@@ -1,7 +1,8 @@
 //! Computes a packet's age from its receive timestamp, which a step of the wall clock or a pause of
 //! the virtual machine makes too late.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use flatwire_model::NS_PER_MS;
@@ -14,11 +15,13 @@ const MIN_STALL_NS: i64 = 15 * NS_PER_MS as i64;
 /// resumes. That window extends this fraction of the stall to each side.
 const RESUME_WINDOW_DIVISOR: i64 = 8;
 const MAX_RESUME_WINDOW_NS: i64 = 250 * NS_PER_MS as i64;
+/// The stalls that are remembered. The sockets are read between any two.
+const MAX_STALL_COUNT: usize = 64;
 /// A smaller change of the wall clock's offset is not treated as a step.
 const MIN_STEP_NS: i64 = NS_PER_MS as i64;
 
 thread_local! {
-    static HISTORY: Cell<Option<ClockHistory>> = const { Cell::new(None) };
+    static HISTORY: RefCell<ClockHistory> = RefCell::new(ClockHistory::new(ClockSample::read()));
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,17 +48,17 @@ struct Stall {
     window_ns: (i64, i64),
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct ClockHistory {
     latest: ClockSample,
     /// The last two ticks. The runtime has polled the sockets between them.
     ticks: [ClockSample; 2],
-    stall: Option<Stall>,
+    stalls: VecDeque<Stall>,
 }
 
 impl ClockHistory {
     fn new(now: ClockSample) -> Self {
-        Self { latest: now, ticks: [now; 2], stall: None }
+        Self { latest: now, ticks: [now; 2], stalls: VecDeque::new() }
     }
 
     fn record_sample(&mut self, now: ClockSample) {
@@ -66,17 +69,19 @@ impl ClockHistory {
         let margin_ns =
             ((now.time_ns - start_ns) / RESUME_WINDOW_DIVISOR).min(MAX_RESUME_WINDOW_NS);
         let window_ns = (now.time_ns - margin_ns, now.time_ns + margin_ns);
-        self.stall = Some(match self.stall {
-            Some(Stall { start_ns: earlier_ns, window_ns: (first_ns, last_ns) })
-                if start_ns <= last_ns =>
-            {
-                Stall {
-                    start_ns: earlier_ns,
-                    window_ns: (first_ns.min(window_ns.0), last_ns.max(window_ns.1)),
-                }
-            }
-            _ => Stall { start_ns, window_ns },
-        });
+        if self.stalls.len() == MAX_STALL_COUNT {
+            self.stalls.pop_front();
+        }
+        self.stalls.push_back(Stall { start_ns, window_ns });
+    }
+
+    /// Returns the longest stall for which data that the kernel stamped `age` ago may have waited.
+    fn measure_stall(&self, age: Duration) -> Option<Duration> {
+        let now_ns = self.latest.time_ns;
+        let stamp_ns = now_ns - age.as_nanos() as i64;
+        let stalls = self.stalls.iter().filter(|stall| stamp_ns <= stall.window_ns.1);
+        let length_ns = stalls.map(|stall| now_ns.min(stall.window_ns.1) - stall.start_ns).max()?;
+        Some(Duration::from_nanos(length_ns as u64))
     }
 
     fn record_tick(&mut self) {
@@ -84,14 +89,12 @@ impl ClockHistory {
     }
 }
 
-/// Adds the present time to this thread's history, applies `change`, and returns the result.
-fn update_history(change: impl FnOnce(&mut ClockHistory)) -> ClockHistory {
-    let now = ClockSample::read();
-    let mut history = HISTORY.get().unwrap_or(ClockHistory::new(now));
-    history.record_sample(now);
-    change(&mut history);
-    HISTORY.set(Some(history));
-    history
+/// Adds the present time to this thread's history, and returns the result of `apply`.
+fn update_history<R>(apply: impl FnOnce(&mut ClockHistory) -> R) -> R {
+    HISTORY.with_borrow_mut(|history| {
+        history.record_sample(ClockSample::read());
+        apply(history)
+    })
 }
 
 /// Samples the clocks on the thread that reads the sockets. Never returns.
@@ -102,12 +105,9 @@ pub(crate) async fn monitor_clocks() {
     }
 }
 
-/// Returns the length of the latest stall, if data that the kernel stamped `age` ago may have waited for it.
+/// Returns the longest stall for which data that the kernel stamped `age` ago may have waited.
 pub(crate) fn measure_recent_stall(age: Duration) -> Option<Duration> {
-    let ClockHistory { latest, stall, .. } = update_history(|_| {});
-    let Stall { start_ns, window_ns: (_, last_ns) } = stall?;
-    (latest.time_ns - age.as_nanos() as i64 <= last_ns)
-        .then(|| Duration::from_nanos((latest.time_ns.min(last_ns) - start_ns) as u64))
+    update_history(|history| history.measure_stall(age))
 }
 
 /// The ages of one socket's packets.
@@ -126,10 +126,10 @@ impl ArrivalClock {
 
     /// Returns an upper limit of the time since the packet with the wall-clock `timestamp` arrived.
     pub(crate) fn measure_age(&mut self, timestamp: Duration) -> Duration {
-        self.compute_age(update_history(|_| {}), timestamp.as_nanos() as i64)
+        update_history(|history| self.compute_age(history, timestamp.as_nanos() as i64))
     }
 
-    fn compute_age(&mut self, history: ClockHistory, timestamp_ns: i64) -> Duration {
+    fn compute_age(&mut self, history: &ClockHistory, timestamp_ns: i64) -> Duration {
         let (start, now) = (*self.backlog_start.get_or_insert(history.ticks[0]), history.latest);
         let [earlier_ns, mut arrival_ns] =
             [start, now].map(|sample| sample.convert_timestamp(timestamp_ns));
@@ -139,10 +139,10 @@ impl ArrivalClock {
             let candidates = [earlier_ns, arrival_ns].into_iter().filter(is_possible);
             arrival_ns = candidates.min().unwrap_or(start.time_ns.min(arrival_ns));
         }
-        if let Some(Stall { start_ns, window_ns: (first_ns, last_ns) }) = history.stall
-            && (first_ns..=last_ns).contains(&arrival_ns)
-        {
-            arrival_ns = arrival_ns.min(start_ns.max(self.last_arrival_ns));
+        let is_in_window =
+            |stall: &&Stall| (stall.window_ns.0..=stall.window_ns.1).contains(&arrival_ns);
+        if let Some(stall) = history.stalls.iter().find(is_in_window) {
+            arrival_ns = arrival_ns.min(stall.start_ns.max(self.last_arrival_ns));
         }
         self.last_arrival_ns = arrival_ns;
         Duration::from_nanos((now.time_ns - arrival_ns).max(0) as u64)
@@ -169,7 +169,7 @@ mod tests {
             history.record_tick();
         }
         let mut clock = ArrivalClock::default();
-        let compute_age = |time_ms| clock.compute_age(history, (time_ms + WALL_OFFSET_MS) * MS);
+        let compute_age = |time_ms| clock.compute_age(&history, (time_ms + WALL_OFFSET_MS) * MS);
         timestamps_ms.iter().map(compute_age).map(|age| age.as_millis()).collect()
     }
 
@@ -181,6 +181,23 @@ mod tests {
     #[test]
     fn packets_stamped_during_a_stall_limit_the_age_of_later_ones() {
         assert_eq!(compute_ages_ms(1_080, 0, &[1_020, 1_060, 1_078]), [60, 20, 20]);
+    }
+
+    #[test]
+    fn short_stalls_are_not_added_up() {
+        let build_sample =
+            |time_ms| ClockSample { time_ns: time_ms * MS, wall_time_ns: time_ms * MS };
+        let mut history = ClockHistory::new(build_sample(1_000));
+        for time_ms in (1_000..3_100).step_by(42).flat_map(|start_ms| [start_ms + 2, start_ms + 42])
+        {
+            history.record_sample(build_sample(time_ms));
+            history.record_tick();
+        }
+        assert_eq!(history.measure_stall(Duration::ZERO), Some(Duration::from_millis(40)));
+        let mut clock = ArrivalClock::default();
+        assert_eq!(clock.compute_age(&history, 3_080 * MS), Duration::from_millis(20));
+        let mut clock = ArrivalClock::default();
+        assert_eq!(clock.compute_age(&history, 3_099 * MS), Duration::from_millis(40));
     }
 
     #[test]

@@ -120,6 +120,18 @@ impl Uplink {
         age: Duration,
         device: impl Display + Send + 'static,
     ) -> Result<(), Rejection> {
+        self.send_holdable_message(payload, age, device, || false)
+    }
+
+    /// Does the same, but `unconfirmed` raises no alarm if `is_held` then says that the peer's
+    /// device has held the message back.
+    pub(crate) fn send_holdable_message(
+        self: &Arc<Self>,
+        payload: Bytes,
+        age: Duration,
+        device: impl Display + Send + 'static,
+        is_held: impl Fn() -> bool + Send + 'static,
+    ) -> Result<(), Rejection> {
         let payload_bytes = payload.len();
         let result = self
             .get_sender()
@@ -134,7 +146,7 @@ impl Uplink {
         self.outstanding_count.send_modify(|count| *count += 1);
         let lifetime = Duration::from_nanos(sender.get_info().bound_ns).saturating_sub(age);
         self.latest_expiry.send_replace(Some(Instant::now() + lifetime));
-        tokio::spawn(self.clone().report_failure(sender, pending, payload, device));
+        tokio::spawn(self.clone().report_failure(sender, pending, payload, device, is_held));
         Ok(())
     }
 
@@ -209,6 +221,7 @@ impl Uplink {
         pending: PendingMessage,
         payload: Bytes,
         device: impl Display,
+        is_held: impl Fn() -> bool,
     ) {
         let start = Instant::now();
         let result = pending.await;
@@ -218,6 +231,7 @@ impl Uplink {
                 let detail = append_frame_identity(rejection, &payload);
                 self.raise_device_alarm(AlarmKind::MessageRejected, device, detail)
             }
+            Ok(outcomes) if outcomes == [Outcome::Unconfirmed] && is_held() => {}
             Ok(outcomes) => {
                 // An outdated flow lacks the peers that were added since.
                 let destinations = &sender.get_info().spec.destinations;

@@ -7,11 +7,16 @@ use std::time::Duration;
 use nix::errno::Errno;
 use socket2::Socket;
 
+/// The bit of `tcpi_options`.
+const TCPI_OPT_SACK: u8 = 2;
+
 /// A summary of `TCP_INFO` and `SIOCOUTQ`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TcpState {
     /// Written bytes that the peer has not acknowledged, sent or not. A FIN counts as one.
     pub unacknowledged_bytes: u64,
+    /// The part of `unacknowledged_bytes` that has never been sent.
+    pub unsent_bytes: u64,
     /// Whether the peer's receive window holds back the next segment.
     pub is_window_closed: bool,
     /// Whether `unacknowledged_bytes` exceeds that window.
@@ -22,6 +27,12 @@ pub struct TcpState {
     pub retransmission_count: u32,
     /// Segments received since the start.
     pub received_count: u32,
+    /// Those of them without data.
+    pub pure_count: u32,
+    /// Whether the peer has negotiated SACK, with which it reports duplicates (RFC 2883).
+    pub has_selective_acknowledgements: bool,
+    /// Segments that the peer has reported as duplicates since the start.
+    pub duplicate_count: u32,
     /// The smoothed round-trip time.
     pub round_trip_time: Duration,
     /// The recent minimum of the round-trip time, which excludes queueing.
@@ -54,12 +65,16 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
     let next_bytes = info.tcpi_notsent_bytes.min(info.tcpi_snd_mss);
     Ok(TcpState {
         unacknowledged_bytes: queued_bytes.max(0) as u64,
+        unsent_bytes: info.tcpi_notsent_bytes.into(),
         is_window_closed: info.tcpi_snd_wnd == 0
             || info.tcpi_unacked == 0 && info.tcpi_snd_wnd < next_bytes,
         is_window_exceeded: queued_bytes.max(0) as u32 > info.tcpi_snd_wnd,
         probe_count: info.tcpi_probes,
         retransmission_count: info.tcpi_total_retrans,
         received_count: info.tcpi_segs_in,
+        pure_count: info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in),
+        has_selective_acknowledgements: info.tcpi_options & TCPI_OPT_SACK != 0,
+        duplicate_count: info.tcpi_dsack_dups,
         round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
         min_round_trip_time: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         idle_time: Duration::from_millis(info.tcpi_last_ack_recv.into()),

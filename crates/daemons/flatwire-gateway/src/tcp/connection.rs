@@ -40,10 +40,6 @@ pub(super) struct DeviceConnection<'a, S> {
     /// The payloads that have left `unwritten`, modulo 2^16.
     pub consumed_count: u16,
     pub has_written_end: bool,
-    /// The bytes of all payloads so far.
-    queued_bytes: u64,
-    /// The value of `queued_bytes` after each unacknowledged payload, and the channel that confirms it.
-    confirmations: VecDeque<(u64, oneshot::Sender<()>)>,
     timer: AcknowledgementTimer,
     /// The first error of the socket. Bytes that arrived before it can still be read.
     pub error: Option<io::Error>,
@@ -58,7 +54,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         sink: &'a S,
         lan: &'a LanStatus,
     ) -> io::Result<Self> {
-        let TcpState { retransmission_count, .. } = get_tcp_state(&SockRef::from(&socket))?;
+        let state = get_tcp_state(&SockRef::from(&socket))?;
         let local = socket.local_addr()?;
         lan.record_connection(device);
         Ok(Self {
@@ -70,9 +66,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
             unwritten: VecDeque::new(),
             consumed_count: 0,
             has_written_end: false,
-            queued_bytes: 0,
-            confirmations: VecDeque::new(),
-            timer: AcknowledgementTimer::new(Instant::now(), retransmission_count),
+            timer: AcknowledgementTimer::new(Instant::now(), state),
             error: None,
             is_unresponsive: false,
             is_closed: false,
@@ -97,10 +91,9 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
                 ensure!(!self.is_unresponsive, "the device does not answer address resolution");
                 sleep(POLL_INTERVAL).await;
             }
-            self.timer.lifetime = expiry.saturating_duration_since(Instant::now());
-            ensure!(!self.timer.lifetime.is_zero(), "the data's bound ended before the write");
-            self.queued_bytes += payload.len() as u64;
-            self.confirmations.push_back((self.queued_bytes, confirmation));
+            let now = Instant::now();
+            ensure!(now < expiry, "the data's bound ended before the write");
+            self.timer.record_payload(now, payload.len(), expiry, confirmation);
         }
         self.unwritten.push_back(payload);
         Ok(())
@@ -111,6 +104,11 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         let written_bytes = self.timer.count_pending_bytes();
         let unwritten_bytes: usize = self.unwritten.iter().map(Bytes::len).sum();
         written_bytes.saturating_sub(self.has_written_end.into()) + unwritten_bytes as u64
+    }
+
+    /// Returns whether the device has yet to acknowledge data that its closed window held back.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.timer.has_backlog()
     }
 
     /// Waits until [`Self::advance_output`] has work. Cancel-safe.
@@ -205,22 +203,10 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         get_tcp_state(&SockRef::from(&self.socket))
     }
 
-    /// Also confirms the payloads that the device has acknowledged, unless they may have been late.
-    /// Backpressure can outlast the sender's wait for an outcome, so it confirms every payload.
+    /// Also confirms the payloads that the device has acknowledged.
     fn update_timer(&mut self) -> io::Result<Verdict> {
-        let now = Instant::now();
-        let verdict = self.timer.check_state(now, self.get_state()?);
-        let end_bytes = match self.timer.has_backpressure(now) {
-            true => self.queued_bytes,
-            false => self.timer.get_acknowledged_bytes(),
-        };
-        let count = self.confirmations.partition_point(|(bytes, _)| *bytes <= end_bytes);
-        for (_, confirmation) in self.confirmations.drain(..count) {
-            if !matches!(verdict, Verdict::Late | Verdict::Overdue) {
-                let _ = confirmation.send(());
-            }
-        }
-        Ok(verdict)
+        let state = self.get_state()?;
+        Ok(self.timer.check_state(Instant::now(), state))
     }
 
     fn check_acknowledgements(&mut self) -> anyhow::Result<()> {

@@ -62,7 +62,12 @@ type QueuedSegment = (Segment, Instant, oneshot::Sender<()>);
 /// The outgoing flow of a TCP service.
 pub(crate) trait MessageSink: Send + Sync + 'static {
     fn wait_for_capacity(&self) -> impl Future<Output = ()> + Send;
-    fn send_message(&self, payload: Bytes) -> Result<(), Rejection>;
+    /// The outcome `unconfirmed` raises an alarm unless `is_held` then returns true.
+    fn send_message(
+        &self,
+        payload: Bytes,
+        is_held: impl Fn() -> bool + Send + 'static,
+    ) -> Result<(), Rejection>;
     /// Returns the limit of the open flow, which may be older than the configuration.
     fn get_max_message_bytes(&self) -> usize;
     /// Returns whether data that arrived `data_age` ago may have waited for a stall of this thread
@@ -77,8 +82,12 @@ impl MessageSink for Arc<Uplink> {
         Uplink::wait_for_capacity(self).await;
     }
 
-    fn send_message(&self, payload: Bytes) -> Result<(), Rejection> {
-        Uplink::send_message(self, payload, Duration::ZERO, self.get_device())
+    fn send_message(
+        &self,
+        payload: Bytes,
+        is_held: impl Fn() -> bool + Send + 'static,
+    ) -> Result<(), Rejection> {
+        self.send_holdable_message(payload, Duration::ZERO, self.get_device(), is_held)
     }
 
     fn get_max_message_bytes(&self) -> usize {
@@ -350,7 +359,7 @@ impl<S: MessageSink> TcpAdapter<S> {
         let _reservation = timeout(SETUP_TIMEOUT, self.reserve_capacity())
             .await
             .context("the flow is not open")?;
-        Ok(self.sink.send_message(Segment::new(kind, id).encode())?)
+        Ok(self.sink.send_message(Segment::new(kind, id).encode(), || false)?)
     }
 }
 

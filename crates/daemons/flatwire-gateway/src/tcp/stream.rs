@@ -1,6 +1,9 @@
 //! One TCP connection: flow control, gap detection and half-close.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -33,6 +36,16 @@ pub(super) struct Stream<'a, 'b, S> {
     /// Whether the peer's window has been full since the last read that emptied the socket.
     has_backlog: bool,
     reported_count: u16,
+    /// Whether the device's closed window has held back data since the last segment.
+    has_paused: bool,
+    /// The `is_paused` of the last segment in each direction.
+    is_pause_reported: bool,
+    is_peer_paused: bool,
+    /// The segments of every kind that have been sent.
+    message_count: u64,
+    /// The value of `message_count` when the peer's device last paused. Those messages may stay
+    /// unconfirmed without an alarm, unless the stream fails.
+    held_count: Arc<AtomicU64>,
     is_peer_closed: bool,
     last_sent: Instant,
     last_received: Instant,
@@ -57,6 +70,11 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             has_sent_end: false,
             has_backlog: false,
             reported_count: 0,
+            has_paused: false,
+            is_pause_reported: false,
+            is_peer_paused: false,
+            message_count: 0,
+            held_count: Arc::default(),
             is_peer_closed: false,
             last_sent: Instant::now(),
             last_received: Instant::now(),
@@ -66,7 +84,12 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
 
     /// Carries both directions to their ends. Any other exit resets the device's connection, even
     /// a crash of this process, so that a truncated stream never looks complete.
-    pub(crate) async fn run(
+    pub(crate) async fn run(self, segments: mpsc::Receiver<QueuedSegment>) -> anyhow::Result<()> {
+        let held_count = self.held_count.clone();
+        self.carry_data(segments).await.inspect_err(|_| held_count.store(0, Relaxed))
+    }
+
+    async fn carry_data(
         mut self,
         mut segments: mpsc::Receiver<QueuedSegment>,
     ) -> anyhow::Result<()> {
@@ -84,7 +107,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
                 reservation = &mut capacity, if is_send_due => {
                     if self.is_device_closed() {
                         let reset = Segment { payload: CLOSED_PAYLOAD, ..self.create_segment(Kind::Reset) };
-                        self.adapter.sink.send_message(reset.encode())?;
+                        self.adapter.sink.send_message(reset.encode(), || false)?;
                         break;
                     }
                     self.send_segment(reservation)?;
@@ -100,6 +123,10 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             }
             self.check_waiting_data()?;
             self.check_device_error()?;
+            self.has_paused |= self.connection.has_backlog();
+            if self.is_peer_paused {
+                self.held_count.store(self.message_count, Relaxed);
+            }
             if self.has_sent_end || self.connection.has_written_end {
                 self.permit = None;
             }
@@ -149,6 +176,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
     fn needs_report(&self) -> bool {
         let threshold = if self.connection.has_written_end { 1 } else { WINDOW_SEGMENTS / 2 };
         self.connection.consumed_count.wrapping_sub(self.reported_count) >= threshold
+            || self.has_paused && !self.is_pause_reported
     }
 
     fn can_send_data(&self) -> bool {
@@ -175,7 +203,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
         let unwritten_count = self.connection.unwritten.len() as u16;
         let expected_sequence = self.connection.consumed_count.wrapping_add(unwritten_count);
         ensure!(segment.sequence == expected_sequence, "a message of the stream was lost");
-        self.last_received = Instant::now();
+        (self.last_received, self.is_peer_paused) = (Instant::now(), segment.is_paused);
         if self.acknowledged_count != segment.consumed_count {
             (self.acknowledged_count, self.last_progress) =
                 (segment.consumed_count, Instant::now());
@@ -189,7 +217,12 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
 
     fn create_segment(&self, kind: Kind) -> Segment {
         let (sequence, consumed_count) = (self.sent_count, self.connection.consumed_count);
-        Segment { sequence, consumed_count, ..Segment::new(kind, self.id) }
+        Segment {
+            sequence,
+            consumed_count,
+            is_paused: self.has_paused,
+            ..Segment::new(kind, self.id)
+        }
     }
 
     /// Reads only once there is capacity, so that a waiting device's writes share a message.
@@ -208,7 +241,11 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             }
         }
         (self.reported_count, self.last_sent) = (self.connection.consumed_count, Instant::now());
-        Ok(self.adapter.sink.send_message(segment.encode())?)
+        self.is_pause_reported = std::mem::take(&mut self.has_paused);
+        self.message_count += 1;
+        let (number, held_count) = (self.message_count, self.held_count.clone());
+        let is_held = move || number <= held_count.load(Relaxed);
+        Ok(self.adapter.sink.send_message(segment.encode(), is_held)?)
     }
 
     /// Returns the device's next bytes, which are empty at a regular end of the direction.

@@ -24,8 +24,8 @@ struct SinkState {
     reset_causes: Vec<String>,
     /// The payloads of both directions that have reached their gateway and are not confirmed.
     unconfirmed_count: usize,
-    /// The payloads that are confirmed, or no longer can be.
-    outcome_count: usize,
+    /// The `is_held` of each data segment that was sent.
+    held_checks: Vec<std::sync::Mutex<Box<dyn Fn() -> bool + Send>>>,
 }
 
 struct MemorySink(mpsc::Sender<Bytes>, watch::Sender<SinkState>);
@@ -36,8 +36,15 @@ impl MessageSink for MemorySink {
         wait_for_state(&self.1, |state| !state.lacks_tokens).await;
     }
 
-    fn send_message(&self, payload: Bytes) -> Result<(), Rejection> {
+    fn send_message(
+        &self,
+        payload: Bytes,
+        is_held: impl Fn() -> bool + Send + 'static,
+    ) -> Result<(), Rejection> {
         self.1.send_modify(|state| {
+            if payload.len() > segment::HEADER_BYTES {
+                state.held_checks.push(std::sync::Mutex::new(Box::new(is_held)));
+            }
             state.lacks_tokens |= state.remaining_token_count == Some(1);
             state.remaining_token_count =
                 state.remaining_token_count.and_then(|count| count.checked_sub(1));
@@ -70,15 +77,16 @@ async fn wait_for_state(state: &watch::Sender<SinkState>, is_match: impl Fn(&Sin
     timeout(LIFETIME, state.subscribe().wait_for(is_match)).await.unwrap().unwrap();
 }
 
+fn count_held_messages(state: &SinkState) -> usize {
+    state.held_checks.iter().filter(|is_held| is_held.lock().unwrap()()).count()
+}
+
 async fn count_confirmation(
     state: watch::Sender<SinkState>,
     acknowledgement: oneshot::Receiver<()>,
 ) {
     let is_confirmed = acknowledgement.await.is_ok();
-    state.send_modify(|state| {
-        state.unconfirmed_count -= usize::from(is_confirmed);
-        state.outcome_count += 1;
-    });
+    state.send_modify(|state| state.unconfirmed_count -= usize::from(is_confirmed));
 }
 
 /// Returns the address for clients and the server's listener.
@@ -154,7 +162,7 @@ async fn stalled_reader_blocks_its_writer_and_no_other_stream() {
     let (mut client, mut server) = connect_pair(&adapters).await;
     transfer_data(&mut client, &mut server, b"unaffected").await;
     // Backpressure must not make the sending gateway report failed messages.
-    wait_for_state(&state, |state| state.unconfirmed_count == 0).await;
+    wait_for_state(&state, |state| count_held_messages(state) >= state.unconfirmed_count).await;
 }
 
 #[tokio::test]
@@ -355,8 +363,7 @@ async fn stall_does_not_reset_a_backlog_behind_a_full_window() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue K4")]
-async fn data_behind_a_closed_window_is_not_confirmed() {
+async fn data_behind_a_closed_window_is_unconfirmed_and_raises_an_alarm_only_after_a_reset() {
     let state = watch::Sender::default();
     let adapters = start_adapters_with_state(&state).await;
     SockRef::from(&adapters.1).set_recv_buffer_size(1).unwrap();
@@ -364,8 +371,11 @@ async fn data_behind_a_closed_window_is_not_confirmed() {
     let data = [7; 10_000];
     client.write_all(&data).await.unwrap();
     let message_count = data.len().div_ceil(256 - segment::HEADER_BYTES);
-    wait_for_state(&state, |state| state.outcome_count >= message_count).await;
+    wait_for_state(&state, |state| count_held_messages(state) >= message_count).await;
     let received_bytes = get_tcp_state(&SockRef::from(&server)).unwrap().unread_bytes;
     assert!(received_bytes < data.len() as u64 / 2, "the window did not close");
-    assert!(state.borrow().unconfirmed_count > 0, "known issue K4");
+    assert!(state.borrow().unconfirmed_count >= message_count / 2);
+    drop(configure_socket(server));
+    wait_for_state(&state, |state| !state.reset_causes.is_empty()).await;
+    assert_eq!(count_held_messages(&state.borrow()), 0);
 }
