@@ -1,5 +1,6 @@
 //! `flatwire console`.
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::process::ExitCode;
@@ -39,7 +40,9 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         ConsoleOptions { listen_address: listen, allowed_hosts: allowed_host, max_rate_kbps };
     let _log_guard = flatwire_relay::start_logging();
     avoid_claimed_cpus()?;
-    let print_address = |address| println!("Serving the console at http://{address}/");
+    // Unlike `println!`, this does not panic if the log's device is full.
+    let print_address =
+        |address| drop(writeln!(io::stdout(), "Serving the console at http://{address}/"));
     run_async(async { run_console(relay.to_management_client()?, options, print_address).await })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,6 @@
 //! The exit status of a command.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::process::ExitCode;
 
@@ -17,7 +17,7 @@ pub fn report_result(result: anyhow::Result<ExitCode>) -> ExitCode {
         if is_closed_output(&error) {
             return ExitCode::from(EXIT_CLOSED_OUTPUT);
         }
-        eprintln!("error: {error:#}");
+        let _ = writeln!(io::stderr(), "error: {error:#}");
         ExitCode::from(EXIT_BAD_INPUT)
     })
 }

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use flatwire_gateway::{GatewayConfig, run_gateway};
 use flatwire_sys::cpu_claim::avoid_claimed_cpus;
+use flatwire_sys::thread::set_normal_priority;
 
 /// The subcommand of the gateway.
 #[derive(clap::Subcommand)]
@@ -32,7 +33,11 @@ pub fn run_command(Command::Gateway { config, check, csv }: Command) -> anyhow::
         print!("{config}");
     } else {
         avoid_claimed_cpus()?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            // A new thread inherits the real-time priority of the forwarding thread.
+            .on_thread_start(|| drop(set_normal_priority()))
+            .enable_all()
+            .build()?;
         runtime.block_on(run_gateway(config))?;
     }
     Ok(ExitCode::SUCCESS)

@@ -2,7 +2,7 @@
 //! and `flatwire` has them too.
 
 // Unlike the standard macros, these ignore a closed pipe, so a command still finishes its work.
-#[macro_use(eprintln, print, println)]
+#[macro_use(print, println)]
 extern crate anstream;
 
 mod connection;

@@ -76,6 +76,11 @@ pub(crate) struct Alarm {
     total_count: u64,
 }
 
+/// Writes `text` to standard error, which may block or fail, from another thread.
+pub(crate) fn log_warning(text: String) {
+    tokio::task::spawn_blocking(move || writeln!(std::io::stderr(), "{text}"));
+}
+
 type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
 
 #[derive(Default)]

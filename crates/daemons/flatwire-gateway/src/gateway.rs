@@ -12,7 +12,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::alarm::{AlarmKind, Alarms};
+use crate::alarm::{AlarmKind, Alarms, log_warning};
 use crate::arrival::monitor_clocks;
 use crate::config::{Device, GatewayConfig};
 use crate::flow::{adopt_circuits, close_abandoned_probes, maintain_flow, replace_down_flow};
@@ -72,7 +72,7 @@ fn build_connect_options(config: &GatewayConfig) -> Result<ConnectOptions, Conne
 async fn connect_client(config: &GatewayConfig) -> Result<Client, ConnectError> {
     match Client::connect(build_connect_options(config)?).await {
         Err(error @ ConnectError::Unreachable { .. }) => {
-            eprintln!("{error}; retrying");
+            log_warning(format!("{error}; retrying"));
             Client::start(build_connect_options(config)?)
         }
         result => result,

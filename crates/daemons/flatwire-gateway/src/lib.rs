@@ -1,8 +1,7 @@
 //! Adapters that carry GOOSE, UDP and TCP devices over flows.
 
-// Unlike the standard macro, it ignores a closed pipe.
-#[macro_use(eprintln)]
-extern crate anstream;
+// These macros panic if the log's device is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod alarm;
 mod arrival;

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use flatwire_sys::priority::PriorityPolicy;
 
+use crate::alarm::log_warning;
+
 /// The priority is below that of a pacer and of threaded interrupt handlers. The utilization limit
 /// keeps a LAN flood and a pacer on the same core well below the kernel's real-time limit of 95%,
 /// at which the kernel would suspend both for 50 ms.
@@ -17,8 +19,8 @@ const POLICY: PriorityPolicy = PriorityPolicy {
 /// Adjusts the priority of the calling thread. Returns only if that is not permitted.
 pub(crate) async fn maintain_priority() {
     let error = flatwire_sys::priority::maintain_priority(POLICY, tokio::time::sleep).await;
-    eprintln!(
+    log_warning(format!(
         "cannot select SCHED_FIFO priority {}, so other processes can delay messages; raise RLIMIT_RTPRIO: {error}",
         POLICY.realtime_priority
-    );
+    ));
 }

@@ -1,5 +1,7 @@
 //! Two adapters joined in memory, between real loopback connections.
 
+#![expect(clippy::print_stdout, reason = "a failed test shows the alarms")]
+
 use std::io::ErrorKind;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

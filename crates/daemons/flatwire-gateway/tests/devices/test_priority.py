@@ -13,11 +13,15 @@ from conftest import SERVICE, StartGateway
 from test_datagrams import WEST_GROUP, format_goose
 
 from testbed import (
+    FLATWIRE,
     PORTS,
+    Cluster,
+    Gateway,
     build_frame,
     create_lan,
     format_table,
     open_raw_socket,
+    run_ip,
     wait_until,
 )
 
@@ -89,3 +93,42 @@ def test_flood_below_saturation_has_a_bounded_realtime_share(
         share = realtime_ns / 1e9 / (time.monotonic() - start)
         print(f"duty cycle {duty_cycle}: real-time share {share:.2f}")
         assert share < MAX_REALTIME_SHARE
+
+
+def test_other_threads_have_normal_priority(start_gateway: StartGateway) -> None:
+    [interface] = create_lan(1)
+    gateway = start_gateway("west", format_goose(interface, ["east"], WEST_GROUP))
+    gateway.wait_until_protected()
+    pid = gateway.process.pid
+
+    def list_thread_ids() -> set[int]:
+        return {int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()}
+
+    wait_until(lambda: os.sched_getscheduler(pid) == os.SCHED_FIFO)
+    # A new thread closes the socket of a deleted interface, and then idles for 10 s.
+    thread_ids = list_thread_ids()
+    run_ip(f"link delete {interface}")
+    wait_until(lambda: list_thread_ids() - thread_ids)
+    [thread_id] = list_thread_ids() - thread_ids
+    wait_until(lambda: os.sched_getscheduler(thread_id) == os.SCHED_OTHER, 5)
+
+
+def test_full_log_device_stops_no_daemon(cluster: Cluster) -> None:
+    """Without real-time priority, the gateway logs a warning at its start."""
+    prefix = ["sh", "-c", 'exec "$@" >/dev/full 2>&1', "sh"]
+    prefix += ["setpriv", "--bounding-set=-sys_nice", "prlimit", "--rtprio=0"]
+    table = format_table("[[goose]]", name=SERVICE, interface="lo", peers=["east"])
+    with contextlib.closing(Gateway(cluster, "west", table, *prefix)) as gateway:
+        wait_until(lambda: gateway.read_metric("active"))
+    port, relay = next(PORTS), cluster.summary["endpoints"]["west"][0]
+    command = [FLATWIRE, "console", f"--listen=127.0.0.1:{port}", f"--relay={relay}"]
+    with subprocess.Popen(prefix + command) as console, socket.socket() as client:
+        try:
+            client.settimeout(20)
+            wait_until(lambda: client.connect_ex(("127.0.0.1", port)) == 0)
+            client.sendall(b"GET / HTTP/1.0\r\nHost: localhost\r\n\r\n")
+            assert client.recv(4) == b"HTTP"
+        finally:
+            console.kill()
+    command = [FLATWIRE, "gateway", "--config", cluster.directory / "absent.toml"]
+    assert subprocess.run(prefix + command, check=False).returncode == 2
