@@ -87,7 +87,8 @@ impl Endpoint {
         // A flow that an outside client opened is no part of the scenario's history.
         let Some(&flow_index) = self.flow_indices.get(&delivery.flow.flow) else { return };
         let (sequence, crc32) = (delivery.sequence, crc32fast::hash(&delivery.payload));
-        context.record(now_ns, Kind::Delivered { flow_index, sequence, endpoint: self.id, crc32 });
+        let (endpoint, age_ns) = (self.id, delivery.age_ns);
+        context.record(now_ns, Kind::Delivered { flow_index, sequence, endpoint, crc32, age_ns });
         context.progress.delivered_count += 1;
     }
 

@@ -41,8 +41,9 @@ pub enum ObservationKind {
     Accepted { message_index: u32 },
     /// The message was certainly not sent.
     Rejected { message_index: u32, rejection: Rejection },
-    /// The receiver has only the sequence number; `Offered` maps it to the message.
-    Delivered { flow_index: u32, sequence: u64, endpoint: EndpointId, crc32: u32 },
+    /// The receiver has only the sequence number; `Offered` maps it to the message. `age_ns` is the
+    /// age that the client library stated.
+    Delivered { flow_index: u32, sequence: u64, endpoint: EndpointId, crc32: u32, age_ns: u64 },
     /// The sender learned that `endpoint` took the message.
     Confirmed { message_index: u32, endpoint: EndpointId },
     /// `is_certain` distinguishes `not_delivered` from `unconfirmed`.

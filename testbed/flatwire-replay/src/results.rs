@@ -110,7 +110,7 @@ impl<'a> History<'a> {
                 detail: rejection.to_string().into(),
                 ..self.create_message_row(HistoryEvent::Rejected, message_index)
             },
-            Kind::Delivered { flow_index, sequence, endpoint, crc32 } => Row {
+            Kind::Delivered { flow_index, sequence, endpoint, crc32, age_ns } => Row {
                 message_index: self
                     .message_indices
                     .get(&(flow_index, sequence))
@@ -118,6 +118,7 @@ impl<'a> History<'a> {
                     .map(u64::from),
                 endpoint: self.get_endpoint_name(endpoint),
                 crc32: Some(crc32),
+                detail: age_ns.to_string().into(),
                 ..self.create_flow_row(HistoryEvent::Delivered, flow_index)
             },
             Kind::Confirmed { message_index, endpoint } => Row {

@@ -4,8 +4,10 @@
 
 mod api_queue;
 mod checks;
+mod client_host;
 mod clock;
 mod disk;
+mod message_log;
 pub mod operator;
 mod options;
 mod partition;
@@ -19,6 +21,7 @@ mod simulation;
 pub mod sweep;
 mod wire;
 
+pub use message_log::{MessageReport, Miss, MissLocation};
 pub use options::{HostTiming, SimulationOptions};
 pub use planted::PlantedBug;
 pub use result::{Counters, SimulationResult};

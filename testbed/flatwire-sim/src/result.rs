@@ -11,7 +11,7 @@ use flatwire_report::{Check, Report, RunInfo, write_report};
 use flatwire_scenario::output::{AdmissionRow, write_schedule};
 use flatwire_scenario::{FileError, Scenario};
 
-use crate::SimulationOptions;
+use crate::{MessageReport, SimulationOptions};
 
 /// Totals over all relays, from the cold start to the end of the checks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
@@ -93,6 +93,8 @@ pub struct SimulationResult {
     pub checks: Vec<Check>,
     /// Totals over all relays.
     pub counters: Counters,
+    /// Set if the hosts replayed a recording.
+    pub messages: Option<MessageReport>,
     /// From the start of all processes to the first answer to a flow request.
     pub cold_start_ns: Option<u64>,
 }
@@ -117,11 +119,12 @@ impl SimulationResult {
         write_schedule(output_directory, &self.scenario.network)?;
         write_results(output_directory, &self.scenario, &mut self.observations)?;
         drop(self.observations);
+        self.messages.iter().try_for_each(|messages| messages.write_misses(output_directory))?;
         let run = RunInfo {
             mode: "simulated".to_owned(),
             cold_start_ns: self.cold_start_ns,
             checks: self.checks,
-            details: serde_json::json!({ "options": self.options, "counters": self.counters }),
+            details: serde_json::json!({ "options": self.options, "counters": self.counters, "messages": self.messages }),
             ..RunInfo::default()
         };
         write_report(&self.scenario, output_directory, run)
@@ -138,6 +141,7 @@ impl fmt::Display for SimulationResult {
                 if *has_passed { "held" } else { "VIOLATED" }
             )?;
         }
+        self.messages.iter().try_for_each(|messages| messages.fmt(formatter))?;
         writeln!(formatter, "{:?}", self.counters)
     }
 }

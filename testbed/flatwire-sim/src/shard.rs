@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use flatwire_flow::api::Priority;
+use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{ControlDatagram, DirectedLinkId, Network, NodeId, PlannerId, RelayId};
 use flatwire_replay::{ConnectionId, FaultStep, Replay, ReplayOutput};
 
 use crate::api_queue::ApiQueue;
 use crate::checks::booking::Job;
+use crate::client_host::ClientHost;
+use crate::message_log::{MessageLog, Stage};
 use crate::planner::PlannerHost;
 use crate::relay::{ClientInput, RelayHost, RelayInput};
 use crate::wire::{CellBatch, Wire};
@@ -24,6 +26,9 @@ pub(crate) struct Environment {
     pub free_buffers: Vec<Vec<u8>>,
     pub sent_cells: Vec<CellBatch>,
     pub planner_datagrams: Vec<ControlDatagram>,
+    pub message_log: MessageLog,
+    /// Set if the clients replay a recorded host.
+    pub client_host: Option<ClientHost>,
     client_inputs: ApiQueue<(ConnectionId, ClientInput)>,
 }
 
@@ -38,6 +43,8 @@ impl Environment {
             free_buffers: Vec::new(),
             sent_cells: Vec::new(),
             planner_datagrams: Vec::new(),
+            message_log: MessageLog::default(),
+            client_host: None,
             client_inputs: ApiQueue::new(),
         }
     }
@@ -57,7 +64,10 @@ impl Environment {
             ClientInput::Disconnected => Priority::Normal,
             ClientInput::Event(_, priority) => priority,
         };
-        let arrival_ns = self.get_local_arrival_ns(now_ns);
+        let arrival_ns = match &mut self.client_host {
+            Some(host) => host.send_to_client(now_ns, connection.relay),
+            None => self.get_local_arrival_ns(now_ns),
+        };
         self.client_inputs.push_item(arrival_ns, connection, priority, (connection, input));
     }
 }
@@ -89,6 +99,8 @@ impl Shard {
             let planner_wakes = self.planners.iter().map(|planner| planner.wake_ns).zip(0..);
             let (planner_ns, planner_index) = planner_wakes.min().unwrap_or((u64::MAX, 0));
             let client_ns = self.environment.client_inputs.get_next_arrival_ns().min(timer_ns);
+            let client_host = self.environment.client_host.as_ref();
+            let client_ns = client_host.map_or(client_ns, |host| host.get_resume_ns(client_ns));
             now_ns = relay_ns.min(planner_ns).min(client_ns).max(now_ns);
             if now_ns >= end_ns {
                 return;
@@ -136,8 +148,15 @@ impl Shard {
     }
 
     pub(crate) fn run_clients(&mut self, now_ns: u64, is_timer_due: bool) {
-        let inputs = &mut self.environment.client_inputs;
-        while let Some((connection, input)) = inputs.pop_arrived(now_ns) {
+        let Environment { client_inputs, message_log, .. } = &mut self.environment;
+        while let Some((connection, input)) = client_inputs.pop_arrived(now_ns) {
+            if let ClientInput::Event(RelayEvent::Deliver(message), _) = &input {
+                message_log.record_stage(
+                    now_ns,
+                    message.sequence,
+                    Stage::Read(connection.endpoint),
+                );
+            }
             match input {
                 ClientInput::Connected => self.replay.handle_connected(now_ns, connection),
                 ClientInput::Disconnected => self.replay.handle_disconnected(now_ns, connection),
@@ -147,11 +166,14 @@ impl Shard {
         if is_timer_due {
             self.replay.handle_timeout(now_ns);
         }
-        let arrival_ns = self.environment.get_local_arrival_ns(now_ns);
         while let Some(output) = self.replay.poll_output() {
             let (ReplayOutput::Connect(connection)
             | ReplayOutput::Request(connection, ..)
             | ReplayOutput::Disconnect(connection)) = output;
+            let arrival_ns = match &mut self.environment.client_host {
+                Some(host) => host.send_to_relay(now_ns, connection.relay),
+                None => self.environment.get_local_arrival_ns(now_ns),
+            };
             self.update_relay(connection.relay, |relay, _| {
                 relay.push_input(arrival_ns, RelayInput::Client(output))
             });

@@ -1,5 +1,6 @@
 //! One direction of a link: send jitter, serialization, latency and loss.
 
+use flatwire_host_trace::Delays;
 use flatwire_model::timing::{HOST_LATENCY_NS, LinkLatency, SEND_JITTER_NS};
 use flatwire_model::{
     DirectedLinkId, NS_PER_MS, NS_PER_S, NS_PER_US, Network, PACKET_OVERHEAD_BYTES, PortIndex,
@@ -46,6 +47,8 @@ pub(crate) struct Wire {
     pub is_cut: bool,
     pub loss_rate: f64,
     pub latency_ns: u64,
+    /// What a recorded link adds to the least latency. It replaces the jitter patterns.
+    pub recorded_delays: Option<Delays>,
     declared: LinkLatency,
     /// The latency of the fastest cells, up to the declared floor.
     base_latency_ns: u64,
@@ -77,6 +80,7 @@ impl Wire {
             is_cut: false,
             loss_rate,
             latency_ns: link.latency_ns,
+            recorded_delays: None,
             declared: LinkLatency::new(link),
             base_latency_ns: link.floor_latency_ns.unwrap_or(link.latency_ns),
             saved_latency_ns: 0,
@@ -146,7 +150,14 @@ impl Wire {
             (cell_bytes as u64 + PACKET_OVERHEAD_BYTES) * 8 * NS_PER_S / self.capacity_bps;
         let duration_ns = cell_spacing_ns * (buffer.len() / cell_bytes) as u64;
         let start_ns = self.busy_until_ns.max(send_ns);
-        let latency_ns = self.latency_ns.saturating_sub(self.saved_latency_ns);
+        let latency_ns = match &self.recorded_delays {
+            // A recorded delay includes the time to transmit a packet.
+            Some(delays) => {
+                self.latency_ns.saturating_sub(self.declared.jitter_ns())
+                    + delays.get_delay_ns(start_ns).saturating_sub(cell_spacing_ns)
+            }
+            None => self.latency_ns.saturating_sub(self.saved_latency_ns),
+        };
         let first_bit_ns = self.last_arrival_ns.max(start_ns + latency_ns.max(self.min_latency_ns));
         self.busy_until_ns = start_ns + duration_ns;
         self.last_arrival_ns = first_bit_ns + duration_ns;

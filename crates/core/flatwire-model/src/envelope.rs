@@ -28,8 +28,12 @@ pub fn compute_policed_interval_ns(message_interval_ns: u64) -> u64 {
 /// hint, leg, fragment index and sequence number. Returns `None` if `body` is shorter than an envelope's header.
 pub fn compute_fragment_key(body: &[u8]) -> Option<u64> {
     let fields = u64::from_be_bytes(*body.first_chunk()?) >> 8 & 0xf_ffff_f07f;
-    let sequence = u64::from_be_bytes(*body.get(11..)?.first_chunk()?);
-    Some(sequence ^ fields.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(32))
+    Some(read_fragment_sequence(body)? ^ fields.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(32))
+}
+
+/// Returns the sequence number in the header of a record's `body`, unless that is too short.
+pub fn read_fragment_sequence(body: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(*body.get(11..)?.first_chunk()?))
 }
 
 fn count_fragments(message_bytes: usize) -> usize {

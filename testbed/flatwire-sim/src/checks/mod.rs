@@ -1,5 +1,6 @@
 //! Checks on state that clients cannot see.
 
+pub(crate) mod ages;
 pub(crate) mod booking;
 pub(crate) mod expected_state;
 pub(crate) mod ledger;

@@ -1,7 +1,8 @@
 //! The driver of a [`RelayCore`](flatwire_node::RelayCore): client connections, planner and timers.
 
-use flatwire_flow::api::{Priority, RelayEvent};
-use flatwire_model::{ControlDatagram, OutboundRecord};
+use flatwire_flow::api::{ClientRequest, Priority, RelayEvent};
+use flatwire_model::envelope::read_fragment_sequence;
+use flatwire_model::{ControlDatagram, InboundRecord, OutboundRecord};
 use flatwire_node::RelayOutput;
 use flatwire_proto::{ForwarderCommand, ForwarderEvent};
 use flatwire_replay::{ConnectionId, ReplayOutput};
@@ -9,6 +10,7 @@ use tracing::{debug, trace};
 
 use super::{Process, RelayHost};
 use crate::checks::booking::add_jobs;
+use crate::message_log::Stage;
 use crate::shard::Environment;
 
 /// A core whose timeout stays due this many times in a row would spin on a real host.
@@ -73,6 +75,14 @@ impl RelayHost {
             }
             RelayInput::Client(ReplayOutput::Request(connection, request, _)) => {
                 trace!(now_ns, relay = self.id.0, endpoint = connection.endpoint.0, ?request);
+                if let ClientRequest::Send(message) = &request {
+                    let age_ns = local_ns.saturating_sub(message.origin_ns);
+                    environment.message_log.record_stage(
+                        now_ns,
+                        message.sequence,
+                        Stage::Ingress { age_ns },
+                    );
+                }
                 if !process.connections.contains_key(&to_core_id(connection).0) {
                     environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
                 } else if !environment
@@ -103,6 +113,11 @@ impl RelayHost {
                 let direction = environment.network.get_relay(self.id).ports[port.to_index()];
                 debug!(now_ns, link = environment.network.format_direction(direction), ?state);
             }
+            if let ForwarderEvent::Record(InboundRecord::Guaranteed { body, .. }) = &event
+                && let Some(sequence) = read_fragment_sequence(body)
+            {
+                environment.message_log.record_stage(now_ns, sequence, Stage::Egress(self.id));
+            }
             process.core.handle_forwarder_event(local_ns, event);
             has_event = true;
         }
@@ -132,6 +147,12 @@ impl RelayHost {
                         bug.alter_client_event(&mut event);
                     }
                     trace!(now_ns, relay = self.id.0, endpoint = connection.endpoint.0, ?event);
+                    if let RelayEvent::Deliver(message) = &event {
+                        let (destination, age_ns) =
+                            (connection.endpoint, local_ns.saturating_sub(message.origin_ns));
+                        let stage = Stage::Forwarded { destination, age_ns };
+                        environment.message_log.record_stage(now_ns, message.sequence, stage);
+                    }
                     let is_last = matches!(event, RelayEvent::Detached { .. });
                     environment.send_to_client(
                         now_ns,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_flow::api::Priority;
+use flatwire_host_trace::Stalls;
 use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{AdminState, NS_PER_S, Network, PortIndex, RelayId};
 use flatwire_node::{QueryId, QueryReply, RelayCore};
@@ -59,6 +60,8 @@ pub(crate) struct RelayHost {
     inputs: ApiQueue<RelayInput>,
     /// The end of the latest pause.
     resume_ns: Option<u64>,
+    /// Set if the relay replays a recorded host.
+    pub stalls: Option<Stalls>,
     /// When [`run_events`](Self::run_events) is next due.
     pub wake_ns: u64,
 }
@@ -85,6 +88,7 @@ impl RelayHost {
             wires,
             inputs: ApiQueue::new(),
             resume_ns: None,
+            stalls: None,
             wake_ns: u64::MAX,
         }
     }
@@ -185,7 +189,8 @@ impl RelayHost {
     }
 
     fn request_wake(&mut self, time_ns: u64) {
-        self.wake_ns = self.wake_ns.min(time_ns).max(self.resume_ns.unwrap_or(0));
+        let due_ns = self.wake_ns.min(time_ns).max(self.resume_ns.unwrap_or(0));
+        self.wake_ns = self.stalls.as_ref().map_or(due_ns, |stalls| stalls.get_resume_ns(due_ns));
     }
 
     /// Runs everything that is due at `now_ns`.

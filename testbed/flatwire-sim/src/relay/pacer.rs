@@ -123,8 +123,8 @@ impl RelayHost {
             wire.draw_send_time_ns(&slot, environment.options.host_timing, &mut environment.random)
                 + std::mem::take(&mut process.planted_delay_ns);
         process.forwarder.record_send(&slot, send_ns, false);
-        let is_recovering =
-            self.resume_ns.is_some_and(|resume_ns| now_ns < resume_ns + CATCH_UP_NS);
+        let is_recovering = self.stalls.is_some()
+            || self.resume_ns.is_some_and(|resume_ns| now_ns < resume_ns + CATCH_UP_NS);
         let is_on_schedule =
             process.monitors[port.to_index()].check_slot(&buffer, send_ns, is_recovering);
         environment.counters.off_schedule_slots += u64::from(!is_on_schedule);

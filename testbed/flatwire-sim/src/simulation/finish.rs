@@ -10,12 +10,13 @@ use flatwire_report::Check;
 use flatwire_report::history::audit_history_rows;
 
 use super::{BOOT_NS, POLL_INTERVAL_NS, Simulation};
+use crate::checks::ages::check_carried_ages;
 use crate::checks::booking::find_peak_load;
 use crate::checks::ledger::find_ledger_errors;
 use crate::checks::recovery::find_recovery_errors;
 use crate::planner::PlannerHost;
 use crate::relay::RelayHost;
-use crate::{Counters, SimulationResult};
+use crate::{Counters, MessageReport, SimulationResult};
 
 /// Time after the replay within which closed flows and replaced routes must be released, beyond two
 /// hold times: a repair can take two steps.
@@ -43,6 +44,9 @@ impl Simulation {
         }
         let state_check = self.wait_for_final_state();
         let flow_state_check = self.states.create_check();
+        let logs = Vec::from_iter(
+            self.shards.iter_mut().map(|shard| std::mem::take(&mut shard.environment.message_log)),
+        );
         let (counters, booking_check) = self.stop_relays();
         let schedule_check = Check {
             name: "link schedules".to_owned(),
@@ -52,7 +56,7 @@ impl Simulation {
                 counters.off_schedule_slots, counters.sent_cells
             ),
         };
-        let Self { scenario, options, mut observations, cold_start_ns, operator, .. } = self;
+        let Self { scenario, options, mut observations, cold_start_ns, operator, floor, .. } = self;
         // A flow that an operator closes is down until both homes have removed it.
         observations.retain(|observation| {
             let ObservationKind::FlowState { flow_index, .. } = observation.kind else {
@@ -68,7 +72,10 @@ impl Simulation {
             History::new(&scenario, &observations).iter_rows(),
         )
         .expect("the replay records only flows and messages of the scenario");
-        let checks = vec![schedule_check, booking_check, state_check, flow_state_check];
+        let age_check = check_carried_ages(&observations, self.has_excess_drift);
+        let checks = vec![schedule_check, booking_check, state_check, flow_state_check, age_check];
+        let messages = floor
+            .map(|floor| MessageReport::new(&scenario, &admissions, &observations, logs, floor));
         SimulationResult {
             scenario,
             options,
@@ -77,6 +84,7 @@ impl Simulation {
             history,
             checks,
             counters,
+            messages,
             cold_start_ns,
         }
     }

@@ -9,6 +9,8 @@ mod update;
 
 use std::sync::Arc;
 
+use flatwire_host_trace::{Floor, HostTraces};
+use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{NS_PER_MS, NS_PER_S, PlannerId, RelayId};
 use flatwire_replay::{FaultExpander, Observation, ReplayProgress};
 use flatwire_scenario::{FaultAction, Scenario};
@@ -16,6 +18,7 @@ use rayon::prelude::*;
 
 use self::operator::Operator;
 use self::states::StateMonitor;
+use crate::client_host::ClientHost;
 use crate::partition::Partition;
 use crate::planner::PlannerHost;
 use crate::relay::RelayHost;
@@ -62,6 +65,10 @@ pub struct Simulation {
     leaders: Vec<(u64, PlannerId)>,
     operator: Operator,
     states: StateMonitor,
+    /// Whether a fault has made a clock exceed its drift limit.
+    has_excess_drift: bool,
+    /// Set if the hosts replay a recording.
+    floor: Option<Floor>,
 }
 
 /// Runs `scenario` from a cold start to the final checks.
@@ -105,7 +112,28 @@ impl Simulation {
             applied_fault_count: 0,
             observations: Vec::new(),
             leaders: Vec::new(),
+            has_excess_drift: false,
+            floor: None,
         })
+    }
+
+    /// Makes the relays, links and clients replay `traces` from now on, and logs each message's way.
+    pub fn replay_host_traces(&mut self, traces: &HostTraces) {
+        let network = &self.scenario.network;
+        let assigned = traces.assign_to_network(network);
+        for shard in &mut self.shards {
+            shard.environment.client_host = Some(ClientHost::new(&assigned));
+            shard.environment.message_log.is_enabled = true;
+            for relay in &mut shard.relays {
+                relay.stalls = Some(assigned.relay_stalls[relay.id.to_index()].clone());
+                for (wire, direction) in
+                    relay.wires.iter_mut().zip(&network.get_relay(relay.id).ports)
+                {
+                    wire.recorded_delays = Some(assigned.link_delays[direction.to_index()].clone());
+                }
+            }
+        }
+        self.floor = Some(traces.compute_floor());
     }
 
     /// Runs until every initial flow has its answer, then starts the replay. `report_progress`
@@ -150,6 +178,7 @@ impl Simulation {
     /// Applies `action` now and records it in the history.
     pub fn inject_fault(&mut self, action: &FaultAction) {
         self.record_fault(action);
+        self.has_excess_drift |= matches!(*action, FaultAction::SetClockDriftPpm(_, drift_ppm) if drift_ppm.abs() > CLOCK_DRIFT_PPM as f64);
         let (network, leader) =
             (&self.scenario.network, self.leaders.last().map(|leader| leader.1));
         for step in self.expander.expand_action(network, action, leader) {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex};
 
+use flatwire_host_trace::HostTraces;
 use flatwire_lab::plan_with_overrides;
 use flatwire_model::NS_PER_MS;
 use flatwire_scenario::{PlanArguments, Scenario};
@@ -40,6 +41,9 @@ pub(crate) struct SimulateArguments {
     /// A schedule.csv whose rows replace the chosen schedules of their directions
     #[arg(long, value_name = "FILE")]
     schedule: Option<PathBuf>,
+    /// Replay the stalls and delays that `lab floor record` wrote to DIR
+    #[arg(long, value_name = "DIR")]
+    host_traces: Option<PathBuf>,
     #[command(flatten)]
     options: SimulationOptions,
     #[command(flatten)]
@@ -88,10 +92,14 @@ fn create_progress_bar(length: u64, unit: &'static str) -> anyhow::Result<Progre
 
 fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::read(&arguments.scenario)?;
+    let traces = arguments.host_traces.as_deref().map(HostTraces::read).transpose()?;
     plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
     let flow_count = scenario.flows.iter().filter(|flow| flow.open_time_ns == 0).count();
     let duration_ms = scenario.manifest.duration_ns() / NS_PER_MS;
     let mut simulation = Simulation::new(Arc::new(scenario), arguments.options)?;
+    if let Some(traces) = traces {
+        simulation.replay_host_traces(&traces);
+    }
 
     let progress = create_progress_bar(flow_count as u64, "initial flows")?;
     simulation.open_initial_flows(|decided_count| progress.set_position(decided_count as u64))?;
@@ -101,9 +109,11 @@ fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCode> 
         simulation.replay_until(offset_ms * NS_PER_MS);
         progress.set_position(offset_ms);
     }
-    let report = simulation.finish_replay().write_output(&arguments.output_directory)?;
+    let result = simulation.finish_replay();
+    let message_report = result.messages.as_ref().map(|messages| format!("\n{messages}"));
+    let report = result.write_output(&arguments.output_directory)?;
     progress.finish_and_clear();
-    print!("{report}");
+    print!("{report}{}", message_report.unwrap_or_default());
     Ok(report.to_exit_code())
 }
 

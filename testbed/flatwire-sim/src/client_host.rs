@@ -1,0 +1,54 @@
+//! The recorded host of the clients, and its connections to the relays.
+
+use flatwire_host_trace::{Delays, NetworkTraces, Stalls};
+use flatwire_model::RelayId;
+
+/// One direction of a TCP connection, in which nothing overtakes.
+struct Stream {
+    delays: Delays,
+    last_arrival_ns: u64,
+}
+
+impl Stream {
+    fn new(delays: &Delays) -> Self {
+        Self { delays: delays.clone(), last_arrival_ns: 0 }
+    }
+
+    fn send_item(&mut self, now_ns: u64) -> u64 {
+        self.last_arrival_ns = self.last_arrival_ns.max(now_ns + self.delays.get_delay_ns(now_ns));
+        self.last_arrival_ns
+    }
+}
+
+pub(crate) struct ClientHost {
+    stalls: Stalls,
+    /// Indexed by [`RelayId`].
+    to_relays: Vec<Stream>,
+    from_relays: Vec<Stream>,
+}
+
+impl ClientHost {
+    pub(crate) fn new(traces: &NetworkTraces) -> Self {
+        let paths = &traces.client_paths;
+        Self {
+            stalls: traces.client_stalls.clone(),
+            to_relays: paths.iter().map(|path| Stream::new(&path.to_relay)).collect(),
+            from_relays: paths.iter().map(|path| Stream::new(&path.to_client)).collect(),
+        }
+    }
+
+    /// Returns when the clients run if they are due at `time_ns`.
+    pub(crate) fn get_resume_ns(&self, time_ns: u64) -> u64 {
+        self.stalls.get_resume_ns(time_ns)
+    }
+
+    /// Returns the arrival time of a request to `relay`.
+    pub(crate) fn send_to_relay(&mut self, now_ns: u64, relay: RelayId) -> u64 {
+        self.to_relays[relay.to_index()].send_item(now_ns)
+    }
+
+    /// Returns the arrival time of an event from `relay`.
+    pub(crate) fn send_to_client(&mut self, now_ns: u64, relay: RelayId) -> u64 {
+        self.from_relays[relay.to_index()].send_item(now_ns)
+    }
+}
