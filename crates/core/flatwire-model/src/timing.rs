@@ -19,6 +19,8 @@ pub const SLACK_QUANTUM_NS: u64 = 8 * NS_PER_US;
 pub const FILTER_SLEW_PPM: u64 = 500;
 /// Largest rate error of a relay's monotonic clock.
 pub const CLOCK_DRIFT_PPM: u64 = 100;
+/// The interval at which a relay's event loop reads its clients and its pacer. Both allowances include it.
+pub const TICK_NS: u64 = 500 * NS_PER_US;
 /// Allowance from the sending application to the ingress pacer.
 pub const INGRESS_ALLOWANCE_NS: u64 = NS_PER_MS;
 /// Allowance from a cell's arrival at the egress to the receiving application.

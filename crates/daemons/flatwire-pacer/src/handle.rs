@@ -10,8 +10,6 @@ use flatwire_crypto::generate_seed;
 use flatwire_model::PortIndex;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::memory::prefault_slice;
-use flatwire_sys::notifier::Notifier;
-use flatwire_sys::thread::get_affinity;
 use flatwire_sys::udp::CellSocket;
 use rtrb::{Consumer, Producer, PushError, RingBuffer};
 
@@ -42,7 +40,6 @@ pub struct PacerHandle {
     commands: Producer<ForwarderCommand>,
     events: Consumer<ForwarderEvent>,
     port_updates: Producer<Vec<Port>>,
-    notifier: Arc<Notifier>,
     /// The bound sockets by local address. The thread holds duplicates.
     sockets: BTreeMap<SocketAddr, CellSocket>,
     status: PacerStatus,
@@ -65,7 +62,6 @@ pub fn start_pacer(
         prefault_slice(chunk.as_mut_slices().0);
     }
     let (port_updates, port_update_consumer) = RingBuffer::new(PORT_UPDATE_CAPACITY);
-    let notifier = Arc::new(Notifier::new()?);
     let is_stopped = Arc::new(AtomicBool::new(false));
     let load = Arc::new(PacerLoad::default());
     let channels = Channels {
@@ -73,16 +69,13 @@ pub fn start_pacer(
         commands: command_consumer,
         events: event_producer,
         port_updates: port_update_consumer,
-        notifier: Arc::clone(&notifier),
         whole_core: None,
     };
-    let host_cpus = get_affinity()?;
     let stop_flag = Arc::clone(&is_stopped);
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
         let start = configure_thread(options).and_then(|(status, claim)| {
-            let whole_core =
-                start_whole_core(status, options.whole_core, host_cpus, &channels.notifier)?;
+            let whole_core = start_whole_core(status, options.whole_core)?;
             Ok((status, claim, whole_core))
         });
         match start {
@@ -105,17 +98,7 @@ pub fn start_pacer(
     })?;
     let status = status_receiver.recv().map_err(io::Error::other)??;
     let thread = Some(thread);
-    Ok(PacerHandle {
-        commands,
-        events,
-        port_updates,
-        notifier,
-        sockets,
-        status,
-        load,
-        is_stopped,
-        thread,
-    })
+    Ok(PacerHandle { commands, events, port_updates, sockets, status, load, is_stopped, thread })
 }
 
 impl PacerHandle {
@@ -137,12 +120,6 @@ impl PacerHandle {
         let count = consume(chunk.as_slices().0);
         chunk.commit(count);
         count
-    }
-
-    /// Returns a file descriptor that becomes readable when events wait. Clear it first, then call
-    /// [`Self::poll_event`] until it returns `None`.
-    pub fn notifier(&self) -> Arc<Notifier> {
-        Arc::clone(&self.notifier)
     }
 
     /// Returns the CPU and priority in effect.

@@ -18,7 +18,6 @@ mod window;
 mod worker;
 
 pub use clock::RelayClock;
-pub use flatwire_sys::notifier::Notifier;
 pub use handle::{PacerHandle, PortAddress, start_pacer};
 pub use load::{Activity, PacerLoad};
 pub use scheduling::{PacerOptions, PacerStatus};

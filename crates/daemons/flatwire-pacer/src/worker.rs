@@ -12,7 +12,6 @@ use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{MAX_PORT_COUNT, MIN_BOOKED_RECORD_BYTES};
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, estimate_record_bytes};
-use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
@@ -39,7 +38,6 @@ pub(crate) struct Channels {
     pub commands: Consumer<ForwarderCommand>,
     pub events: Producer<ForwarderEvent>,
     pub port_updates: Consumer<Vec<Port>>,
-    pub notifier: Arc<Notifier>,
     pub load: Arc<PacerLoad>,
     pub whole_core: Option<WholeCore>,
 }
@@ -79,7 +77,6 @@ pub(crate) struct Worker {
     shift_ns: u64,
     /// In sending order.
     pending_sends: Vec<PendingSend>,
-    has_new_events: bool,
     /// Whether a change of the links may have left memory to reserve.
     is_reserving: bool,
     /// The largest inbound slot, and the resident part of each receive buffer.
@@ -113,7 +110,6 @@ impl Worker {
             lead_ns: 0,
             shift_ns: 0,
             pending_sends: Vec::with_capacity(MAX_PORT_COUNT),
-            has_new_events: false,
             is_reserving: false,
             max_datagram_bytes: 0,
             resident_datagram_bytes: 0,
@@ -132,10 +128,6 @@ impl Worker {
             for index in 0..self.pending_sends.len() {
                 ready_ns = self.send_slot(ready_ns, self.pending_sends[index]);
             }
-        }
-        // Waking another virtual CPU can stall this one, so it follows the send calls.
-        if std::mem::take(&mut self.has_new_events) {
-            self.channels.notifier.notify();
         }
     }
 
@@ -284,12 +276,6 @@ impl Worker {
             && let Some(event) = self.forwarder.poll_event()
         {
             self.channels.events.push(event).expect("the ring has a free entry");
-            self.has_new_events = true;
-        }
-        if self.has_new_events
-            && let Some(whole_core) = &self.channels.whole_core
-        {
-            self.has_new_events = !whole_core.request_notification();
         }
         self.record_activity(Activity::Receive, now_ns);
     }
@@ -371,7 +357,7 @@ impl Worker {
         self.lead_ns = self.planned_window.lead_ns;
         self.channels.load.set_busy_fraction(self.planned_window.busy_fraction);
         if let Some(whole_core) = &mut self.channels.whole_core {
-            self.has_new_events |= whole_core.set_busy(self.planned_window.is_shortened);
+            whole_core.set_busy(self.planned_window.is_shortened);
         }
     }
 }

@@ -1,6 +1,5 @@
 //! Start-up and the main loop.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,15 +11,13 @@ use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
 use flatwire_sys::thread::{get_affinity, set_affinity, set_normal_priority};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::api::access::AccessTable;
 use crate::api::{check_api_config, start_api};
-use crate::driver::{Driver, SharedDriver};
+use crate::driver::{Driver, SharedDriver, run_ticks};
 use crate::event_log::{Recorder, WriterGuard, start_writer};
 use crate::faults::set_fault;
 use crate::host_speed::monitor_speed;
@@ -36,8 +33,6 @@ use crate::scheduling::schedule_event_loop;
 use crate::state_directory::lock_state_directory;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
-/// Small against the 1 ms resolution of the runtime's timers.
-const TIMER_TOLERANCE: Duration = Duration::from_micros(100);
 
 /// Runs a relay on the calling thread until SIGTERM or SIGINT.
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
@@ -141,7 +136,7 @@ async fn start_tasks(
 ) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
     let mut tasks = JoinSet::new();
     tasks.spawn(serve_peer_requests(driver.clone()));
-    tasks.spawn(run_core(driver.clone()));
+    tasks.spawn(run_ticks(driver.clone()));
     tasks.spawn(run_periodic_work(driver.clone()));
     tasks.spawn(run_recorder_ticks(driver.clone()));
     if let Some(path) = &config.api.planner_socket {
@@ -149,38 +144,6 @@ async fn start_tasks(
     }
     start_api(&config.api, driver, &mut tasks).await?;
     Ok(tasks)
-}
-
-/// Steps the core whenever the pacer has events, another task has changed it or a timer is due.
-async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
-    #[expect(deprecated, reason = "the notifier owns its descriptor, so registering it is sound")]
-    let notifier =
-        AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
-    let read_scheduler = driver.lock().read_scheduler.clone();
-    let mut timer = pin!(sleep(Duration::ZERO));
-    loop {
-        let delay = driver.lock().step_core();
-        if delay.is_zero() {
-            tokio::task::yield_now().await;
-            continue;
-        }
-        let delay = delay.min(STATISTICS_INTERVAL);
-        let deadline = Instant::now() + delay;
-        if timer.is_elapsed() || deadline + TIMER_TOLERANCE < timer.deadline() {
-            // Moving a timer costs more than a step that finds no work.
-            timer.as_mut().reset(deadline);
-        }
-        tokio::select! {
-            biased;
-            readable = notifier.readable() => {
-                readable?.clear_ready();
-                notifier.get_ref().clear();
-            }
-            () = driver.wait_for_update() => {}
-            () = read_scheduler.step_needed.notified() => {}
-            () = &mut timer => {}
-        }
-    }
 }
 
 /// Statistics have a fixed interval, so that status queries cause no work on the pacer thread.

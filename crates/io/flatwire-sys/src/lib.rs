@@ -11,7 +11,6 @@ pub mod interrupts;
 pub mod local_stream;
 pub mod memory;
 pub mod netlink;
-pub mod notifier;
 pub mod priority;
 pub mod supervision;
 pub mod tcp;

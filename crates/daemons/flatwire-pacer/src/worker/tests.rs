@@ -63,7 +63,6 @@ fn create_worker_with_links(schedule: Schedule, link_count: usize, sink: &UdpSoc
         commands: RingBuffer::new(1).1,
         events: RingBuffer::new(1).0,
         port_updates: RingBuffer::new(1).1,
-        notifier: Arc::new(Notifier::new().unwrap()),
         load: Arc::default(),
         whole_core: None,
     };

@@ -6,9 +6,11 @@ mod deferred;
 mod flushes;
 mod records;
 mod step;
+mod tick;
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use flatwire_control::messages::decode;
@@ -19,7 +21,7 @@ use flatwire_node::{
 };
 use flatwire_pacer::RelayClock;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tonic::Status;
 
 use self::clients::Attachment;
@@ -28,6 +30,7 @@ use self::deferred::DeferredQueue;
 use self::flushes::FlushQueue;
 use self::records::RecordQueue;
 use self::step::QueuedRequests;
+pub(crate) use self::tick::run_ticks;
 use crate::api::access::AccessTable;
 use crate::api::read_gate::ReadScheduler;
 use crate::event_log::Recorder;
@@ -44,11 +47,11 @@ type QueryResult = Result<QueryReply, RequestError>;
 /// Gives the runtime's tasks direct access to the [`Driver`], so no queue lies between a client
 /// and the ingress. The runtime has one thread, so the mutex is never contended.
 #[derive(Clone)]
-pub(crate) struct SharedDriver(Arc<(Mutex<Driver>, Notify)>);
+pub(crate) struct SharedDriver(Arc<(Mutex<Driver>, AtomicBool)>);
 
 impl SharedDriver {
     pub(crate) fn new(driver: Driver) -> Self {
-        Self(Arc::new((Mutex::new(driver), Notify::new())))
+        Self(Arc::new((Mutex::new(driver), AtomicBool::new(false))))
     }
 
     /// Locks the driver, for an access that gives the core no input.
@@ -59,12 +62,13 @@ impl SharedDriver {
     /// Applies `change`, and has the main loop step the core.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Driver) -> T) -> T {
         let result = change(&mut self.lock());
-        self.0.1.notify_one();
+        self.0.1.store(true, Ordering::Relaxed);
         result
     }
 
-    pub(crate) async fn wait_for_update(&self) {
-        self.0.1.notified().await;
+    /// Returns whether [`Self::update`] was called since the previous call.
+    fn take_update(&self) -> bool {
+        self.0.1.swap(false, Ordering::Relaxed)
     }
 
     /// Sends `query` through the overlay and waits for its answer.

@@ -3,7 +3,6 @@
 //! The API's tasks run between two steps, so a trip waits for at most one step in each direction.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
@@ -34,8 +33,6 @@ const MAX_MESSAGE_RECORD_COUNT: usize = 1 << 20;
 const MAX_CONTROL_RECORD_COUNT: usize = 32_768;
 /// How long a timer waits for queued control records, which may cancel it.
 const MAX_TIMER_DELAY_NS: u64 = 100 * NS_PER_MS;
-/// The interval at which commands are offered to a full ring.
-const RING_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_US;
 /// Most streams that one step has written, apart from those with urgent events.
 const MAX_STEP_FLUSH_COUNT: usize = 16;
 
@@ -48,9 +45,9 @@ pub(super) struct QueuedRequests {
 }
 
 impl Driver {
-    /// Feeds waiting input and timers to the core, and delivers its outputs. Returns the time until
-    /// the next step is due.
-    pub(crate) fn step_core(&mut self) -> Duration {
+    /// Feeds waiting input and timers to the core, and delivers its outputs. Returns whether
+    /// the next step is due at once.
+    pub(crate) fn step_core(&mut self) -> bool {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
             | self.run_slice(SLICE_NS, Self::feed_queued_requests)
@@ -68,11 +65,9 @@ impl Driver {
         let has_outputs = self.run_slice(slice_ns, Self::dispatch_next_output);
         self.pacer.flush_backlog();
         let feed_ns = self.pacer.feed_records();
-        let awaits_pacer = self.pacer.has_backlog() || self.queued_requests.count_items() > 0;
-        let retry_ns = if awaits_pacer { RING_RETRY_INTERVAL_NS } else { u64::MAX };
         let flush_ns = self.flush_connections(resume_ns.is_some());
         if has_messages || has_acknowledgements || has_input || has_outputs {
-            return Duration::ZERO;
+            return true;
         }
         let edge_ns = resume_ns.or_else(|| self.core.get_edge().poll_timeout());
         let timeout_ns = edge_ns
@@ -80,7 +75,7 @@ impl Driver {
             .chain(feed_ns)
             .chain(self.core.poll_control_timeout())
             .fold(flush_ns, u64::min);
-        Duration::from_nanos(timeout_ns.saturating_sub(self.clock.now_ns()).min(retry_ns))
+        timeout_ns <= self.clock.now_ns()
     }
 
     /// Passes one batch of acknowledgements to the core. Returns whether there was any.
