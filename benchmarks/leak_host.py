@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Runs one host of a bundle, captures its relay's links with tcpdump, and applies the leak test.
+"""Runs one host of a bundle, captures both directions of its relay's links, and reduces the captures.
 
 Needs root, and one relay on the host. No timer probe and no link emulator runs beside the relay.
+The result is the file `evidence` in the output directory, for `flatwire audit pool`.
 """
 
 import argparse
@@ -12,12 +13,13 @@ from pathlib import Path
 
 from tables import read_rows
 
+CAPTURE_DIRECTORIES = ("captures", "received")
 CAPTURE_MARGIN_S = 1
 PORTS_PER_LINK = 4
 
 
 def list_source_ports(bundle: Path, address: str) -> dict[str, int]:
-    """Return the UDP source port of each direction on which this host sends, by capture name."""
+    """Return the UDP source port of each direction that starts or ends here, by capture path."""
     layout = json.loads((bundle / "bundle.json").read_text())
     relays = read_rows(bundle / "scenario/relays.csv")
     local_names = {
@@ -29,9 +31,11 @@ def list_source_ports(bundle: Path, address: str) -> dict[str, int]:
     for index, link in enumerate(read_rows(bundle / "scenario/links.csv")):
         ends = (link["a"], link["b"])
         for side in (0, 1):
-            if ends[side] in local_names:
-                port = layout["first_port"] + 1 + PORTS_PER_LINK * index + side
-                ports[f"{ends[side]}__{ends[1 - side]}"] = port
+            sender, receiver = ends[side], ends[1 - side]
+            port = layout["first_port"] + 1 + PORTS_PER_LINK * index + side
+            for subdirectory, name in zip(CAPTURE_DIRECTORIES, (sender, receiver)):
+                if name in local_names:
+                    ports[f"{subdirectory}/{sender}__{receiver}.pcap"] = port
     return ports
 
 
@@ -45,7 +49,8 @@ def main() -> None:
     parser.add_argument("--output-directory", type=Path, required=True)
     arguments = parser.parse_args()
     directory, start_s = arguments.output_directory, arguments.start_time
-    (directory / "captures").mkdir(parents=True)
+    for subdirectory in CAPTURE_DIRECTORIES:
+        (directory / subdirectory).mkdir(parents=True)
     manifest = json.loads((arguments.bundle / "scenario/manifest.json").read_text())
     blocks = manifest["leak_blocks"]
     (directory / "windows.csv").write_text(
@@ -63,12 +68,9 @@ def main() -> None:
     captures = [
         subprocess.Popen(
             ["tcpdump", "-Zroot", "-iany", "-yLINUX_SLL", "-s64", "--nano"]
-            + [
-                f"-w{directory}/captures/{name}.pcap",
-                f"outbound and udp src port {port}",
-            ]
+            + [f"-w{directory}/{path}", f"udp src port {port}"]
         )
-        for name, port in list_source_ports(arguments.bundle, arguments.host).items()
+        for path, port in list_source_ports(arguments.bundle, arguments.host).items()
     ]
     time.sleep(start_s + len(blocks) + CAPTURE_MARGIN_S - time.time())
     for capture in captures:
@@ -77,16 +79,12 @@ def main() -> None:
     lab.wait()
     if captures:
         subprocess.run(
-            [
-                arguments.flatwire,
-                "audit",
-                "capture",
-                directory,
-                "--json",
-                "--sensitivity",
-            ]
-            + [f"--schedule={arguments.schedule}"],
-            check=False,
+            [arguments.flatwire, "audit", "reduce", directory]
+            + [
+                f"--schedule={arguments.schedule}",
+                f"--output-file={directory}/evidence",
+            ],
+            check=True,
         )
 
 

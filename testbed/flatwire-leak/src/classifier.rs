@@ -35,7 +35,7 @@ pub(crate) struct Detectors {
 pub(crate) struct Evaluation {
     /// The held-out score of each row from ridge regression and from the best single feature.
     pub scores: [Vec<f64>; 2],
-    pub best_feature_index: usize,
+    pub correlations: DVector<f64>,
     /// The two AUCs and the largest correlation. Larger values are stronger evidence of a leak.
     pub statistics: [f64; DETECTOR_COUNT],
 }
@@ -84,6 +84,11 @@ impl Detectors {
         &self.block_sums * centered_labels / row_count
     }
 
+    /// Returns each feature's correlation with `block_labels`, up to a common factor.
+    pub(crate) fn compute_correlations(&self, block_labels: &[bool]) -> DVector<f64> {
+        self.compute_covariances(block_labels, &(0..0)).component_div(&self.feature_scales)
+    }
+
     /// Trains and scores the detectors on `block_labels`.
     pub(crate) fn evaluate_labels(&self, block_labels: &[bool]) -> Evaluation {
         let mut scores = [Vec::new(), Vec::new()];
@@ -98,15 +103,14 @@ impl Detectors {
                 held_out.column(feature).iter().map(|value| value * covariances[feature].signum()),
             );
         }
-        let correlations =
-            self.compute_covariances(block_labels, &(0..0)).component_div(&self.feature_scales);
+        let correlations = self.compute_correlations(block_labels);
         let [ridge_auc, feature_auc] = scores.each_ref().map(|scores| {
             compute_auc(scores, iter_row_labels(&self.dataset.block_rows, block_labels))
         });
         Evaluation {
             scores,
-            best_feature_index: correlations.iamax(),
             statistics: [ridge_auc, feature_auc, correlations.amax()],
+            correlations,
         }
     }
 }

@@ -18,6 +18,8 @@ pub(crate) struct Dataset {
     pub matrix: DMatrix<f64>,
     /// The rows of each block.
     pub block_rows: Vec<Range<usize>>,
+    /// The name and the values of each feature, before ranking.
+    pub raw_columns: Vec<(String, Vec<f64>)>,
 }
 
 /// Divides `block` into equal windows, each at most 10% shorter than `window_ns`.
@@ -64,25 +66,35 @@ impl Dataset {
             .map(|window| extract_features(trace, siblings, window).values)
             .collect();
         let names = extract_features(trace, siblings, &windows[0]).names;
-        let (feature_names, columns): (Vec<_>, Vec<_>) = names
-            .into_iter()
-            .enumerate()
-            .flat_map(|(index, (series, statistic))| {
-                let ranks = compute_ranks(&Vec::from_iter(rows.iter().map(|row| row[index])));
+        let columns = names.into_iter().enumerate().map(|(index, (series, statistic))| {
+            (format!("{series}.{statistic}"), rows.iter().map(|row| row[index]).collect())
+        });
+        Self::from_columns(columns.collect(), block_rows)
+    }
+
+    /// Ranks and standardizes `raw_columns`. Returns `None` if every one is constant.
+    pub(crate) fn from_columns(
+        raw_columns: Vec<(String, Vec<f64>)>,
+        block_rows: Vec<Range<usize>>,
+    ) -> Option<Self> {
+        let (feature_names, columns): (Vec<_>, Vec<_>) = raw_columns
+            .iter()
+            .flat_map(|(name, values)| {
+                let ranks = compute_ranks(values);
                 let contrasts = subtract_adjacent_blocks(&ranks, &block_rows);
-                let name = format!("{series}.{statistic}");
-                [(format!("{name}.contrast"), contrasts), (name, ranks)]
+                [(format!("{name}.contrast"), contrasts), (name.clone(), ranks)]
             })
             .filter_map(|(name, values)| {
-                let column = DVector::from(values);
+                let (column_length, column) = (values.len(), DVector::from(values));
                 let column = column.add_scalar(-column.mean()).try_normalize(1e-9)?;
-                Some((name, column * (rows.len() as f64).sqrt()))
+                Some((name, column * (column_length as f64).sqrt()))
             })
             .unzip();
         (!columns.is_empty()).then(|| Self {
             feature_names,
             matrix: DMatrix::from_columns(&columns),
             block_rows,
+            raw_columns,
         })
     }
 }

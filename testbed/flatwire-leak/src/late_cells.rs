@@ -129,6 +129,11 @@ fn create_labellings(blocks: &[Window]) -> Vec<Vec<bool>> {
     (0..LABELLING_COUNT).map(|index| create_labelling(blocks, index)).collect()
 }
 
+/// Returns the storm's standardized excess of late cells under each labelling, if `trace` can be tested.
+pub(crate) fn compute_late_cell_excesses(trace: &Trace, blocks: &[Window]) -> Option<Vec<f64>> {
+    Some(BlockCounts::new(trace, blocks)?.compute_excesses(&create_labellings(blocks)))
+}
+
 /// Returns the corrected p-value of each link.
 fn compute_p_values(links: &[BlockCounts<'_>], labellings: &[Vec<bool>]) -> Vec<f64> {
     let excesses = Vec::from_iter(links.iter().map(|link| link.compute_excesses(labellings)));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use flatwire_audit::capture::Window;
+use nalgebra::DVector;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,7 +21,8 @@ use crate::trace::Trace;
 pub const SIGNIFICANCE_LEVEL: f64 = 0.01;
 /// Fewest calm blocks, and fewest storm blocks, with which a window length is tested.
 pub const MIN_BLOCK_COUNT: usize = 10;
-const WINDOW_LENGTHS_NS: [u64; 4] = [100_000_000, 1_000_000_000, 10_000_000_000, 60_000_000_000];
+pub(crate) const WINDOW_LENGTHS_NS: [u64; 4] =
+    [100_000_000, 1_000_000_000, 10_000_000_000, 60_000_000_000];
 /// Labellings evaluated, the true one included.
 pub(crate) const LABELLING_COUNT: usize = 1_000;
 const BOOTSTRAP_SAMPLE_COUNT: usize = 200;
@@ -84,14 +86,25 @@ fn estimate_auc(block_rows: &[Range<usize>], scores: &[f64], block_labels: &[boo
     }
 }
 
-/// Tests one link at one window length. Returns the result without its p-value, and for each
-/// labelling the largest standardized detector statistic.
-fn test_link(
+/// The test of one link at one window length.
+pub(crate) struct LinkScores {
+    /// Its p-value is not set.
+    pub result: LinkResult,
+    /// For each labelling, the largest standardized detector statistic.
+    pub z_scores: Vec<f64>,
+    /// For each labelling, the correlation of each feature of `dataset`.
+    pub correlations: Vec<DVector<f64>>,
+    pub dataset: Dataset,
+    /// Labels of the dataset's blocks that are independent of the true ones.
+    pub shuffled_labels: Vec<bool>,
+}
+
+pub(crate) fn test_link(
     traces: &[Trace],
     trace: &Trace,
     blocks: &[Window],
     window_ns: u64,
-) -> Option<(LinkResult, Vec<f64>)> {
+) -> Option<LinkScores> {
     let block_indices = select_blocks(trace, blocks, window_ns)?;
     let selected_blocks: Vec<Window> = block_indices.iter().map(|&index| blocks[index]).collect();
     let siblings: Vec<&Trace> = traces
@@ -103,10 +116,11 @@ fn test_link(
         let labels = create_labelling(blocks, labelling_index);
         Vec::from_iter(block_indices.iter().map(|&index| labels[index]))
     };
-    let statistics: Vec<_> = (0..LABELLING_COUNT)
+    let (statistics, correlations): (Vec<_>, Vec<_>) = (0..LABELLING_COUNT)
         .into_par_iter()
-        .map(|index| detectors.evaluate_labels(&select_labels(index)).statistics)
-        .collect();
+        .map(|index| detectors.evaluate_labels(&select_labels(index)))
+        .map(|evaluation| (evaluation.statistics, evaluation.correlations))
+        .unzip();
     let z_scores = (0..DETECTOR_COUNT).map(|detector| {
         compute_z_scores(&Vec::from_iter(statistics.iter().map(|statistics| statistics[detector])))
     });
@@ -123,13 +137,14 @@ fn test_link(
         block_count: labels.len(),
         auc,
         single_feature_auc,
-        best_feature: detectors.dataset.feature_names[evaluation.best_feature_index].clone(),
+        best_feature: detectors.dataset.feature_names[evaluation.correlations.iamax()].clone(),
         z_score: z_scores[0],
         corrected_p_value: 1.0,
     };
+    let (dataset, shuffled_labels) = (detectors.dataset, select_labels(LABELLING_COUNT));
     // The run detector scores whole blocks, so it is tested with only one window length.
     if window_ns != WINDOW_LENGTHS_NS[0] {
-        return Some((result, z_scores));
+        return Some(LinkScores { result, z_scores, correlations, dataset, shuffled_labels });
     }
     let run_scores = score_delay_runs(trace, &selected_blocks);
     let run_aucs = (0..LABELLING_COUNT)
@@ -140,7 +155,8 @@ fn test_link(
         result.single_feature_auc = estimate_auc(&block_rows, &run_scores, &labels);
         (result.best_feature, result.z_score) = (FEATURE_NAME.to_owned(), run_z_scores[0]);
     }
-    Some((result, compute_maxima([z_scores, run_z_scores].into_iter())))
+    let z_scores = compute_maxima([z_scores, run_z_scores].into_iter());
+    Some(LinkScores { result, z_scores, correlations, dataset, shuffled_labels })
 }
 
 /// Returns the element-wise maximum of `series`, each of which has a value per labelling.
@@ -171,6 +187,7 @@ pub fn run_leak_test(traces: &[Trace], blocks: &[Window]) -> LeakReport {
             WINDOW_LENGTHS_NS
                 .into_par_iter()
                 .filter_map(|window_ns| test_link(traces, trace, blocks, window_ns))
+                .map(|scores| (scores.result, scores.z_scores))
         })
         .unzip();
     let maxima = compute_maxima(z_scores.into_iter());

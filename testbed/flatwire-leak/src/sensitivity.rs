@@ -7,7 +7,7 @@ use crate::report::LeakVerdict;
 use crate::trace::Trace;
 
 const MAX_SHUFFLE_COUNT: usize = 5;
-const SHIFTS_NS: [u64; 15] = [
+pub(crate) const SHIFTS_NS: [u64; 15] = [
     63, 125, 250, 500, 1_000, 2_000, 4_000, 8_000, 16_000, 32_000, 64_000, 128_000, 256_000,
     512_000, 1_024_000,
 ];

@@ -1,6 +1,7 @@
 //! Verdicts, figures and plots for the output directory of a run.
 
 pub mod captures;
+pub mod evidence;
 mod headline;
 pub mod history;
 mod html;

@@ -1,5 +1,7 @@
 //! The test finds each planted leak and passes calm against calm.
 
+mod pooled;
+
 use flatwire_audit::capture::{Cell, Schedule, Window};
 use flatwire_leak::{
     LeakVerdict, Trace, find_smallest_detected_shift_ns, run_late_cell_test, run_leak_test,
