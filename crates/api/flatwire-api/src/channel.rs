@@ -31,7 +31,8 @@ pub const TLS_SERVER_NAME: &str = "flatwire";
 pub const REQUEST_QUEUE_CAPACITY: usize = 131_072 + 65_536;
 /// The HTTP/2 window of a stream's events. A trip cannot overtake the events that are within it.
 const EVENT_WINDOW_BYTES: u32 = 256 << 10;
-const MAX_REPLY_BYTES: usize = 256 << 20;
+/// Largest gRPC message that a client accepts.
+pub const MAX_REPLY_BYTES: usize = 256 << 20;
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
 const DEFAULT_TLS_PORT: u16 = 443;
 
@@ -98,7 +99,7 @@ impl RelayChannel {
                 .connect_with_connector_lazy(service_fn(move |_| connect_socket(path.clone()))),
             RelayAddress::Tls(tls) => {
                 let address = complete_address(&tls.address)?;
-                let config = create_client_config(&tls)?;
+                let config = create_client_config(&tls, b"h2")?;
                 endpoint
                     .http2_keep_alive_interval(TCP_TIMEOUT)
                     .keep_alive_timeout(TCP_TIMEOUT)
@@ -142,7 +143,7 @@ async fn connect_socket(path: PathBuf) -> io::Result<TokioIo<LocalStream>> {
 }
 
 /// Returns `address` as `host:port`, with [`DEFAULT_TLS_PORT`] if it has no port.
-fn complete_address(address: &str) -> Result<String, ConnectError> {
+pub(crate) fn complete_address(address: &str) -> Result<String, ConnectError> {
     match address.parse::<Authority>() {
         Ok(parsed) if parsed.port().is_some() => Ok(address.to_owned()),
         Ok(parsed) if parsed.host() == address => Ok(format!("{address}:{DEFAULT_TLS_PORT}")),
@@ -150,7 +151,7 @@ fn complete_address(address: &str) -> Result<String, ConnectError> {
     }
 }
 
-async fn connect_tls(
+pub(crate) async fn connect_tls(
     address: String,
     config: Arc<rustls::ClientConfig>,
 ) -> io::Result<TokioIo<TlsStream>> {

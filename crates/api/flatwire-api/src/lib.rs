@@ -2,11 +2,14 @@
 
 mod channel;
 mod error;
+mod paced_connector;
 mod tls;
 mod tls_stream;
 pub mod wire;
 
 pub use channel::{
-    EventStream, REQUEST_QUEUE_CAPACITY, RelayAddress, RelayChannel, TLS_SERVER_NAME, TlsAddress,
+    EventStream, MAX_REPLY_BYTES, REQUEST_QUEUE_CAPACITY, RelayAddress, RelayChannel,
+    TLS_SERVER_NAME, TlsAddress,
 };
 pub use error::ConnectError;
+pub use paced_connector::PacedConnector;

@@ -17,7 +17,10 @@ fn create_file_error(path: &Path, cause: impl ToString) -> ConnectError {
 }
 
 /// Reads the certificates and the private key that `tls` names.
-pub(crate) fn create_client_config(tls: &TlsAddress) -> Result<Arc<ClientConfig>, ConnectError> {
+pub(crate) fn create_client_config(
+    tls: &TlsAddress,
+    alpn_protocol: &[u8],
+) -> Result<Arc<ClientConfig>, ConnectError> {
     let verifier = PinnedVerifier::new(&tls.relay_certificate_file)?;
     let certificates = read_certificates(&tls.certificate_file)?;
     let key_file = &tls.private_key_file;
@@ -33,7 +36,7 @@ pub(crate) fn create_client_config(tls: &TlsAddress) -> Result<Arc<ClientConfig>
             .with_custom_certificate_verifier(verifier)
             .with_client_auth_cert(certificates, key)
             .map_err(|error| create_file_error(key_file, error))?;
-    config.alpn_protocols = vec![b"h2".to_vec()];
+    config.alpn_protocols = vec![alpn_protocol.to_vec()];
     Ok(Arc::new(config))
 }
 

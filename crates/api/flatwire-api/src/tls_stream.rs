@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use rustls::pki_types::ServerName;
-use rustls::{AlertDescription, ClientConfig};
+use rustls::{AlertDescription, ClientConfig, ClientConnection};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -25,9 +25,13 @@ impl TlsStream {
         let name = ServerName::try_from(TLS_SERVER_NAME).map_err(io::Error::other)?;
         TlsConnector::from(config).connect(name, stream).await.map(Self)
     }
+
+    pub(crate) fn into_parts(self) -> (TcpStream, ClientConnection) {
+        self.0.into_inner()
+    }
 }
 
-fn convert_alert(error: io::Error) -> io::Error {
+pub(crate) fn convert_alert(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|source| source.downcast_ref()) {
         Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => io::Error::new(
             ErrorKind::PermissionDenied,

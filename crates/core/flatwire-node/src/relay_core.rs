@@ -308,6 +308,7 @@ impl RelayCore {
         let leader = control.leader.and_then(|leader| network.planners.get(leader.to_index()));
         RelayStatus {
             faults: Vec::new(),
+            input: Default::default(),
             name: relay.name.clone(),
             network_version: network.version,
             uptime_ns: now_ns.saturating_sub(self.start_ns),

@@ -26,6 +26,33 @@ pub struct RelayStatus {
     pub edge: EdgeStatus,
     /// The daemon fills this in.
     pub faults: Vec<HostFault>,
+    /// The daemon fills this in too.
+    #[serde(default)]
+    pub input: HostInput,
+}
+
+/// What reaches a relay's host besides cells. Only paced attachments are the same at any load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostInput {
+    /// The connected proxies.
+    pub paced_attachment_count: usize,
+    /// The streams of clients that run on the relay's host.
+    pub local_client_count: usize,
+    /// The streams of clients on other hosts that use no proxy.
+    pub unpaced_client_count: usize,
+    /// The connected planners that run on the relay's host.
+    pub local_planner_count: usize,
+    /// The work of the event loop.
+    pub ticks: TickCounts,
+}
+
+/// The ticks of a relay's event loop since its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TickCounts {
+    /// All ticks.
+    pub total_count: u64,
+    /// Those whose work, or a stall, outlasted the padded window.
+    pub overrun_count: u64,
 }
 
 /// A resource of the relay's host that does not work, such as an interface or a disk.

@@ -1,4 +1,4 @@
-//! The commands that run the four services. They are all that the `flatwired` executable contains,
+//! The commands that run the services. They are all that the `flatwired` executable contains,
 //! and `flatwire` has them too.
 
 // Unlike the standard macros, these ignore a closed pipe, so a command still finishes its work.
@@ -10,6 +10,7 @@ pub mod console;
 mod exit;
 pub mod gateway;
 pub mod planner;
+pub mod proxy;
 pub mod relay;
 
 pub use connection::{RelayArguments, run_async};

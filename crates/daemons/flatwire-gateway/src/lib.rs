@@ -29,3 +29,4 @@ pub use config::GatewayConfig;
 pub use gateway::run_gateway;
 #[cfg(any(test, fuzzing))]
 pub use goose::fuzz_goose_frame;
+pub use priority::maintain_priority;

@@ -17,7 +17,7 @@ const POLICY: PriorityPolicy = PriorityPolicy {
 };
 
 /// Adjusts the priority of the calling thread. Returns only if that is not permitted.
-pub(crate) async fn maintain_priority() {
+pub async fn maintain_priority() {
     let error = flatwire_sys::priority::maintain_priority(POLICY, tokio::time::sleep).await;
     log_warning(format!(
         "cannot select SCHED_FIFO priority {}, so other processes can delay messages; raise RLIMIT_RTPRIO: {error}",

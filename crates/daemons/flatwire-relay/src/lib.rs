@@ -1,4 +1,4 @@
-//! The relay daemon.
+//! The relay daemon, and the proxy that stands in for it on a client's host.
 //!
 //! The pacer has its own thread. Everything else runs on one single-threaded tokio runtime, whose
 //! tasks feed a shared [`RelayCore`](flatwire_node::RelayCore).
@@ -18,6 +18,7 @@ mod management;
 mod operations;
 mod pacer;
 mod planner_socket;
+mod proxy;
 mod recent_log;
 mod rejected_links;
 mod scheduling;
@@ -31,4 +32,5 @@ pub use flatwire_management::{
 };
 pub use host_speed::{measure_core_speed, measure_sustained_speed};
 pub use logging::start_logging;
+pub use proxy::{ProxyOptions, run_proxy};
 pub use scheduling::compute_core_share;

@@ -1,4 +1,4 @@
-//! The relay's side of the socket through which local planners reach the network.
+//! The relay's side of the socket through which planners reach the network.
 
 use std::io::ErrorKind;
 use std::pin::pin;
@@ -8,8 +8,10 @@ use flatwire_config::planner_socket::{
     QUEUE_DATAGRAM_COUNT, exchange_datagrams, exchange_versions, read_planner_id,
 };
 use flatwire_model::{ControlDatagram, NodeId, Role};
-use futures_util::{Stream, StreamExt, TryFutureExt};
+use flatwire_sys::local_stream::LocalStream;
+use futures_util::{Stream, StreamExt};
 use nix::unistd::Uid;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
@@ -26,21 +28,36 @@ pub(crate) async fn serve_planners(
 ) -> anyhow::Result<()> {
     let mut connections = pin!(connections);
     while let Some(stream) = connections.next().await {
-        let log_error = |error| tracing::warn!(%error, "planner connection failed");
-        tokio::spawn(serve_planner(stream, driver.clone()).unwrap_or_else(log_error));
+        if let (Ok(credentials), Ok(stream)) = (stream.peer_cred(), LocalStream::new(stream)) {
+            tokio::spawn(serve_planner(
+                stream,
+                Identity::UnixUser(credentials.uid()),
+                driver.clone(),
+            ));
+        }
     }
     Ok(())
 }
 
-async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::Result<()> {
-    let user_id = stream.peer_cred()?.uid();
-    if user_id != Uid::effective().as_raw() {
-        let principal = driver.lock().access.get_principal(Identity::UnixUser(user_id))?;
-        ensure!(
-            principal.role == Role::Operator,
-            "user {:?} lacks the operator role",
-            principal.name
-        );
+/// Serves one connection of a planner, on this host or behind a proxy, and logs its failure.
+pub(crate) async fn serve_planner(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    identity: Identity,
+    driver: SharedDriver,
+) {
+    if let Err(error) = exchange_frames(stream, identity, driver).await {
+        tracing::warn!(%error, "planner connection failed");
+    }
+}
+
+async fn exchange_frames(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    identity: Identity,
+    driver: SharedDriver,
+) -> anyhow::Result<()> {
+    if identity != Identity::UnixUser(Uid::effective().as_raw()) {
+        let principal = driver.lock().access.get_principal(identity)?;
+        ensure!(principal.role == Role::Operator, "{:?} lacks the operator role", principal.name);
     }
     let preamble = read_planner_id(&mut stream).await;
     let mismatch = preamble.as_ref().err().filter(|error| error.kind() == ErrorKind::Unsupported);
@@ -63,7 +80,7 @@ async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::
     let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     let (inbound_sender, mut inbound) = mpsc::channel(MAX_BATCH_DATAGRAM_COUNT);
     // Dropping the previous sender ends the planner's previous connection.
-    driver.lock().planners.insert(planner, outbound_sender);
+    driver.lock().planners.insert(planner, (outbound_sender, identity));
     let forward_datagrams = async {
         let mut batch: Vec<ControlDatagram> = Vec::new();
         while inbound.recv_many(&mut batch, MAX_BATCH_DATAGRAM_COUNT).await > 0 {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use flatwire_model::{ControlDatagram, PlannerId};
 use flatwire_sys::local_stream::LocalStream;
 use futures_util::{SinkExt, StreamExt};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::sync::watch;
@@ -44,7 +44,7 @@ pub fn connect_to_relay(
         while !inbound.is_closed() && !outbound.is_closed() {
             let result = async {
                 let stream = open_stream(&relay_socket, planner.0).await?;
-                exchange_datagrams(stream, &mut outbound, &inbound).await
+                exchange_datagrams(LocalStream::new(stream)?, &mut outbound, &inbound).await
             };
             match result.await {
                 Err(error) if !std::mem::replace(&mut has_logged_failure, true) => {
@@ -99,7 +99,9 @@ async fn open_stream(relay_socket: &Path, channel: u8) -> io::Result<UnixStream>
 
 /// The relay's side: reads the start of an accepted connection. Returns `None` for the
 /// [`VERSION_CHANNEL`]. The error has the kind `Unsupported` if the planner runs another release.
-pub async fn read_planner_id(stream: &mut UnixStream) -> io::Result<Option<PlannerId>> {
+pub async fn read_planner_id(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<Option<PlannerId>> {
     let cause = match stream.read_u8().await? {
         PROTOCOL_VERSION => {
             return Ok(Some(stream.read_u8().await?)
@@ -118,11 +120,11 @@ pub async fn read_planner_id(stream: &mut UnixStream) -> io::Result<Option<Plann
 /// Sends the present and each later value of `local`, and passes those of the other side to
 /// `handle_version`, until `stream` or `local` is closed.
 pub async fn exchange_versions(
-    mut stream: UnixStream,
+    stream: impl AsyncRead + AsyncWrite,
     mut local: watch::Receiver<Option<SignedNetwork>>,
     mut handle_version: impl FnMut(Option<SignedNetwork>),
 ) -> io::Result<()> {
-    let (reader, writer) = stream.split();
+    let (reader, writer) = tokio::io::split(stream);
     let codec = create_version_codec();
     let (mut reader, mut writer) = (codec.new_read(reader), codec.new_write(writer));
     let read_versions = async {
@@ -164,11 +166,11 @@ fn decode_version(frame: &[u8]) -> io::Result<Option<SignedNetwork>> {
 
 /// Copies datagrams between `stream` and the channels, until one of the three is closed.
 pub async fn exchange_datagrams(
-    stream: UnixStream,
+    stream: impl AsyncRead + AsyncWrite,
     outbound: &mut Receiver<ControlDatagram>,
     inbound: &Sender<ControlDatagram>,
 ) -> io::Result<()> {
-    let (reader, writer) = tokio::io::split(LocalStream::new(stream)?);
+    let (reader, writer) = tokio::io::split(stream);
     let codec = *LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES);
     let (mut reader, mut writer) = (codec.new_read(reader), codec.new_write(writer));
     let read_datagrams = async {

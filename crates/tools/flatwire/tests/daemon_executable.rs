@@ -36,5 +36,5 @@ fn daemon_has_only_the_commands_of_the_services() {
     let help = String::from_utf8(output.stdout).unwrap();
     let lines = help.lines().skip_while(|line| *line != "Commands:").skip(1);
     let commands: Vec<_> = lines.map_while(|line| line.split_whitespace().next()).collect();
-    assert_eq!(commands, ["relay", "planner", "gateway", "console", "help"]);
+    assert_eq!(commands, ["relay", "planner", "proxy", "gateway", "console", "help"]);
 }

@@ -9,6 +9,8 @@ use super::{DecodeError, MAX_BATCH_ITEM_COUNT, proto};
 
 /// Precedes each item: field 1, length-delimited.
 const ITEM_KEY: u8 = 0x0a;
+/// Ends an urgent batch: field 2, true.
+pub(super) const URGENT_FIELD: [u8; 2] = [0x10, 1];
 /// Few items have a shorter encoding.
 const SHORT_ITEM_BYTES: usize = 16;
 
@@ -31,6 +33,18 @@ impl BatchItem for RelayEvent {
 struct EncodedBatch {
     #[prost(bytes = "bytes", repeated, tag = "1")]
     items: Vec<Bytes>,
+}
+
+/// Either kind of batch, without its items.
+#[derive(Message)]
+struct BatchFlags {
+    #[prost(bool, tag = "2")]
+    is_urgent: bool,
+}
+
+/// Returns whether the encoded `batch` may overtake earlier ones that are not urgent.
+pub fn is_urgent_batch(batch: &Bytes) -> bool {
+    BatchFlags::decode(&batch[..]).is_ok_and(|flags| flags.is_urgent)
 }
 
 pub(super) fn append_item<T: BatchItem>(batch: &mut Vec<u8>, item: T) {
@@ -66,7 +80,7 @@ mod tests {
         let ping = ClientRequest::Ping { client_ns: 300 };
         let mut batch = Vec::new();
         append_item(&mut batch, ping.clone());
-        batch.extend([2 << 3, 7]);
+        batch.extend([9 << 3, 7]);
         append_item(&mut batch, ping.clone());
         let batch = Bytes::from(batch);
         assert_eq!(decode_batch(batch.clone()), Ok(vec![ping; 2]));

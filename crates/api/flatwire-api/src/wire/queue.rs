@@ -12,7 +12,7 @@ use futures_util::Stream;
 use tonic::Status;
 
 use super::MAX_BATCH_ITEM_COUNT;
-use super::batch::{BatchItem, append_item};
+use super::batch::{BatchItem, URGENT_FIELD, append_item};
 
 /// What an item counts toward [`QueueSize::byte_count`] in addition to its encoding.
 const ITEM_OVERHEAD_BYTES: usize = 48;
@@ -78,9 +78,14 @@ impl Queue {
     }
 
     fn pop_batch(&mut self) -> Option<Bytes> {
-        let Batch { bytes, item_count } = self.batches.iter_mut().find_map(VecDeque::pop_front)?;
+        let is_urgent = !self.batches[0].is_empty();
+        let Batch { mut bytes, item_count } =
+            self.batches.iter_mut().find_map(VecDeque::pop_front)?;
         self.size.item_count -= item_count;
         self.size.byte_count -= bytes.len() + item_count * ITEM_OVERHEAD_BYTES;
+        if is_urgent {
+            bytes.extend(URGENT_FIELD);
+        }
         Some(bytes.into())
     }
 
@@ -195,7 +200,7 @@ mod tests {
 
     use super::*;
     use crate::wire::proto::RequestBatch;
-    use crate::wire::{decode_all, decode_batch};
+    use crate::wire::{decode_all, decode_batch, is_urgent_batch};
 
     fn create_ping(client_ns: u64) -> ClientRequest {
         ClientRequest::Ping { client_ns }
@@ -214,6 +219,7 @@ mod tests {
         let mut requests = Vec::new();
         while let Some(Ok(batch)) = batches.next().await {
             let items: Vec<ClientRequest> = decode_batch(batch.clone()).unwrap();
+            assert_eq!(is_urgent_batch(&batch), requests.len() < 66);
             assert_eq!(
                 decode_all(RequestBatch::decode(batch).unwrap().requests).as_ref(),
                 Ok(&items)

@@ -86,6 +86,7 @@ impl SyntheticOverlay {
         });
         let down_links = Vec::from_iter(self.list_down_links());
         Ok(RelayStatus {
+            input: Default::default(),
             faults: self.state.lock().host_faults.get(&id).cloned().unwrap_or_default(),
             name: relay.name.clone(),
             network_version: network.version,

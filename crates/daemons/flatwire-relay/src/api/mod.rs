@@ -2,9 +2,10 @@
 
 pub(crate) mod access;
 mod authority;
+pub(crate) mod paced;
 pub(crate) mod read_gate;
 mod tls;
-mod unix;
+pub(crate) mod unix;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use flatwire_api::wire::{BatchStream, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, decode
 use flatwire_config::ApiConfig;
 use flatwire_flow::Bytes;
 use flatwire_node::ConnectionId;
-use futures_util::TryFutureExt;
+use futures_util::{Stream, TryFutureExt, TryStreamExt};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tonic::service::interceptor::InterceptedService;
@@ -23,7 +24,7 @@ use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::Identity;
-use self::read_gate::ConnectionInfo;
+use self::read_gate::{ConnectionInfo, ReadGate};
 use crate::driver::SharedDriver;
 use crate::management::serve_management_request;
 
@@ -68,7 +69,10 @@ pub(crate) async fn start_api(
         tasks
             .spawn(server.add_service(service.clone()).serve_with_incoming(connections).err_into());
     }
-    let connections = unix::bind_api_socket(&config.socket, driver.clone())?;
+    let (scheduler, driver) = (driver.lock().read_scheduler.clone(), driver.clone());
+    let has_principal =
+        move |user_id| driver.lock().access.has_principal(Identity::UnixUser(user_id));
+    let connections = unix::bind_api_socket(&config.socket, scheduler, has_principal)?;
     tasks.spawn(server.add_service(service).serve_with_incoming(connections).err_into());
     Ok(())
 }
@@ -83,42 +87,60 @@ impl Relay for Service {
         &self,
         request: Request<Streaming<Bytes>>,
     ) -> Result<Response<Self::AttachStream>, Status> {
-        let driver = self.0.clone();
         let gate = ConnectionInfo::from_request(&request).gate.clone();
-        let (connection, events) =
-            driver.lock().open_attachment(Identity::from_request(&request)?, gate)?;
-        tokio::spawn(async move {
-            let read_ahead = Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES));
-            let result =
-                forward_requests(&driver, connection, &read_ahead, request.into_inner()).await;
-            // The answers to the queued requests precede the end of the stream.
-            let _permit = read_ahead.acquire_many(MAX_READ_AHEAD_BYTES as u32).await;
-            driver.update(|driver| match result {
-                Ok(()) => driver.handle_half_close(connection),
-                Err(status) => driver.close_attachment(connection, status),
-            });
-        });
-        Ok(Response::new(events))
+        let identity = Identity::from_request(&request)?;
+        open_api_stream(&self.0, identity, gate, request.into_inner()).map(Response::new)
     }
 
     async fn manage(
         &self,
         request: Request<JsonDocument>,
     ) -> Result<Response<JsonDocument>, Status> {
-        let principal = self.0.lock().access.get_principal(Identity::from_request(&request)?)?;
-        let json = serve_management_request(&self.0, &principal, &request.get_ref().json).await?;
+        let identity = Identity::from_request(&request)?;
+        let json = serve_management_call(&self.0, identity, &request.get_ref().json).await?;
         Ok(Response::new(JsonDocument { json }))
     }
+}
+
+/// Starts a task that passes `batches` to the core, and returns the events for their client.
+fn open_api_stream(
+    driver: &SharedDriver,
+    identity: Identity,
+    gate: Arc<ReadGate>,
+    batches: impl Stream<Item = Result<Bytes, Status>> + Unpin + Send + 'static,
+) -> Result<BatchStream, Status> {
+    let (connection, events) = driver.lock().open_attachment(identity, gate)?;
+    let driver = driver.clone();
+    tokio::spawn(async move {
+        let read_ahead = Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES));
+        let result = forward_requests(&driver, connection, &read_ahead, batches).await;
+        // The answers to the queued requests precede the end of the stream.
+        let _permit = read_ahead.acquire_many(MAX_READ_AHEAD_BYTES as u32).await;
+        driver.update(|driver| match result {
+            Ok(()) => driver.handle_half_close(connection),
+            Err(status) => driver.close_attachment(connection, status),
+        });
+    });
+    Ok(events)
+}
+
+async fn serve_management_call(
+    driver: &SharedDriver,
+    identity: Identity,
+    json: &str,
+) -> Result<String, Status> {
+    let principal = driver.lock().access.get_principal(identity)?;
+    serve_management_request(driver, &principal, json).await
 }
 
 async fn forward_requests(
     driver: &SharedDriver,
     connection: ConnectionId,
     read_ahead: &Arc<Semaphore>,
-    mut batches: Streaming<Bytes>,
+    mut batches: impl Stream<Item = Result<Bytes, Status>> + Unpin,
 ) -> Result<(), Status> {
     let mut turn_bytes = 0;
-    while let Some(batch) = batches.message().await? {
+    while let Some(batch) = batches.try_next().await? {
         let encoded_bytes = batch.len();
         let requests = decode_batch(batch)?;
         let batch_bytes = encoded_bytes + requests.capacity().max(1) * REQUEST_OVERHEAD_BYTES;

@@ -59,6 +59,7 @@ pub(crate) struct ReadGate {
     has_trips: AtomicBool,
     is_waiting: AtomicBool,
     is_closed: AtomicBool,
+    is_paced: AtomicBool,
     task: AtomicWaker,
 }
 
@@ -72,6 +73,19 @@ impl ReadGate {
     pub(crate) fn close_connection(&self) {
         self.is_closed.store(true, Relaxed);
         self.task.wake();
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    /// Records that the connection is a paced attachment.
+    pub(crate) fn mark_paced(&self) {
+        self.is_paced.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_paced(&self) -> bool {
+        self.is_paced.load(Relaxed)
     }
 }
 
@@ -122,6 +136,10 @@ impl<S> GatedStream<S> {
         let authority_rewriter = user_id.map(|_| AuthorityRewriter::new());
         Self { stream, info: ConnectionInfo { user_id, gate }, authority_rewriter, permit: None }
     }
+
+    pub(crate) fn into_inner(self) -> S {
+        self.stream
+    }
 }
 
 impl<S> Connected for GatedStream<S> {
@@ -139,7 +157,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for GatedStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.info.gate.task.register(context.waker());
-        if self.info.gate.is_closed.load(Relaxed) {
+        if self.info.gate.is_closed() {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         let waker = Waker::from(self.info.gate.clone());

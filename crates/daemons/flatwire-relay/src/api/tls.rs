@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
+use flatwire_attachment::ALPN_PROTOCOL;
 use flatwire_config::TlsConfig;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::net::{TcpListener, TcpStream};
@@ -36,7 +37,8 @@ const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 
-/// Listens as `config` specifies, and yields the connections of clients that the policy lists.
+/// Listens as `config` specifies, and yields the gRPC connections of clients that the policy lists.
+/// Their paced attachments go to the driver.
 pub(crate) fn bind_tls_listener(
     config: &TlsConfig,
     driver: SharedDriver,
@@ -46,7 +48,7 @@ pub(crate) fn bind_tls_listener(
     let scheduler = driver.lock().read_scheduler.clone();
     let (established_sender, established) = mpsc::channel();
     tasks.spawn(close_revoked_connections(driver.clone(), established));
-    tasks.spawn(reload_certificate(config.clone(), driver, acceptor_sender));
+    tasks.spawn(reload_certificate(config.clone(), driver.clone(), acceptor_sender));
     let connections = stream::once(bind_address(config.listen_address)).flat_map(|listener| {
         stream::unfold(listener, async |listener| {
             // The core gets a step between the starts of two handshakes.
@@ -58,19 +60,24 @@ pub(crate) fn bind_tls_listener(
     let handshakes = connections.map(move |connection| {
         complete_handshake(acceptor.borrow().clone(), connection, scheduler.clone())
     });
-    Ok(handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT).filter(move |result| {
-        match result.as_ref().map(TlsStream::get_ref) {
-            Ok((socket, session)) => {
-                let certificate = session.peer_certificates().and_then(<[_]>::first);
-                let certificate = certificate.expect("the verifier requires a certificate");
-                let identity = Identity::Certificate(compute_fingerprint(certificate));
-                _ = established_sender
-                    .send((identity, Arc::downgrade(&socket.connect_info().gate)));
-            }
-            Err(error) => tracing::warn!(%error, "TLS handshake failed"),
+    let dispatch_connection = move |result: io::Result<TlsStream<GatedStream<TcpStream>>>| {
+        let stream =
+            result.inspect_err(|error| tracing::warn!(%error, "TLS handshake failed")).ok()?;
+        let (socket, session) = stream.get_ref();
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.expect("the verifier requires a certificate");
+        let identity = Identity::Certificate(compute_fingerprint(certificate));
+        _ = established_sender.send((identity, Arc::downgrade(&socket.connect_info().gate)));
+        if session.alpn_protocol() != Some(ALPN_PROTOCOL) {
+            return Some(Ok(stream));
         }
-        std::future::ready(result.is_ok())
-    }))
+        if let Err(error) = driver.lock().paced_attachments.add_connection(stream, identity) {
+            tracing::warn!(%error, "paced attachment refused");
+        }
+        None
+    };
+    let streams = handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT);
+    Ok(streams.filter_map(move |result| std::future::ready(dispatch_connection(result))))
 }
 
 /// Closes each of the `established` connections once the policy no longer lists its certificate.
@@ -155,7 +162,7 @@ fn create_acceptor(config: &TlsConfig, driver: SharedDriver) -> anyhow::Result<T
         .with_client_cert_verifier(Arc::new(verifier))
         .with_single_cert(vec![certificate], private_key)
         .context("api.tls: private_key_file does not fit certificate_file")?;
-    server.alpn_protocols = vec![b"h2".to_vec()];
+    server.alpn_protocols = vec![b"h2".to_vec(), ALPN_PROTOCOL.to_vec()];
     // A resumed session would skip the check of the pinned certificates at both ends.
     server.send_tls13_tickets = 0;
     Ok(Arc::new(server).into())

@@ -9,27 +9,25 @@ use futures_util::{Stream, StreamExt};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
-use super::access::Identity;
-use super::read_gate::GatedStream;
-use crate::driver::SharedDriver;
+use super::read_gate::{GatedStream, ReadScheduler};
 use crate::listener::bind_unix_listener;
 
 /// Most open connections of all accounts without a role. They are served only to report to the caller
 /// why it is refused; further ones are closed at once.
 const MAX_UNKNOWN_CONNECTION_COUNT: usize = 16;
 
-/// Listens at `path`, and yields the connections to serve.
-pub(crate) fn bind_api_socket(
+/// Listens at `path`, and yields the connections to serve. `has_role` takes a user ID.
+pub(crate) fn bind_api_socket<F: Fn(u32) -> bool>(
     path: &Path,
-    driver: SharedDriver,
-) -> anyhow::Result<impl Stream<Item = io::Result<GatedStream<LocalStream>>> + use<>> {
-    let scheduler = driver.lock().read_scheduler.clone();
+    scheduler: Arc<ReadScheduler>,
+    has_role: F,
+) -> anyhow::Result<impl Stream<Item = io::Result<GatedStream<LocalStream>>> + use<F>> {
     let unknown_permits = Arc::new(Semaphore::new(MAX_UNKNOWN_CONNECTION_COUNT));
     let admit_connection = move |stream: UnixStream| {
         let user_id = stream.peer_cred().ok()?.uid();
         let mut stream =
             GatedStream::new(LocalStream::new(stream).ok()?, Some(user_id), scheduler.clone());
-        if !driver.lock().access.has_principal(Identity::UnixUser(user_id)) {
+        if !has_role(user_id) {
             let permit = unknown_permits.clone().try_acquire_owned().inspect_err(|_| {
                 tracing::warn!(
                     user_id,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use flatwire_api::wire::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent};
-use flatwire_node::ConnectionId;
+use flatwire_node::{ConnectionId, HostInput};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 
@@ -60,6 +60,22 @@ impl Driver {
         };
         self.attachments.insert(connection, attachment);
         Ok((connection, stream))
+    }
+
+    /// Counts the sources of input whose packets or work on this host follow the load.
+    pub(super) fn describe_input(&self) -> HostInput {
+        let is_local = |identity: &Identity| matches!(identity, Identity::UnixUser(_));
+        let unpaced = self.attachments.values().filter(|attachment| !attachment.gate.is_paced());
+        let local_client_count =
+            unpaced.clone().filter(|client| is_local(&client.identity)).count();
+        let planners = self.planners.values().filter(|(sender, _)| !sender.is_closed());
+        HostInput {
+            paced_attachment_count: self.paced_attachments.count_attachments(),
+            local_client_count,
+            unpaced_client_count: unpaced.count() - local_client_count,
+            local_planner_count: planners.filter(|(_, identity)| is_local(identity)).count(),
+            ticks: self.tick_counts,
+        }
     }
 
     /// Ends the stream of `connection` with `status`, unless it has ended.

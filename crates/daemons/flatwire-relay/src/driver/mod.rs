@@ -17,7 +17,7 @@ use flatwire_control::messages::decode;
 use flatwire_control::{ReplyHandle, RequestError};
 use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId};
 use flatwire_node::{
-    ConnectionId, Query, QueryId, QueryReply, RelayCore, RelayOutput, RelayStatus,
+    ConnectionId, Query, QueryId, QueryReply, RelayCore, RelayOutput, RelayStatus, TickCounts,
 };
 use flatwire_pacer::RelayClock;
 use rustc_hash::FxHashMap;
@@ -31,7 +31,8 @@ use self::flushes::FlushQueue;
 use self::records::RecordQueue;
 use self::step::QueuedRequests;
 pub(crate) use self::tick::run_ticks;
-use crate::api::access::AccessTable;
+use crate::api::access::{AccessTable, Identity};
+use crate::api::paced::PacedAttachments;
 use crate::api::read_gate::ReadScheduler;
 use crate::event_log::Recorder;
 use crate::faults::list_faults;
@@ -87,7 +88,8 @@ pub(crate) struct Driver {
     pub recorder: Recorder,
     pub updates: Arc<UpdateState>,
     pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<PeerRequest>)>>,
-    pub planners: HashMap<NodeId, mpsc::Sender<ControlDatagram>>,
+    pub planners: HashMap<NodeId, (mpsc::Sender<ControlDatagram>, Identity)>,
+    pub paced_attachments: PacedAttachments,
     pub read_scheduler: Arc<ReadScheduler>,
     attachments: FxHashMap<ConnectionId, Attachment>,
     next_connection: ConnectionId,
@@ -100,6 +102,7 @@ pub(crate) struct Driver {
     /// The latest interval in which steps left messages waiting, extended over short gaps.
     burst_ns: Range<u64>,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
+    tick_counts: TickCounts,
 }
 
 impl Driver {
@@ -120,6 +123,7 @@ impl Driver {
             updates: Arc::new(updates),
             peer_requests: None,
             planners: HashMap::new(),
+            paced_attachments: PacedAttachments::default(),
             read_scheduler: Arc::default(),
             attachments: FxHashMap::default(),
             next_connection: ConnectionId(0),
@@ -130,6 +134,7 @@ impl Driver {
             flushes: FlushQueue::default(),
             burst_ns: 0..0,
             queries: HashMap::new(),
+            tick_counts: TickCounts::default(),
         }
     }
 
@@ -142,7 +147,8 @@ impl Driver {
     }
 
     pub(crate) fn get_status(&self) -> RelayStatus {
-        RelayStatus { faults: list_faults(), ..self.core.get_status(self.clock.now_ns()) }
+        let input = self.describe_input();
+        RelayStatus { faults: list_faults(), input, ..self.core.get_status(self.clock.now_ns()) }
     }
 
     fn start_query(&mut self, query: Query) -> Result<oneshot::Receiver<QueryResult>, Status> {
@@ -173,7 +179,7 @@ impl Driver {
             RelayOutput::UnreportedReceipt(event) => self.recorder.handle_receipt(now_ns, &event),
             RelayOutput::Planner(datagram) => {
                 // The sender retries a datagram that an absent or stalled planner misses.
-                if let Some(planner) = self.planners.get(&datagram.destination) {
+                if let Some((planner, _)) = self.planners.get(&datagram.destination) {
                     let _ = planner.try_send(datagram);
                 }
             }

@@ -4,11 +4,15 @@
 use std::future::poll_fn;
 use std::task::Poll;
 
+use flatwire_model::NS_PER_US;
 use flatwire_model::timing::TICK_NS;
 use flatwire_sys::clock::sleep_for;
 
 use super::SharedDriver;
 
+/// With paced attachments, a tick's work is padded to this length, so its CPU time and the send time of
+/// its frames do not follow the load.
+const WINDOW_NS: u64 = 100 * NS_PER_US;
 /// A tick ends after this many passes over the runnable tasks in which the core had no input. An
 /// event reaches its socket in three.
 const QUIET_ROUND_COUNT: usize = 6;
@@ -16,10 +20,23 @@ const QUIET_ROUND_COUNT: usize = 6;
 /// Steps the core in every tick, and blocks the runtime's thread between two ticks.
 pub(crate) async fn run_ticks(driver: SharedDriver) -> anyhow::Result<()> {
     let clock = driver.lock().clock.clone();
-    let mut end_ns = 0;
+    // Without priority, spinning would only take time from the host's other work.
+    let may_spin = driver.lock().pacer.handle.status().has_priority;
+    let mut end_ns = clock.now_ns();
     loop {
-        end_ns = compute_end_ns(end_ns, clock.now_ns());
+        let previous_end_ns = end_ns;
+        end_ns = compute_end_ns(previous_end_ns, clock.now_ns());
+        driver.lock().paced_attachments.read_frames(&driver);
+        let window_end_ns = clock.now_ns() + WINDOW_NS;
         while run_steps(&driver, || clock.now_ns() < end_ns).await {}
+        let mut driver = driver.lock();
+        driver.tick_counts.total_count += 1;
+        driver.tick_counts.overrun_count += u64::from(clock.now_ns() > window_end_ns);
+        if may_spin && driver.paced_attachments.count_attachments() > 0 {
+            while clock.now_ns() < window_end_ns {}
+        }
+        driver.paced_attachments.write_frames((end_ns - previous_end_ns).div_ceil(TICK_NS));
+        drop(driver);
         sleep_for(end_ns.saturating_sub(clock.now_ns()));
     }
 }

@@ -14,7 +14,7 @@ mod setup;
 
 use std::process::ExitCode;
 
-use flatwire_daemon::{console, gateway, planner};
+use flatwire_daemon::{console, gateway, planner, proxy};
 
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
@@ -25,6 +25,8 @@ pub(crate) enum Command {
     Relay(relay::Command),
     #[command(flatten)]
     Planner(planner::Command),
+    #[command(flatten)]
+    Proxy(proxy::Command),
     #[command(flatten)]
     Endpoint(endpoint::Command),
     #[command(flatten)]
@@ -56,6 +58,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(command) => demo::run_command(command),
         Command::Relay(command) => relay::run_command(command),
         Command::Planner(command) => planner::run_command(command),
+        Command::Proxy(command) => proxy::run_command(command),
         Command::Endpoint(command) => endpoint::run_command(command),
         Command::Gateway(command) => gateway::run_command(command),
         Command::Console(command) => console::run_command(command),

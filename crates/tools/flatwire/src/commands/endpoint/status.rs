@@ -139,6 +139,21 @@ fn print_summary(
         relay.network_version
     )?;
     writeln!(output, "clients: {}", edge.connection_count)?;
+    let (input, ticks) = (relay.input, relay.input.ticks);
+    if input.paced_attachment_count > 0 {
+        writeln!(
+            output,
+            "paced attachments: {}; {} of {} ticks overran their window",
+            input.paced_attachment_count, ticks.overrun_count, ticks.total_count
+        )?;
+    }
+    if input.local_client_count + input.unpaced_client_count + input.local_planner_count > 0 {
+        writeln!(
+            output,
+            "input that follows the load: {} clients and {} planners on this host, {} clients without a proxy",
+            input.local_client_count, input.local_planner_count, input.unpaced_client_count
+        )?;
+    }
     writeln!(
         output,
         "flows: {} outgoing ({} degraded, {} down), {} incoming",

@@ -1,0 +1,98 @@
+//! The encoding of a frame: a header, chunks, and zeros up to its size. Integers are big-endian.
+
+use std::ops::RangeInclusive;
+
+use bytes::{Buf, BufMut};
+
+/// With its TLS overhead, a frame of this size fits in one Ethernet packet.
+pub const DEFAULT_FRAME_BYTES: u16 = 1_400;
+/// A frame is one TLS record.
+pub const FRAME_BYTES_RANGE: RangeInclusive<u16> = 256..=16_384;
+pub(crate) const FRAME_HEADER_BYTES: usize = 4;
+pub(crate) const CHUNK_HEADER_BYTES: usize = 7;
+
+const NO_WAIT: u16 = u16::MAX;
+const URGENT_FLAG: u8 = 0x80;
+const LAST_FLAG: u8 = 0x40;
+
+/// A peer's violation of the protocol, which ends the attachment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    /// The frame's size is out of range, or differs from that of the first frame.
+    #[error("a frame has the invalid size of {0} bytes")]
+    Size(u16),
+    /// The named part of a frame cannot be decoded.
+    #[error("a frame has a malformed {0}")]
+    Malformed(&'static str),
+    /// The peer has exceeded the named limit.
+    #[error("the peer exceeds the limit on {0}")]
+    Limit(&'static str),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FrameHeader {
+    pub frame_bytes: u16,
+    /// For how long the latest frame of the other direction waited to be read.
+    pub wait_us: Option<u16>,
+}
+
+impl FrameHeader {
+    pub(crate) fn encode(self, frame: &mut Vec<u8>) {
+        frame.put_u16(self.frame_bytes);
+        frame.put_u16(self.wait_us.unwrap_or(NO_WAIT));
+    }
+
+    /// Returns `None` if `bytes` is shorter than a header.
+    pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let (frame_bytes, wait_us) = (bytes.try_get_u16().ok()?, bytes.try_get_u16().ok()?);
+        Some(Self { frame_bytes, wait_us: (wait_us != NO_WAIT).then_some(wait_us) })
+    }
+}
+
+/// The meaning of an item's bytes. 0 starts the padding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub(crate) enum ItemKind {
+    /// Starts a stream, and names its service.
+    Open = 1,
+    Message,
+    /// Ends one direction with a gRPC status: a byte for the code, and the text.
+    End,
+    /// Returns that many bytes of the window to the sender.
+    Credit,
+    /// Reports that the receiver is gone.
+    Reset,
+}
+
+/// A part of an item. The parts of one stream and urgency are in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Chunk<'a> {
+    pub kind: ItemKind,
+    pub is_urgent: bool,
+    pub is_last: bool,
+    pub stream_id: u32,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Chunk<'a> {
+    pub(crate) fn encode(self, frame: &mut Vec<u8>) {
+        let flags = u8::from(self.is_urgent) * URGENT_FLAG + u8::from(self.is_last) * LAST_FLAG;
+        frame.put_u8(self.kind as u8 | flags);
+        frame.put_u32(self.stream_id);
+        frame.put_u16(self.bytes.len() as u16);
+        frame.put_slice(self.bytes);
+    }
+
+    /// Takes the next chunk from `body`. Returns `None` at the padding.
+    pub(crate) fn decode(body: &mut &'a [u8]) -> Result<Option<Self>, FrameError> {
+        let Ok(tag @ 1..) = body.try_get_u8() else { return Ok(None) };
+        let mut decode_fields = || {
+            let kind = ItemKind::from_repr(tag & !(URGENT_FLAG | LAST_FLAG))?;
+            let (stream_id, length) = (body.try_get_u32().ok()?, body.try_get_u16().ok()?);
+            let bytes = body.split_off(..usize::from(length))?;
+            let (is_urgent, is_last) = (tag & URGENT_FLAG != 0, tag & LAST_FLAG != 0);
+            Some(Self { kind, is_urgent, is_last, stream_id, bytes })
+        };
+        decode_fields().map(Some).ok_or(FrameError::Malformed("chunk"))
+    }
+}

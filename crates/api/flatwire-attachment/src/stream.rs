@@ -1,0 +1,168 @@
+//! The two ends of a stream that its task holds.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Bytes, BytesMut};
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Semaphore, mpsc};
+use tonic::{Code, Status};
+
+use crate::frame::ItemKind;
+use crate::multiplexer::{Multiplexer, WINDOW_BYTES, compute_window_bytes};
+
+/// The size of one read of a byte stream.
+const READ_BYTES: usize = 16 << 10;
+
+/// Both directions of a stream.
+#[derive(Debug)]
+pub struct MessageStream {
+    /// The direction to the peer.
+    pub sender: MessageSender,
+    /// The direction from the peer.
+    pub receiver: MessageReceiver,
+}
+
+impl MessageStream {
+    /// Copies bytes between this stream and `socket` until either ends.
+    pub async fn forward_bytes(self, socket: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+        let Self { sender, mut receiver } = self;
+        let (reader, writer) = tokio::io::split(socket);
+        let send_bytes = async {
+            let (mut reader, mut buffer) = (pin!(reader), BytesMut::with_capacity(READ_BYTES));
+            while reader.read_buf(&mut buffer).await? > 0 {
+                let bytes = buffer.split().freeze();
+                if sender.send_message(bytes, false).await.is_err() {
+                    // The other direction reports the cause.
+                    std::future::pending::<()>().await;
+                }
+                buffer.reserve(READ_BYTES / 4);
+            }
+            Ok(())
+        };
+        let receive_bytes = async {
+            let mut writer = pin!(writer);
+            let convert_status = |status: Status| io::Error::other(status.message().to_owned());
+            while let Some(bytes) = receiver.try_next().await.map_err(convert_status)? {
+                writer.write_all(&bytes).await?;
+            }
+            Ok(())
+        };
+        let result = tokio::select! {
+            result = send_bytes => result,
+            result = receive_bytes => result,
+        };
+        sender.end_stream(Status::ok(""));
+        result
+    }
+}
+
+/// Sends messages. Dropping it ends the direction as cancelled, after the queued messages.
+#[derive(Debug)]
+pub struct MessageSender {
+    multiplexer: Multiplexer,
+    stream_id: u32,
+    window: Arc<Semaphore>,
+    final_status: Option<Status>,
+}
+
+impl MessageSender {
+    pub(crate) fn new(multiplexer: Multiplexer, stream_id: u32, window: Arc<Semaphore>) -> Self {
+        Self { multiplexer, stream_id, window, final_status: None }
+    }
+
+    /// Queues `message` once the window has room. Fails if the receiver is gone.
+    pub async fn send_message(&self, message: Bytes, is_urgent: bool) -> Result<(), Status> {
+        let permit = self.window.acquire_many(compute_window_bytes(&message) as u32).await;
+        permit.map_err(|_| Status::unavailable("the stream's receiver is gone"))?.forget();
+        self.multiplexer.lock_state().push_item(
+            self.stream_id,
+            ItemKind::Message,
+            message,
+            is_urgent,
+        );
+        Ok(())
+    }
+
+    /// Sends each of `messages`, and ends the direction as they end.
+    pub async fn forward_messages(
+        self,
+        messages: impl Stream<Item = Result<Bytes, Status>>,
+        is_urgent: impl Fn(&Bytes) -> bool,
+    ) {
+        let send_message = |message| {
+            let is_urgent = is_urgent(&message);
+            self.send_message(message, is_urgent)
+        };
+        let result = messages.try_for_each(send_message).await;
+        self.end_stream(result.err().unwrap_or_else(|| Status::ok("")));
+    }
+
+    /// Ends the direction with `status`, after the queued messages.
+    pub fn end_stream(mut self, status: Status) {
+        self.final_status = Some(status);
+    }
+}
+
+impl Drop for MessageSender {
+    fn drop(&mut self) {
+        let status =
+            self.final_status.take().unwrap_or_else(|| Status::cancelled("the sender is gone"));
+        self.multiplexer.lock_state().end_sender(self.stream_id, &status);
+    }
+}
+
+/// Yields the peer's messages, and its final status unless that is `Ok`.
+#[derive(Debug)]
+pub struct MessageReceiver {
+    multiplexer: Multiplexer,
+    stream_id: u32,
+    inbox: mpsc::UnboundedReceiver<Result<Bytes, Status>>,
+    /// The share of the window that was taken and not yet returned.
+    taken_bytes: usize,
+}
+
+impl MessageReceiver {
+    pub(crate) fn new(
+        multiplexer: Multiplexer,
+        stream_id: u32,
+        inbox: mpsc::UnboundedReceiver<Result<Bytes, Status>>,
+    ) -> Self {
+        Self { multiplexer, stream_id, inbox, taken_bytes: 0 }
+    }
+
+    /// Returns the text of a direction that has one message.
+    pub async fn receive_text(mut self) -> Result<String, Status> {
+        let message =
+            self.next().await.ok_or_else(|| Status::internal("the stream has no message"))??;
+        String::from_utf8(message.into())
+            .map_err(|error| Status::invalid_argument(error.to_string()))
+    }
+}
+
+impl Stream for MessageReceiver {
+    type Item = Result<Bytes, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let item = ready!(self.inbox.poll_recv(context));
+        if let Some(Ok(message)) = &item {
+            self.taken_bytes += compute_window_bytes(message);
+        }
+        if self.taken_bytes >= WINDOW_BYTES / 4 {
+            let byte_count = std::mem::take(&mut self.taken_bytes);
+            self.multiplexer.lock_state().return_credit(self.stream_id, byte_count);
+        }
+        Poll::Ready(
+            item.filter(|item| !item.as_ref().is_err_and(|status| status.code() == Code::Ok)),
+        )
+    }
+}
+
+impl Drop for MessageReceiver {
+    fn drop(&mut self) {
+        self.multiplexer.lock_state().end_receiver(self.stream_id);
+    }
+}

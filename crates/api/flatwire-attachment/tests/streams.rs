@@ -1,0 +1,128 @@
+//! Two multiplexers that exchange frames in memory, one tick at a time.
+
+use bytes::Bytes;
+use flatwire_attachment::{FrameError, MessageStream, Multiplexer, Service};
+use futures_util::{FutureExt, StreamExt};
+use tonic::{Code, Status};
+
+const BODY_BYTES: usize = 1_396;
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+
+struct Attachment {
+    proxy: Multiplexer,
+    relay: Multiplexer,
+    accepted: Vec<MessageStream>,
+}
+
+impl Attachment {
+    fn new() -> Self {
+        let [proxy, relay] = [(); 2].map(|()| Multiplexer::new(MAX_MESSAGE_BYTES));
+        Self { proxy, relay, accepted: Vec::new() }
+    }
+
+    fn try_tick(&mut self) -> Result<(), FrameError> {
+        for (sender, receiver) in [(&self.proxy, &self.relay), (&self.relay, &self.proxy)] {
+            let mut frame = Vec::new();
+            sender.fill_frame(&mut frame, BODY_BYTES);
+            assert_eq!(frame.len(), BODY_BYTES);
+            receiver.handle_frame(&frame, |_, stream| self.accepted.push(stream))?;
+        }
+        Ok(())
+    }
+
+    fn run_ticks(&mut self, tick_count: usize) {
+        (0..tick_count).for_each(|_| self.try_tick().unwrap());
+    }
+
+    /// Returns the proxy's end and the relay's end.
+    fn open_stream(&mut self) -> [MessageStream; 2] {
+        let stream = self.proxy.open_stream(Service::Attach).unwrap();
+        self.run_ticks(1);
+        [stream, self.accepted.pop().unwrap()]
+    }
+}
+
+/// Returns whether the window had room.
+fn try_send(stream: &MessageStream, message: &[u8], is_urgent: bool) -> bool {
+    let result = stream.sender.send_message(Bytes::copy_from_slice(message), is_urgent);
+    result.now_or_never().map(Result::unwrap).is_some()
+}
+
+fn take_messages(stream: &mut MessageStream) -> Vec<Result<Bytes, Code>> {
+    let messages = std::iter::from_fn(|| stream.receiver.next().now_or_never()?);
+    messages.map(|message| message.map_err(|status| status.code())).collect()
+}
+
+#[test]
+fn trip_leaves_in_the_next_frame_behind_bursts_on_its_own_stream_and_on_others() {
+    let mut attachment = Attachment::new();
+    let mut streams = Vec::from_iter((0..50).map(|_| attachment.open_stream()));
+    for [proxy, _] in &streams {
+        assert!((0..10).all(|_| try_send(proxy, &[7; 16 << 10], false)));
+    }
+    attachment.run_ticks(3);
+    assert!(try_send(&streams[20][0], b"trip", true));
+    attachment.run_ticks(1);
+    assert_eq!(take_messages(&mut streams[20][1]), [Ok(Bytes::from("trip"))]);
+}
+
+#[test]
+fn burst_of_one_stream_does_not_delay_a_short_message_of_another() {
+    let mut attachment = Attachment::new();
+    let ([burst, _burst_end], [alarm, mut alarm_end]) =
+        (attachment.open_stream(), attachment.open_stream());
+    assert!(try_send(&burst, &[7; 1 << 20], false) && try_send(&alarm, b"alarm", false));
+    attachment.run_ticks(1);
+    assert_eq!(take_messages(&mut alarm_end), [Ok(Bytes::from("alarm"))]);
+}
+
+#[test]
+fn messages_of_every_size_arrive_in_order_before_the_final_status() {
+    let mut attachment = Attachment::new();
+    let [mut proxy, relay] = attachment.open_stream();
+    let sizes = (0..1_500).chain([3 << 20]);
+    let expected = Vec::from_iter(sizes.map(|size| Bytes::from(vec![size as u8; size])));
+    assert!(expected.iter().all(|message| try_send(&relay, message, false)));
+    relay.sender.end_stream(Status::permission_denied("revoked"));
+    attachment.run_ticks(4_000);
+    let expected = expected.into_iter().map(Ok).chain([Err(Code::PermissionDenied)]);
+    assert!(take_messages(&mut proxy).into_iter().eq(expected));
+}
+
+#[test]
+fn unread_stream_blocks_only_its_own_sender_until_it_is_read() {
+    let mut attachment = Attachment::new();
+    let ([mut slow, slow_end], [mut other, other_end]) =
+        (attachment.open_stream(), attachment.open_stream());
+    let sent_count = (0..).take_while(|_| try_send(&slow_end, &[1; 60_000], false)).count();
+    attachment.run_ticks(4_000);
+    assert!(!try_send(&slow_end, &[1; 60_000], false) && try_send(&other_end, b"other", false));
+    attachment.run_ticks(1);
+    assert_eq!(take_messages(&mut other).len(), 1);
+    assert_eq!(take_messages(&mut slow).len(), sent_count);
+    attachment.run_ticks(1);
+    assert!(try_send(&slow_end, &[1; MAX_MESSAGE_BYTES], false));
+}
+
+#[test]
+fn dropped_stream_and_closed_attachment_end_both_directions() {
+    let mut attachment = Attachment::new();
+    let ([dropped, mut first], [_proxy, mut second]) =
+        (attachment.open_stream(), attachment.open_stream());
+    drop(dropped);
+    attachment.run_ticks(1);
+    attachment.relay.close_streams(Status::unavailable("lost"));
+    for (stream, expected) in [(&mut first, Code::Cancelled), (&mut second, Code::Unavailable)] {
+        assert_eq!(take_messages(stream), [Err(expected)]);
+        assert!(stream.sender.send_message(Bytes::new(), false).now_or_never().unwrap().is_err());
+    }
+    assert!(attachment.relay.open_stream(Service::Manage).is_err());
+}
+
+#[test]
+fn oversized_message_ends_the_attachment() {
+    let mut attachment = Attachment { relay: Multiplexer::new(1_000), ..Attachment::new() };
+    let [proxy, _relay] = attachment.open_stream();
+    assert!(try_send(&proxy, &[0; 1_001], false));
+    assert_eq!(attachment.try_tick(), Err(FrameError::Limit("the size of messages")));
+}

@@ -1,0 +1,131 @@
+//! The relay's end of the paced attachments, whose sockets only the tick reads and writes.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_api::wire::{MAX_REQUEST_BYTES, is_urgent_batch};
+use flatwire_attachment::{MessageStream, Multiplexer, PacedConnection, Service};
+use futures_util::{TryFutureExt, stream};
+use tokio::net::TcpStream;
+use tokio_rustls::server::TlsStream;
+use tonic::Status;
+use tonic::transport::server::Connected;
+
+use super::access::Identity;
+use super::read_gate::{GatedStream, ReadGate};
+use super::{open_api_stream, serve_management_call};
+use crate::driver::SharedDriver;
+use crate::planner_socket::serve_planner;
+
+/// Each attachment takes two system calls of every tick.
+const MAX_PACED_ATTACHMENT_COUNT: usize = 16;
+/// As long as an unpaced TLS client may be silent.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const PLANNER_BUFFER_BYTES: usize = 64 << 10;
+
+struct PacedAttachment {
+    connection: PacedConnection,
+    peer_address: SocketAddr,
+    identity: Identity,
+    /// It is closed once the certificate is revoked.
+    gate: Arc<ReadGate>,
+}
+
+#[derive(Default)]
+pub(crate) struct PacedAttachments(Vec<PacedAttachment>);
+
+impl PacedAttachments {
+    /// Takes `stream` out of the runtime, so that its packets wake no thread.
+    pub(crate) fn add_connection(
+        &mut self,
+        stream: TlsStream<GatedStream<TcpStream>>,
+        identity: Identity,
+    ) -> io::Result<()> {
+        if self.0.len() >= MAX_PACED_ATTACHMENT_COUNT {
+            let message = format!("the relay has {MAX_PACED_ATTACHMENT_COUNT} paced attachments");
+            return Err(io::Error::other(message));
+        }
+        let (socket, tls) = stream.into_inner();
+        let gate = socket.connect_info().gate;
+        gate.mark_paced();
+        let socket = socket.into_inner().into_std()?;
+        let peer_address = socket.peer_addr()?;
+        let multiplexer = Multiplexer::new(MAX_REQUEST_BYTES);
+        let connection = PacedConnection::new(socket, tls.into(), multiplexer, None)?;
+        tracing::info!(%peer_address, "paced attachment started");
+        self.0.push(PacedAttachment { connection, peer_address, identity, gate });
+        Ok(())
+    }
+
+    pub(crate) fn count_attachments(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Reads each socket once, and starts a task for each new stream.
+    pub(crate) fn read_frames(&mut self, driver: &SharedDriver) {
+        self.retain_working(|PacedAttachment { connection, identity, gate, .. }| {
+            if gate.is_closed() {
+                return Err(io::Error::other("the certificate is not in the network's policy"));
+            }
+            let accept_stream = |service, stream| {
+                tokio::spawn(serve_stream(
+                    driver.clone(),
+                    *identity,
+                    gate.clone(),
+                    service,
+                    stream,
+                ));
+            };
+            connection.read_frames(accept_stream).map(drop)
+        });
+    }
+
+    /// Writes the frames of `tick_count` ticks to each socket.
+    pub(crate) fn write_frames(&mut self, tick_count: u64) {
+        self.retain_working(|attachment| {
+            attachment.connection.write_frames(tick_count, SILENCE_TIMEOUT)
+        });
+    }
+
+    /// Ends each attachment for which `transfer_frames` fails.
+    fn retain_working(&mut self, transfer_frames: impl Fn(&mut PacedAttachment) -> io::Result<()>) {
+        self.0.retain_mut(|attachment| match transfer_frames(attachment) {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => {
+                tracing::warn!(peer_address = %attachment.peer_address, %error, "paced attachment ended");
+                let status = Status::unavailable(error.to_string());
+                attachment.connection.get_multiplexer().close_streams(status);
+                false
+            }
+            _ => true,
+        });
+    }
+}
+
+async fn serve_stream(
+    driver: SharedDriver,
+    identity: Identity,
+    gate: Arc<ReadGate>,
+    service: Service,
+    stream: MessageStream,
+) {
+    let MessageStream { sender, receiver } = stream;
+    match service {
+        Service::Attach => match open_api_stream(&driver, identity, gate, receiver) {
+            Ok(events) => sender.forward_messages(events, is_urgent_batch).await,
+            Err(status) => sender.end_stream(status),
+        },
+        Service::Manage => {
+            let reply = receiver.receive_text().and_then(async |json| {
+                serve_management_call(&driver, identity, &json).await.map(Into::into)
+            });
+            sender.forward_messages(stream::once(reply), |_| false).await;
+        }
+        Service::Planner => {
+            let (near_end, far_end) = tokio::io::duplex(PLANNER_BUFFER_BYTES);
+            let forwarding = MessageStream { sender, receiver }.forward_bytes(near_end);
+            let _ = tokio::join!(forwarding, serve_planner(far_end, identity, driver));
+        }
+    }
+}

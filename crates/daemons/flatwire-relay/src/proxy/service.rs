@@ -1,0 +1,76 @@
+//! The relay's gRPC service, as the proxy offers it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use flatwire_api::wire::proto::JsonDocument;
+use flatwire_api::wire::service::relay_server::{Relay, RelayServer};
+use flatwire_api::wire::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, is_urgent_batch};
+use flatwire_attachment::{MessageReceiver, MessageStream, Service};
+use flatwire_flow::Bytes;
+use futures_util::TryStreamExt;
+use tokio::sync::watch;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::Server;
+use tonic::transport::server::Connected;
+use tonic::{Request, Response, Status, Streaming};
+
+use super::AttachmentState;
+use crate::api::read_gate::ConnectionInfo;
+use crate::api::unix::bind_api_socket;
+
+/// Serves the accounts `user_ids` at `socket`.
+pub(super) async fn serve_api(
+    socket: &Path,
+    user_ids: Arc<[u32]>,
+    state: watch::Receiver<Option<AttachmentState>>,
+) -> anyhow::Result<()> {
+    let is_permitted = move |user_id| user_ids.contains(&user_id);
+    let connections = bind_api_socket(socket, Arc::default(), is_permitted.clone())?;
+    // No step of an event loop gives the connections their turns.
+    let connections =
+        connections.inspect_ok(|stream| stream.connect_info().gate.mark_trip_sender());
+    let service =
+        RelayServer::new(ProxyService(state)).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let service = InterceptedService::new(service, move |request: Request<()>| {
+        match ConnectionInfo::from_request(&request).user_id {
+            Some(user_id) if is_permitted(user_id) => Ok(request),
+            _ => Err(Status::unauthenticated("no --user of the proxy names this account")),
+        }
+    });
+    let mut server = Server::builder().max_concurrent_streams(None).max_frame_size(MAX_FRAME_BYTES);
+    Ok(server.add_service(service).serve_with_incoming(connections).await?)
+}
+
+struct ProxyService(watch::Receiver<Option<AttachmentState>>);
+
+impl ProxyService {
+    async fn open_stream(&self, service: Service) -> Result<MessageStream, Status> {
+        let mut receiver = self.0.clone();
+        let state = receiver.wait_for(Option::is_some).await.ok().and_then(|state| state.clone());
+        state.ok_or_else(|| Status::unavailable("the proxy is stopping"))??.open_stream(service)
+    }
+}
+
+#[tonic::async_trait]
+impl Relay for ProxyService {
+    type AttachStream = MessageReceiver;
+
+    async fn attach(
+        &self,
+        request: Request<Streaming<Bytes>>,
+    ) -> Result<Response<MessageReceiver>, Status> {
+        let MessageStream { sender, receiver } = self.open_stream(Service::Attach).await?;
+        tokio::spawn(sender.forward_messages(request.into_inner(), is_urgent_batch));
+        Ok(Response::new(receiver))
+    }
+
+    async fn manage(
+        &self,
+        request: Request<JsonDocument>,
+    ) -> Result<Response<JsonDocument>, Status> {
+        let MessageStream { sender, receiver } = self.open_stream(Service::Manage).await?;
+        sender.send_message(request.into_inner().json.into(), false).await?;
+        Ok(Response::new(JsonDocument { json: receiver.receive_text().await? }))
+    }
+}

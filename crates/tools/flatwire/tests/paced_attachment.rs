@@ -1,0 +1,297 @@
+//! Clients and a planner behind `flatwire proxy`, and what their load changes at the relay.
+
+mod ring;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use flatwire_client::{
+    Client, ConnectOptions, FlowClass, FlowOptions, FlowSender, Outcome, Protection, RelayChannel,
+};
+use flatwire_model::timing::TICK_NS;
+use flatwire_model::{Credential, Principal, RelayId, Role};
+use flatwire_relay::ManagementClient;
+use flatwire_setup::read_fingerprint;
+use futures_util::future::join_all;
+use ring::certificates::{Certificates, create_principal, expect_connect_error};
+use ring::{
+    Process, Ring, collect_deliveries, connect_client, create_command, create_flow_options,
+    create_network, open_flow, retry_until_ok, run_with_timeout, send_until_confirmed,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+
+/// More than the TLS records of one direction of a handshake.
+const HANDSHAKE_RECORD_COUNT: usize = 8;
+const STORM_ROUND_COUNT: u64 = 100;
+const STORM_FLOW_COUNT: u64 = 8;
+
+/// A ring whose `r0` accepts the certificates `scada`, with `role`, and not `stranger`.
+struct Site {
+    ring: Ring,
+    certificates: Certificates,
+}
+
+impl Site {
+    async fn start(role: Role) -> Self {
+        let certificates = Certificates::create(&["relay", "scada", "stranger"]);
+        let fingerprint =
+            read_fingerprint(&certificates.get_config("scada").certificate_file).unwrap();
+        let principal = Principal { role, ..create_principal("scada-host", "scada") };
+        let mut network = create_network();
+        network.policy.credentials.push(Credential { fingerprint, principal });
+        let ring = Ring::start_with(network, |relay, config| {
+            config.api.tls = (relay == RelayId(0)).then(|| certificates.get_config("relay"))
+        });
+        Self { ring: ring.await, certificates }
+    }
+
+    fn get_relay_address(&self) -> SocketAddr {
+        self.certificates.get_config("relay").listen_address
+    }
+
+    fn get_socket(&self, name: &str) -> PathBuf {
+        self.ring.directory.path().join(format!("{name}.sock"))
+    }
+
+    /// Starts a proxy with the certificate `name`, on the socket of that name.
+    fn start_proxy(&self, name: &str, relay_address: SocketAddr, arguments: &[&str]) -> Process {
+        let [relay, client] = ["relay", name].map(|name| self.certificates.get_config(name));
+        let mut command = create_command();
+        flatwire_sys::supervision::deny_realtime_priority(&mut command);
+        command.args(["proxy", &format!("--relay=tls://{relay_address}")]).args(arguments);
+        command.arg("--relay-certificate").arg(relay.certificate_file);
+        command.arg("--certificate").arg(client.certificate_file);
+        command.arg("--private-key").arg(client.private_key_file);
+        command.arg("--socket").arg(self.get_socket(name));
+        command.arg("--planner-socket").arg(self.get_socket(&format!("{name}-planner")));
+        Process(command.spawn().unwrap())
+    }
+
+    fn move_planner_behind_proxy(&mut self) {
+        let files = &self.ring.deployment.planners[0];
+        let [old, new] = [files.config.relay_socket.clone(), self.get_socket("scada-planner")];
+        let mut config: toml::Table =
+            std::fs::read_to_string(&files.config_file).unwrap().parse().unwrap();
+        assert_ne!(old, new);
+        config["relay_socket"] = new.to_str().unwrap().into();
+        std::fs::write(&files.config_file, config.to_string()).unwrap();
+        self.ring.restart_planner();
+    }
+
+    async fn connect_through_proxy(&self) -> Client {
+        connect_client(ConnectOptions::new("scada", [self.get_socket("scada")]).unwrap()).await
+    }
+
+    /// Returns a counter of the event loop's thread from `/proc`.
+    fn read_counter(&self, file_name: &str, key: &str) -> u64 {
+        let pid = self.ring.relays[0].as_ref().unwrap().0.id();
+        let text = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/{file_name}")).unwrap();
+        text.lines().find_map(|line| line.strip_prefix(key)).unwrap().trim().parse().unwrap()
+    }
+
+    /// Returns the ticks during `load`, and the event loop's wake-ups, reads and writes within those.
+    /// The kernel counts the calls of the `read` and `write` families, but not `recvmsg`.
+    async fn count_activity(&self, load: impl Future) -> (u64, [u64; 3]) {
+        let management = self.ring.create_management_client(0);
+        let count_ticks = async || {
+            retry_until_ok(async || management.get_status().await).await.input.ticks.total_count
+        };
+        let counters = [("status", "voluntary_ctxt_switches:"), ("io", "syscr:"), ("io", "syscw:")];
+        let read_counters = || counters.map(|(file_name, key)| self.read_counter(file_name, key));
+        let (start_count, before) = (count_ticks().await, read_counters());
+        load.await;
+        let (after, end_count) = (read_counters(), count_ticks().await);
+        (end_count - start_count, [0, 1, 2].map(|index| after[index] - before[index]))
+    }
+}
+
+/// The sizes of the TLS records from the proxy, and of those from the relay.
+type RecordSizes = Arc<[Mutex<Vec<u16>>; 2]>;
+
+async fn copy_records(
+    mut reader: OwnedReadHalf,
+    mut writer: OwnedWriteHalf,
+    sizes: &Mutex<Vec<u16>>,
+) -> std::io::Result<()> {
+    loop {
+        let mut record = vec![0; 5];
+        reader.read_exact(&mut record).await?;
+        let size = u16::from_be_bytes([record[3], record[4]]);
+        record.resize(5 + usize::from(size), 0);
+        reader.read_exact(&mut record[5..]).await?;
+        sizes.lock().unwrap().push(size);
+        writer.write_all(&record).await?;
+    }
+}
+
+/// Forwards connections to `target`, and records the latest one as a tap on the LAN would.
+async fn start_tap(target: SocketAddr) -> (SocketAddr, RecordSizes) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, sizes) = (listener.local_addr().unwrap(), RecordSizes::default());
+    let recorded = sizes.clone();
+    tokio::spawn(async move {
+        loop {
+            let sockets =
+                [listener.accept().await.unwrap().0, TcpStream::connect(target).await.unwrap()];
+            recorded.iter().for_each(|sizes| sizes.lock().unwrap().clear());
+            sockets.iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+            let [proxy, relay] = sockets.map(TcpStream::into_split);
+            let _ = tokio::try_join!(
+                copy_records(proxy.0, relay.1, &recorded[0]),
+                copy_records(relay.0, proxy.1, &recorded[1])
+            );
+        }
+    });
+    (address, sizes)
+}
+
+async fn open_storm_flows(client: &Client) -> Vec<FlowSender> {
+    let open = async |index| {
+        open_flow(client, &format!("trip{index}"), create_flow_options(&["breaker"])).await
+    };
+    join_all((0..STORM_FLOW_COUNT).map(open)).await
+}
+
+/// In each round, has a trip confirmed on every flow, and opens a further flow.
+async fn run_storm(client: &Client, flows: &[FlowSender]) {
+    let options = FlowOptions {
+        burst_messages: 1,
+        peak_messages_per_second: 1.0,
+        max_message_bytes: 32,
+        ..create_flow_options(&["meter"])
+    };
+    for round in 0..STORM_ROUND_COUNT {
+        let name = format!("transient{round}");
+        let _ = tokio::join!(
+            join_all(flows.iter().map(send_until_confirmed)),
+            client.open_flow(&name, options.clone())
+        );
+    }
+}
+
+#[tokio::test]
+async fn storm_behind_a_proxy_adds_no_packet_wake_up_or_system_call_at_the_relay() {
+    let mut site = Site::start(Role::Operator).await;
+    let (tap_address, sizes) = start_tap(site.get_relay_address()).await;
+    let start = Instant::now();
+    let proxy = site.start_proxy("scada", tap_address, &[]);
+    site.move_planner_behind_proxy();
+    collect_deliveries(&site.ring.connect_receiver("breaker").await);
+    let client = site.connect_through_proxy().await;
+    let flows = open_storm_flows(&client).await;
+
+    let calm = site.count_activity(tokio::time::sleep(Duration::from_secs(1))).await;
+    let storm = site.count_activity(run_storm(&client, &flows)).await;
+    println!("calm {calm:?}, storm {storm:?}");
+    // A stall only removes ticks and their calls. The slack is for timers, and under one for each round.
+    let compute_slack = |tick_count| STORM_ROUND_COUNT / 5 + tick_count / 1_000;
+    for (tick_count, [wake_count, read_count, write_count]) in [calm, storm] {
+        assert!(wake_count.max(write_count) <= tick_count + compute_slack(tick_count));
+        assert!(read_count <= compute_slack(tick_count));
+    }
+    for sizes in sizes.iter().map(|sizes| sizes.lock().unwrap().split_off(HANDSHAKE_RECORD_COUNT)) {
+        assert!(sizes.iter().all(|size| *size == sizes[0]));
+        assert!(sizes.len() as f64 <= 1.01 * start.elapsed().as_nanos() as f64 / TICK_NS as f64);
+    }
+    let management = ManagementClient::new(RelayChannel::new(site.get_socket("scada")).unwrap());
+    let input = retry_until_ok(async || management.get_status().await).await.input;
+    assert_eq!(
+        [input.local_client_count, input.unpaced_client_count, input.local_planner_count],
+        [0; 3]
+    );
+
+    // The same counter shows a client without a proxy, and the relay reports it.
+    client.close().await;
+    let channel = site.certificates.create_channel("scada", "relay");
+    let client = connect_client(ConnectOptions::from_channels("scada", vec![channel])).await;
+    let flows = open_storm_flows(&client).await;
+    drop(proxy);
+    let send_trips = async {
+        for _ in 0..STORM_ROUND_COUNT {
+            send_until_confirmed(&flows[0]).await;
+        }
+    };
+    let (_, [.., write_count]) = site.count_activity(send_trips).await;
+    assert!(write_count >= STORM_ROUND_COUNT, "{write_count}");
+    let management = site.ring.create_management_client(0);
+    let input = retry_until_ok(async || management.get_status().await).await.input;
+    assert!(input.unpaced_client_count >= 1, "{input:?}");
+}
+
+#[tokio::test]
+async fn trip_overtakes_a_burst_of_its_own_client_on_a_slow_attachment() {
+    let site = Site::start(Role::Endpoint).await;
+    // The burst takes 1.3 s of these frames.
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let receiver = site.ring.connect_receiver("breaker").await;
+    let client = site.connect_through_proxy().await;
+    let trip = open_flow(&client, "trip", create_flow_options(&["breaker"])).await;
+    let options = FlowOptions {
+        protection: Protection::None,
+        deadline: Duration::from_secs(4),
+        max_message_bytes: 16_384,
+        burst_messages: 40,
+        peak_messages_per_second: 10.0,
+        ..FlowOptions::new(FlowClass::Telemetry, ["breaker"])
+    };
+    let records = open_flow(&client, "records", options).await;
+    let _deliveries = collect_deliveries(&receiver);
+    send_until_confirmed(&trip).await;
+    // In order of arrival, the trip would outlast its bound of 1 s in every attempt.
+    retry_until_ok(async || {
+        let pending =
+            Vec::from_iter((0..40).filter_map(|_| records.send_tracked(vec![0; 16_384]).ok()));
+        let sent_count = pending.len();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let outcomes = trip.send_and_wait("OPEN").await;
+        if sent_count == 40 && outcomes == Ok(vec![Outcome::Confirmed]) {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        Err((sent_count, outcomes))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn client_resumes_after_restarts_of_the_proxy_and_of_the_relay() {
+    let mut site = Site::start(Role::Operator).await;
+    let proxy = site.start_proxy("scada", site.get_relay_address(), &[]);
+    site.move_planner_behind_proxy();
+    let receiver = site.ring.connect_receiver("breaker").await;
+    let deliveries = collect_deliveries(&receiver);
+    let client = site.connect_through_proxy().await;
+    let flow = open_flow(&client, "trip", create_flow_options(&["breaker"])).await;
+    let mut confirmed = vec![send_until_confirmed(&flow).await];
+    drop(proxy);
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &[]);
+    confirmed.push(send_until_confirmed(&flow).await);
+    site.ring.restart_relay(0);
+    confirmed.push(send_until_confirmed(&flow).await);
+    receiver.close().await;
+    let delivered = Vec::from_iter(
+        run_with_timeout(deliveries).await.unwrap().iter().map(|delivery| delivery.sequence),
+    );
+    assert!(delivered.is_sorted_by(|first, second| first < second));
+    assert!(confirmed.iter().all(|sequence| delivered.contains(sequence)));
+}
+
+#[tokio::test]
+async fn clients_have_only_the_permissions_of_the_certificate_and_learn_why_they_are_refused() {
+    let mut site = Site::start(Role::Observer).await;
+    let _proxies =
+        ["scada", "stranger"].map(|name| site.start_proxy(name, site.get_relay_address(), &[]));
+    let [scada, stranger] =
+        ["scada", "stranger"].map(|name| RelayChannel::new(site.get_socket(name)).unwrap());
+    expect_connect_error("dual-source", scada.clone(), "may not attach").await;
+    expect_connect_error("scada", stranger, "not in the network's policy").await;
+    let planner_socket = site.get_socket("scada-planner");
+    retry_until_ok(async || std::fs::metadata(&planner_socket)).await;
+    assert!(flatwire_config::planner_socket::fetch_relay_version(&planner_socket).await.is_err());
+    site.ring.relays[0] = None;
+    expect_connect_error("scada", scada, &site.get_relay_address().to_string()).await;
+}
