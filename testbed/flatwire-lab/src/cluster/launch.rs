@@ -98,8 +98,12 @@ impl Cluster {
 
     fn list_local_nodes(&self) -> Vec<NodeId> {
         let (network, relays) = (self.get_network(), &self.wiring.local_relays);
-        let planners = (0..network.planners.len()).map(PlannerId::from_index).map(NodeId::Planner);
-        let planners = planners.filter(|&node| relays.contains(&network.get_host_relay(node)));
+        let planners = (0..network.planners.len()).map(PlannerId::from_index);
+        let planners = planners.filter(|planner| match &self.options.local_planners {
+            Some(local_planners) => local_planners.contains(planner),
+            None => relays.contains(&network.planners[planner.to_index()].relay),
+        });
+        let planners = planners.map(NodeId::Planner);
         relays.iter().copied().map(NodeId::Relay).chain(planners).collect()
     }
 

@@ -10,8 +10,8 @@ use flatwire_admission::Plan;
 use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
 use flatwire_model::{
-    CircuitTable, Credential, DirectedLinkId, NS_PER_MS, NamePattern, Principal, RelayId, Role,
-    Schedule,
+    CircuitTable, Credential, DirectedLinkId, NS_PER_MS, NamePattern, NodeId, Principal, RelayId,
+    Role, Schedule,
 };
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{Flow, PlanArguments, Scenario};
@@ -63,6 +63,10 @@ pub struct BundleArguments {
     /// Also emulate, and so rate-limit, the links that need no added latency or loss
     #[arg(long)]
     pub emulate_all_links: bool,
+    /// Run the planners on the load hosts, which reach each relay through a proxy. This is the layout
+    /// that hides the load from the relays' hosts; each relay then costs a load host 4,000 packets a second
+    #[arg(long)]
+    pub paced_attachments: bool,
     /// The first of the consecutive ports that the hosts use
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u16).range(1..))]
     pub first_port: u16,
@@ -91,6 +95,8 @@ pub(super) struct Layout {
     circuits: CircuitTable,
     pub network_latency_ns: u64,
     emulates_all_links: bool,
+    #[serde(default)]
+    pub has_paced_attachments: bool,
     first_port: u16,
     load_credential: Credential,
 }
@@ -103,6 +109,10 @@ type Secrets = Vec<(PathBuf, String)>;
 pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Flow>)> {
     let mut scenario = Scenario::read(&arguments.scenario)?;
     let hosts = read_hosts(&arguments.hosts)?;
+    ensure!(
+        !arguments.paced_attachments || hosts.iter().any(|host| host.is_load_host),
+        "--paced-attachments needs a host with the role load"
+    );
     let network = &mut scenario.network;
     let port_count = (1 + PORTS_PER_LINK * network.links.len()).max(network.relays.len());
     let first_port = arguments.first_port;
@@ -150,6 +160,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
         circuits: scenario.network.circuits.clone(),
         network_latency_ns,
         emulates_all_links: arguments.emulate_all_links,
+        has_paced_attachments: arguments.paced_attachments,
         first_port,
         load_credential: write_secrets(&scenario, &directory.join("secrets.json"))?,
     };
@@ -200,7 +211,8 @@ fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<Credential>
     let principal = Principal {
         name: LOAD_IDENTITY.to_owned(),
         endpoints: vec![NamePattern::new("*")],
-        role: Role::Endpoint,
+        // A planner behind a proxy needs this role.
+        role: Role::Operator,
     };
     Ok(Credential { fingerprint, principal })
 }
@@ -259,6 +271,16 @@ impl Bundle {
 
     pub(crate) fn get_relay_host(&self, relay: RelayId) -> usize {
         self.layout.relay_hosts[relay.to_index()]
+    }
+
+    /// A planner behind a proxy shares the load host of the endpoints whose first home is its relay.
+    pub(crate) fn get_node_host(&self, node: NodeId) -> usize {
+        let relay = self.scenario.network.get_host_relay(node);
+        if self.layout.has_paced_attachments && node != NodeId::Relay(relay) {
+            let load_hosts = list_host_indices(&self.layout.hosts, true);
+            return load_hosts[relay.to_index() % load_hosts.len()];
+        }
+        self.get_relay_host(relay)
     }
 
     /// Returns the hosts whose clocks the others measure, in order of preference.

@@ -1,6 +1,6 @@
 //! One host's share of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -8,15 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use flatwire_attachment::DEFAULT_FRAME_BYTES;
 use flatwire_client::{RelayAddress, TlsAddress};
 use flatwire_config::TlsConfig;
-use flatwire_model::{NS_PER_MS, NS_PER_S, RelayId};
+use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId, PlannerId, RelayId};
+use flatwire_relay::ProxyOptions;
 use flatwire_report::Check;
 use indicatif::ProgressBar;
 
 use super::bundle::{Bundle, LOAD_IDENTITY, RELAY_IDENTITY, get_identity_files};
 use super::echo::{EchoService, Peer};
 use super::journal::{Journal, Record};
+use super::proxies::start_proxies;
 use crate::clock::{get_time_until, read_clock_ns, sleep_until};
 use crate::cluster::{Cluster, raise_file_limit};
 use crate::load::LoadOptions;
@@ -85,6 +88,8 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
     let wiring = run.bundle.create_wiring(&run.addresses, run.host);
     let cluster =
         Cluster::launch(run.bundle.scenario.clone(), run.create_cluster_options()?, wiring).await?;
+    let mut proxies =
+        start_proxies(run.list_proxies(&cluster), cluster.get_options().allows_realtime)?;
     run.journal.append_record(&Record::Launched { time_ns: read_clock_ns() })?;
     run.journal.sync_to_disk()?;
     let mut run_info = run.replay_share(&cluster, &echo, progress).await?.run_info;
@@ -100,7 +105,7 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
     progress.finish_and_clear();
     run.journal.sync_to_disk()?;
     tokio::time::sleep(STOP_DELAY).await;
-    Ok(())
+    proxies.stop_threads().into_iter().collect()
 }
 
 fn start_journal_sync(journal: Arc<Journal>) -> std::io::Result<ThreadGroup<anyhow::Result<()>>> {
@@ -210,6 +215,7 @@ impl<'a> HostRun<'a> {
                 .collect(),
             capture_snapshot_bytes: self.arguments.capture_snapshot_bytes,
             max_probe_count: if self.arguments.no_timer_probe { 0 } else { usize::MAX },
+            local_planners: Some(self.list_local_planners()),
             edit_relay: Arc::new(move |relay, config| {
                 let [certificate_file, private_key_file] = identity_files.clone();
                 let listen_address = bundle.get_api_address(&addresses, relay).into();
@@ -220,21 +226,54 @@ impl<'a> HostRun<'a> {
         })
     }
 
+    fn list_local_planners(&self) -> Vec<PlannerId> {
+        let planners = (0..self.bundle.scenario.network.planners.len()).map(PlannerId::from_index);
+        planners
+            .filter(|&planner| self.bundle.get_node_host(NodeId::Planner(planner)) == self.host)
+            .collect()
+    }
+
+    fn get_tls_address(&self, relay: RelayId) -> TlsAddress {
+        let [relay_certificate_file, _] = get_identity_files(&self.work_directory, RELAY_IDENTITY);
+        let [certificate_file, private_key_file] =
+            get_identity_files(&self.work_directory, LOAD_IDENTITY);
+        let address = self.bundle.get_api_address(&self.addresses, relay).to_string();
+        TlsAddress { address, relay_certificate_file, certificate_file, private_key_file }
+    }
+
+    /// Returns a proxy for each relay of another host that this one uses, on that relay's socket paths.
+    fn list_proxies(&self, cluster: &Cluster) -> impl Iterator<Item = ProxyOptions> {
+        let (layout, network) = (&self.bundle.layout, &self.bundle.scenario.network);
+        let endpoints = network.endpoints.iter().zip(&layout.endpoint_hosts);
+        let endpoints = endpoints.filter(|(_, host)| **host == self.host);
+        let mut relays = BTreeSet::from_iter(
+            endpoints.flat_map(|(endpoint, _)| endpoint.home_relays.iter().copied()),
+        );
+        relays.extend(
+            self.list_local_planners()
+                .iter()
+                .map(|planner| network.planners[planner.to_index()].relay),
+        );
+        relays.retain(|&relay| layout.has_paced_attachments && !self.is_local(relay));
+        relays.into_iter().map(|relay| {
+            let api = &cluster.get_deployment().relays[relay.to_index()].config.api;
+            ProxyOptions {
+                relay: self.get_tls_address(relay),
+                frame_bytes: DEFAULT_FRAME_BYTES,
+                socket: api.socket.clone(),
+                planner_socket: api.planner_socket.clone(),
+                users: Vec::new(),
+            }
+        })
+    }
+
     fn create_load_options(&self, cluster: &Cluster) -> LoadOptions {
         let mut options = LoadOptions::new(cluster);
         let relays = (0..options.relay_addresses.len()).map(RelayId::from_index);
-        for relay in relays.filter(|&relay| !self.is_local(relay)) {
-            let [relay_certificate_file, _] =
-                get_identity_files(&self.work_directory, RELAY_IDENTITY);
-            let [certificate_file, private_key_file] =
-                get_identity_files(&self.work_directory, LOAD_IDENTITY);
-            let address = self.bundle.get_api_address(&self.addresses, relay).to_string();
-            options.relay_addresses[relay.to_index()] = RelayAddress::Tls(TlsAddress {
-                address,
-                relay_certificate_file,
-                certificate_file,
-                private_key_file,
-            });
+        let is_paced = self.bundle.layout.has_paced_attachments;
+        for relay in relays.filter(|&relay| !is_paced && !self.is_local(relay)) {
+            options.relay_addresses[relay.to_index()] =
+                RelayAddress::Tls(self.get_tls_address(relay));
         }
         options.is_local_endpoint =
             self.bundle.layout.endpoint_hosts.iter().map(|&host| host == self.host).collect();

@@ -11,6 +11,7 @@ mod journal;
 mod lost_hosts;
 mod merge;
 mod outages;
+mod proxies;
 mod round_trips;
 mod timebase;
 

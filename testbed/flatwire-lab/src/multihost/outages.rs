@@ -48,7 +48,7 @@ fn derive_restarts(bundle: &Bundle, incarnation: &Incarnation) -> Vec<(u64, Faul
     });
     let mut faults = Vec::new();
     for (node, restart, crash) in relays.chain(planners) {
-        if bundle.get_relay_host(network.get_host_relay(node)) == incarnation.host {
+        if bundle.get_node_host(node) == incarnation.host {
             faults.extend(
                 (incarnation.attempt > 0).then_some((incarnation.lifetime_ns.start, restart)),
             );
