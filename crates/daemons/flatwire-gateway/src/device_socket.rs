@@ -1,6 +1,6 @@
 //! A UDP or raw Ethernet socket that reports how long each packet waited in the kernel.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicU32;
@@ -10,8 +10,7 @@ use std::time::Duration;
 use flatwire_sys::ethernet::get_drop_count;
 use nix::libc;
 use nix::sys::socket::{
-    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
-    sockopt,
+    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
 };
 use socket2::{SockRef, Socket};
 use tokio::io::Interest;
@@ -25,8 +24,8 @@ use crate::uplink::Uplink;
 pub(crate) const PACKET_BUFFER_BYTES: usize = flatwire_model::MAX_MESSAGE_BYTES as usize + 1;
 /// The kernel limits it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
-/// Most ICMP errors that one call reports.
-const MAX_ERROR_COUNT: usize = 1_024;
+/// `TC_PRIO_INTERACTIVE`, the highest `SO_PRIORITY` that needs no capability.
+const URGENT_PRIORITY: libc::c_int = 6;
 
 #[derive(Default)]
 pub(crate) struct PacketInfo {
@@ -48,10 +47,11 @@ pub(crate) struct DeviceSocket {
 }
 
 impl DeviceSocket {
-    pub(crate) fn new(socket: Socket) -> io::Result<Self> {
-        socket.set_nonblocking(true)?;
-        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
-        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    pub(crate) fn new(socket: Socket, is_urgent: bool) -> io::Result<Self> {
+        configure_reception(&socket)?;
+        if is_urgent {
+            raise_priority(&socket)?;
+        }
         Ok(Self { socket: UdpSocket::from_std(socket.into())?, reported_drop_count: 0.into() })
     }
 
@@ -60,7 +60,7 @@ impl DeviceSocket {
     }
 
     /// Waits for a packet. The errors of a receive call refer to an earlier event, such as the
-    /// interface going down, which the LAN monitor or [`Self::report_losses`] reports.
+    /// interface going down, which the LAN monitor or the socket's error queue reports.
     pub(crate) async fn receive_packet(
         &self,
         buffer: &mut [u8],
@@ -96,43 +96,7 @@ impl DeviceSocket {
         send().or_else(|_| send()).map(drop)
     }
 
-    /// Sends a datagram from `source`, or from the kernel's choice if that fails.
-    pub(crate) fn send_reply(
-        &self,
-        packet: &[u8],
-        source: IpAddr,
-        destination: SocketAddr,
-    ) -> io::Result<()> {
-        let (ipv4_info, ipv6_info);
-        let control = match source {
-            IpAddr::V4(address) => {
-                ipv4_info = libc::in_pktinfo {
-                    ipi_ifindex: 0,
-                    ipi_spec_dst: libc::in_addr { s_addr: address.to_bits().to_be() },
-                    ipi_addr: libc::in_addr { s_addr: 0 },
-                };
-                ControlMessage::Ipv4PacketInfo(&ipv4_info)
-            }
-            IpAddr::V6(address) => {
-                ipv6_info = libc::in6_pktinfo {
-                    ipi6_ifindex: 0,
-                    ipi6_addr: libc::in6_addr { s6_addr: address.octets() },
-                };
-                ControlMessage::Ipv6PacketInfo(&ipv6_info)
-            }
-        };
-        let (slices, address) = ([IoSlice::new(packet)], SockaddrStorage::from(destination));
-        let send = || {
-            sendmsg(self.socket.as_raw_fd(), &slices, &[control], MsgFlags::empty(), Some(&address))
-        };
-        send()
-            .or_else(|_| send())
-            .map(drop)
-            .or_else(|_| self.send_packet(packet, Some(destination)))
-    }
-
-    /// Raises alarms for the packets that overflowed the receive buffer, and for the datagrams that
-    /// an ICMP error or a failed address resolution shows to be lost.
+    /// Raises an alarm for the packets that overflowed the receive buffer.
     pub(crate) fn report_losses(&self, uplink: &Uplink) {
         if let Ok(total_count) = get_drop_count(&self.get_socket()) {
             let count =
@@ -143,32 +107,19 @@ impl DeviceSocket {
                 uplink.raise_counted_alarm(AlarmKind::MessageRejected, count.into(), detail);
             }
         }
-        for (device, error) in std::iter::from_fn(|| read_error(&self.socket)).take(MAX_ERROR_COUNT)
-        {
-            let detail = format_args!("a datagram did not reach the device: {error}");
-            uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
-        }
     }
 }
 
-/// Takes a datagram's destination and error from the queue that `IP_RECVERR` enables.
-fn read_error(socket: &UdpSocket) -> Option<(SockaddrStorage, io::Error)> {
-    let mut control_buffer = nix::cmsg_space!(
-        libc::timespec,
-        libc::in_pktinfo,
-        libc::in6_pktinfo,
-        libc::sock_extended_err,
-        libc::sockaddr_in6
-    );
-    let flags = MsgFlags::MSG_ERRQUEUE;
-    let message = recvmsg(socket.as_raw_fd(), &mut [], Some(&mut control_buffer), flags).ok()?;
-    let code = message.cmsgs().ok()?.find_map(|control| match control {
-        ControlMessageOwned::Ipv4RecvErr(error, _) | ControlMessageOwned::Ipv6RecvErr(error, _) => {
-            Some(error.ee_errno)
-        }
-        _ => None,
-    })?;
-    Some((message.address?, io::Error::from_raw_os_error(code as i32)))
+/// Makes `socket` nonblocking, with timestamps and a large receive buffer.
+pub(crate) fn configure_reception(socket: &Socket) -> io::Result<()> {
+    socket.set_nonblocking(true)?;
+    setsockopt(socket, sockopt::ReceiveTimestampns, &true)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)
+}
+
+/// Lets the packets of `socket` pass the host's other traffic in a queue that has priority bands.
+pub(crate) fn raise_priority(socket: &Socket) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::Priority, &URGENT_PRIORITY)?)
 }
 
 /// Returns `None` for an address that is not IPv4 or IPv6.
@@ -184,6 +135,7 @@ fn read_packet(
 ) -> io::Result<PacketInfo> {
     let mut control_buffer = nix::cmsg_space!(
         libc::timespec,
+        [libc::timespec; 3],
         libc::tpacket_auxdata,
         libc::in_pktinfo,
         libc::in6_pktinfo

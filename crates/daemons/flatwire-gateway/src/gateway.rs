@@ -82,7 +82,7 @@ async fn connect_client(config: &GatewayConfig) -> Result<Client, ConnectError> 
 /// The services of one period on standby, and of the active period after it. Dropping it closes their sockets.
 struct Services {
     services: HashMap<String, Arc<RunningService>>,
-    /// The messages of each TCP service that have no outcome yet. Their flow's rate limits their number.
+    /// The messages of each service that have no outcome yet. Their flow's rate limits their number.
     outcome_queues: HashMap<String, mpsc::UnboundedSender<(Delivery, Injection)>>,
     tasks: JoinSet<()>,
     alarms: Arc<Alarms>,
@@ -119,13 +119,11 @@ impl Services {
             .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
         self.tasks.spawn(close_abandoned_probes(client.clone()));
         for (name, service) in &self.services {
-            if let Device::TcpListen(_) | Device::TcpConnect(_) = service.uplink.service.device {
-                let ((queue, injections), client) = (mpsc::unbounded_channel(), client.clone());
-                self.outcome_queues.insert(name.clone(), queue);
-                self.tasks.spawn(report_outcomes(injections, move |delivery, is_delivered| {
-                    client.acknowledge_delivery(delivery, is_delivered)
-                }));
-            }
+            let ((queue, injections), receiver) = (mpsc::unbounded_channel(), client.clone());
+            self.outcome_queues.insert(name.clone(), queue);
+            self.tasks.spawn(report_outcomes(injections, move |delivery, is_delivered| {
+                receiver.acknowledge_delivery(delivery, is_delivered)
+            }));
             if let Some(options) = service.uplink.service.flow.clone() {
                 self.tasks.spawn(maintain_flow(
                     service.uplink.clone(),
@@ -156,7 +154,7 @@ impl Services {
         }
     }
 
-    /// Returns whether the message was passed to the LAN, or `None` if its outcome follows later.
+    /// Returns false if no service takes the message, and else `None`, since its outcome follows later.
     fn dispatch_delivery(&self, delivery @ Delivery { flow, .. }: &Delivery) -> Option<bool> {
         match self
             .services
@@ -165,10 +163,7 @@ impl Services {
         {
             Some(service) => {
                 let injection = service.inject_message(delivery);
-                let Some(queue) = self.outcome_queues.get(&flow.name) else {
-                    return Some(matches!(injection, Injection::Complete(true)));
-                };
-                let _ = queue.send((delivery.clone(), injection));
+                let _ = self.outcome_queues[&flow.name].send((delivery.clone(), injection));
                 None
             }
             None => {

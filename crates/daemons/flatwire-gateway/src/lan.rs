@@ -1,6 +1,6 @@
 //! Watches the interfaces and addresses on which the services and the heartbeats depend.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -11,18 +11,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use flatwire_sys::ethernet::{InterfaceState, get_interface_state};
-use nix::ifaddrs::{InterfaceAddress, getifaddrs};
+use flatwire_sys::interface_stack::{Interface, InterfaceTable};
+use ipnet::IpNet;
+use netlink_packet_core::{Emitable, NLM_F_ACK, NetlinkHeader, NetlinkMessage, NetlinkPayload};
+use netlink_packet_route::RouteNetlinkMessage;
 use nix::libc;
+use nix::net::if_::if_nametoindex;
 use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Domain, Socket, Type};
 use tokio::sync::watch;
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig};
-use crate::device_socket::convert_address;
 use crate::goose::InjectedStates;
 use crate::neighbor::{Resolution, resolve_neighbor};
-use crate::route::{RouteSocket, build_message, encode_address};
+use crate::physical::PhysicalPorts;
+use crate::route::find_prefix_length;
 
 /// Longest time between two updates if the kernel announces no change.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,9 +48,10 @@ struct PortState {
     /// The interface that leads to the device, if it is known.
     interface: Option<String>,
     fault: Option<String>,
-    /// The indices of the interface's members that have carrier, if it is a bond.
-    running_members: BTreeSet<u32>,
-    /// How often the port or one of those members has failed.
+    physical: PhysicalPorts,
+    /// Whether the interface belongs to a bridge or bond.
+    has_controller: bool,
+    /// How often the interface or one of its physical ports has failed.
     fault_count: u64,
     /// The most specific route that has led to the device since the start.
     best_route: Option<DeviceRoute>,
@@ -90,8 +95,8 @@ impl Port {
 /// The time from the latest selected GOOSE frame until every publisher should have sent another.
 type FrameWindow = watch::Sender<Option<Range<Instant>>>;
 
-/// The MAC addresses of this host's interfaces.
-type HostAddresses = watch::Sender<BTreeSet<[u8; 6]>>;
+/// The MAC addresses of this host's interfaces, by index.
+type HostAddresses = watch::Sender<BTreeMap<u32, [u8; 6]>>;
 
 /// A service's view of its port.
 #[derive(Clone)]
@@ -129,7 +134,22 @@ impl LanStatus {
     }
 
     pub(crate) fn is_host_address(&self, address: &[u8; 6]) -> bool {
-        self.host_addresses.borrow().contains(address)
+        self.host_addresses.borrow().values().any(|other| other == address)
+    }
+
+    /// Returns the fault of a physical port below the interface. Its other ports may still work.
+    pub(crate) fn get_port_fault(&self) -> Option<String> {
+        self.state.borrow().physical.fault.clone()
+    }
+
+    /// See [`PhysicalPorts::groups`].
+    pub(crate) fn list_port_groups(&self) -> Vec<Vec<u32>> {
+        self.state.borrow().physical.groups.clone()
+    }
+
+    /// Returns whether the interface belongs to a bridge or bond.
+    pub(crate) fn has_controller(&self) -> bool {
+        self.state.borrow().has_controller
     }
 
     /// All services share the result.
@@ -177,7 +197,11 @@ impl LanStatus {
         if self.is_wildcard {
             self.devices.send_modify(change);
             // The kernel's acknowledgement wakes the monitor's thread.
-            let request = build_message(libc::NLMSG_NOOP as u16, libc::NLM_F_ACK, &[]);
+            let payload = NetlinkPayload::<RouteNetlinkMessage>::Noop;
+            let (mut message, mut request) =
+                (NetlinkMessage::new(NetlinkHeader::default(), payload), Vec::new());
+            message.header.flags = NLM_F_ACK;
+            let _ = message.emit(&mut request);
             let _ = self.socket.send_with_flags(&request, libc::MSG_DONTWAIT);
         }
     }
@@ -195,7 +219,6 @@ pub(crate) struct LanMonitor {
     injected_states: Arc<Mutex<InjectedStates>>,
     /// Receives the kernel's notifications, and serves for interface queries.
     socket: Arc<Socket>,
-    routes: RouteSocket,
     alarms: Arc<Alarms>,
 }
 
@@ -224,14 +247,12 @@ impl LanMonitor {
             devices: Default::default(),
         };
         let ports = services.chain(heartbeats).map(create_port).collect();
-        let routes = RouteSocket::open()?;
         let monitor = Arc::new(Self {
             ports,
             frame_window: Default::default(),
             host_addresses: Default::default(),
             injected_states: Default::default(),
             socket: Arc::new(socket),
-            routes,
             alarms,
         });
         monitor.update_ports()?;
@@ -329,26 +350,29 @@ impl LanMonitor {
     }
 
     fn update_ports(&self) -> io::Result<()> {
-        let addresses: Vec<_> = getifaddrs()?.collect();
-        let links = addresses.iter().filter_map(|entry| entry.address?.as_link_addr()?.addr());
-        self.host_addresses.send_replace(links.collect());
+        let table = InterfaceTable::read()?;
+        let addresses = table.0.iter().filter_map(|entry| Some((entry.index, entry.mac_address?)));
+        self.host_addresses.send_replace(addresses.collect());
         for port in &self.ports {
             let old_state = port.state.borrow().clone();
             let mut best_route = old_state.best_route.clone();
-            let (interface, result) = match self.find_interface(port, &addresses, &mut best_route) {
+            let (interface, result) = match self.find_interface(port, &table, &mut best_route) {
                 Ok(Some(name)) => (Some(name.to_owned()), check_interface(&self.socket, name)),
                 result => (None, result.map(drop)),
             };
-            let fault = result.err().map(|error| format!("{error:#}"));
-            let running_members = BTreeSet::from_iter(
-                interface
-                    .iter()
-                    .flat_map(|name| self.routes.list_running_members(name, &addresses)),
-            );
+            // The kernel also knows the interface's alternative names.
+            let top = interface
+                .as_deref()
+                .and_then(|name| table.find_by_index(if_nametoindex(name).ok()?));
+            let physical =
+                top.map(|top| old_state.physical.resolve(&table, top)).unwrap_or_default();
+            let fault = result.err().map(|error| format!("{error:#}")).or(physical.fault.clone());
             let has_failed = fault.is_some() && old_state.fault.is_none()
-                || !running_members.is_superset(&old_state.running_members);
+                || interface == old_state.interface && physical.has_lost_port(&old_state.physical);
             let fault_count = old_state.fault_count + u64::from(has_failed);
-            let state = PortState { interface, fault, running_members, fault_count, best_route };
+            let has_controller = top.is_some_and(|top| top.controller.is_some());
+            let state =
+                PortState { interface, fault, physical, has_controller, fault_count, best_route };
             if state != old_state {
                 port.state.send_replace(state.clone());
             }
@@ -370,7 +394,7 @@ impl LanMonitor {
     fn find_interface<'a>(
         &self,
         port: &'a Port,
-        addresses: &'a [InterfaceAddress],
+        table: &'a InterfaceTable,
         best_route: &mut Option<DeviceRoute>,
     ) -> anyhow::Result<Option<&'a str>> {
         let (listen, connect) = match port.device {
@@ -390,19 +414,19 @@ impl LanMonitor {
             UdpSocket::bind(address)
                 .with_context(|| format!("no interface has address {}", address.ip()))?;
         }
-        let Some(destination) = connect.or_else(|| self.select_device(port, addresses)) else {
-            return Ok(listen.and_then(|address| find_owner(address.ip(), addresses)));
+        let Some(destination) = connect.or_else(|| self.select_device(port, table)) else {
+            return Ok(listen.and_then(|address| find_owner(address.ip(), table)));
         };
-        self.find_route_interface(destination, addresses, best_route)
+        self.find_route_interface(destination, table, best_route)
     }
 
     /// Returns a known device of `port`, if possible one whose interface works.
-    fn select_device(&self, port: &Port, addresses: &[InterfaceAddress]) -> Option<SocketAddr> {
+    fn select_device(&self, port: &Port, table: &InterfaceTable) -> Option<SocketAddr> {
         let KnownDevices { connected: mut devices, latest } = port.devices.borrow().clone();
         devices.extend(latest);
         let is_reachable = |device: &&SocketAddr| {
             let mut best_route = port.state.borrow().best_route.clone();
-            self.find_route_interface(**device, addresses, &mut best_route).is_ok_and(|interface| {
+            self.find_route_interface(**device, table, &mut best_route).is_ok_and(|interface| {
                 interface.is_none_or(|name| check_interface(&self.socket, name).is_ok())
             })
         };
@@ -412,15 +436,15 @@ impl LanMonitor {
     fn find_route_interface<'a>(
         &self,
         destination: SocketAddr,
-        addresses: &'a [InterfaceAddress],
+        table: &'a InterfaceTable,
         best_route: &mut Option<DeviceRoute>,
     ) -> anyhow::Result<Option<&'a str>> {
         let device = destination.ip();
         let (source, prefix_length) = find_source_address(destination)
-            .and_then(|source| Ok((source, self.routes.find_prefix_length(destination)?)))
+            .and_then(|source| Ok((source, find_prefix_length(destination)?)))
             .with_context(|| format!("no route to {device}"))?;
-        let Some(interface) = find_owner(source, addresses) else { return Ok(None) };
-        let subnet_routes = addresses.iter().filter_map(|entry| find_subnet_route(device, entry));
+        let Some(interface) = find_owner(source, table) else { return Ok(None) };
+        let subnet_routes = table.0.iter().filter_map(|entry| find_subnet_route(device, entry));
         // Of equally specific routes, the last one is chosen.
         *best_route = subnet_routes
             .chain(best_route.take().filter(|route| route.device == device))
@@ -448,27 +472,17 @@ fn check_interface(socket: &Socket, name: &str) -> anyhow::Result<()> {
 }
 
 /// Returns the name of the interface that has `address`.
-fn find_owner(address: IpAddr, addresses: &[InterfaceAddress]) -> Option<&str> {
-    let has_address = |entry: &&InterfaceAddress| {
-        let local = entry.address.as_ref().and_then(convert_address);
-        local.is_some_and(|local| local.ip() == address.to_canonical())
-    };
-    addresses.iter().find(has_address).map(|entry| entry.interface_name.as_str())
+fn find_owner(address: IpAddr, table: &InterfaceTable) -> Option<&str> {
+    table.find_by_address(address.to_canonical()).map(|interface| interface.name.as_str())
 }
 
-/// Returns the route that `entry` gives to `device` while its interface is up.
-fn find_subnet_route(device: IpAddr, entry: &InterfaceAddress) -> Option<DeviceRoute> {
-    let [address, mask] = [&entry.address, &entry.netmask]
-        .map(|address| Some(encode_address(convert_address(address.as_ref()?)?.ip())));
-    let (address, mask, target) = (address?, mask?, encode_address(device));
-    let mut bytes = address.iter().zip(&target).zip(&mask);
-    let is_inside = address.len() == target.len()
-        && bytes.all(|((local, remote), mask)| (local ^ remote) & mask == 0);
-    is_inside.then(|| DeviceRoute {
-        device,
-        prefix_length: mask.iter().map(|byte| byte.count_ones()).sum(),
-        interface: entry.interface_name.clone(),
-    })
+/// Returns the most specific route that the addresses of `interface` give to `device` while it is up.
+fn find_subnet_route(device: IpAddr, interface: &Interface) -> Option<DeviceRoute> {
+    let subnets = std::iter::zip(&interface.addresses, &interface.prefix_lengths)
+        .filter_map(|(&address, &length)| IpNet::new(address, length).ok())
+        .filter(|subnet| subnet.contains(&device.to_canonical()));
+    let prefix_length = subnets.map(|subnet| subnet.prefix_len()).max()?.into();
+    Some(DeviceRoute { device, prefix_length, interface: interface.name.clone() })
 }
 
 /// Returns the source address of the route to `destination`. Sends nothing.

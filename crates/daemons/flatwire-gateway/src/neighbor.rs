@@ -4,9 +4,9 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 
-use nix::libc;
+use netlink_packet_route::neighbour::NeighbourState;
 
-use crate::route::RouteSocket;
+use crate::route::find_neighbor;
 
 /// RFC 863.
 const DISCARD_PORT: u16 = 9;
@@ -25,11 +25,12 @@ pub(crate) enum Resolution {
 
 /// Returns the state of the next hop from `source` to `device`, and starts its resolution if needed.
 pub(crate) fn resolve_neighbor(source: IpAddr, device: SocketAddr) -> Resolution {
-    let state = RouteSocket::open().and_then(|routes| routes.find_neighbor_state(source, device));
+    let state =
+        find_neighbor(source, device).map(|neighbor| neighbor.map(|neighbor| neighbor.state));
     let resolution = match state {
-        Ok(Some(libc::NUD_INCOMPLETE)) => return Resolution::Unanswered,
-        Ok(Some(libc::NUD_FAILED)) => Resolution::Unanswered,
-        Ok(Some(libc::NUD_NONE)) => Resolution::Started,
+        Ok(Some(NeighbourState::Incomplete)) => return Resolution::Unanswered,
+        Ok(Some(NeighbourState::Failed)) => Resolution::Unanswered,
+        Ok(Some(NeighbourState::None)) => Resolution::Started,
         _ => return Resolution::Complete,
     };
     send_empty_datagram(source, device).map_or(Resolution::Blocked, |()| resolution)

@@ -1,4 +1,4 @@
-//! The outcomes of messages that a device acknowledges after the gateway has taken them.
+//! The outcomes of messages, which can be known only after the gateway has taken them.
 
 use flatwire_client::Delivery;
 use tokio::sync::{mpsc, oneshot};

@@ -26,7 +26,12 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The sockets of one service.
 pub(crate) trait Adapter: Send + Sync {
     /// Passes a peer's message, whose bound ends at `expiry`, to the LAN, or raises an alarm.
-    fn inject_message(&self, message: &Bytes, expiry: Instant, lan: &LanStatus) -> Injection;
+    fn inject_message(
+        self: Arc<Self>,
+        message: &Bytes,
+        expiry: Instant,
+        lan: &LanStatus,
+    ) -> Injection;
     /// Reports the losses that only the kernel has seen. Returns false if the socket must be replaced.
     fn check_socket(&self, lan: &LanStatus) -> bool;
 }
@@ -38,7 +43,7 @@ pub(crate) struct RunningService {
     adapter: watch::Sender<Option<Arc<dyn Adapter>>>,
     received_count: Counter,
     order: Mutex<OrderFilter>,
-    /// The frames or datagrams that were confirmed last. A TCP connection detects its own losses.
+    /// The frames or datagrams that were sent last. A TCP connection detects its own losses.
     injected_messages: Mutex<RecentMessages>,
 }
 
@@ -76,7 +81,7 @@ impl RunningService {
             return Injection::Complete(false);
         };
         let injection = adapter.inject_message(message, expiry, &self.lan);
-        if matches!(injection, Injection::Complete(true))
+        if !matches!(injection, Injection::Complete(false))
             && matches!(self.uplink.service.device, Device::Goose { .. } | Device::Udp { .. })
         {
             self.lock_injected_messages().record_message(Instant::now(), message.clone());

@@ -6,8 +6,12 @@ use std::os::fd::AsRawFd;
 use nix::errno::Errno;
 use socket2::{Domain, SockAddr, SockAddrStorage, SockFilter, Socket, Type};
 
-/// The `SO_MARK` of the frames that these sockets send. None of them receives such a frame.
+/// The upper half of the `SO_MARK` of the frames that these sockets send. None of them receives such
+/// a frame. The lower half identifies the socket.
 const SENT_FRAME_MARK: u32 = 0x88b8_0000;
+const SENT_FRAME_MASK: u32 = 0xffff_0000;
+const MARK_OFFSET: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_MARK) as u32;
+const TYPE_OFFSET: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
 
 /// Opens a socket that sends on `interface_index` and receives its frames for the multicast
 /// `groups`, which it joins. That includes the frames that other programs on this host send.
@@ -21,7 +25,7 @@ pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Res
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
     socket.attach_filter(&build_group_filter(groups))?;
     set_packet_option(&socket, libc::PACKET_AUXDATA, &1i32)?;
-    let _ = socket.set_mark(SENT_FRAME_MARK);
+    let _ = socket.set_mark(SENT_FRAME_MARK | socket.as_raw_fd() as u32 & !SENT_FRAME_MASK);
     let multicast = groups.iter().map(|group| (libc::PACKET_MR_MULTICAST as u16, group));
     let promiscuous = groups.first().map(|_| (libc::PACKET_MR_PROMISC as u16, &[0; 6]));
     for (mr_type, group) in multicast.chain(promiscuous) {
@@ -35,10 +39,42 @@ pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Res
     Ok(socket)
 }
 
+/// Opens a socket that receives the frames of `sender` when they leave the queue of
+/// `interface_index`. If `sender` has no mark, it receives every outgoing multicast frame.
+pub fn open_tap_socket(interface_index: u32, sender: &Socket) -> io::Result<Socket> {
+    const GROUP_BIT: u32 = 1 << 24;
+    let (offset, mask, value) = match marks_sent_frames(sender) {
+        true => (MARK_OFFSET, u32::MAX, sender.mark()?),
+        false => (0, GROUP_BIT, GROUP_BIT),
+    };
+    let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
+    socket.attach_filter(&[
+        load_word(TYPE_OFFSET),
+        skip_unless_equal(libc::PACKET_OUTGOING.into(), 4),
+        load_word(offset),
+        apply_mask(mask),
+        skip_unless_equal(value, 1),
+        accept_bytes(u32::MAX),
+        accept_bytes(0),
+    ])?;
+    socket.bind(&build_address(interface_index as libc::c_int))?;
+    Ok(socket)
+}
+
+/// Returns the bytes that `socket` has sent, and that the kernel still holds.
+pub fn count_queued_bytes(socket: &Socket) -> io::Result<u64> {
+    let mut queued_bytes: libc::c_int = 0;
+    // SAFETY: `TIOCOUTQ`, which is `SIOCOUTQ`, writes one `c_int`, which is valid during the call.
+    Errno::result(unsafe {
+        libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ as _, &mut queued_bytes)
+    })?;
+    Ok(queued_bytes.max(0) as u64)
+}
+
 /// Returns whether the frames that `socket` sends are hidden from the other sockets of
 /// [`open_ethernet_socket`]. Before Linux 5.17, that needs `CAP_NET_ADMIN`.
 pub fn marks_sent_frames(socket: &Socket) -> bool {
-    socket.mark().is_ok_and(|mark| mark == SENT_FRAME_MARK)
+    socket.mark().is_ok_and(|mark| mark & SENT_FRAME_MASK == SENT_FRAME_MARK)
 }
 
 /// Returns the index of the interface to which a raw `socket` is bound, or `None` after the
@@ -107,31 +143,39 @@ pub fn get_drop_count(socket: &Socket) -> io::Result<u32> {
 /// Accepts the frames whose destination address ends like one of `groups`. The kernel expands each
 /// packet load to many instructions, which count toward `net.core.optmem_max`, so there is only one.
 fn build_group_filter(groups: &[[u8; 6]]) -> Vec<SockFilter> {
-    let load =
-        |offset| SockFilter::new((libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16, 0, 0, offset);
-    let skip_unless_equal =
-        |value| SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, 1, value);
-    let accept_bytes = |count| SockFilter::new(libc::BPF_RET as u16, 0, 0, count);
     let match_group = |&[_, _, suffix @ ..]: &[u8; 6]| {
-        [skip_unless_equal(u32::from_be_bytes(suffix)), accept_bytes(u32::MAX)]
+        [skip_unless_equal(u32::from_be_bytes(suffix), 1), accept_bytes(u32::MAX)]
     };
-    let mark_offset = (libc::SKF_AD_OFF + libc::SKF_AD_MARK) as u32;
-    let type_offset = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
-    let skip_unless_outgoing =
-        SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, 3, libc::PACKET_OUTGOING.into());
     let drop_own_frame = [
-        load(type_offset),
-        skip_unless_outgoing,
-        load(mark_offset),
-        skip_unless_equal(SENT_FRAME_MARK),
+        load_word(TYPE_OFFSET),
+        skip_unless_equal(libc::PACKET_OUTGOING.into(), 4),
+        load_word(MARK_OFFSET),
+        apply_mask(SENT_FRAME_MASK),
+        skip_unless_equal(SENT_FRAME_MARK, 1),
         accept_bytes(0),
     ];
     drop_own_frame
         .into_iter()
-        .chain([load(2)])
+        .chain([load_word(2)])
         .chain(groups.iter().flat_map(match_group))
         .chain([accept_bytes(0)])
         .collect()
+}
+
+fn load_word(offset: u32) -> SockFilter {
+    SockFilter::new((libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16, 0, 0, offset)
+}
+
+fn apply_mask(mask: u32) -> SockFilter {
+    SockFilter::new((libc::BPF_ALU | libc::BPF_AND) as u16, 0, 0, mask)
+}
+
+fn skip_unless_equal(value: u32, instruction_count: u8) -> SockFilter {
+    SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, instruction_count, value)
+}
+
+fn accept_bytes(count: u32) -> SockFilter {
+    SockFilter::new(libc::BPF_RET as u16, 0, 0, count)
 }
 
 /// Selects every protocol, because a socket bound to one gets frames after their tag is discarded.

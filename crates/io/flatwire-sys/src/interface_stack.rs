@@ -9,8 +9,8 @@ use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
 pub use netlink_packet_route::link::InfoKind;
 use netlink_packet_route::link::{
-    InfoData, InfoPortData, InfoVxlan, LinkAttribute, LinkFlags, LinkInfo, LinkLayerType,
-    LinkMessage,
+    BridgeStpState, InfoBridge, InfoData, InfoPortData, InfoVxlan, LinkAttribute, LinkFlags,
+    LinkInfo, LinkLayerType, LinkMessage,
 };
 
 use crate::netlink::send_request;
@@ -36,6 +36,12 @@ pub struct Interface {
     pub qdisc: String,
     /// Its IP addresses.
     pub addresses: Vec<IpAddr>,
+    /// The prefix length of each of `addresses`.
+    pub prefix_lengths: Vec<u8>,
+    /// Its Ethernet address.
+    pub mac_address: Option<[u8; 6]>,
+    /// Whether it is a bridge whose spanning tree or VLAN filter can withhold a frame from a port.
+    pub is_selective_bridge: bool,
     /// The packets that it has sent. A driver may count a batch with segmentation offload as one.
     pub sent_packet_count: u64,
     /// The bytes that it has sent.
@@ -95,6 +101,7 @@ impl Interface {
             match attribute {
                 LinkAttribute::IfName(name) => interface.name = name,
                 LinkAttribute::Qdisc(name) => interface.qdisc = name,
+                LinkAttribute::Address(address) => interface.mac_address = address.try_into().ok(),
                 LinkAttribute::Mtu(mtu) => interface.mtu = mtu,
                 LinkAttribute::Controller(index) => interface.controller = Some(index),
                 LinkAttribute::Link(index @ 1..) => interface.linked_index = Some(index),
@@ -116,6 +123,12 @@ impl Interface {
         match info {
             LinkInfo::Kind(kind) => self.kind = Some(kind),
             LinkInfo::PortData(data) => self.port_data = Some(data),
+            LinkInfo::Data(InfoData::Bridge(options)) => {
+                self.is_selective_bridge = options.iter().any(|option| match option {
+                    InfoBridge::StpState(state) => *state != BridgeStpState::Disabled,
+                    option => *option == InfoBridge::VlanFiltering(true),
+                });
+            }
             LinkInfo::Data(InfoData::Vxlan(options)) => {
                 self.linked_index = options.iter().find_map(|option| match option {
                     InfoVxlan::Link(index) => Some(*index),
@@ -145,8 +158,10 @@ impl InterfaceTable {
             if let RouteNetlinkMessage::NewAddress(message) = reply
                 && let Some(interface) =
                     interfaces.iter_mut().find(|interface| interface.index == message.header.index)
+                && let Some(address) = find_local_address(&message)
             {
-                interface.addresses.extend(find_local_address(&message));
+                interface.addresses.push(address);
+                interface.prefix_lengths.push(message.header.prefix_len);
             }
         }
         Ok(Self(interfaces))

@@ -7,6 +7,8 @@ use std::time::Duration;
 use nix::errno::Errno;
 use socket2::Socket;
 
+use crate::ethernet::count_queued_bytes;
+
 /// The bit of `tcpi_options`.
 const TCPI_OPT_SACK: u8 = 2;
 
@@ -49,9 +51,7 @@ pub struct TcpState {
 
 /// Reads the state of `socket`, which must not be listening.
 pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
-    let (descriptor, mut queued_bytes) = (socket.as_raw_fd(), 0 as libc::c_int);
-    // SAFETY: `TIOCOUTQ`, which is `SIOCOUTQ`, writes one `c_int`, which is valid during the call.
-    Errno::result(unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ as _, &mut queued_bytes) })?;
+    let (descriptor, queued_bytes) = (socket.as_raw_fd(), count_queued_bytes(socket)?);
     // SAFETY: all zeros is a valid value of `tcp_info`.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (pointer, mut length) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
@@ -64,11 +64,11 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
     Errno::result(unsafe { libc::ioctl(descriptor, libc::FIONREAD as _, &mut unread_bytes) })?;
     let next_bytes = info.tcpi_notsent_bytes.min(info.tcpi_snd_mss);
     Ok(TcpState {
-        unacknowledged_bytes: queued_bytes.max(0) as u64,
+        unacknowledged_bytes: queued_bytes,
         unsent_bytes: info.tcpi_notsent_bytes.into(),
         is_window_closed: info.tcpi_snd_wnd == 0
             || info.tcpi_unacked == 0 && info.tcpi_snd_wnd < next_bytes,
-        is_window_exceeded: queued_bytes.max(0) as u32 > info.tcpi_snd_wnd,
+        is_window_exceeded: queued_bytes > info.tcpi_snd_wnd.into(),
         probe_count: info.tcpi_probes,
         retransmission_count: info.tcpi_total_retrans,
         received_count: info.tcpi_segs_in,

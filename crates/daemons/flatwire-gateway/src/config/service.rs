@@ -53,6 +53,11 @@ impl Service {
         matches!(self.device, Device::Goose { .. }) && self.flow.is_some()
     }
 
+    /// Returns whether its packets have priority over the host's other traffic on the LAN.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.flow.as_ref().is_none_or(|flow| flow.class != FlowClass::Other)
+    }
+
     fn new(
         name: String,
         peers: Vec<String>,

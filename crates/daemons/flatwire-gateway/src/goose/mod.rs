@@ -3,26 +3,31 @@
 mod frame;
 mod injected;
 mod scheduler;
+mod taps;
 
-use std::sync::Arc;
+use std::fmt::Display;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
 use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
-use flatwire_sys::ethernet::{get_bound_interface, marks_sent_frames, open_ethernet_socket};
+use flatwire_sys::ethernet::{
+    get_bound_interface, get_interface_flags, marks_sent_frames, open_ethernet_socket,
+};
 
 #[cfg(any(test, fuzzing))]
 pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame, parse_time_to_live};
 pub(crate) use self::injected::InjectedStates;
 use self::scheduler::{Contract, Scheduler, Throttle};
+use self::taps::Taps;
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
+use crate::departure::confirm_departure;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
 use crate::receipt::Injection;
-use crate::route::{RouteSocket, is_loopback};
 use crate::service::Adapter;
 use crate::uplink::{Uplink, append_frame_identity};
 
@@ -73,6 +78,7 @@ pub(crate) struct GooseAdapter {
     filter: FrameFilter,
     /// The filters of all services on this interface.
     interface_filters: Vec<FrameFilter>,
+    taps: Mutex<Taps>,
     uplink: Arc<Uplink>,
 }
 
@@ -86,9 +92,16 @@ impl GooseAdapter {
         let socket = nix::net::if_::if_nametoindex(interface)
             .map_err(Into::into)
             .and_then(|index| open_ethernet_socket(index, &filter.groups))
-            .and_then(DeviceSocket::new)
+            .and_then(|socket| DeviceSocket::new(socket, uplink.service.is_urgent()))
             .with_context(|| format!("cannot open a raw socket on {interface:?}"))?;
-        Ok(Self { socket, interface: interface.to_owned(), filter, interface_filters, uplink })
+        Ok(Self {
+            socket,
+            interface: interface.to_owned(),
+            filter,
+            interface_filters,
+            taps: Mutex::default(),
+            uplink,
+        })
     }
 
     /// Sends the LAN's matching frames to the peers. Never returns.
@@ -132,10 +145,21 @@ impl GooseAdapter {
     /// Returns whether an outgoing `frame` is known to come from a publisher on this host, and not
     /// to be a copy of a frame that the host has received or a gateway has injected.
     fn is_local_frame(&self, frame: &[u8], lan: &LanStatus) -> bool {
-        frame.as_chunks().0.get(1).is_some_and(|source| lan.is_host_address(source))
-            && !is_loopback(&self.socket.get_socket(), &self.interface)
-            || marks_sent_frames(&self.socket.get_socket())
-                && !RouteSocket::open().is_ok_and(|routes| routes.sends_copies(&self.interface))
+        let socket = self.socket.get_socket();
+        let is_loopback = get_interface_flags(&socket, &self.interface)
+            .is_ok_and(|flags| flags & nix::libc::IFF_LOOPBACK != 0);
+        !is_loopback
+            && (frame.as_chunks().0.get(1).is_some_and(|source| lan.is_host_address(source))
+                || marks_sent_frames(&socket) && !lan.has_controller())
+    }
+
+    fn lock_taps(&self) -> MutexGuard<'_, Taps> {
+        self.taps.lock().expect("no holder of the lock panics")
+    }
+
+    fn report_frame_error(&self, summary: FrameSummary, frame: &[u8], detail: impl Display) {
+        let detail = append_frame_identity(detail, frame);
+        self.uplink.raise_device_alarm(AlarmKind::DeviceError, summary.control_block, detail);
     }
 
     fn submit_frame(
@@ -191,7 +215,12 @@ impl GooseAdapter {
 impl Adapter for GooseAdapter {
     /// A frame that a gateway with this configuration would send back is refused, so no loop forms
     /// even while both gateways of a pair are active.
-    fn inject_message(&self, frame: &Bytes, _expiry: Instant, lan: &LanStatus) -> Injection {
+    fn inject_message(
+        self: Arc<Self>,
+        frame: &Bytes,
+        expiry: Instant,
+        lan: &LanStatus,
+    ) -> Injection {
         let Some(summary @ FrameSummary { control_block, .. }) = parse_frame(frame) else {
             self.uplink
                 .raise_alarm(AlarmKind::MessageUnexpected, "the message is not a GOOSE frame");
@@ -203,18 +232,31 @@ impl Adapter for GooseAdapter {
             self.uplink.raise_device_alarm(AlarmKind::MessageUnexpected, control_block, detail);
             return Injection::Complete(false);
         }
+        let mut transmission = self.lock_taps().start_transmission();
         let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
         lan.lock_injected_states().record_frame(Instant::now(), summary);
-        let raise_alarm = |error: anyhow::Error| {
+        if let Err(error) = result {
             let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
-            let detail = append_frame_identity(detail, frame);
-            self.uplink.raise_device_alarm(AlarmKind::DeviceError, control_block, detail)
-        };
-        Injection::Complete(result.map_err(raise_alarm).is_ok())
+            self.report_frame_error(summary, frame, detail);
+            return Injection::Complete(false);
+        }
+        let (adapter, sent_frame, frame) = (self.clone(), frame.clone(), frame.clone());
+        confirm_departure(
+            lan,
+            expiry,
+            move || adapter.lock_taps().find_departure(&mut transmission, &sent_frame),
+            move |cause| self.report_frame_error(summary, &frame, format_args!("a frame {cause}")),
+        )
     }
 
-    fn check_socket(&self, _lan: &LanStatus) -> bool {
+    fn check_socket(&self, lan: &LanStatus) -> bool {
         self.socket.report_losses(&self.uplink);
+        let result =
+            self.lock_taps().update_ports(lan.list_port_groups(), &self.socket.get_socket());
+        if let Err(error) = result {
+            let detail = format_args!("cannot watch the physical ports: {error}");
+            self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
+        }
         let index = get_bound_interface(&self.socket.get_socket()).ok().flatten();
         index.is_some() && index == nix::net::if_::if_nametoindex(self.interface.as_str()).ok()
     }

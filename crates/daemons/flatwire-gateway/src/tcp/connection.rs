@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::MessageSink;
 use super::reset::start_reset_repeats;
 use super::timer::{AcknowledgementTimer, Verdict};
+use crate::device_socket::raise_priority;
 use crate::lan::LanStatus;
 use crate::neighbor::{Resolution, resolve_neighbor};
 
@@ -56,6 +57,9 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
     ) -> io::Result<Self> {
         let state = get_tcp_state(&SockRef::from(&socket))?;
         let local = socket.local_addr()?;
+        if sink.is_urgent() {
+            raise_priority(&SockRef::from(&socket))?;
+        }
         lan.record_connection(device);
         Ok(Self {
             local,

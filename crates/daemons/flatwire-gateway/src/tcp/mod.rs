@@ -73,6 +73,8 @@ pub(crate) trait MessageSink: Send + Sync + 'static {
     /// Returns whether data that arrived `data_age` ago may have waited for a stall of this thread
     /// that outlasted the flow's bound.
     fn has_stalled(&self, data_age: Duration) -> bool;
+    /// See [`crate::config::Service::is_urgent`].
+    fn is_urgent(&self) -> bool;
     fn report_reset(&self, cause: anyhow::Error);
     fn report_device_error(&self, device: SocketAddr, detail: impl Display);
 }
@@ -102,6 +104,10 @@ impl MessageSink for Arc<Uplink> {
         measure_recent_stall(data_age).is_some_and(is_over_bound)
     }
 
+    fn is_urgent(&self) -> bool {
+        self.service.is_urgent()
+    }
+
     fn report_reset(&self, cause: anyhow::Error) {
         self.raise_alarm(AlarmKind::StreamReset, cause);
     }
@@ -121,7 +127,7 @@ impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F
     /// Drops data for a LAN that is down, because the kernel would retransmit it long after its
     /// bound. The gap resets the stream. The devices of a wildcard listener share no interface.
     fn inject_message(
-        &self,
+        self: Arc<Self>,
         message: &Bytes,
         expiry: std::time::Instant,
         lan: &LanStatus,

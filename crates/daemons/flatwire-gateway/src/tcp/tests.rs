@@ -65,6 +65,10 @@ impl MessageSink for MemorySink {
         self.1.borrow().has_stalled
     }
 
+    fn is_urgent(&self) -> bool {
+        true
+    }
+
     fn report_device_error(&self, device: SocketAddr, detail: impl Display) {
         println!("{device}: {detail}");
     }

@@ -1,17 +1,20 @@
 //! UDP datagrams, one message each.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+mod socket;
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use flatwire_client::Bytes;
-use nix::sys::socket::{setsockopt, sockopt};
 use tokio::sync::watch;
 
+use self::socket::DatagramSocket;
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
-use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
+use crate::departure::confirm_departure;
+use crate::device_socket::PACKET_BUFFER_BYTES;
 use crate::lan::LanStatus;
 use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::receipt::Injection;
@@ -23,7 +26,7 @@ const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(3);
 const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 pub(crate) struct UdpAdapter {
-    socket: DeviceSocket,
+    socket: DatagramSocket,
     local_address: IpAddr,
     connect: Option<SocketAddr>,
     last_source: watch::Sender<Option<SocketAddr>>,
@@ -42,17 +45,7 @@ impl UdpAdapter {
             Some(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, 0).into(),
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
         });
-        let socket = UdpSocket::bind(address)
-            .and_then(|socket| {
-                setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
-                let is_wildcard = address.ip().is_unspecified();
-                setsockopt(&socket, sockopt::Ipv4PacketInfo, &is_wildcard)?;
-                if address.is_ipv6() {
-                    setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &is_wildcard)?;
-                    setsockopt(&socket, sockopt::Ipv6RecvErr, &true)?;
-                }
-                DeviceSocket::new(socket.into())
-            })
+        let socket = DatagramSocket::bind(address, uplink.service.is_urgent())
             .with_context(|| format!("cannot bind UDP address {address}"))?;
         Ok(Self {
             socket,
@@ -68,7 +61,7 @@ impl UdpAdapter {
     pub(crate) async fn forward_datagrams(self: Arc<Self>, lan: LanStatus) {
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         loop {
-            let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
+            let mut info = self.socket.socket.receive_packet(&mut buffer, &mut clock).await;
             info.age += self.uplink.wait_for_previous_flow().await;
             let Some(source) = info.source else { continue };
             if self.connect.is_none() {
@@ -119,7 +112,7 @@ impl UdpAdapter {
         payload: &[u8],
         device: SocketAddr,
         expiry: Instant,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<u32> {
         let resolution = resolve_neighbor(self.local_address, device);
         let can_send = match resolution {
             Resolution::Complete | Resolution::Blocked => true,
@@ -128,32 +121,44 @@ impl UdpAdapter {
         };
         ensure!(can_send, "the device does not answer address resolution");
         ensure!(Instant::now() < expiry, "its bound has ended");
-        match *self.reply_address.borrow() {
-            Some(source) => self.socket.send_reply(payload, source, device)?,
-            None => self.socket.send_packet(payload, Some(device))?,
-        }
+        let number = self.socket.send_datagram(payload, *self.reply_address.borrow(), device)?;
         if resolution == Resolution::Blocked && !self.wait_for_resolution(device, expiry) {
             let detail = "a datagram waits for address resolution, and may reach the device late; permit UDP port 9 in this host's firewall";
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
         }
-        Ok(())
+        Ok(number)
     }
 }
 
 impl Adapter for UdpAdapter {
     /// Sends to the configured device, or else to the one that last sent.
-    fn inject_message(&self, payload: &Bytes, expiry: Instant, lan: &LanStatus) -> Injection {
+    fn inject_message(
+        self: Arc<Self>,
+        payload: &Bytes,
+        expiry: Instant,
+        lan: &LanStatus,
+    ) -> Injection {
         let Some(device) = self.get_destination() else {
             let detail = "no device has sent a datagram yet, and connect is not set";
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
             return Injection::Complete(false);
         };
         let result = lan.check_carrier().and_then(|()| self.send_datagram(payload, device, expiry));
-        let raise_alarm = |error: anyhow::Error| {
-            let detail = format_args!("cannot send a datagram: {error}");
-            self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail)
-        };
-        Injection::Complete(result.map_err(raise_alarm).is_ok())
+        let uplink = self.uplink.clone();
+        let raise_alarm =
+            move |detail: String| uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
+        match result {
+            Ok(number) => confirm_departure(
+                lan,
+                expiry,
+                move || self.socket.find_departure(number, device.ip()),
+                move |cause| raise_alarm(format!("a datagram {cause}")),
+            ),
+            Err(error) => {
+                raise_alarm(format!("cannot send a datagram: {error}"));
+                Injection::Complete(false)
+            }
+        }
     }
 
     /// Also resolves the device's address ahead of the next datagram.
@@ -161,7 +166,11 @@ impl Adapter for UdpAdapter {
         if let Some(device) = self.get_destination().filter(|_| lan.check_carrier().is_ok()) {
             resolve_neighbor(self.local_address, device);
         }
-        self.socket.report_losses(&self.uplink);
+        self.socket.socket.report_losses(&self.uplink);
+        for (device, error) in self.socket.take_errors() {
+            let detail = format_args!("a datagram did not reach the device: {error}");
+            self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
+        }
         true
     }
 }
