@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use flatwire_admission::{Ledger, Outages, Purpose, find_placement, fit_schedule};
+use flatwire_admission::{CellLimit, Ledger, Outages, Purpose, find_placement};
 use flatwire_scenario::generate::{GenerateOptions, generate_unsized_grid};
 
 fn time_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {
@@ -13,7 +13,7 @@ fn time_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let options = GenerateOptions { relay_count: 1_000, flow_scale: 2.5, ..Default::default() };
     let (mut network, flows) = generate_unsized_grid(&options)?;
-    let schedule = fit_schedule(500, 500_000_000).ok_or("no schedule fits")?;
+    let schedule = CellLimit::default().fit_schedule(500, 500_000_000).ok_or("no schedule fits")?;
     network.links.iter_mut().for_each(|link| link.schedules = [schedule; 2]);
     let mut ledger = Ledger::new(network.into());
     let (mut searches, mut bookings, mut refusals) = (Vec::new(), Vec::new(), Vec::new());

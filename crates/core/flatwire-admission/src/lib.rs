@@ -37,9 +37,10 @@ pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
-    DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, Plan, PlanError, PlanOptions,
-    Progress, RestorationGap, ScheduleOrigin, Upgrades, check_joint_supply, choose_schedules,
-    compute_least_cover_bps, find_upgrades, fit_schedule, keeps_circuit_bound,
+    CellLimit, DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, Plan, PlanError,
+    PlanOptions, Progress, RestorationGap, ScheduleOrigin, Upgrades, check_joint_supply,
+    choose_schedules, compute_least_cover_bps, find_upgrades, keeps_circuit_bound,
+    split_oversized_cells,
 };
 pub use repair::client_homes::{ClientHomes, SoleHome};
 pub use repair::home_move::find_home_move;

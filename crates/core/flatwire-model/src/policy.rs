@@ -97,6 +97,16 @@ pub struct Credential {
     pub principal: Principal,
 }
 
+/// A Unix account on the hosts of some relays.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UnixAccount {
+    /// Patterns for the names of those relays.
+    pub relays: Vec<NamePattern>,
+    /// The account's name or numeric user ID, and its permissions.
+    pub principal: Principal,
+}
+
 /// Permits flows of `classes` from `sources` to `destinations`. An absent quota is unlimited.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

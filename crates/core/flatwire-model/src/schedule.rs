@@ -10,6 +10,8 @@ pub const DEFAULT_CELL_BYTES: u16 = 512;
 pub const MIN_CELL_BYTES: u16 = 192;
 /// Largest supported `cell_bytes`: the UDP payload of a 1,500-byte IPv4 packet.
 pub const MAX_CELL_BYTES: u16 = 1472;
+/// What the IPv4 and UDP headers add to a cell.
+pub const IP_UDP_HEADER_BYTES: u16 = 28;
 /// Link capacity that one cell takes beyond its UDP payload: UDP (8), IPv4 (20), Ethernet header
 /// and checksum (18), preamble and inter-frame gap (20).
 pub const PACKET_OVERHEAD_BYTES: u64 = 66;

@@ -69,6 +69,7 @@ impl From<Link> for crate::Link {
             min_latency_ns: old.min_latency_ns,
             floor_latency_ns: None,
             capacity_bps: old.capacity_bps,
+            mtu: None,
             shared_risk_groups: old.shared_risk_groups,
             state: old.state,
         }
@@ -136,6 +137,7 @@ impl TryFrom<Network> for crate::Network {
             let planner = &mut network.planners[index];
             (planner.public_key, planner.state) = (old.public_key, old.state);
         }
+        network.add_address_groups();
         Ok(network)
     }
 }

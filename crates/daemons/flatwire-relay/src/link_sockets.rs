@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use anyhow::Context;
 use flatwire_config::RelayConfig;
-use flatwire_model::{AdminState, Network, RelayId};
+use flatwire_model::{AdminState, IP_UDP_HEADER_BYTES, Network, RelayId};
 use flatwire_pacer::{PacerHandle, PortAddress};
 use flatwire_sys::udp::CellSocket;
 
@@ -22,6 +22,9 @@ pub(crate) struct LocalLink {
     pub is_between_sites: bool,
     /// The size of the cells that this relay sends.
     pub cell_bytes: u16,
+    /// The link's `mtu` if it declares one, or else the IP packet of its largest cell.
+    pub required_mtu: u16,
+    pub shared_risk_groups: Vec<String>,
 }
 
 /// Returns each link of `relay` that is not removed.
@@ -38,13 +41,16 @@ pub(crate) fn list_local_links(
             format!("link {} has no addresses", network.format_direction(direction))
         })?;
         let neighbor = network.get_relay(network.get_receiver(direction));
-        let listed_addresses = network.get_link(direction).addresses;
+        let link = network.get_link(direction);
+        let [forward, reverse] = link.schedules.map(|schedule| schedule.cell_bytes);
         Ok(LocalLink {
             neighbor: neighbor.name.clone(),
             address: PortAddress { port: network.get_port(direction), local, peer },
-            listed_peer: listed_addresses.map(|ends| ends[direction.to_reverse().to_side()]),
+            listed_peer: link.addresses.map(|ends| ends[direction.to_reverse().to_side()]),
             is_between_sites: neighbor.site != network.get_relay(relay).site,
             cell_bytes: network.get_schedule(direction).cell_bytes,
+            required_mtu: link.mtu.unwrap_or(forward.max(reverse) + IP_UDP_HEADER_BYTES),
+            shared_risk_groups: link.shared_risk_groups.clone(),
         })
     };
     directions.map(describe_link).collect()

@@ -3,29 +3,62 @@
 use std::net::SocketAddr;
 
 use flatwire_model::{
-    AdminState, CircuitTable, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, NS_PER_S, Network, Policy,
-    PublicKey, RelayId, Schedule, Site,
+    AdminState, CircuitTable, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, MIN_MTU, NS_PER_S, Network,
+    Policy, PublicKey, RelayId, Schedule, Site, UnixAccount,
 };
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::signed::Document;
 
 pub(crate) type DocumentResult<T> = Result<T, Box<dyn std::error::Error>>;
 
+/// The format version that this release signs.
+pub(crate) const FORMAT_VERSION: u32 = 3;
+
+/// The content in format version `V`, which is 2 or later.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct NetworkDocument {
+pub(crate) struct NetworkDocument<const V: u32 = FORMAT_VERSION> {
     version: u64,
     authority_keys: Vec<PublicKey>,
     sites: Vec<Site>,
     relays: Vec<RelayEntry>,
     planners: Vec<PlannerEntry>,
-    links: Vec<LinkEntry>,
+    links: Vec<LinkEntry<V>>,
     /// Each is `name|home;home|state`. A TOML table for each of 12,000 endpoints would dominate a
     /// relay's start-up time and memory.
     endpoints: Vec<String>,
     policy: Policy,
+    #[serde(default)]
+    unix_accounts: SinceVersion3<V, Vec<UnixAccount>>,
     pub circuits: CircuitTable,
+}
+
+/// An optional field that takes no byte in an earlier version `V`, whose signatures therefore stay valid.
+#[derive(Default)]
+struct SinceVersion3<const V: u32, T>(Option<T>);
+
+impl<const V: u32, T: Serialize> Serialize for SinceVersion3<V, T> {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        if V >= 3 || output.is_human_readable() {
+            self.0.serialize(output)
+        } else {
+            output.serialize_unit()
+        }
+    }
+}
+
+impl<'de, const V: u32, T: Deserialize<'de>> Deserialize<'de> for SinceVersion3<V, T> {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        match V {
+            3.. => Option::deserialize(input).map(Self),
+            _ if input.is_human_readable() => {
+                Err(D::Error::custom("this key requires format_version 3"))
+            }
+            _ => Ok(Self(None)),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,19 +83,21 @@ struct PlannerEntry {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct LinkEntry {
+struct LinkEntry<const V: u32> {
     relays: [String; 2],
     addresses: Option<[SocketAddr; 2]>,
     latency_ns: u64,
     min_latency_ns: u64,
     floor_latency_ns: Option<u64>,
     capacity_bps: u64,
+    #[serde(default)]
+    mtu: SinceVersion3<V, u16>,
     shared_risk_groups: Vec<String>,
     state: AdminState,
     schedules: [Schedule; 2],
 }
 
-impl NetworkDocument {
+impl<const V: u32> NetworkDocument<V> {
     pub(crate) fn from_network(network: &Network) -> Self {
         let get_name = |relay: RelayId| network.get_relay(relay).name.clone();
         let relays = network.relays.iter().map(|relay| RelayEntry {
@@ -86,6 +121,7 @@ impl NetworkDocument {
             min_latency_ns: link.min_latency_ns,
             floor_latency_ns: link.floor_latency_ns,
             capacity_bps: link.capacity_bps,
+            mtu: SinceVersion3(link.mtu),
             shared_risk_groups: link.shared_risk_groups.clone(),
             state: link.state,
             schedules: link.schedules,
@@ -103,19 +139,21 @@ impl NetworkDocument {
             links: links.collect(),
             endpoints: endpoints.collect(),
             policy: network.policy.clone(),
+            unix_accounts: SinceVersion3(network.unix_accounts.clone()),
             circuits: network.circuits.clone(),
         }
     }
 }
 
-impl Document for NetworkDocument {
-    const FORMAT_VERSION: u32 = 2;
+impl<const V: u32> Document for NetworkDocument<V> {
+    const FORMAT_VERSION: u32 = V;
 
     fn to_network(&self) -> DocumentResult<Network> {
         let mut network = Network::default();
         network.version = self.version;
         network.authority_keys = self.authority_keys.clone();
         network.policy = self.policy.clone();
+        network.unix_accounts = self.unix_accounts.0.clone();
         for site in &self.sites {
             network.add_site(site.clone())?;
         }
@@ -150,7 +188,7 @@ impl Document for NetworkDocument {
     }
 }
 
-impl LinkEntry {
+impl<const V: u32> LinkEntry<V> {
     fn to_link(&self, network: &Network) -> DocumentResult<Link> {
         let [a, b] = &self.relays;
         let is_invalid = |schedule: &&Schedule| {
@@ -168,7 +206,10 @@ impl LinkEntry {
             )
             .into());
         }
-        Ok(Link {
+        if let Some(mtu) = self.mtu.0.filter(|&mtu| mtu < MIN_MTU) {
+            return Err(format!("link {a}>{b} has mtu {mtu}, below {MIN_MTU}").into());
+        }
+        let link = Link {
             relays: [resolve_relay(network, a)?, resolve_relay(network, b)?],
             addresses: self.addresses,
             schedules: self.schedules,
@@ -176,9 +217,14 @@ impl LinkEntry {
             min_latency_ns: self.min_latency_ns,
             floor_latency_ns: self.floor_latency_ns,
             capacity_bps: self.capacity_bps,
+            mtu: self.mtu.0,
             shared_risk_groups: self.shared_risk_groups.clone(),
             state: self.state,
-        })
+        };
+        for schedule in link.schedules {
+            link.check_cell_size(schedule).map_err(|cause| format!("link {a}>{b}: {cause}"))?;
+        }
+        Ok(link)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The signature covers the binary encoding of the parsed document, so line endings and comments
 //! do not affect it, and the same signature is valid for the compact form that crosses links. A file
-//! of format version 1 is stored and forwarded in that format, since its signature covers no other.
+//! is stored and forwarded in the format version in which it was signed, since its signature covers no other.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::{Delegation, follow_delegations};
-use crate::document::{DocumentResult, NetworkDocument};
+use crate::document::{DocumentResult, FORMAT_VERSION, NetworkDocument};
 use crate::file::{parse_toml, read_text, write_toml};
 use crate::keys::SecretKey;
 use crate::version_1::DocumentVersion1;
@@ -28,7 +28,7 @@ pub enum UpdateError {
     #[error("invalid network: {0}")]
     Invalid(String),
     /// The file has a format version that this release does not read.
-    #[error("unsupported format_version {0}: this release reads versions 1 and 2")]
+    #[error("unsupported format_version {0}: this release reads versions 1 to {FORMAT_VERSION}")]
     UnsupportedFormat(u32),
     /// The content was changed after it was signed.
     #[error("the signature does not match the content; edit the inventory and sign it again")]
@@ -111,6 +111,9 @@ struct FileHeader {
 #[derive(Clone, Debug)]
 pub struct SignedNetwork {
     network: Arc<Network>,
+    /// `network` without the risk groups that reading a file of format version 2 adds.
+    network_as_signed: Arc<Network>,
+    format_version: u32,
     signer: PublicKey,
     signature: Vec<u8>,
     digest: [u8; 32],
@@ -125,10 +128,10 @@ impl SignedNetwork {
     /// Validates and signs `network`.
     pub fn sign(network: &Network, authority_key: &SecretKey) -> Result<Self, UpdateError> {
         let delegations = Vec::from_iter(Delegation::sign(network, authority_key));
-        let network = NetworkDocument::from_network(network);
+        let network = <NetworkDocument>::from_network(network);
         let signature = authority_key.to_signing_key().sign(&network.encode_signed_bytes());
         Self::verify_file(&NetworkFile {
-            format_version: NetworkDocument::FORMAT_VERSION,
+            format_version: FORMAT_VERSION,
             signer: authority_key.to_public_key(),
             signature: signature.as_ref().to_vec(),
             network,
@@ -153,14 +156,11 @@ impl SignedNetwork {
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let text = read_text(path)?;
         let result = match parse_toml::<NetworkFile<NetworkDocument>>(path, &text) {
-            Ok(file) if file.format_version == NetworkDocument::FORMAT_VERSION => {
-                Self::verify_file(&file)
-            }
+            Ok(file) if file.format_version == FORMAT_VERSION => Self::verify_file(&file),
             current => match parse_toml::<FileHeader>(path, &text)?.format_version {
-                DocumentVersion1::FORMAT_VERSION => {
-                    Self::verify_version_1(parse_toml(path, &text)?)
-                }
-                NetworkDocument::FORMAT_VERSION => Self::verify_file(&current?),
+                1 => Self::verify_version_1(parse_toml(path, &text)?),
+                2 => Self::verify_file::<NetworkDocument<2>>(&parse_toml(path, &text)?),
+                FORMAT_VERSION => Self::verify_file(&current?),
                 version => Err(UpdateError::UnsupportedFormat(version)),
             },
         };
@@ -171,10 +171,8 @@ impl SignedNetwork {
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
         match &self.version_1_file {
             Some(file) => write_toml(path, &file.with_commit_proof(self.commit_proof)),
-            None => {
-                let (commit_proof, delegations) = (self.commit_proof, self.delegations.clone());
-                write_toml(path, &NetworkFile { commit_proof, delegations, ..self.to_file() })
-            }
+            None if self.format_version == 2 => write_toml(path, &self.to_text_file::<2>()),
+            None => write_toml(path, &self.to_text_file::<FORMAT_VERSION>()),
         }
     }
 
@@ -190,18 +188,24 @@ impl SignedNetwork {
             .map_err(UpdateError::from_cause)?
             .format_version
         {
-            DocumentVersion1::FORMAT_VERSION => Self::verify_version_1(decode_file(bytes)?),
-            NetworkDocument::FORMAT_VERSION => {
-                let ((mut file, omitted), rest): ((NetworkFile<NetworkDocument>, Vec<_>), _) =
-                    postcard::take_from_bytes(bytes).map_err(UpdateError::from_cause)?;
-                if !rest.is_empty() {
-                    file.delegations = decode_file(rest)?;
-                }
-                file.network.circuits.restore_omitted(&omitted, known);
-                Self::verify_file(&file)
-            }
+            1 => Self::verify_version_1(decode_file(bytes)?),
+            2 => Self::decode_changes::<2>(bytes, known),
+            FORMAT_VERSION => Self::decode_changes::<FORMAT_VERSION>(bytes, known),
             version => Err(UpdateError::UnsupportedFormat(version)),
         }
+    }
+
+    fn decode_changes<const V: u32>(
+        bytes: &[u8],
+        known: &CircuitTable,
+    ) -> Result<Self, UpdateError> {
+        let ((mut file, omitted), rest): ((NetworkFile<NetworkDocument<V>>, Vec<_>), _) =
+            postcard::take_from_bytes(bytes).map_err(UpdateError::from_cause)?;
+        if !rest.is_empty() {
+            file.delegations = decode_file(rest)?;
+        }
+        file.network.circuits.restore_omitted(&omitted, known);
+        Self::verify_file(&file)
     }
 
     /// Returns the compact encoding, for distribution inside cells. It omits the commit proof.
@@ -212,20 +216,22 @@ impl SignedNetwork {
     /// Like [`Self::to_bytes`], without the circuits that are unchanged since the table revision
     /// `known_revision`.
     pub fn to_changes(&self, known_revision: u64) -> Vec<u8> {
-        let bytes = match &self.version_1_file {
-            Some(file) => postcard::to_vec(&file.with_commit_proof(None)),
-            None => {
-                let (changed, omitted) = self.network.circuits.split_changes(known_revision);
-                let mut file = self.to_file();
-                file.network.circuits = changed;
-                if self.delegations.is_empty() {
-                    postcard::to_vec(&(file, omitted))
-                } else {
-                    postcard::to_vec(&(file, omitted, &self.delegations))
-                }
-            }
-        };
-        bytes.expect("a network file is serializable")
+        match &self.version_1_file {
+            Some(file) => encode_file(&file.with_commit_proof(None)),
+            None if self.format_version == 2 => self.encode_changes::<2>(known_revision),
+            None => self.encode_changes::<FORMAT_VERSION>(known_revision),
+        }
+    }
+
+    fn encode_changes<const V: u32>(&self, known_revision: u64) -> Vec<u8> {
+        let (changed, omitted) = self.network.circuits.split_changes(known_revision);
+        let mut file = self.to_file::<V>();
+        file.network.circuits = changed;
+        if self.delegations.is_empty() {
+            encode_file(&(file, omitted))
+        } else {
+            encode_file(&(file, omitted, &self.delegations))
+        }
     }
 
     /// Like [`Self::to_changes`] for a node that has `known`, which need not be a predecessor.
@@ -237,6 +243,11 @@ impl SignedNetwork {
     /// Returns the network.
     pub fn get_network(&self) -> &Arc<Network> {
         &self.network
+    }
+
+    /// Returns the network with only the risk groups that its signer knew of.
+    pub fn get_network_as_signed(&self) -> &Network {
+        &self.network_as_signed
     }
 
     /// Returns whether the file was signed in format version 1.
@@ -311,9 +322,16 @@ impl SignedNetwork {
         UnparsedPublicKey::new(&ED25519, file.signer.0)
             .verify(&signed_bytes, &file.signature)
             .map_err(|_| UpdateError::BadSignature)?;
-        let network = file.network.to_network();
+        let network_as_signed =
+            Arc::new(file.network.to_network().map_err(UpdateError::from_cause)?);
+        let mut network = network_as_signed.clone();
+        if D::FORMAT_VERSION == 2 {
+            Arc::make_mut(&mut network).add_address_groups();
+        }
         let signed = Self {
-            network: Arc::new(network.map_err(UpdateError::from_cause)?),
+            network,
+            network_as_signed,
+            format_version: D::FORMAT_VERSION,
             signer: file.signer,
             signature: file.signature.clone(),
             digest: digest(&SHA256, &signed_bytes)
@@ -335,16 +353,25 @@ impl SignedNetwork {
         Ok(Self { version_1_file: Some(Arc::new(file)), ..verified })
     }
 
-    fn to_file(&self) -> NetworkFile<NetworkDocument> {
+    fn to_text_file<const V: u32>(&self) -> NetworkFile<NetworkDocument<V>> {
+        let (commit_proof, delegations) = (self.commit_proof, self.delegations.clone());
+        NetworkFile { commit_proof, delegations, ..self.to_file() }
+    }
+
+    fn to_file<const V: u32>(&self) -> NetworkFile<NetworkDocument<V>> {
         NetworkFile {
-            format_version: NetworkDocument::FORMAT_VERSION,
+            format_version: V,
             signer: self.signer,
             signature: self.signature.clone(),
-            network: NetworkDocument::from_network(&self.network),
+            network: NetworkDocument::from_network(&self.network_as_signed),
             commit_proof: None,
             delegations: Vec::new(),
         }
     }
+}
+
+fn encode_file(file: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(file).expect("a network file is serializable")
 }
 
 fn decode_file<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, UpdateError> {

@@ -64,7 +64,7 @@ impl Document for DocumentVersion1 {
     fn to_network(&self) -> DocumentResult<Network> {
         let network = Network::try_from(self.resolve_names()?)?;
         // The current document checks the limits.
-        NetworkDocument::from_network(&network).to_network()
+        <NetworkDocument>::from_network(&network).to_network()
     }
 }
 

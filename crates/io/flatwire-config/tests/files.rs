@@ -8,7 +8,7 @@ use flatwire_config::{
     Adoption, Deployment, KeyKind, PlannerConfig, RelayConfig, SecretKey, SignedNetwork,
     UpdateError, write_deployment,
 };
-use flatwire_model::{Link, Network, Policy, Site};
+use flatwire_model::{Link, NamePattern, Network, Policy, Principal, Role, Site, UnixAccount};
 use tempfile::TempDir;
 
 fn create_deployment() -> (TempDir, Deployment) {
@@ -83,14 +83,14 @@ fn errors_name_the_line_and_cause() {
     assert!(error.line == Some(4) && error.cause.contains("U+00A0"), "{error}");
     replace_text(
         &deployment.network_file,
-        "format_version = 2",
-        "format_version = 3\nadded_field = 1",
+        "format_version = 3",
+        "format_version = 4\nadded_field = 1",
     );
     assert!(
         SignedNetwork::read(&deployment.network_file)
             .unwrap_err()
             .cause
-            .contains("unsupported format_version 3")
+            .contains("unsupported format_version 4")
     );
 }
 
@@ -204,8 +204,53 @@ fn network_of_format_version_1_verifies_when_read_forwarded_and_stored() {
 
     let key = SecretKey::read(&deployment.authority_key_file, KeyKind::Authority).unwrap();
     SignedNetwork::sign(network, &key).unwrap().write(&stored_file).unwrap();
-    assert!(fs::read_to_string(&stored_file).unwrap().starts_with("format_version = 2"));
+    assert!(fs::read_to_string(&stored_file).unwrap().starts_with("format_version = 3"));
     assert_eq!(SignedNetwork::read(&stored_file).unwrap().get_network(), network);
+}
+
+/// Release 0.8.0 wrote the fixture, with circuits, a delegation, and two links on one address of `center-1`.
+#[test]
+fn network_of_format_version_2_verifies_and_groups_the_links_of_one_address() {
+    let fixture =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-2-network.toml");
+    let original = SignedNetwork::read(&fixture).unwrap();
+    let network = original.get_network();
+    original.check_signer(&network.authority_keys).unwrap();
+    let groups = network.links.iter().map(|link| link.shared_risk_groups.join(";"));
+    assert_eq!(Vec::from_iter(groups), ["center-1:10.1.0.1", "center-1:10.1.0.1", ""]);
+    assert_eq!((network.circuits.get_entries().len(), &network.unix_accounts), (2, &None));
+
+    let directory = TempDir::new().unwrap();
+    let stored_file = directory.path().join("stored.toml");
+    let changes = original.to_changes_from(&network.circuits);
+    SignedNetwork::from_changes(&changes, &network.circuits).unwrap().write(&stored_file).unwrap();
+    assert_eq!(fs::read_to_string(&stored_file).unwrap(), fs::read_to_string(&fixture).unwrap());
+    replace_text(&stored_file, "capacity_bps", "mtu = 9000\ncapacity_bps");
+    assert!(SignedNetwork::read(&stored_file).unwrap_err().cause.contains("format_version 3"));
+}
+
+#[test]
+fn mtu_and_unix_accounts_are_signed_and_a_cell_must_fit() {
+    let (_directory, deployment) = create_deployment();
+    let key = SecretKey::read(&deployment.authority_key_file, KeyKind::Authority).unwrap();
+    let mut network = Network::clone(deployment.network.get_network());
+    let principal = Principal { name: "scada".into(), endpoints: Vec::new(), role: Role::Operator };
+    network.unix_accounts =
+        Some(vec![UnixAccount { relays: vec![NamePattern::new("*")], principal }]);
+    network.links[0].mtu = Some(1_300);
+    network.links[0].schedules[1].cell_bytes = 1_273;
+    let message = SignedNetwork::sign(&network, &key).unwrap_err().to_string();
+    assert!(message.contains("link a>../b: cell_bytes 1273 exceeds the 1272"), "{message}");
+
+    network.links[0].schedules[1].cell_bytes = 1_272;
+    let bytes = SignedNetwork::sign(&network, &key).unwrap().to_bytes();
+    for (old, new) in [("mtu = 1300", "mtu = 9000"), ("operator", "observer")] {
+        let file = &deployment.network_file;
+        SignedNetwork::from_bytes(&bytes).unwrap().write(file).unwrap();
+        assert_eq!(**SignedNetwork::read(file).unwrap().get_network(), network);
+        replace_text(file, old, new);
+        assert!(SignedNetwork::read(file).unwrap_err().cause.contains("signature"));
+    }
 }
 
 #[test]

@@ -2,12 +2,14 @@
 
 use std::path::Path;
 
-use flatwire_model::{AdminState, Link, MAX_SPEED_PERCENT, Network, RelayId, Site, SiteId};
+use flatwire_model::{
+    AdminState, Link, LinkEnd, MAX_SPEED_PERCENT, MIN_MTU, Network, RelayId, Site, SiteId,
+};
 
-use crate::FileError;
 use crate::shared_risk::GroupNames;
 use crate::table::{Row, normalize_keyword, read_table, write_table};
 use crate::time::convert_to_ns;
+use crate::{FileError, LinkAddress};
 
 /// Largest one-way latency of a link.
 pub const MAX_LATENCY_MS: f64 = 10_000.0;
@@ -36,10 +38,13 @@ impl Inventory {
         add_planners(&mut network).map_err(|cause| FileError::new(&relays_path, cause))?;
         let link_columns = ["a", "b", "latency_ms", "capacity_bps"];
         let mut groups = GroupNames::default();
-        let loss_rates = read_table(&directory.join("links.csv"), &link_columns, |row| {
+        let rows = read_table(&directory.join("links.csv"), &link_columns, |row| {
             add_link(&mut network, &mut groups, row)?;
-            Ok(row.get_optional_number("loss_rate", 0.0..=1.0)?.unwrap_or(0.0))
+            let loss_rate = row.get_optional_number("loss_rate", 0.0..=1.0)?.unwrap_or(0.0);
+            Ok((loss_rate, ["a", "b"].map(|side| read_link_end(row, side))))
         })?;
+        let (loss_rates, ends): (_, Vec<_>) = rows.into_iter().unzip();
+        network.add_port_groups(ends.as_flattened());
         read_table(&directory.join("endpoints.csv"), &["name", "home_relays"], |row| {
             let home_relays =
                 row.iter_items("home_relays").map(|name| resolve_relay(&network, row, name));
@@ -134,9 +139,33 @@ fn add_link(
     link.floor_latency_ns = row
         .get_optional_number("floor_latency_ms", min_latency_ms..=latency_ms)?
         .map(|floor_latency_ms| convert_to_ns(floor_latency_ms / 1e3));
+    link.mtu = read_mtu(row)?;
     link.state = read_state(row)?;
     link.shared_risk_groups = groups.read_field(row)?;
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
+}
+
+/// Other columns are ignored, so a misnamed one would leave the cells unlimited.
+fn read_mtu(row: &Row<'_>) -> Result<Option<u16>, FileError> {
+    let header = row.to_header();
+    let columns = header.get_columns();
+    if !columns.iter().any(|column| column == "mtu")
+        && let Some(column) = columns.iter().find(|column| column.contains("mtu"))
+    {
+        return Err(header.create_similar_column_error("mtu", column));
+    }
+    let read_value = |_| Ok(row.get_integer("mtu", MIN_MTU.into()..=u16::MAX.into())? as u16);
+    row.get_optional_text("mtu").map(read_value).transpose()
+}
+
+/// Only a deployment requires these columns, and validates them.
+fn read_link_end(row: &Row<'_>, side: &str) -> LinkEnd {
+    let address =
+        row.get_optional_text(&format!("{side}_address")).and_then(|text| text.parse().ok());
+    LinkEnd {
+        interface: row.get_optional_text(&format!("{side}_interface")).map(str::to_owned),
+        address: address.map(|LinkAddress(address)| address.ip()),
+    }
 }
 
 /// Writes the tables that [`Inventory::read`] reads.
@@ -176,6 +205,7 @@ pub fn write_inventory(
             loss_rate,
             link.min_latency_ns as f64 / 1e6,
             link.floor_latency_ns.map(|floor_latency_ns| floor_latency_ns as f64 / 1e6),
+            link.mtu,
         )
     });
     let link_columns = [
@@ -187,6 +217,7 @@ pub fn write_inventory(
         "loss_rate",
         "min_latency_ms",
         "floor_latency_ms",
+        "mtu",
     ];
     write_table(&directory.join("links.csv"), &link_columns, links)?;
     let endpoints = network.endpoints.iter().map(|endpoint| {

@@ -5,7 +5,7 @@ const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'
 
 /// The columns that decide a table's decimal mark. Those that users add can resemble numbers,
 /// whatever their names.
-const NUMERIC_COLUMNS: [&str; 26] = [
+const NUMERIC_COLUMNS: [&str; 27] = [
     "bound_us",
     "burst_messages",
     "bytes",
@@ -23,6 +23,7 @@ const NUMERIC_COLUMNS: [&str; 26] = [
     "max_message_bytes",
     "max_messages_per_second",
     "min_latency_ms",
+    "mtu",
     "open_time_s",
     "peak_messages_per_second",
     "period_us",

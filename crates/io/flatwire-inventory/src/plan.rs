@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use flatwire_admission::{
     FailureHeadroom, Ledger, Plan, PlanOptions, ScheduleOrigin, find_best_protection,
+    split_oversized_cells,
 };
 use flatwire_model::{FlowId, Network};
 
@@ -69,7 +70,8 @@ pub fn read_previous_plan(
     options.schedule_origins.resize(network.iter_directions().len(), ScheduleOrigin::New);
     for (direction, schedule) in read_previous_schedules(&directory.join("schedule.csv"), network)?
     {
-        network.set_schedule(direction, schedule);
+        network
+            .set_schedule(direction, split_oversized_cells(network.get_link(direction), schedule));
         options.schedule_origins[direction.to_index()] = ScheduleOrigin::Previous;
     }
     let circuits = read_circuits(&directory.join("circuits.csv"), network, flows)?;

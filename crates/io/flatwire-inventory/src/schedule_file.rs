@@ -30,6 +30,10 @@ pub fn read_schedule_file(
         let direction = network.find_direction(find_relay("a")?, find_relay("b")?);
         let direction = direction.ok_or_else(|| row.create_error("relays a and b have no link"))?;
         let schedule = parse_schedule(row)?;
+        network
+            .get_link(direction)
+            .check_cell_size(schedule)
+            .map_err(|cause| row.create_error(cause))?;
         let (wire_bps, capacity_bps) =
             (schedule.wire_bps(), network.get_link(direction).capacity_bps);
         if wire_bps > capacity_bps {

@@ -4,6 +4,7 @@
 use std::path::Path;
 
 use anyhow::anyhow;
+use flatwire_admission::split_oversized_cells;
 use flatwire_inventory::FileError;
 use flatwire_inventory::table::read_table;
 use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
@@ -32,6 +33,10 @@ pub(crate) fn read_schedules(path: &Path, network: &mut Network) -> Result<Vec<b
             period_us: row.get_integer("period_us", 100..=50_000)? as u32,
             cells_per_slot: row.get_integer("cells_per_slot", 1..=1_024)? as u16,
         };
+        network
+            .get_link(direction)
+            .check_cell_size(schedule)
+            .map_err(|cause| row.create_error(cause))?;
         network.set_schedule(direction, schedule);
         check_capacity(network, direction).map_err(|cause| row.create_error(cause))
     })?;
@@ -48,7 +53,11 @@ pub(crate) fn keep_schedules(
         network.iter_directions().filter(|direction| !inventory.is_scheduled[direction.to_index()])
     {
         if let Some(previous_direction) = find_same_direction(previous, network, direction) {
-            network.set_schedule(direction, previous.get_schedule(previous_direction));
+            let schedule = previous.get_schedule(previous_direction);
+            network.set_schedule(
+                direction,
+                split_oversized_cells(network.get_link(direction), schedule),
+            );
             check_capacity(network, direction)
                 .map_err(|cause| anyhow!("{cause}; give a new schedule in schedule.csv"))?;
         }

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use flatwire_admission::{
-    FailureHeadroom, ForecastFlow, Ledger, Outages, PlanOptions, RESERVED_PERCENT, Traffic,
-    choose_schedules, compute_delay_limit_ns, compute_hop_uncertainty_ns, find_placement,
-    fit_schedule,
+    CellLimit, FailureHeadroom, ForecastFlow, Ledger, Outages, PlanOptions, RESERVED_PERCENT,
+    Traffic, choose_schedules, compute_delay_limit_ns, compute_hop_uncertainty_ns, find_placement,
 };
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{DirectedLinkId, FlowClass, FlowSpec, Leg, Network, Route, Schedule};
@@ -196,7 +195,9 @@ impl Instance {
     pub(crate) fn create_packed_network(&self, min_slot_bytes: u64) -> Network {
         self.create_network(|cover_bps| {
             (0..16)
-                .filter_map(|exponent| fit_schedule(250 << exponent, cover_bps))
+                .filter_map(|exponent| {
+                    CellLimit::default().fit_schedule(250 << exponent, cover_bps)
+                })
                 .find(|schedule| schedule.slot_payload_bytes() >= min_slot_bytes)
                 .expect("every link carries a cell in eight seconds")
         })

@@ -10,7 +10,7 @@ use super::flows::{FlowState, LegState, Role};
 use super::hop_cost::Norm;
 use super::optimizer::{FINAL_NORM_P, Optimizer, keeps_bound};
 use super::replacements::list_replacements;
-use super::slots::{compute_guaranteed_rate, size_schedule};
+use super::slots::compute_guaranteed_rate;
 use super::{RestorationGap, is_link_limit};
 use crate::demand::iter_route_demands;
 use crate::ledger::{Ledger, Purpose};
@@ -129,7 +129,8 @@ impl Optimizer<'_> {
             let link = &self.links[direction.to_index()];
             let rate = 2.0 * link.compute_needed_rate() + ONLINE_SPARE_RATE;
             let Schedule { period_us, .. } = link.schedule;
-            let sized = size_schedule(period_us, rate, link.schedule.slot_payload_bytes());
+            let sized =
+                link.cell_limit.size_schedule(period_us, rate, link.schedule.slot_payload_bytes());
             slot_bytes[direction.to_index()] = sized.slot_payload_bytes();
         }
         slot_bytes

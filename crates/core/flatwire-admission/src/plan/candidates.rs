@@ -11,7 +11,7 @@ use flatwire_model::{
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
-use super::slots::{MAX_SLOT_BYTES, create_schedule};
+use super::slots::CellLimit;
 use crate::bound::compute_delay_limit_ns;
 use crate::demand::Traffic;
 use crate::ledger::Ledger;
@@ -71,7 +71,7 @@ impl RouteFinder {
     pub(crate) fn new(network: &Network, period_us: u32, keeps_draining_relays: bool) -> Self {
         let mut network = network.clone();
         for link in &mut network.links {
-            link.schedules = [create_schedule(period_us, MAX_SLOT_BYTES); 2];
+            link.schedules = [CellLimit::from_link(link).create_largest_schedule(period_us); 2];
             link.capacity_bps = u64::MAX;
         }
         for relay in network.relays.iter_mut().filter(|relay| relay.state == AdminState::Draining) {

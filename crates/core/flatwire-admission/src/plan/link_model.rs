@@ -5,6 +5,7 @@ use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{NS_PER_S, Schedule};
 
 use super::load::{COLUMN_COUNT, Curve, Load, RATE_COLUMN, combine_curves};
+use super::slots::CellLimit;
 use crate::demand::TAIL_INDEX;
 use crate::link::MAX_RATE_PERCENT;
 
@@ -22,6 +23,7 @@ const MAX_CURVED_UTILIZATION: f64 = 1.5;
 pub(super) struct LinkModel {
     /// The schedule that `fixed_delay_ns` and `uncertainty_ns` assume.
     pub schedule: Schedule,
+    pub cell_limit: CellLimit,
     pub fixed_delay_ns: u64,
     pub uncertainty_ns: u64,
     /// The largest slot payload within the link's capacity and the relay's cell rate.
@@ -48,9 +50,10 @@ pub(super) struct LinkModel {
 }
 
 impl LinkModel {
-    pub(crate) fn new(weight: f64) -> Self {
+    pub(crate) fn new(weight: f64, cell_limit: CellLimit) -> Self {
         Self {
             schedule: Schedule::default(),
+            cell_limit,
             fixed_delay_ns: 0,
             uncertainty_ns: 0,
             max_slot_bytes: 0,

@@ -31,7 +31,7 @@ use flatwire_model::{FlowSpec, Network, Refusal, RelayId};
 
 pub use self::lower_bound::compute_least_cover_bps;
 use self::problem::Problem;
-pub use self::slots::fit_schedule;
+pub use self::slots::{CellLimit, split_oversized_cells};
 pub use self::transition::{check_joint_supply, keeps_circuit_bound};
 pub use self::upgrades::{Upgrades, find_upgrades};
 use crate::search::Placement;

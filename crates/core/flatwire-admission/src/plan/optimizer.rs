@@ -16,7 +16,7 @@ use super::load::{HopLoad, list_hop_loads};
 use super::path_fit::{PathFitter, Precision, sum_uncertainty_ns};
 use super::periods::{PeriodChooser, PeriodPath};
 use super::problem::Problem;
-use super::slots::SlotRule;
+use super::slots::{CellLimit, SlotRule};
 use super::{FailureHeadroom, PlanError};
 use crate::bound::compute_max_delay_ns;
 use crate::ledger::Ledger;
@@ -80,8 +80,17 @@ impl<'a> Optimizer<'a> {
         rules: Vec<SlotRule>,
         trip_wait_share: f64,
     ) -> Result<Self, PlanError> {
-        let mut links =
-            Vec::from_iter(problem.weights.iter().map(|&weight| LinkModel::new(weight)));
+        let limits = problem
+            .network
+            .iter_directions()
+            .map(|id| CellLimit::from_link(problem.network.get_link(id)));
+        let mut links = Vec::from_iter(
+            problem
+                .weights
+                .iter()
+                .zip(limits)
+                .map(|(&weight, limit)| LinkModel::new(weight, limit)),
+        );
         for hop in flows.iter().flat_map(|flow| &flow.legs).flat_map(|leg| &leg.loads) {
             links[hop.direction.to_index()].load.add_hop(hop);
         }

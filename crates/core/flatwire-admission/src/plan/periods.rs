@@ -10,9 +10,7 @@ use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Relay, Sched
 use super::PlanError;
 use super::link_model::LinkModel;
 use super::problem::Problem;
-use super::slots::{
-    SlotRule, compute_guaranteed_rate, compute_slot_limit_bytes, create_schedule, size_schedule,
-};
+use super::slots::{CellLimit, SlotRule, compute_guaranteed_rate};
 
 /// Small hosts spend a large part of a core on waking more often than this.
 pub(super) const BASE_PERIOD_US: u32 = 1_000;
@@ -112,10 +110,15 @@ pub(super) struct PeriodChooser<'a> {
 }
 
 /// Lists the periods that a link of `capacity_bps` can have, and the index of the preferred one.
-fn list_periods_us(capacity_bps: u64, record_bytes: u64, min_period_us: u32) -> (Vec<u32>, usize) {
+fn list_periods_us(
+    cell_limit: CellLimit,
+    capacity_bps: u64,
+    record_bytes: u64,
+    min_period_us: u32,
+) -> (Vec<u32>, usize) {
     let get_slot_bytes = |period_us| {
-        let limit_bytes = compute_slot_limit_bytes(period_us, capacity_bps)?;
-        Some(create_schedule(period_us, limit_bytes).slot_guaranteed_bytes())
+        let limit_bytes = cell_limit.compute_slot_limit_bytes(period_us, capacity_bps)?;
+        Some(cell_limit.create_schedule(period_us, limit_bytes).slot_guaranteed_bytes())
     };
     let holds_record = |&period_us: &u32| get_slot_bytes(period_us) >= Some(record_bytes);
     let base_us = BASE_PERIOD_US.max(min_period_us);
@@ -134,13 +137,15 @@ fn list_periods_us(capacity_bps: u64, record_bytes: u64, min_period_us: u32) -> 
 }
 
 fn create_format(
+    cell_limit: CellLimit,
     schedule: Schedule,
     needed: Schedule,
     capacity_bps: u64,
     record_bytes: u64,
 ) -> Format {
-    let limit_bytes = compute_slot_limit_bytes(schedule.period_us, capacity_bps);
-    let largest = limit_bytes.map_or(schedule, |bytes| create_schedule(schedule.period_us, bytes));
+    let limit_bytes = cell_limit.compute_slot_limit_bytes(schedule.period_us, capacity_bps);
+    let largest =
+        limit_bytes.map_or(schedule, |bytes| cell_limit.create_schedule(schedule.period_us, bytes));
     let wait_ns = record_bytes.div_ceil(largest.slot_guaranteed_bytes()) * schedule.period_ns();
     let delay = Delay {
         wait_ns: wait_ns.next_multiple_of(BUDGET_GRID_NS[0]) as f64,
@@ -171,11 +176,12 @@ impl<'a> PeriodChooser<'a> {
         let mut root_costs = Vec::with_capacity(links.len());
         for (id, path_indices) in network.iter_directions().zip(path_indices) {
             let (link, capacity_bps) = (&links[id.to_index()], network.get_link(id).capacity_bps);
+            let cell_limit = link.cell_limit;
             let records = path_indices.iter().map(|&i| (paths[i].is_trip, paths[i].record_bytes));
             let record_bytes = records.max().map_or(1, |(_, bytes)| bytes);
             let (periods_us, format_index) = match rules[id.to_index()].get_least_schedule() {
                 Some(schedule) => (vec![schedule.period_us], 0),
-                None => list_periods_us(capacity_bps, record_bytes, min_period_us),
+                None => list_periods_us(cell_limit, capacity_bps, record_bytes, min_period_us),
             };
             if periods_us.is_empty() {
                 let link = network.format_direction(id);
@@ -185,11 +191,13 @@ impl<'a> PeriodChooser<'a> {
             let to_format = |period_us| {
                 let [schedule, needed] =
                     [needed_rate.max(link.min_rate), needed_rate].map(|rate| {
-                        let max_bytes = compute_slot_limit_bytes(period_us, capacity_bps);
-                        let sized = max_bytes.map(|bytes| size_schedule(period_us, rate, bytes));
+                        let max_bytes =
+                            cell_limit.compute_slot_limit_bytes(period_us, capacity_bps);
+                        let sized =
+                            max_bytes.map(|bytes| cell_limit.size_schedule(period_us, rate, bytes));
                         rules[id.to_index()].constrain_schedule(sized.unwrap_or(link.schedule))
                     });
-                create_format(schedule, needed, capacity_bps, record_bytes)
+                create_format(cell_limit, schedule, needed, capacity_bps, record_bytes)
             };
             let formats = periods_us.into_iter().map(to_format).collect();
             let marginal_cost = link.compute_marginal_cost();

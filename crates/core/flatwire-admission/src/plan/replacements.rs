@@ -14,6 +14,7 @@ use super::optimizer::{FINAL_NORM_P, Optimizer, Sweep};
 use super::path_fit::{PathFitter, Precision};
 use super::problem::Problem;
 use super::replacement_paths::{Case, ReplacementState, collect_cases};
+use super::slots::CellLimit;
 use super::{FailureHeadroom, RestorationGap};
 use crate::bound::compute_route_uncertainty_ns;
 use crate::demand::Traffic;
@@ -172,7 +173,8 @@ impl<'a> Context<'a> {
             }
         }
         let size_slot = |id: DirectedLinkId| {
-            (id, Optimizer::find_needed_bytes(&ledger.links[id.to_index()], false))
+            let cell_limit = CellLimit::from_link(ledger.topology.network.get_link(id));
+            (id, Optimizer::find_needed_bytes(&ledger.links[id.to_index()], cell_limit, false))
         };
         loads.into_keys().map(size_slot).collect()
     }

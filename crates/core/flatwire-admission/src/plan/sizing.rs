@@ -15,10 +15,7 @@ use super::link_model::LinkModel;
 use super::load::RATE_COLUMN;
 use super::optimizer::{DEFAULT_SLOT_MARGIN, Optimizer};
 use super::periods::list_live_ports;
-use super::slots::{
-    MAX_CELL_PAYLOAD_BYTES, MIN_SLOT_BYTES, SlotRule, compute_guaranteed_rate,
-    compute_slot_limit_bytes, create_schedule, find_slot_bytes, fit_schedule, size_schedule,
-};
+use super::slots::{CellLimit, MIN_SLOT_BYTES, SlotRule, compute_guaranteed_rate};
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
@@ -75,7 +72,8 @@ fn divide_cell_rate(
     while let Some((index, count)) = (shares.iter_mut())
         .filter(|(index, count)| {
             get_slot_rate(*index) <= spare_rate
-                && *count * MAX_CELL_PAYLOAD_BYTES < links[*index].max_slot_bytes
+                && *count * links[*index].cell_limit.cell_payload_bytes()
+                    < links[*index].max_slot_bytes
         })
         .max_by(|left, right| compute_load(left).total_cmp(&compute_load(right)))
     {
@@ -84,7 +82,7 @@ fn divide_cell_rate(
     }
     for (index, count) in shares {
         links[index].max_slot_bytes =
-            links[index].max_slot_bytes.min(count * MAX_CELL_PAYLOAD_BYTES);
+            links[index].max_slot_bytes.min(count * links[index].cell_limit.cell_payload_bytes());
     }
 }
 
@@ -168,7 +166,11 @@ impl Optimizer<'_> {
                 link.schedule = schedule;
             } else if may_shrink || needed_rate > compute_guaranteed_rate(link.schedule) {
                 let rate = (needed_rate * self.slot_margin).max(link.min_rate);
-                let sized = size_schedule(link.schedule.period_us, rate, link.max_slot_bytes);
+                let sized = link.cell_limit.size_schedule(
+                    link.schedule.period_us,
+                    rate,
+                    link.max_slot_bytes,
+                );
                 link.schedule = rule.constrain_schedule(sized);
             }
         }
@@ -209,7 +211,8 @@ impl Optimizer<'_> {
                 let factor = slack_ns.saturating_sub(least_ns) as f64 / serialization_ns as f64;
                 let cut_slot = |(id, link): (DirectedLinkId, &LinkModel)| {
                     let wire_bps = (link.schedule.wire_bps() as f64 * factor) as u64;
-                    let schedule = fit_schedule(link.schedule.period_us, wire_bps)?;
+                    let schedule =
+                        link.cell_limit.fit_schedule(link.schedule.period_us, wire_bps)?;
                     let record_bytes =
                         compute_record_bytes(flow.traffic.body_bytes, path.directions.len());
                     (schedule.slot_guaranteed_bytes() >= record_bytes as u64)
@@ -226,8 +229,9 @@ impl Optimizer<'_> {
         for ((link, rule), limit_bytes) in self.links.iter_mut().zip(&self.rules).zip(limits_bytes)
         {
             if limit_bytes < link.schedule.slot_payload_bytes() {
-                link.schedule =
-                    rule.constrain_schedule(create_schedule(link.schedule.period_us, limit_bytes));
+                link.schedule = rule.constrain_schedule(
+                    link.cell_limit.create_schedule(link.schedule.period_us, limit_bytes),
+                );
                 link.max_slot_bytes = link.schedule.slot_payload_bytes();
                 link.max_rate = compute_guaranteed_rate(link.schedule);
                 link.min_rate = link.min_rate.min(link.max_rate * MAX_UNBOOKED_FRACTION);
@@ -239,7 +243,9 @@ impl Optimizer<'_> {
         let network = &self.network;
         for (id, link) in network.iter_directions().zip(&mut self.links) {
             let capacity_bps = network.get_link(id).capacity_bps;
-            let limit_bytes = compute_slot_limit_bytes(link.schedule.period_us, capacity_bps)
+            let limit_bytes = link
+                .cell_limit
+                .compute_slot_limit_bytes(link.schedule.period_us, capacity_bps)
                 .unwrap_or(MIN_SLOT_BYTES);
             link.max_slot_bytes = match self.rules[id.to_index()] {
                 SlotRule::Free => limit_bytes,
@@ -265,18 +271,22 @@ impl Optimizer<'_> {
         }
         for (id, link) in network.iter_directions().zip(&mut self.links) {
             let rule = self.rules[id.to_index()];
-            let largest = create_schedule(link.schedule.period_us, link.max_slot_bytes);
+            let largest =
+                link.cell_limit.create_schedule(link.schedule.period_us, link.max_slot_bytes);
             link.max_rate = compute_guaranteed_rate(rule.constrain_schedule(largest));
             let paid_rate = rule.get_least_schedule().map_or(0.0, compute_guaranteed_rate);
             let site = network.get_relay(network.get_sender(id)).site;
-            let setup_rate =
-                if is_leased(network, id) || !self.problem.mixed_setup_sites.contains(&site) {
-                    0.0
-                } else {
-                    let one_cell = create_schedule(link.schedule.period_us, MAX_CELL_PAYLOAD_BYTES);
-                    (SITE_SETUP_FACTOR * needed_rates[id.to_index()].max(IDLE_RATE))
-                        .min(compute_guaranteed_rate(one_cell))
-                };
+            let setup_rate = if is_leased(network, id)
+                || !self.problem.mixed_setup_sites.contains(&site)
+            {
+                0.0
+            } else {
+                let one_cell = link
+                    .cell_limit
+                    .create_schedule(link.schedule.period_us, link.cell_limit.cell_payload_bytes());
+                (SITE_SETUP_FACTOR * needed_rates[id.to_index()].max(IDLE_RATE))
+                    .min(compute_guaranteed_rate(one_cell))
+            };
             link.min_rate = compute_unbooked_rate(id)
                 .max(paid_rate)
                 .max(setup_rate)
@@ -286,15 +296,23 @@ impl Optimizer<'_> {
 
     /// Returns the least slot payload with which the demand of `link` passes the ledger's test.
     /// If `is_extensible`, a record of any size must be able to join it.
-    pub(crate) fn find_needed_bytes(link: &LinkLedger, is_extensible: bool) -> u64 {
-        find_slot_bytes(link.schedule.period_us, link.schedule.slot_payload_bytes(), |schedule| {
-            let resized = LinkLedger::new(schedule, 0, link.pricing);
-            resized.covers_demand_of(link)
-                && (!is_extensible
-                    || resized.with_demand_of(link).is_some_and(|resized| {
-                        resized.can_carry_records(MAX_RECORD_BYTES as u64, 0, Share::Whole)
-                    }))
-        })
+    pub(crate) fn find_needed_bytes(
+        link: &LinkLedger,
+        cell_limit: CellLimit,
+        is_extensible: bool,
+    ) -> u64 {
+        cell_limit.find_slot_bytes(
+            link.schedule.period_us,
+            link.schedule.slot_payload_bytes(),
+            |schedule| {
+                let resized = LinkLedger::new(schedule, 0, link.pricing);
+                resized.covers_demand_of(link)
+                    && (!is_extensible
+                        || resized.with_demand_of(link).is_some_and(|resized| {
+                            resized.can_carry_records(MAX_RECORD_BYTES as u64, 0, Share::Whole)
+                        }))
+            },
+        )
     }
 
     /// Returns the network of `ledger` with every slot cut to what its demand and reserve
@@ -306,6 +324,7 @@ impl Optimizer<'_> {
                 0 => 0,
                 _ => (Self::find_needed_bytes(
                     link,
+                    model.cell_limit,
                     model.blocking_bytes >= MAX_BLOCKING_BYTES as f64,
                 ) as f64
                     * (1.0 + model.reserve_ratio))
@@ -313,12 +332,13 @@ impl Optimizer<'_> {
             };
             let (period_us, max_bytes) =
                 (link.schedule.period_us, link.schedule.slot_payload_bytes());
-            let unbooked_bytes =
-                size_schedule(period_us, model.min_rate.max(model.receipt_rate), max_bytes)
-                    .slot_payload_bytes();
+            let unbooked_bytes = model
+                .cell_limit
+                .size_schedule(period_us, model.min_rate.max(model.receipt_rate), max_bytes)
+                .slot_payload_bytes();
             let slot_bytes = booked_bytes.max(least_bytes[index]).max(unbooked_bytes);
-            let trimmed =
-                self.rules[index].constrain_schedule(create_schedule(period_us, slot_bytes));
+            let trimmed = self.rules[index]
+                .constrain_schedule(model.cell_limit.create_schedule(period_us, slot_bytes));
             let is_smaller = trimmed.slot_wire_bits() < link.schedule.slot_wire_bits();
             if is_smaller { trimmed } else { link.schedule }
         };

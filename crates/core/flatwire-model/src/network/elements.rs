@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{DirectedLinkId, RelayId, SiteId};
-use crate::schedule::Schedule;
+use crate::schedule::{IP_UDP_HEADER_BYTES, MAX_CELL_BYTES, Schedule};
 
 /// The [`Relay::speed_percent`] that a small two-core virtual machine exceeds.
 pub const DEFAULT_SPEED_PERCENT: u16 = 50;
 /// Highest [`Relay::speed_percent`].
 pub const MAX_SPEED_PERCENT: u16 = 10_000;
+/// Lowest [`Link::mtu`], the packet size that every IPv4 host accepts.
+pub const MIN_MTU: u16 = 576;
 
 /// The X25519 public key of a node, or the Ed25519 public key of an authority.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -106,6 +108,8 @@ pub struct Link {
     pub floor_latency_ns: Option<u64>,
     /// Capacity of each direction, all headers included.
     pub capacity_bps: u64,
+    /// Declared size of the largest IP packet that the line passes in both directions, in bytes.
+    pub mtu: Option<u16>,
     /// Links that have a group in common can fail together.
     pub shared_risk_groups: Vec<String>,
     /// The administrative state, which the operator sets.
@@ -123,8 +127,26 @@ impl Link {
             min_latency_ns: latency_ns,
             floor_latency_ns: None,
             capacity_bps,
+            mtu: None,
             shared_risk_groups: Vec::new(),
             state: AdminState::Active,
+        }
+    }
+
+    /// Returns the largest `cell_bytes` that the line passes.
+    pub fn max_cell_bytes(&self) -> u16 {
+        self.mtu.map_or(MAX_CELL_BYTES, |mtu| {
+            mtu.saturating_sub(IP_UDP_HEADER_BYTES).min(MAX_CELL_BYTES)
+        })
+    }
+
+    /// Checks that the line passes the cells of `schedule`.
+    pub fn check_cell_size(&self, Schedule { cell_bytes, .. }: Schedule) -> Result<(), String> {
+        match (self.mtu, self.max_cell_bytes()) {
+            (Some(mtu), max_cell_bytes) if cell_bytes > max_cell_bytes => Err(format!(
+                "cell_bytes {cell_bytes} exceeds the {max_cell_bytes} that the link's mtu of {mtu} allows"
+            )),
+            _ => Ok(()),
         }
     }
 }

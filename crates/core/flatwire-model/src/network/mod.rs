@@ -2,17 +2,20 @@
 
 mod elements;
 mod names;
+mod port_groups;
+pub mod version_2;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::elements::*;
 use self::names::NameIndex;
 pub use self::names::{MAX_NAME_BYTES, validate_name};
+pub use self::port_groups::LinkEnd;
 use crate::circuit_table::CircuitTable;
 use crate::ids::{
     DirectedLinkId, EndpointId, LinkId, NodeId, PlannerId, PortIndex, RelayId, SiteId,
 };
-use crate::policy::Policy;
+use crate::policy::{Policy, UnixAccount};
 use crate::schedule::Schedule;
 
 /// Most relays, and most sites, in a network.
@@ -72,6 +75,8 @@ pub struct Network {
     pub planners: Vec<Planner>,
     /// Who may attach and open flows. The default denies everything.
     pub policy: Policy,
+    /// The accounts that may use the relays' Unix sockets, or `None` if only `relay.toml` lists them.
+    pub unix_accounts: Option<Vec<UnixAccount>>,
     /// The Ed25519 keys that may sign the next version.
     pub authority_keys: Vec<PublicKey>,
     /// The flows that this version reserves.

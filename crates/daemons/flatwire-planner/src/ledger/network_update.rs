@@ -136,7 +136,8 @@ impl LedgerState {
             version_1::check_network(&self.links, &links, &network, kept)?;
         }
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
-        check_protection(&network, &circuits)?;
+        // An entry of an earlier release keeps its outcome when it is replayed.
+        check_protection(signed.get_network_as_signed(), &circuits)?;
         admit_circuits(&mut links, &circuits)
             .map_err(|refusal| self.append_replaced_circuits(refusal))?;
         Ok(StagedNetwork { network, links, denied_flows, circuits })

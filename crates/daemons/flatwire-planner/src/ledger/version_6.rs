@@ -5,17 +5,33 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_control::messages::{decode, encode};
-use flatwire_model::{FlowId, Network, RelayId};
+use flatwire_model::version_2::Network;
+use flatwire_model::{FlowId, RelayId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::image::{ImageExtension, VersionEffects};
 use super::tombstones::Tombstone;
-use super::{FlowRecord, NetworkUpdate, Registration};
+use super::{FlowRecord, Registration};
+
+#[derive(Deserialize)]
+struct NetworkUpdate {
+    upload: Vec<u8>,
+    version: u64,
+    archive: Option<Arc<[u8]>>,
+    target: Option<Network>,
+}
+
+impl From<NetworkUpdate> for super::NetworkUpdate {
+    fn from(NetworkUpdate { upload, version, archive, target }: NetworkUpdate) -> Self {
+        let target = target.map(|target| Arc::new(target.into()));
+        Self { upload, version, archive, target, ..Self::default() }
+    }
+}
 
 #[derive(Deserialize)]
 pub(crate) struct LedgerImage {
-    network: Arc<Network>,
+    network: Network,
     next_flow: FlowId,
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
@@ -32,13 +48,13 @@ pub(crate) struct LedgerImage {
 impl From<LedgerImage> for super::LedgerImage {
     fn from(old: LedgerImage) -> Self {
         Self {
-            network: old.network,
+            network: Arc::new(old.network.into()),
             next_flow: old.next_flow,
             clock_ms: old.clock_ms,
             registrations: old.registrations,
             tombstones: old.tombstones,
             flows: old.flows,
-            network_update: old.network_update,
+            network_update: old.network_update.into(),
             extension: old.extension,
             unverified_relays: old.unverified_relays,
             version_effects: old.version_effects,

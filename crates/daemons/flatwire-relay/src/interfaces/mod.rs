@@ -141,6 +141,11 @@ impl InterfaceMonitor {
             };
             let name = neighbor.as_ref().map(|neighbor| neighbor.interface.as_str());
             let result = kernel::check_link(&interfaces, name, link.address.local.ip());
+            if let Ok(Some(interface)) = result
+                && let Err(error) = ports::check_mtu(&interfaces, interface, link.required_mtu)
+            {
+                causes.insert(format!("link to {}, mtu", link.neighbor), error.to_string());
+            }
             let result = result.and_then(|interface| match neighbor.as_ref().zip(interface) {
                 Some((neighbor, interface)) => {
                     repair_route(link, neighbor, interface, &entries, &mut self.runner)?;
@@ -201,6 +206,7 @@ impl InterfaceMonitor {
         let result = self.firewall.ensure_loaded(rule_set, device_indices, &mut self.runner);
         causes.extend(result.err().map(|error| ("firewall".to_owned(), format!("{error:#}"))));
 
+        causes.extend(ports::list_undeclared_risks(interfaces, &watched_links));
         let shared_interfaces = &self.firewall.shared_interfaces;
         for name in
             self.port_counters.list_leaking_ports(interfaces, &watched_links, shared_interfaces)

@@ -41,6 +41,48 @@ pub(crate) fn check_stack(interfaces: &InterfaceTable, top: &Interface) -> anyho
     Ok(())
 }
 
+/// Checks that `top`, and each interface below it that gets its packets unchanged, has `required_mtu`.
+pub(crate) fn check_mtu(
+    interfaces: &InterfaceTable,
+    top: &Interface,
+    required_mtu: u16,
+) -> anyhow::Result<()> {
+    for Interface { name, mtu, .. } in list_filtered_stack(interfaces, top) {
+        ensure!(
+            *mtu >= required_mtu.into(),
+            "{name} has MTU {mtu}, but the link requires {required_mtu}; raise that, or lower the link's mtu in links.csv"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the resource and cause of a fault for each link that shares a physical port with an earlier
+/// one, but no risk group. The inventory cannot tell that two differently named interfaces do.
+pub(crate) fn list_undeclared_risks(
+    interfaces: &InterfaceTable,
+    links: &[(&LocalLink, &Interface)],
+) -> BTreeMap<String, String> {
+    let (mut causes, mut links_by_port) = (BTreeMap::new(), BTreeMap::<_, Vec<&LocalLink>>::new());
+    for &(link, top) in links.iter().filter(|(link, _)| !link.address.local.ip().is_loopback()) {
+        for Interface { name, .. } in interfaces.list_physical_ports(top) {
+            let others = links_by_port.entry(name).or_default();
+            let shares_group = |other: &LocalLink| {
+                other.shared_risk_groups.iter().any(|group| link.shared_risk_groups.contains(group))
+            };
+            if let Some(LocalLink { neighbor, .. }) =
+                others.iter().find(|other| !shares_group(other))
+            {
+                let cause = format!(
+                    "it shares the port {name} with the link to {neighbor}, so their routes are not disjoint; publish a version that gives both one shared_risk_group"
+                );
+                causes.insert(format!("link to {}, risk group", link.neighbor), cause);
+            }
+            others.push(link);
+        }
+    }
+    causes
+}
+
 /// The indices of the interfaces that have been below each listed interface. A port that leaves its
 /// bridge, as when a network manager restarts, is still connected to the line.
 #[derive(Default)]
