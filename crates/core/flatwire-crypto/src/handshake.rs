@@ -4,6 +4,7 @@
 use flatwire_model::PublicKey;
 use snow::{Builder, HandshakeState};
 
+use crate::x25519::NoiseResolver;
 use crate::{AuthenticationError, PrivateKey, SymmetricKey, TAG_BYTES};
 
 const PROTOCOL_NAME: &str = "Noise_KK_25519_AESGCM_SHA256";
@@ -27,7 +28,7 @@ pub struct Initiator(Box<HandshakeState>);
 impl Initiator {
     /// Starts a handshake and returns the first message. Both sides must use the same `prologue`.
     /// `payload` is encrypted, but can be replayed and has no forward secrecy. Fails only if `peer`
-    /// is not a usable key.
+    /// has low order.
     pub fn start_handshake(
         local: &PrivateKey,
         peer: &PublicKey,
@@ -91,7 +92,7 @@ fn create_builder<'a>(
     peer: &'a PublicKey,
     prologue: &'a [u8],
 ) -> Result<Builder<'a>, snow::Error> {
-    Builder::new(PROTOCOL_NAME.parse()?)
+    Builder::with_resolver(PROTOCOL_NAME.parse()?, Box::new(NoiseResolver))
         .local_private_key(local.as_bytes())?
         .remote_public_key(&peer.0)?
         .prologue(prologue)

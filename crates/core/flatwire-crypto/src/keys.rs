@@ -4,10 +4,9 @@ use std::fmt;
 
 use aws_lc_rs::hmac;
 use flatwire_model::PublicKey;
-use snow::params::DHChoice;
-use snow::resolvers::{CryptoResolver, DefaultResolver};
-use snow::types::Dh;
 use zeroize::Zeroizing;
+
+use crate::x25519::KeyPair;
 
 /// Returns 32 bytes from the system's secure random number generator.
 pub fn generate_seed() -> [u8; 32] {
@@ -67,25 +66,16 @@ define_secret! {
 impl PrivateKey {
     /// Computes the public key.
     pub fn to_public_key(&self) -> PublicKey {
-        PublicKey(self.to_key_pair().pubkey().try_into().expect("X25519 keys have 32 bytes"))
+        PublicKey(KeyPair::new(self.clone()).public_key)
     }
 
     /// Derives a key that only this key's owner and `peer` can compute. It has no forward secrecy.
     pub fn derive_shared_key(&self, peer: &PublicKey, label: &[u8]) -> SymmetricKey {
-        let mut secret = SymmetricKey::from_bytes([0; 32]);
-        let is_valid = self.to_key_pair().dh(&peer.0, &mut *secret.0).is_ok();
-        if !is_valid || *secret.0 == [0; 32] {
+        match KeyPair::new(self.clone()).compute_secret(&peer.0) {
+            Ok(secret) => secret.derive_key(label),
             // `peer` has low order, so the secret would be public. Nobody shares a random key.
-            return SymmetricKey::generate();
+            Err(_) => SymmetricKey::generate(),
         }
-        secret.derive_key(label)
-    }
-
-    fn to_key_pair(&self) -> Box<dyn Dh> {
-        let mut key_pair =
-            DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("X25519 is compiled in");
-        key_pair.set(self.as_bytes());
-        key_pair
     }
 }
 

@@ -1,9 +1,9 @@
-//! Static keys, the Noise KK handshake and AES-256-GCM, for links and end-to-end sessions.
+//! Static keys, the Noise KK handshake and AES-256-GCM-SIV, for links and end-to-end sessions.
 
-mod avx2_cipher;
 mod cipher;
 mod handshake;
 mod keys;
+mod x25519;
 
 pub use cipher::{Cipher, TAG_BYTES};
 pub use handshake::{HANDSHAKE_OVERHEAD_BYTES, Initiator, Responder, SessionKeys};

@@ -119,6 +119,35 @@ fn create_first_cell(sessions: &SessionTable) -> [u8; CELL_BYTES] {
 mod tests {
     use rand::{RngExt, SeedableRng};
 
+    use super::*;
+
+    /// Two forwarders with equal keys and clocks stand for one that is resumed twice from a snapshot.
+    /// Only the cell index of the neighbor, which has kept running, tells the two runs apart.
+    #[test]
+    fn idle_cells_with_a_repeated_index_share_no_ciphertext() {
+        let now_ns = 1_000 * NS_PER_S;
+        let mut neighbor = SessionTable::new();
+        neighbor.replace_session(KeyRole::Current, Some(create_session()));
+        let [first, second] = [1, 2].map(|neighbor_cell_index| {
+            let mut relay = create_forwarder(now_ns);
+            relay.handle_cell(now_ns, PORTS[0], &create_first_cell(&neighbor));
+            let mut cell = [0; CELL_BYTES];
+            neighbor.seal_cell(neighbor_cell_index, &mut cell);
+            relay.handle_cell(now_ns, PORTS[0], &cell);
+            let mut cells = Vec::new();
+            for _ in 0..10 {
+                let slot = relay.poll_slot().unwrap();
+                relay.fill_slot(slot.prepare_ns, slot.port, &mut cells).unwrap();
+                if slot.port == PORTS[0] {
+                    cell.copy_from_slice(&cells);
+                }
+            }
+            cell
+        });
+        assert_eq!(first[..8], second[..8], "the cell indices differ");
+        assert!(first[8..].chunks(8).zip(second[8..].chunks(8)).all(|(a, b)| a != b));
+    }
+
     #[test]
     fn random_input_does_not_panic() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);

@@ -10,7 +10,7 @@ const MAX_WINDOW_WORK_NS: u64 = 700 * NS_PER_US;
 pub const LINK_COST_NS: u64 = 5 * NS_PER_US;
 /// An estimate for a send call, without its cells.
 pub const SEND_CALL_COST_NS: u64 = 10 * NS_PER_US;
-const FILL_KIB_COST_NS: u64 = 1_000;
+const FILL_KIB_COST_NS: u64 = 1_600;
 const SEND_CELL_COST_NS: u64 = NS_PER_US;
 /// Slots that are this far apart have separate windows, each with its own lead.
 const WINDOW_SPACING_NS: u64 = 2 * NS_PER_MS;

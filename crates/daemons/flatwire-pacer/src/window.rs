@@ -19,7 +19,7 @@ const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
 /// the share of oversleeps that outlast the lead must not be constant.
 const LEAD_RANGE_NS: u64 = 200 * NS_PER_US;
 /// An upper estimate for the read of each KiB of full cells.
-const READ_KIB_COST_NS: u64 = 2_000;
+const READ_KIB_COST_NS: u64 = 2_500;
 /// [`LINK_COST_NS`] covers this many bytes of local records, however small a link's slots are.
 const MIN_COMMAND_BYTES: u64 = 1_024;
 /// Replaces the costs for each link and call in a link's further slots of one window.

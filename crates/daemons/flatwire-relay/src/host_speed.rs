@@ -7,7 +7,8 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use flatwire_crypto::{Cipher, SymmetricKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use flatwire_crypto::TAG_BYTES;
 
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
@@ -55,15 +56,18 @@ fn measure_median_speed(mut run_round: impl FnMut() -> io::Result<Duration>) -> 
 
 /// Returns a function that does the work of one round, and returns its duration.
 fn create_round() -> io::Result<impl FnMut() -> io::Result<Duration>> {
-    let cipher = Cipher::new(&SymmetricKey::generate());
+    let key = UnboundKey::new(&AES_256_GCM, &[0; 32]).expect("the key has 32 bytes");
+    let key = LessSafeKey::new(key);
     let (mut writer, mut reader) = UnixStream::pair()?;
-    let (mut buffer, mut nonce) = ([0; WRITE_RECORD_COUNT * RECORD_BYTES], 0);
+    let mut buffer = [0; WRITE_RECORD_COUNT * RECORD_BYTES];
     Ok(move || {
         let start = Instant::now();
         for _ in 0..ROUND_WRITE_COUNT {
             for record in buffer.chunks_exact_mut(RECORD_BYTES) {
-                nonce += 1;
-                cipher.seal_in_place(nonce, &[], record);
+                let (plaintext, tag_buffer) = record.split_at_mut(RECORD_BYTES - TAG_BYTES);
+                let nonce = Nonce::assume_unique_for_key(Default::default());
+                let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), plaintext);
+                tag_buffer.copy_from_slice(tag.map_err(io::Error::other)?.as_ref());
             }
             writer.write_all(&buffer)?;
             reader.read_exact(&mut buffer)?;

@@ -106,6 +106,9 @@ impl Link {
         if self.peer.is_some() {
             self.queue.fill_cell(&mut writer, cell_index, is_control_only);
         }
+        // The neighbor's cell index is the part of this state that a memory snapshot cannot roll back.
+        let peer_cell_index = self.peer.as_ref().map_or(0, |peer| peer.next_cell_index);
+        writer.write_salt(peer_cell_index.rotate_left(32) ^ self.last_fill_ns);
         self.sessions.seal_cell(cell_index, cell);
     }
 

@@ -1,4 +1,4 @@
-//! The plaintext of a cell: a send delay, then segments of four byte streams, then zeros.
+//! The plaintext of a cell: a send delay, then segments of four byte streams, then padding.
 
 use flatwire_crypto::TAG_BYTES;
 use flatwire_model::{CELL_OVERHEAD_BYTES, NS_PER_US};
@@ -96,6 +96,16 @@ impl<'a> CellWriter<'a> {
         let bytes = timeline.encode();
         self.get_segment_buffer(usize::MAX)[..bytes.len()].copy_from_slice(&bytes);
         self.commit_segment(Stream::Control, bytes.len(), TIMELINE_MARKER)
+    }
+
+    /// Ends the padding with `salt`, if there is room after the zeros that end the segments. Only
+    /// equal plaintexts give equal ciphertexts when a restored memory snapshot repeats a cell index,
+    /// so without a salt an observer would recognize the cells that were idle both times.
+    pub(crate) fn write_salt(self, salt: u64) {
+        let padding = self.remaining.get_mut(SEGMENT_HEADER_BYTES..).unwrap_or_default();
+        if let Some(bytes) = padding.last_chunk_mut() {
+            *bytes = salt.to_be_bytes();
+        }
     }
 
     /// Returns the space for the next segment's bytes, if the segment and its header may take at
