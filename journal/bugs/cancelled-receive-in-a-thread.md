@@ -21,7 +21,12 @@
 - **Regression (TR1).** That fix waited for a `submit` of any pool, so a model tester's `receive` hung while other threads kept submitting. It now waits only for the call that holds its own future.
   `test_receive_times_out_while_another_submission_is_blocked` failed before.
 
-## Open: the result of the program's own function
+## The result of the program's own function (8.9)
 
-`receive` has then returned to the program, whose function may have operated a breaker before it returns the message. Keeping the message for the next call would duplicate that,
-and withholding the confirmation would make it false. The library sees the same calls in both cases. An executor that wraps each call in a function is such a program. `test_message_that_a_function_returns_to_a_cancelled_task_is_kept` is the expected failure.
+`receive` has then returned to the program, whose function may have operated a breaker before it returns the message. Keeping the message for the next call would duplicate that, so
+0.8.0 left it open and confirmed the message. But `unconfirmed` is true in both cases, and a program that has acted on a message has read it.
+
+- **Fix.** Inside a function that asyncio awaits, or an executor that wraps each call, the confirmation goes out at the first read of a field, or when the running function drops the message. An unread result ends `unconfirmed`.
+- **Tests.** `test_result_of_a_function_is_confirmed_only_if_the_task_gets_it` replaces the expected failure, which asked for the duplicate. `test_message_that_a_running_function_drops_unread_is_confirmed` guards a receive loop.
+- **Cost.** Such a function that stores messages unread for longer than their bound plus 850 ms leaves them `unconfirmed`. A function that reads the payload and returns that has taken the message.
+- **Not built.** An explicit acknowledgement in place of all of `_executor.py`: the documented cancel safety of `to_thread(client.receive)` would be lost.

@@ -12,7 +12,8 @@ use pyo3::types::PyTuple;
 use crate::blocking::{convert_duration, run_future};
 use crate::errors::{ConnectError, FlatwireError, convert_operation_error};
 use crate::flow::Flow;
-use crate::values::{FlowInfo, Message, TlsAddress};
+use crate::message::{Confirmation, Message};
+use crate::values::{FlowInfo, TlsAddress};
 
 #[derive(FromPyObject)]
 enum Address {
@@ -22,6 +23,12 @@ enum Address {
 
 fn parse_keyword<T: FromStr>(parameter: &str, value: &str) -> PyResult<T> {
     value.parse().map_err(|_| PyValueError::new_err(format!("{parameter} {value:?} is not valid")))
+}
+
+fn create_not_receiving_error() -> PyErr {
+    FlatwireError::new_err(
+        "the client is closed, was created without receive=True, or was fenced by a later receiver",
+    )
 }
 
 #[pyclass(module = "flatwire", frozen)]
@@ -118,9 +125,24 @@ impl Client {
     #[pyo3(name = "_take_message", signature = (timeout_s))]
     fn take_message(&self, python: Python<'_>, timeout_s: Option<f64>) -> PyResult<Message> {
         let delivery = run_future(python, timeout_s, self.0.receive())?;
-        delivery.map(Message::from).ok_or_else(|| {
-            FlatwireError::new_err("the client is closed, was created without receive=True, or was fenced by a later receiver")
-        })
+        Ok(Message::new(delivery.ok_or_else(create_not_receiving_error)?, None))
+    }
+
+    /// Takes a waiting message that is confirmed at its first read, or through the second result.
+    #[pyo3(name = "_take_unconfirmed_message")]
+    fn take_unconfirmed_message(
+        &self,
+        python: Python<'_>,
+    ) -> PyResult<(Message, Py<Confirmation>)> {
+        let mut taken = None;
+        let take_delivery = self.0.forward_message(|delivery| {
+            taken = Some(delivery.clone());
+            None
+        });
+        run_future(python, Some(0.0), take_delivery)?;
+        let delivery = taken.ok_or_else(create_not_receiving_error)?;
+        let confirmation = Py::new(python, Confirmation::new(self.0.clone(), delivery.clone()))?;
+        Ok((Message::new(delivery, Some(confirmation.clone_ref(python))), confirmation))
     }
 
     #[pyo3(signature = (timeout_s=None))]

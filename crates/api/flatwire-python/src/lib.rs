@@ -5,6 +5,7 @@ mod blocking;
 mod client;
 mod errors;
 mod flow;
+mod message;
 mod values;
 
 #[pyo3::pymodule(name = "_native")]
@@ -14,6 +15,7 @@ mod native {
         client::Client,
         errors::{ConnectError, FlatwireError, PendingError, RefusedError, RejectedError},
         flow::{Flow, PendingMessage},
-        values::{FlowInfo, Message, TlsAddress},
+        message::Message,
+        values::{FlowInfo, TlsAddress},
     };
 }

@@ -1,9 +1,7 @@
 //! Immutable value classes.
 
-use std::borrow::Cow;
 use std::path::PathBuf;
 
-use flatwire_client::Delivery;
 use pyo3::prelude::*;
 
 #[pyclass(module = "flatwire", frozen, from_py_object)]
@@ -54,35 +52,6 @@ impl From<&flatwire_client::FlowInfo> for FlowInfo {
             protection: info.spec.protection.to_string(),
             bound_ms: info.bound_ns as f64 / 1e6,
             paths: info.routes.iter().flat_map(|route| route.paths.clone()).collect(),
-        }
-    }
-}
-
-#[pyclass(module = "flatwire", frozen, get_all)]
-#[derive(Debug)]
-pub struct Message {
-    source: String,
-    flow: String,
-    sequence: u64,
-    age_ms: f64,
-    payload: Cow<'static, [u8]>,
-}
-
-#[pymethods]
-impl Message {
-    fn __repr__(&self) -> String {
-        format!("{self:?}")
-    }
-}
-
-impl From<Delivery> for Message {
-    fn from(delivery: Delivery) -> Self {
-        Self {
-            source: delivery.flow.source.clone(),
-            flow: delivery.flow.name.clone(),
-            sequence: delivery.sequence,
-            age_ms: delivery.age_ns as f64 / 1e6,
-            payload: Cow::Owned(delivery.payload.into()),
         }
     }
 }

@@ -191,26 +191,46 @@ def test_cancellation_in_any_loop_iteration_loses_no_message(
         asyncio.run(cancel_receive(iteration_count))
 
 
-class KnownIssueError(Exception):
-    """The expected failure of a test, as opposed to a failure of its set-up."""
+class WrappingExecutor(ThreadPoolExecutor):
+    def submit(self, function, /, *arguments):
+        return super().submit(lambda: function(*arguments))
 
 
-@pytest.mark.xfail(reason="known issue A8", raises=KnownIssueError, strict=True)
-def test_message_that_a_function_returns_to_a_cancelled_task_is_kept(sender, receiver):
-    flow = open_trip_flow(sender, "returned", deadline_ms=4000)
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize("wrapper", ["function", "executor"])
+def test_result_of_a_function_is_confirmed_only_if_the_task_gets_it(
+    sender, receiver, wrapper, is_cancelled
+):
+    flow = open_trip_flow(sender, f"returned-{wrapper}-{is_cancelled}", deadline_ms=2000)
+    assert_delivery(flow, receiver, b"first")
+    executor = WrappingExecutor() if wrapper == "executor" else ThreadPoolExecutor()
+    function = receiver.receive if wrapper == "executor" else lambda: receiver.receive()
+
+    async def finish_after_receive():
+        future = asyncio.get_running_loop().run_in_executor(executor, function)
+        pending = flow.send(b"OPEN")
+        # The function returns while the loop is blocked.
+        executor.shutdown()
+        if is_cancelled:
+            assert future.cancel()
+        else:
+            assert (await future).payload == b"OPEN"
+        return pending
+
+    outcomes = asyncio.run(finish_after_receive()).wait_for_outcomes()
+    assert outcomes == ["unconfirmed" if is_cancelled else "confirmed"]
+
+
+def test_message_that_a_running_function_drops_unread_is_confirmed(sender, receiver):
+    flow = open_trip_flow(sender, "dropped", deadline_ms=4000)
     assert_delivery(flow, receiver, b"first")
 
-    async def cancel_after_receive():
-        loop = asyncio.get_running_loop()
-        future = loop.run_in_executor(None, lambda: receiver.receive(10))
-        assert flow.send(b"OPEN").wait_for_outcomes() == ["confirmed"]
-        assert future.cancel()
+    def drop_message():
+        pending = flow.send(b"OPEN")
+        receiver.receive(10)
+        return pending.wait_for_outcomes()
 
-    asyncio.run(cancel_after_receive())
-    try:
-        receiver.receive(0)
-    except TimeoutError:
-        raise KnownIssueError from None
+    assert asyncio.run(asyncio.to_thread(drop_message)) == ["confirmed"]
 
 
 @pytest.mark.parametrize("is_cancelled_first", [False, True])

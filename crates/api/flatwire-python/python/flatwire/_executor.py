@@ -15,6 +15,7 @@ import math
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Iterator
 from types import FrameType, SimpleNamespace
 from typing import Any
@@ -60,6 +61,10 @@ def receive_message(client: Client, timeout_s: float | None) -> Message:
             check_cancellation(awaited)
         if awaited is None or not is_submitted_directly:
             with contextlib.suppress(TimeoutError):
+                if not is_submitted_directly and (
+                    is_owned_by_asyncio or may_be_awaited(work_item.future)
+                ):
+                    return take_in_function(client, work_item.future)
                 return client._take_message(0)
         elif has_message(client, 0) and (
             message := take_in_loop(client, work_item.future, awaited)
@@ -83,6 +88,32 @@ def check_cancellation(awaited: asyncio.Future[Any]) -> None:
     """Raise CancelledError if no task can get the result of `awaited`."""
     if awaited.done() or awaited.get_loop().is_closed():
         raise asyncio.CancelledError("the task that awaited this thread was cancelled")
+
+
+def may_be_awaited(source: object) -> bool:
+    """Return whether the executor's future `source` is linked to asyncio, or is about to be."""
+    return (
+        is_submission_in_progress(source, includes_custom_submit=False)
+        or find_asyncio_callback(source) is not None
+    )
+
+
+def take_in_function(client: Client, source: Any) -> Message:
+    """Take a message for a function of the program, whose result asyncio may discard.
+
+    `source` is the function's future. The message is confirmed once the program reads a field, or
+    drops the message while the function runs. An unread result thus stays unconfirmed.
+    """
+    message, confirmation = client._take_unconfirmed_message()
+    # A strong reference would count as a reader of the future.
+    source_reference = weakref.ref(source)
+
+    def confirm_if_function_runs() -> None:
+        if (future := source_reference()) is not None and future.running():
+            confirmation.send()
+
+    weakref.finalize(message, confirm_if_function_runs)
+    return message
 
 
 def take_in_loop(

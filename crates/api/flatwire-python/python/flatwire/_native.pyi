@@ -1,6 +1,6 @@
 from collections.abc import Sequence
 from os import PathLike
-from typing import Final, Literal, final
+from typing import Final, Literal, final, type_check_only
 
 from typing_extensions import Self
 
@@ -66,6 +66,10 @@ class Message:
     age_ms: Final[float]
     payload: Final[bytes]
 
+@type_check_only
+class _Confirmation:
+    def send(self) -> None: ...
+
 @final
 class PendingMessage:
     """A sent message."""
@@ -126,6 +130,7 @@ class Client:
     def receive(self, timeout_s: float | None = None) -> Message:
         """Return the next message and confirm it to its sender, or raise TimeoutError."""
     def _take_message(self, timeout_s: float | None) -> Message: ...
+    def _take_unconfirmed_message(self) -> tuple[Message, _Confirmation]: ...
     def wait_for_message(self, timeout_s: float | None = None) -> None:
         """Block until receive may return at once, or raise TimeoutError. Take no message."""
     def close(self) -> None:
