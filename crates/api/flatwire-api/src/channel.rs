@@ -23,7 +23,9 @@ use crate::tls::create_client_config;
 use crate::tls_stream::TlsStream;
 use crate::wire::proto::JsonDocument;
 use crate::wire::service::relay_client::RelayClient;
-use crate::wire::{BatchSender, MAX_FRAME_BYTES, QueueSize, create_queue, decode_batch};
+use crate::wire::{
+    BatchSender, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, QueueSize, create_queue, decode_batch,
+};
 
 /// The DNS name in every relay certificate. Clients identify a relay by its pinned certificate.
 pub const TLS_SERVER_NAME: &str = "flatwire";
@@ -93,6 +95,7 @@ impl RelayChannel {
         // The connectors ignore the URI.
         let endpoint = Endpoint::from_static("http://localhost")
             .initial_stream_window_size(EVENT_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES);
         let channel = match address.clone() {
             RelayAddress::Unix(path) => endpoint

@@ -102,3 +102,11 @@ pub enum NodeId {
     /// A planner, behind its relay.
     Planner(PlannerId),
 }
+
+/// openraft's storage test suite creates its node identifiers from small integers.
+#[doc(hidden)]
+impl From<u64> for PlannerId {
+    fn from(index: u64) -> Self {
+        Self::from_index(index as usize)
+    }
+}

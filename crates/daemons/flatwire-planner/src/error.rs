@@ -15,6 +15,11 @@ pub enum PlannerError {
         "the stored format has version {0}, but this program reads only versions 1 to {FORMAT_VERSION}"
     )]
     UnsupportedFormat(u32),
+    /// The database library does not read the file format of the ledger, which may be intact.
+    #[error(
+        "ledger.redb has redb file format {0}, which this program does not read; run the release that wrote it, or move the file away to copy the ledger from the other planners"
+    )]
+    UnsupportedDatabaseFormat(u8),
     /// A command that creates a ledger found one.
     #[error("the state directory already holds a ledger")]
     AlreadyInitialized,

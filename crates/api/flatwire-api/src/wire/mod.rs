@@ -25,6 +25,9 @@ pub mod service {
 
 /// Largest HTTP/2 frame that either side accepts. Each frame takes a system call to write.
 pub const MAX_FRAME_BYTES: u32 = 64 << 10;
+/// The HTTP/2 window of a connection, which is the largest possible. The window of each stream limits
+/// the memory. With a smaller value, streams that are not being read would block all others.
+pub const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 /// Most requests or events in one batch.
 pub const MAX_BATCH_ITEM_COUNT: usize = 64;
 /// Largest gRPC message that a relay accepts. A full batch of full messages fits.

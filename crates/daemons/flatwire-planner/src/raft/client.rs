@@ -11,8 +11,8 @@ use futures_util::stream::{BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
@@ -62,8 +62,8 @@ pub(crate) enum PeerRequest {
     ProbeLeader(Vote),
     /// The `usize` number of relays that the planner's relay reaches over links in service.
     CountReachableRelays,
-    /// `()`, once the planner campaigns. The leader of the vote sends it with the end of its log.
-    TakeOver(Vote, Option<LogId>),
+    /// A [`TransferLeaderResponse`], once the successor campaigns or another voter has ended its lease.
+    TransferLeader(TransferLeaderRequest<Types>),
     /// The [`LedgerVersion`](flatwire_control::messages::LedgerVersion) that a rollback check compares.
     Position,
 }
@@ -140,7 +140,10 @@ impl PeerClient {
             PeerRequest::Vote { .. } => VOTE_TIMEOUT,
             _ => BASE_TIMEOUT,
         };
-        let is_election = matches!(request, PeerRequest::Vote { .. } | PeerRequest::PreVote(_));
+        let is_election = matches!(
+            request,
+            PeerRequest::Vote { .. } | PeerRequest::PreVote(_) | PeerRequest::TransferLeader(_)
+        );
         let priority = if is_election { ControlPriority::Consensus } else { self.priority };
         let body = encode(&request);
         let (node, byte_count) = (NodeId::Planner(self.peer), body.len());
@@ -211,6 +214,8 @@ impl RaftNetworkFactory<Types> for RpcClient {
     }
 }
 
+/// The calls ignore `RPCOption::soft_ttl`, which follows the election timeout: a slow line needs longer
+/// for a large request. [`PeerClient::call_peer`] gives each call a timeout for its size instead.
 impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = SnapshotData;
 
@@ -259,6 +264,14 @@ impl RaftNetworkV2<Types> for PeerClient {
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.call_peer(PeerRequest::PreVote(request)).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call_peer(PeerRequest::TransferLeader(request)).await?)
     }
 
     async fn full_snapshot(

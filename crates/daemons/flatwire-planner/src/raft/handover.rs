@@ -9,9 +9,9 @@ use std::time::Duration;
 use flatwire_admission::Outages;
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::TransferLeaderRequest;
+use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse};
 
-use super::{Failover, LogId, PeerRequest, Raft, Vote};
+use super::{Failover, PeerRequest, Raft, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Links that a stall has taken out of service return sooner than this many checks.
@@ -54,21 +54,25 @@ impl Failover {
                 let vote = raft.server_metrics().borrow_watched().vote;
                 let last_log_id =
                     self.gate.read_report().await.and_then(|local| local.report.last_log_id);
+                let request = TransferLeaderRequest::new(vote, successor, last_log_id);
                 let _ = self
                     .create_client(successor)
-                    .call_peer::<()>(PeerRequest::TakeOver(vote, last_log_id))
+                    .call_peer::<TransferLeaderResponse<Types>>(PeerRequest::TransferLeader(
+                        request,
+                    ))
                     .await;
             }
         }
     }
 
-    /// Campaigns in place of the leader of `vote`, once the local log has reached `last_log_id`.
-    pub(super) async fn take_over(&self, vote: Vote, last_log_id: Option<LogId>) -> Option<()> {
+    /// Ends the lease of the leader that sent `request`. Its successor also campaigns, once its log
+    /// has reached the leader's.
+    pub(super) async fn handle_transfer(
+        &self,
+        request: TransferLeaderRequest<Types>,
+    ) -> Option<TransferLeaderResponse<Types>> {
         // The boot rule enables elections, and a leadership transfer ignores that setting.
         let raft = self.gate.get_raft().filter(|raft| raft.runtime_config().is_elect_enabled())?;
-        raft.handle_transfer_leader(TransferLeaderRequest::new(vote, self.id, last_log_id))
-            .await
-            .ok()?
-            .ok()
+        raft.handle_transfer_leader(request).await.ok()
     }
 }

@@ -13,6 +13,8 @@ mod runtime;
 mod server;
 mod snapshot;
 mod state_machine;
+#[cfg(test)]
+mod storage_suite;
 mod timing;
 pub(crate) mod transfer_timeout;
 mod version_keys;
@@ -75,7 +77,8 @@ pub(crate) fn create_config(heartbeat_interval: u64) -> Arc<Config> {
         election_timeout_min: 2 * heartbeat_interval,
         election_timeout_max: 4 * heartbeat_interval,
         enable_pre_vote: Some(true),
-        backoff: Some("50ms".into()),
+        // The wait after a failed call doubles up to the second value.
+        backoff: Some("50ms ...200ms".into()),
         snapshot_policy: SnapshotPolicy::Never,
         // The boot rule enables elections, and makes it safe for a follower's log to shrink.
         enable_elect: false,

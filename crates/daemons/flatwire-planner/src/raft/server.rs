@@ -63,8 +63,8 @@ impl PeerServer {
             (Some(PeerRequest::CountReachableRelays), Some(_)) => {
                 encode(&Some(self.failover.reachability.lock().relay_count))
             }
-            (Some(PeerRequest::TakeOver(vote, last_log_id)), Some(_)) => {
-                encode(&self.failover.take_over(vote, last_log_id).await)
+            (Some(PeerRequest::TransferLeader(request)), Some(_)) => {
+                encode(&self.failover.handle_transfer(request).await)
             }
             (
                 Some(PeerRequest::Append {

@@ -1,6 +1,7 @@
 //! The redb database that holds one replica's vote, log and snapshot.
 
 mod checksum;
+mod file_format;
 mod migration;
 pub(crate) mod tables;
 mod writer;
@@ -66,7 +67,12 @@ impl Storage {
         let state_directory = state_directory.as_ref();
         create_private_directory(state_directory)?;
         let path = state_directory.join(DATABASE_FILE_NAME);
-        let database = create_builder().create(path);
+        let database = create_builder().create(&path);
+        if database.is_err()
+            && let Some(version) = file_format::read_other_version(&path)
+        {
+            return Err(PlannerError::UnsupportedDatabaseFormat(version));
+        }
         let storage = Self::from_database(database)?;
         // A power loss must not drop the directory entries that lead to the file.
         for directory in [state_directory, &state_directory.join("..")] {

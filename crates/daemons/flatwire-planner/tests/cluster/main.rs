@@ -19,6 +19,7 @@ mod network;
 mod outdated_rule;
 mod overload;
 mod quotas;
+mod raft_library;
 mod releases;
 mod replicas;
 mod request_order;

@@ -4,6 +4,8 @@ pub(crate) mod access;
 mod authority;
 pub(crate) mod paced;
 pub(crate) mod read_gate;
+#[cfg(test)]
+mod tests;
 mod tls;
 pub(crate) mod unix;
 
@@ -12,7 +14,9 @@ use std::time::Duration;
 
 use flatwire_api::wire::proto::JsonDocument;
 use flatwire_api::wire::service::relay_server::{Relay, RelayServer};
-use flatwire_api::wire::{BatchStream, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, decode_batch};
+use flatwire_api::wire::{
+    BatchStream, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, decode_batch,
+};
 use flatwire_config::ApiConfig;
 use flatwire_flow::Bytes;
 use flatwire_node::ConnectionId;
@@ -45,6 +49,13 @@ pub(crate) fn check_api_config(config: &ApiConfig) -> anyhow::Result<()> {
     config.unix_users.iter().try_for_each(|user| access::resolve_user_id(&user.name).map(drop))
 }
 
+fn create_server() -> Server {
+    Server::builder()
+        .max_concurrent_streams(None)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+}
+
 /// Binds the API's sockets and adds their servers to `tasks`.
 pub(crate) async fn start_api(
     config: &ApiConfig,
@@ -59,7 +70,7 @@ pub(crate) async fn start_api(
         authenticator.lock().access.get_principal(Identity::from_request(&request)?)?;
         Ok(request)
     });
-    let mut server = Server::builder().max_concurrent_streams(None).max_frame_size(MAX_FRAME_BYTES);
+    let mut server = create_server();
     if let Some(tls) = &config.tls {
         let connections = tls::bind_tls_listener(tls, driver.clone(), tasks)?;
         let mut server = server
