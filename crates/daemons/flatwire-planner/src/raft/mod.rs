@@ -97,3 +97,12 @@ pub(crate) fn list_members(network: &Network) -> BTreeSet<PlannerId> {
         .map(|(index, _)| PlannerId::from_index(index))
         .collect()
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn replication_backoff_stays_within_200_ms() {
+        let delays = super::create_config(50).build_backoff().take(5);
+        assert_eq!(Vec::from_iter(delays.map(|delay| delay.as_millis())), [50, 100, 200, 200, 200]);
+    }
+}

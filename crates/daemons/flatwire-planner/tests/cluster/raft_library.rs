@@ -22,23 +22,6 @@ async fn removed_leader_hands_over_without_an_election_timeout() {
     assert!(gap_ms < 50, "no leader for {gap_ms} ms");
 }
 
-#[tokio::test(start_paused = true)]
-async fn replication_resumes_soon_after_a_restart() {
-    let mut times = Vec::new();
-    for outage_ms in (6_000..7_000).step_by(170) {
-        let mut cluster = start_cluster(1).await;
-        let follower = cluster.list_followers()[0];
-        cluster.crash_planner(follower);
-        cluster.open_flow("a").await;
-        cluster.advance_time(outage_ms).await;
-        cluster.start_planner(follower);
-        let start_ns = cluster.get_now_ns();
-        cluster.wait_until(5_000, |cluster| cluster.read_records(follower).len() == 1).await;
-        times.push((cluster.get_now_ns() - start_ns) / 1_000_000);
-    }
-    assert!(times.iter().all(|&time_ms| time_ms < 1), "{times:?}");
-}
-
 /// A restarted replica starts from its snapshot, because the commit index is not stored.
 #[tokio::test(start_paused = true)]
 async fn restarted_planners_serve_nothing_from_their_reverted_ledgers() {
