@@ -32,6 +32,8 @@ pub(crate) enum HintKind {
     Unreachable,
     /// Its socket to its relay has closed.
     Disconnected,
+    /// The committed network has removed it, which ends its sessions before Raft can hand over.
+    Removed,
 }
 
 /// The probes of one planner.

@@ -216,6 +216,8 @@ impl Service {
             let key =
                 node_config.as_ref().and_then(|config| load_planner_key(config, network, *id).ok());
             rpc.set_network(network.clone(), key.map(|key| key.to_private_key()));
+            let members = crate::raft::list_members(network);
+            self.report_failures(HintKind::Removed, |id, _| !members.contains(&id));
         }
     }
 
