@@ -201,7 +201,9 @@ class WrappingExecutor(ThreadPoolExecutor):
 def test_result_of_a_function_is_confirmed_only_if_the_task_gets_it(
     sender, receiver, wrapper, is_cancelled
 ):
-    flow = open_trip_flow(sender, f"returned-{wrapper}-{is_cancelled}", deadline_ms=2000)
+    flow = open_trip_flow(
+        sender, f"returned-{wrapper}-{is_cancelled}", deadline_ms=2000
+    )
     assert_delivery(flow, receiver, b"first")
     executor = WrappingExecutor() if wrapper == "executor" else ThreadPoolExecutor()
     function = receiver.receive if wrapper == "executor" else lambda: receiver.receive()
