@@ -7,8 +7,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let descriptors = protox::compile(["flatwire/v1/relay.proto"], ["proto"])?;
     tonic_prost_build::configure()
         .bytes(".")
-        // Unboxed, this variant would quadruple the size of every event.
+        // Unboxed, these variants would quadruple the size of every event.
         .boxed(".flatwire.v1.Reply.kind.granted")
+        .boxed(".flatwire.v1.Event.kind.replaced")
         .build_transport(false)
         .build_server(false)
         .compile_fds(descriptors.clone())?;

@@ -99,8 +99,6 @@ pub enum Operation {
     },
     /// Lists flows in increasing order of identifier, starting past `after`.
     List { source: Option<EndpointId>, after: Option<FlowId> },
-    /// A client has attached to this circuit, so the earlier flows with its name are closed.
-    AdoptCircuit(FlowId),
     /// The client of `endpoint` is attached only to `home`, and no route of `flow` serves it.
     /// The relay repeats this while it holds, and the ledger does not store it.
     MoveFlow { flow: FlowId, endpoint: EndpointId, home: RelayId },
@@ -337,9 +335,6 @@ pub enum RelayRequest {
     AppliedVersion,
     /// Queries the relay of this planner. Answered with [`RelayReply::FinalWatermark`].
     FinalWatermark(PlannerId),
-    /// Describes to a starting egress the circuits that a version has replaced, and on which the
-    /// requesting relay still sends. Answered with [`RelayReply::AcceptedCircuits`].
-    ReplacedCircuits(Vec<Arc<Grant>>),
     /// Asks a home relay about clients. Answered with [`RelayReply::Clients`].
     QueryClients(Vec<ClientKey>),
 }
@@ -367,8 +362,6 @@ pub enum RelayReply {
     AppliedVersion(LedgerVersion, VersionProof),
     /// The last watermark of a planner whose socket has closed, or else no bytes.
     FinalWatermark(Vec<u8>),
-    /// The flows of a [`RelayRequest::ReplacedCircuits`] that the relay's boot `boot_id` delivers.
-    AcceptedCircuits { boot_id: u64, flows: Vec<FlowId> },
     /// One entry for each client of a [`RelayRequest::QueryClients`].
     Clients(Vec<Presence>),
 }

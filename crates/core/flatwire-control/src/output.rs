@@ -1,9 +1,8 @@
 //! What a [`RelayControl`](crate::RelayControl) requests from the rest of its relay.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use flatwire_model::{ControlDatagram, FlowId, LinkId, OutboundRecord, PlannerId, RelayId};
+use flatwire_model::{ControlDatagram, LinkId, OutboundRecord, PlannerId, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{ClientKey, Instruction, OperationResult, OperationToken, PlannerReply};
@@ -47,8 +46,6 @@ pub enum EdgeInput {
     /// The relays that forward but cannot deliver messages yet, in increasing order. Initially none.
     /// A restarted relay is listed before its links are reported in service.
     StartingRelays(Arc<[RelayId]>),
-    /// All replaced circuits that `egress` delivers although it is starting.
-    AcceptedCircuits { egress: RelayId, flows: BTreeSet<FlowId> },
     /// The body of a peer's [`RelayControl::send_to_relay`](crate::RelayControl::send_to_relay).
     PeerMessage { peer: RelayId, body: Vec<u8> },
     /// Whether a message to `peer` was queued behind unacknowledged ones, until none is left.

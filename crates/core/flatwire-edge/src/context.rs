@@ -47,8 +47,6 @@ pub(crate) struct Context {
     pub starting_relays: Arc<[RelayId]>,
     /// Set for [`STARTING_TIMEOUT_NS`] after a relay has entered that list: the end of that time.
     pub starting_timeout_ns: Option<u64>,
-    /// For each of those, the replaced circuits that it has accepted from this relay.
-    pub accepted_circuits: BTreeMap<RelayId, BTreeSet<FlowId>>,
     /// The legs of routes from this relay, each with an egress that may have missed a repair or lacks the receiver.
     pub missing_legs: BTreeSet<(FlowLeg, RelayId)>,
     /// Cached; `None` after a change of `down_links` or `network`.
@@ -227,13 +225,11 @@ impl Context {
         flow.is_circuit() && self.network.circuits.find_entry(flow).is_some()
     }
 
-    /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A listed or
-    /// accepted circuit needs no planner there, so a key from after the restart suffices.
+    /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A listed
+    /// circuit needs no planner there, so a key from after the restart suffices.
     pub(crate) fn is_egress_starting(&self, flow: FlowId, route: &Route) -> bool {
-        let is_accepted =
-            || self.accepted_circuits.get(&route.egress).is_some_and(|ids| ids.contains(&flow));
         self.is_starting(route.egress)
-            && (!(self.is_listed_circuit(flow) || is_accepted())
+            && (!self.is_listed_circuit(flow)
                 || route.ingress == self.relay && !self.has_key(route.egress))
     }
 

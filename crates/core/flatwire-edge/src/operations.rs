@@ -154,7 +154,7 @@ impl Operations {
         }
     }
 
-    /// Answers an open or find that matches a circuit.
+    /// Answers a find that names a circuit, or an open that a circuit covers.
     fn attach_circuit(
         &mut self,
         context: &mut Context,
@@ -165,16 +165,14 @@ impl Operations {
         let (FlowOperation::Open { name, .. } | FlowOperation::Find { name }) = operation else {
             return None;
         };
-        let circuit = ingress.find_circuit(context, source, name)?;
+        let mut circuit = ingress.find_circuit(context, source, name)?;
         if let FlowOperation::Open { spec, .. } = operation {
-            check_spec(context, source, spec)
-                .ok()
-                .filter(|(spec, refusal)| refusal.is_none() && *spec == circuit.grant.spec)?;
+            // The sender gets the contract that it requested, so it can follow any circuit that covers it.
+            let is_covered =
+                |(spec, refusal): &(_, Option<_>)| refusal.is_none() && circuit.spec.covers(spec);
+            circuit.spec = check_spec(context, source, spec).ok().filter(is_covered)?.0;
         }
-        if circuit.has_predecessor {
-            self.submit_unawaited(context, Operation::AdoptCircuit(circuit.grant.flow));
-        }
-        Some(build_granted_reply(context, &circuit.grant))
+        Some(build_granted_reply(context, &circuit))
     }
 
     /// Submits an operation whose result nobody awaits.

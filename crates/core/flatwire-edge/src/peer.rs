@@ -107,10 +107,19 @@ pub(crate) fn send_endpoint_lists(
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ClaimMessage {
-    /// Names sender sessions. Each `started_ns` is relative to this message.
-    Report { sent_ns: u64, claims: Vec<((FlowId, EndpointId), SessionRank)> },
+    /// Names sender sessions.
+    Report { sent_ns: u64, claims: Vec<ReportedClaim> },
     /// Answers the report from `sent_ns`, with the sessions that outrank the reported ones.
-    Acknowledgement { sent_ns: u64, claims: Vec<((FlowId, EndpointId), SessionRank)> },
+    Acknowledgement { sent_ns: u64, claims: Vec<ReportedClaim> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportedClaim {
+    /// The flow and its source.
+    pub key: (FlowId, EndpointId),
+    pub name: Option<String>,
+    /// Its `started_ns` is relative to the message.
+    pub rank: SessionRank,
 }
 
 impl PeerMessage {

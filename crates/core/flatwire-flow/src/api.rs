@@ -87,7 +87,8 @@ pub enum ClientRequest {
     GetEndpointKey,
     /// Answered with one [`RelayEvent::Reply`].
     Operation { request: RequestId, operation: FlowOperation },
-    /// Starts or resumes a sender session. Of two sessions, the higher `rank` fences the other.
+    /// Starts or resumes a sender session. Of two sessions on any flows of one name, the higher `rank`
+    /// fences the other. With `follows_circuits`, the client gets [`RelayEvent::Replaced`].
     /// `names` is empty, or has the flow's name and then its destinations. A flow with other names
     /// is absent for this session. With `is_sole_home`, the relay passes the claim on to the other home.
     /// With `awaits_forwarding`, it then reports [`RelayEvent::ClaimForwarded`].
@@ -99,6 +100,7 @@ pub enum ClientRequest {
         is_sole_home: bool,
         names_receivers: bool,
         awaits_forwarding: bool,
+        follows_circuits: bool,
     },
     /// Ends this connection's claim. The flow stays open.
     Release { flow: FlowId },
@@ -157,9 +159,12 @@ pub enum RelayEvent {
     EndpointKey([u8; 32]),
     /// Answers `Operation`.
     Reply { request: RequestId, reply: OperationReply },
-    /// Answers `Claim`. A message from `drained_ns` on is ordered after earlier sessions', and the
-    /// flow's token bucket is full at `bucket_full_ns`.
-    Claimed { flow: FlowId, drained_ns: u64, bucket_full_ns: u64 },
+    /// Answers `Claim`. A message from `drained_ns` on is ordered after those that earlier sessions
+    /// of the flow's name sent through this relay, and the flow's token bucket is full at `bucket_full_ns`.
+    /// `predecessor_bound_ns` is the largest bound of the name's other flows that the other home may have served.
+    Claimed { flow: FlowId, drained_ns: u64, bucket_full_ns: u64, predecessor_bound_ns: u64 },
+    /// The circuit `successor` has taken the name of the claimed `flow`, which the leader closes soon.
+    Replaced { flow: FlowId, successor: Box<FlowInfo> },
     /// The other home has acknowledged the claim and fenced its own sender, or there is no path to it.
     ClaimForwarded { flow: FlowId, is_acknowledged: bool },
     /// Follows `Claimed`, and each change while the claim lasts.

@@ -4,6 +4,7 @@ mod provisional;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
@@ -116,19 +117,25 @@ impl Session {
     }
 }
 
-/// Keeps order between sender sessions. Two of them overlap only if each reaches a different home
-/// relay, so that neither is fenced.
+/// Keeps order between the sender sessions and the flows of one name. A sender waits for its
+/// predecessors, so this fails a message only if their homes could not tell it about them.
 #[derive(Debug, Default)]
-struct SessionOrder {
-    last_sequence: u64,
+pub(crate) struct NameOrder {
+    /// The latest released message.
+    last_sequence: Option<u64>,
     /// No released message was sent after this time.
     latest_origin_ns: u64,
 }
 
-impl SessionOrder {
-    /// Returns whether `arrival` may be older than a released message of another session.
+impl NameOrder {
+    /// Returns whether the latest released message precedes `sequence` in its session, by at most `distance`.
+    fn is_last_within(&self, sequence: u64, distance: u64) -> bool {
+        self.last_sequence.is_some_and(|last| sequence.wrapping_sub(last) <= distance)
+    }
+
+    /// Returns whether `arrival` may be older than a released message of another session or flow.
     fn may_be_older(&self, arrival: &Arrival) -> bool {
-        arrival.sequence.abs_diff(self.last_sequence) >= SESSION_RADIUS
+        !self.is_last_within(arrival.sequence, SESSION_RADIUS - 1)
             && *arrival.origin_ns.start() < self.latest_origin_ns
     }
 
@@ -140,7 +147,7 @@ impl SessionOrder {
         if self.may_be_older(arrival) {
             return Release::Gap(arrival.to_gap());
         }
-        self.last_sequence = *sequence;
+        self.last_sequence = Some(*sequence);
         self.latest_origin_ns = self.latest_origin_ns.max(*origin_ns.end());
         release
     }
@@ -150,23 +157,39 @@ impl SessionOrder {
 #[derive(Debug, Default)]
 pub(crate) struct Resequencer {
     sessions: SmallVec<[Session; 1]>,
-    order: SessionOrder,
+    /// Shared by all flows of the name. The mutex is never contended, and only keeps the core `Send`.
+    order: Arc<Mutex<NameOrder>>,
+}
+
+fn lock_order(order: &Mutex<NameOrder>) -> MutexGuard<'_, NameOrder> {
+    order.lock().expect("no holder of the lock panics")
 }
 
 impl Resequencer {
+    pub(crate) fn new(order: Arc<Mutex<NameOrder>>) -> Self {
+        Self { sessions: SmallVec::new(), order }
+    }
+
     /// Adds a copy, all of whose duplicates have expired by `retention_ns`. If the message has to
     /// wait, returns the time at which the caller must call [`Self::handle_timeout`] for it.
     pub(crate) fn insert(
         &mut self,
         now_ns: u64,
         retention_ns: u64,
-        arrival: Arrival,
+        mut arrival: Arrival,
         mut emit: impl FnMut(Release),
     ) -> Option<u64> {
         let sequence = arrival.sequence;
         let index = self.find_session(sequence).or_else(|| self.add_session(now_ns))?;
         let session = &mut self.sessions[index];
-        let mut emit = |release| emit(self.order.check_release(release));
+        let mut order = lock_order(&self.order);
+        // A session that has come from another flow of the name has sent its predecessor there.
+        if session.next_sequence.is_none()
+            && order.is_last_within(sequence, arrival.predecessor_distance.into())
+        {
+            arrival.predecessor_distance = 0;
+        }
+        let mut emit = |release| emit(order.check_release(release));
         if session.is_decided(sequence) {
             // This belongs to a later session that starts too low, or is a duplicate with a false
             // age, whose outcome is final by now. Only the first needs an answer.
@@ -218,7 +241,7 @@ impl Resequencer {
         }
         let arrival = session.waiting.get(&sequence);
         if arrival.is_some_and(|arrival| arrival.compute_gap_timeout_ns() <= now_ns) {
-            let mut emit = |release| emit(self.order.check_release(release));
+            let mut emit = |release| emit(lock_order(&self.order).check_release(release));
             session.release_waiting(sequence.saturating_add(1), &mut emit);
         }
     }

@@ -91,6 +91,19 @@ pub struct FlowSpec<E = EndpointId> {
     pub protection: Protection,
 }
 
+impl<E: PartialEq> FlowSpec<E> {
+    /// Returns whether a flow with this specification gives a sender all that `other` requests.
+    pub fn covers(&self, other: &Self) -> bool {
+        (&self.source, &self.destinations, self.class)
+            == (&other.source, &other.destinations, other.class)
+            && self.deadline_ns <= other.deadline_ns
+            && self.max_message_bytes >= other.max_message_bytes
+            && self.burst_messages >= other.burst_messages
+            && self.message_interval_ns <= other.message_interval_ns
+            && self.protection >= other.protection
+    }
+}
+
 /// Whether a flow has what it requested, from the best state to the worst.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,

@@ -15,7 +15,6 @@ mod goose;
 mod lan;
 mod monitor;
 mod neighbor;
-mod order;
 mod physical;
 mod priority;
 mod receipt;

@@ -13,7 +13,6 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig, Service};
 use crate::goose::GooseAdapter;
 use crate::lan::LanStatus;
-use crate::order::OrderFilter;
 use crate::receipt::Injection;
 use crate::recent::{HISTORY_DURATION, RecentMessages};
 use crate::tcp::{Role, TcpAdapter, TcpInjector, open_listener};
@@ -42,7 +41,6 @@ pub(crate) struct RunningService {
     /// `None` while the socket cannot be opened.
     adapter: watch::Sender<Option<Arc<dyn Adapter>>>,
     received_count: Counter,
-    order: Mutex<OrderFilter>,
     /// The frames or datagrams that were sent last. A TCP connection detects its own losses.
     injected_messages: Mutex<RecentMessages>,
 }
@@ -56,7 +54,6 @@ impl RunningService {
             lan,
             adapter: watch::Sender::new(None),
             received_count,
-            order: Mutex::default(),
             injected_messages: Mutex::default(),
         })
     }
@@ -67,13 +64,6 @@ impl RunningService {
         let (now, age) = (Instant::now(), Duration::from_nanos(*age_ns));
         let expiry = now + Duration::from_nanos(flow.bound_ns).saturating_sub(age);
         self.received_count.inc();
-        let mut order = self.order.lock().expect("no holder of the lock panics");
-        if !order.admit_message(now, &flow.source, flow.flow, age) {
-            let detail =
-                format_args!("a later message of peer {:?} has overtaken this one", flow.source);
-            self.uplink.raise_alarm(AlarmKind::MessageFailed, detail);
-            return Injection::Complete(false);
-        }
         let Some(adapter) = self.adapter.borrow().clone() else {
             let cause = self.lan.get_fault().unwrap_or("the socket is not open".into());
             let detail = format_args!("cannot send a peer's message: {cause}");

@@ -122,6 +122,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
                 is_sole_home: false,
                 names_receivers: false,
                 awaits_forwarding: false,
+                follows_circuits: false,
             },
             Priority::Normal,
         )

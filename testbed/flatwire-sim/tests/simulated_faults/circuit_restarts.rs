@@ -140,11 +140,15 @@ fn replaced_circuit_loses_nothing_while_both_egresses_restart_in_turn_without_a_
 }
 
 #[test]
-#[should_panic(expected = "known issue 1.7")]
 fn replaced_circuit_delivers_after_a_restart_of_its_ingress_without_a_planner() {
-    let result = start_replaced_circuit(["d0", "e0"], &[("d0", 2_600)], None).finish_replay();
+    let result = finish_checked(start_replaced_circuit(["d0", "e0"], &[("d0", 2_600)], None));
     assert_eq!(get_states(&result, 0, [2_500]), [Protected]);
-    assert_eq!(get_states(&result, 0, [4_900]), [Protected], "known issue 1.7");
+    assert_eq!(get_states(&result, 0, [4_900]), [Protected]);
+    assert!(
+        list_unconfirmed_times_ms(&result, 0)
+            .iter()
+            .all(|time_ms| (2_500..4_000).contains(time_ms))
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use flatwire_model::FlowState;
 
 use super::flow::decode_health;
 use super::proto::event::{
-    Accepted, Attached, ClaimForwarded, Claimed, Outranked, Pong, Receipt, Rejected,
+    Accepted, Attached, ClaimForwarded, Claimed, Outranked, Pong, Receipt, Rejected, Replaced,
 };
 use super::proto::{self, Empty, event, ingress_status, reply};
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
@@ -40,9 +40,18 @@ impl From<RelayEvent> for proto::Event {
                     is_withdrawable,
                 })
             }
-            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
-                Kind::Claimed(Claimed { flow: flow.0, drained_ns, bucket_full_ns })
+            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns } => {
+                Kind::Claimed(Claimed {
+                    flow: flow.0,
+                    drained_ns,
+                    bucket_full_ns,
+                    predecessor_bound_ns,
+                })
             }
+            RelayEvent::Replaced { flow, successor } => Kind::Replaced(Box::new(Replaced {
+                flow: flow.0,
+                successor: Some((*successor).into()),
+            })),
             RelayEvent::ClaimForwarded { flow, is_acknowledged } => {
                 Kind::ClaimForwarded(ClaimForwarded { flow: flow.0, is_acknowledged })
             }
@@ -120,9 +129,20 @@ impl TryFrom<proto::Event> for RelayEvent {
                     reply => reply,
                 },
             },
-            Kind::Claimed(Claimed { flow, drained_ns, bucket_full_ns }) => {
-                Self::Claimed { flow: FlowId(flow), drained_ns, bucket_full_ns }
+            Kind::Claimed(Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns }) => {
+                Self::Claimed {
+                    flow: FlowId(flow),
+                    drained_ns,
+                    bucket_full_ns,
+                    predecessor_bound_ns,
+                }
             }
+            Kind::Replaced(replaced) => Self::Replaced {
+                flow: FlowId(replaced.flow),
+                successor: Box::new(
+                    require_field(replaced.successor, "Replaced.successor")?.try_into()?,
+                ),
+            },
             Kind::ClaimForwarded(ClaimForwarded { flow, is_acknowledged }) => {
                 Self::ClaimForwarded { flow: FlowId(flow), is_acknowledged }
             }

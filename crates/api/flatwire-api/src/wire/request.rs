@@ -31,6 +31,7 @@ impl From<ClientRequest> for proto::Request {
                 is_sole_home,
                 names_receivers,
                 awaits_forwarding,
+                follows_circuits,
             } => {
                 let (session, started_ns, rank) = encode_rank(rank);
                 Kind::Claim(Claim {
@@ -42,6 +43,7 @@ impl From<ClientRequest> for proto::Request {
                     is_sole_home,
                     names_receivers,
                     awaits_forwarding,
+                    follows_circuits,
                 })
             }
             ClientRequest::GetEndpointKey => Kind::GetEndpointKey(proto::Empty {}),
@@ -95,6 +97,7 @@ impl TryFrom<proto::Request> for ClientRequest {
                 is_sole_home,
                 names_receivers,
                 awaits_forwarding,
+                follows_circuits,
             }) => {
                 let rank = decode_rank(session, started_ns, rank);
                 Self::Claim {
@@ -104,6 +107,7 @@ impl TryFrom<proto::Request> for ClientRequest {
                     is_sole_home,
                     names_receivers,
                     awaits_forwarding,
+                    follows_circuits,
                 }
             }
             Kind::GetEndpointKey(_) => Self::GetEndpointKey,

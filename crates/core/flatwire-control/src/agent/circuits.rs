@@ -14,7 +14,6 @@ use flatwire_model::{
     CircuitEntry, CircuitRevision, EndpointId, FlowId, Grant, Network, RelayId, Route,
 };
 
-use super::replaced_circuits::is_replaced_circuit;
 use super::witnesses::Witnesses;
 use crate::RequestId;
 use crate::messages::Instruction;
@@ -24,8 +23,6 @@ struct LocalCircuit {
     /// From the stored version, or from the latest instruction that enabled the ingress.
     grant: Arc<Grant>,
     is_instructed: bool,
-    /// Whether a version has replaced the circuit, and its ingress has described it.
-    is_offered: bool,
     is_enabled: bool,
     revision: u64,
     /// The stored version's routes that start here, before and after their confirmation.
@@ -56,7 +53,7 @@ fn take_route(routes: &mut Vec<Route>, route: &Route) -> bool {
 }
 
 /// Returns whether `relay` is a home relay of `endpoint` in `network`.
-pub(super) fn is_home(network: &Network, relay: RelayId, endpoint: EndpointId) -> bool {
+fn is_home(network: &Network, relay: RelayId, endpoint: EndpointId) -> bool {
     let endpoint = network.endpoints.get(endpoint.to_index());
     endpoint.is_some_and(|endpoint| endpoint.home_relays.contains(&relay))
 }
@@ -101,7 +98,6 @@ impl StoredCircuits {
                 .circuits
                 .find_entry(flow)
                 .is_some_and(|entry| is_local(&network, relay, entry))
-                || circuit.is_offered && is_replaced_circuit(&network, &circuit.grant)
             {
                 return true;
             }
@@ -141,21 +137,10 @@ impl StoredCircuits {
         self.get_or_insert_circuit(&grant).create_instruction(relay)
     }
 
-    /// Holds `grant` as an egress until the registration. Returns `None` after that, or if another
-    /// flow has its identifier.
-    pub(super) fn store_replaced_circuit(&mut self, grant: &Arc<Grant>) -> Option<Instruction> {
-        let circuit = (!self.is_registered).then(|| self.get_or_insert_circuit(grant))?;
-        ((&circuit.grant.name, &circuit.grant.spec) == (&grant.name, &grant.spec)).then(|| {
-            circuit.is_offered = true;
-            Instruction::Install { grant: grant.clone(), is_ingress_enabled: false }
-        })
-    }
-
     fn get_or_insert_circuit(&mut self, grant: &Arc<Grant>) -> &mut LocalCircuit {
         self.circuits.entry(grant.flow).or_insert_with(|| LocalCircuit {
             grant: grant.clone(),
             is_instructed: false,
-            is_offered: false,
             is_enabled: false,
             revision: 0,
             unconfirmed_routes: Vec::new(),

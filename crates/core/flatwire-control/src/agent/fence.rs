@@ -55,19 +55,6 @@ impl Fence {
         Some(Instruction::Install { grant: self.grants.get(&flow)?.clone(), is_ingress_enabled })
     }
 
-    /// Returns whether a leader has installed or removed `flow`.
-    pub(crate) fn has_instruction(&self, flow: FlowId) -> bool {
-        self.flows.contains_key(&flow)
-    }
-
-    /// Iterates over the grants with a circuit's identifier whose ingress is enabled.
-    pub(crate) fn iter_enabled_circuits(&self) -> impl Iterator<Item = &Arc<Grant>> {
-        self.grants.values().rev().take_while(|grant| grant.flow.is_circuit()).filter(|grant| {
-            let state = self.flows.get(&grant.flow);
-            matches!(state, Some((_, Stage::Installed { is_ingress_enabled: true, .. })))
-        })
-    }
-
     /// Iterates over the grants from before the epoch of `term`.
     pub(crate) fn iter_earlier_grants(&self, term: u64) -> impl Iterator<Item = &Arc<Grant>> {
         self.grants.values().filter(move |grant| {

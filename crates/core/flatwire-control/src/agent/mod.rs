@@ -7,7 +7,6 @@ mod key_gate;
 mod leader;
 mod link_report;
 mod operations;
-mod replaced_circuits;
 mod requests;
 mod witnesses;
 
@@ -23,7 +22,6 @@ use self::leader::LeaderTracker;
 pub(crate) use self::link_report::LinkReporter;
 pub use self::operations::OPERATION_TIMEOUT_NS;
 use self::operations::Operations;
-use self::replaced_circuits::CircuitOffers;
 use self::requests::{OutstandingRequest, Registration};
 use crate::identifiers::IdentifierDigest;
 use crate::messages::{
@@ -57,7 +55,6 @@ pub(crate) struct Agent {
     early_batches: VecDeque<EarlyBatch>,
     pub key_gate: KeyGate,
     pub circuits: StoredCircuits,
-    pub offers: CircuitOffers,
 }
 
 impl Agent {
@@ -75,7 +72,6 @@ impl Agent {
             early_batches: VecDeque::new(),
             key_gate: KeyGate::default(),
             circuits: StoredCircuits::new(relay),
-            offers: CircuitOffers::default(),
         }
     }
 
@@ -83,7 +79,6 @@ impl Agent {
     pub(crate) fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.transport.handle_network(now_ns, network.clone());
         self.network = network.clone();
-        self.offers.is_outdated = true;
         self.leader.planners = (0..network.planners.len())
             .filter(|&index| network.planners[index].state != AdminState::Removed)
             .map(PlannerId::from_index)
@@ -285,8 +280,6 @@ impl Agent {
     }
 
     fn emit_leader_instructions(&mut self, now_ns: u64, instructions: Vec<Instruction>) {
-        self.offers.is_outdated |= (instructions.iter().map(Instruction::get_flow))
-            .any(|flow| flow.is_circuit() && self.network.circuits.find_entry(flow).is_none());
         let filter_instruction = |instruction| self.circuits.filter_instruction(instruction);
         let instructions = instructions.into_iter().map(filter_instruction).collect();
         self.emit_instructions(now_ns, instructions);
@@ -330,7 +323,6 @@ impl Agent {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
         }
         self.send_requests(now_ns);
-        self.send_offers(now_ns);
         self.circuits.witnesses.send_queries(now_ns, &mut self.transport);
     }
 
@@ -340,7 +332,6 @@ impl Agent {
             self.transport.poll_timeout(),
             self.key_gate.poll_timeout(),
             self.circuits.witnesses.poll_timeout(),
-            self.offers.poll_timeout(),
             self.operations.get_next_deadline_ns(),
             is_waiting.then(|| self.leader.get_retry_ns()),
         ])

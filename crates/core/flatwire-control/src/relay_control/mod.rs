@@ -249,7 +249,6 @@ impl RelayControl {
     /// Replaces each send key that belongs to an earlier boot of its peer.
     fn handle_restarts(&mut self, now_ns: u64) {
         while let Some((peer, boot_tag)) = self.router.poll_restart() {
-            self.agent.handle_egress_restart(peer, boot_tag);
             let boot_id = self.agent.transport.get_peer_boot_id(NodeId::Relay(peer));
             if boot_id.is_some_and(|boot_id| to_boot_tag(boot_id) != boot_tag) {
                 self.agent.emit_input(EdgeInput::Key(KeyEvent::SendKeyInvalidated { peer }));
@@ -267,7 +266,6 @@ impl RelayControl {
             self.agent.transport.retry_handshakes(now_ns);
         }
         self.link_reporter.send_reports(now_ns, down_links, &mut self.agent.transport);
-        self.agent.offers.set_starting_relays(self.router.get_starting_relays());
         self.agent.flush_outputs(now_ns);
     }
 
@@ -315,15 +313,7 @@ impl RelayControl {
             {
                 self.link_reporter.add_planner(planner);
             }
-            TransportEvent::Connected { peer } => {
-                self.agent.key_gate.handle_connected(now_ns);
-                // The link state reports the restart of a relay that was already starting only later.
-                if let (NodeId::Relay(egress), Some(boot_id)) =
-                    (peer, self.agent.transport.get_peer_boot_id(peer))
-                {
-                    self.agent.handle_egress_restart(egress, to_boot_tag(boot_id));
-                }
-            }
+            TransportEvent::Connected { .. } => self.agent.key_gate.handle_connected(now_ns),
             TransportEvent::Key(event) => self.agent.emit_input(EdgeInput::Key(event)),
         }
     }
@@ -365,10 +355,6 @@ impl RelayControl {
             (Some(RelayRequest::RereadFlows { sequence }), NodeId::Planner(_)) => {
                 self.agent.reread_flows(sequence);
                 self.agent.transport.send_reply(now_ns, handle, encode(&RelayReply::Applied));
-            }
-            (Some(RelayRequest::ReplacedCircuits(grants)), NodeId::Relay(ingress)) => {
-                let reply = self.agent.accept_replaced_circuits(now_ns, ingress, grants);
-                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
             (Some(RelayRequest::QueryClients(clients)), NodeId::Planner(_)) => {
                 self.agent.outputs.push_back(ControlOutput::ClientQuery { handle, clients });

@@ -88,10 +88,6 @@ impl RelayControl {
                 result.ok().and_then(|body| decode(&body)),
             );
         }
-        if let Some(egress) = self.agent.offers.find_egress(request) {
-            let reply = result.ok().and_then(|body| decode(&body));
-            return self.agent.handle_offer_reply(now_ns, egress, reply);
-        }
         let kind = self.owner_requests.remove(&request);
         if let Some(OwnerRequest::Management) = kind {
             let result = result.and_then(|body| match decode(&body) {

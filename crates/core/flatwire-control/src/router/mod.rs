@@ -56,10 +56,6 @@ impl Router {
         }
     }
 
-    pub(crate) fn get_starting_relays(&self) -> &Arc<[RelayId]> {
-        &self.starting_relays
-    }
-
     pub(crate) fn get_down_links(&self) -> &Arc<[LinkId]> {
         &self.down_links
     }

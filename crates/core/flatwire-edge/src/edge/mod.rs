@@ -54,7 +54,6 @@ impl Edge {
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             starting_timeout_ns: None,
-            accepted_circuits: BTreeMap::new(),
             missing_legs: Default::default(),
             reachable_relays: None,
             advertised_receivers: Default::default(),
@@ -151,10 +150,6 @@ impl Edge {
                 self.operations.handle_result(context, ingress, now_ns, token, result)
             }
             EdgeInput::StartingRelays(relays) => self.handle_starting_relays(now_ns, relays),
-            EdgeInput::AcceptedCircuits { egress, flows } => {
-                context.accepted_circuits.insert(egress, flows);
-                ingress.report_all_statuses(context, now_ns);
-            }
             EdgeInput::LinkState { down_links } => {
                 context.down_links = down_links;
                 context.reachable_relays = None;
@@ -448,9 +443,10 @@ impl Edge {
                 is_sole_home,
                 names_receivers,
                 awaits_forwarding,
+                follows_circuits,
             } => {
                 let rank = identify_session(context.relay, rank);
-                let request = ClaimRequest { flow, rank, names, names_receivers };
+                let request = ClaimRequest { flow, rank, names, names_receivers, follows_circuits };
                 ingress.handle_claim(context, now_ns, client, request)?;
                 if is_sole_home {
                     ingress.forward_claim(

@@ -1,17 +1,13 @@
-//! The methods of [`Ingress`] that attach a client to a circuit without a planner.
+//! The methods of [`Ingress`] that attach a client to a circuit, or lead it to the one that has replaced
+//! its flow. Neither needs a planner.
 
-use flatwire_flow::api::SessionRank;
+use flatwire_flow::api::RelayEvent;
 use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant};
 
-use super::Ingress;
-use crate::context::{Client, Context};
-
-/// A circuit of the network version in effect, as a client's request finds it.
-pub(crate) struct NamedCircuit {
-    pub grant: Grant,
-    /// Whether an earlier flow with the same name is still open.
-    pub has_predecessor: bool,
-}
+use super::claim::Claim;
+use super::{ClaimKey, Ingress};
+use crate::context::Context;
+use crate::describe::describe_grant;
 
 impl Ingress {
     /// Iterates over the installed flows of `source` with this `name`, in decreasing order.
@@ -31,35 +27,6 @@ impl Ingress {
         open_flows.map(|flow| &*flow.grant).last()
     }
 
-    /// Makes the session of `rank` on `flow` replace those of other connections on the other open flows
-    /// with its name, which a leader may not be there to close. Returns a rank that outranks it instead.
-    pub(super) fn fence_named_sessions(
-        &mut self,
-        context: &mut Context,
-        client: Client,
-        flow: FlowId,
-        rank: SessionRank,
-    ) -> Option<SessionRank> {
-        let name =
-            &self.get_owned_flow((flow, client.endpoint)).filter(|flow| flow.is_open())?.grant.name;
-        let others = self.iter_named_flows(client.endpoint, name).filter(|&id| {
-            id != flow && (id.is_circuit() || flow.is_circuit()) && self.has_flow(id)
-        });
-        let rivals = Vec::from_iter(others.filter_map(|id| {
-            let claim = self.claims.get(&(id, client.endpoint))?;
-            let is_rival =
-                claim.rank.session != rank.session && claim.latest_connection != client.connection;
-            is_rival.then_some((id, claim.rank))
-        }));
-        if let Some(&(_, rival)) = rivals.iter().find(|(_, rival)| rival.outranks(rank)) {
-            return Some(rival);
-        }
-        for (flow, _) in rivals {
-            self.fence_claim(context, (flow, client.endpoint), rank, client.connection);
-        }
-        None
-    }
-
     /// Returns whether `id` is installed and not removed.
     pub(crate) fn has_flow(&self, id: FlowId) -> bool {
         self.flows.get(&id).is_some_and(|flow| flow.deletion_ns.is_none())
@@ -71,16 +38,47 @@ impl Ingress {
         context: &Context,
         source: EndpointId,
         name: &str,
-    ) -> Option<NamedCircuit> {
+    ) -> Option<Grant> {
         let mut flows = self.iter_named_flows(source, name);
         let entry = flows.find_map(|id| context.network.circuits.find_entry(id))?;
-        let get_open_flow = |id| self.flows.get(&id).filter(|flow| flow.is_open());
-        let grant = if context.is_registered {
-            Grant::clone(&get_open_flow(entry.flow)?.grant)
-        } else {
+        if !context.is_registered {
             // The installed grant lacks the routes that are not confirmed yet.
-            entry.to_circuit().into_grant(entry.flow)
+            return Some(entry.to_circuit().into_grant(entry.flow));
+        }
+        self.flows
+            .get(&entry.flow)
+            .filter(|flow| flow.is_open())
+            .map(|flow| Grant::clone(&flow.grant))
+    }
+
+    /// Tells the senders of the other flows with the name of `id` that it is a circuit, if it is one.
+    pub(super) fn announce_circuit(&self, context: &mut Context, id: FlowId) {
+        let Some(grant) = self.get_grant(id).filter(|_| id.is_circuit()) else { return };
+        for (key, claim) in self.iter_named_claims(grant.spec.source, &grant.name) {
+            self.report_successor(context, key, claim);
+        }
+    }
+
+    /// Tells the sender of `claim` which circuit has replaced its flow, if one has.
+    pub(super) fn report_successor(
+        &self,
+        context: &mut Context,
+        (flow, source): ClaimKey,
+        claim: &Claim,
+    ) {
+        // The identifiers of circuits rise, and exceed those of online flows.
+        let find_later_circuit = |name| {
+            self.iter_named_flows(source, name)
+                .next()
+                .filter(|&id| id > flow && id.is_circuit())?;
+            self.find_circuit(context, source, name).filter(|circuit| circuit.flow > flow)
         };
-        Some(NamedCircuit { grant, has_predecessor: flows.any(|id| get_open_flow(id).is_some()) })
+        if let Some(connection) = claim.connection.filter(|_| claim.follows_circuits)
+            && let Some(circuit) = claim.name.as_deref().and_then(find_later_circuit)
+        {
+            let is_up = |route: &_| context.is_route_up(circuit.flow, route);
+            let successor = Box::new(describe_grant(&context.network, &circuit, is_up));
+            context.send_event(connection, RelayEvent::Replaced { flow, successor });
+        }
     }
 }

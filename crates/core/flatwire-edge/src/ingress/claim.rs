@@ -10,9 +10,11 @@ use flatwire_flow::api::{
 use flatwire_flow::prefetch_value;
 use flatwire_model::{MAX_DESTINATION_COUNT, RelayId};
 
+use super::ClaimKey;
 use super::summary::GrantSummary;
 use crate::context::{Context, RETENTION_NS};
 use crate::identity::FlowIdentity;
+use crate::peer::ReportedClaim;
 use crate::receipt::Receipt;
 use crate::{ConnectionId, EdgeOutput};
 
@@ -81,6 +83,10 @@ pub(super) struct Claim {
     pub rank: SessionRank,
     /// The flow that the sender expects, if it has named one.
     pub identity: Option<FlowIdentity>,
+    /// The flow's name, unless the sender has stated none and the flow is not installed.
+    pub name: Option<String>,
+    /// Whether the sender takes `RelayEvent::Replaced`.
+    pub follows_circuits: bool,
     /// Whether the sender has declared that it names the receivers of its messages.
     pub names_receivers: bool,
     /// Whether its latest message has named one.
@@ -112,6 +118,8 @@ impl Claim {
         Self {
             rank,
             identity: None,
+            name: None,
+            follows_circuits: false,
             names_receivers: false,
             is_last_named: false,
             latest_connection: connection,
@@ -131,6 +139,7 @@ impl Claim {
     pub(crate) fn replace_session(&mut self, rank: SessionRank, connection: ConnectionId) {
         let successor = Self::new(rank, connection, self.compute_drained_ns());
         let mut replaced = std::mem::replace(self, successor);
+        self.name = replaced.name.take();
         self.predecessor = replaced.predecessor.take();
         self.session_ends = std::mem::take(&mut replaced.session_ends);
         if let Some(&SentMessage { sequence, expiry_ns, .. }) = replaced.messages.back() {
@@ -152,10 +161,13 @@ impl Claim {
         self.messages.is_empty() && self.session_ends.iter().any(is_overlap)
     }
 
-    /// Returns the rank with a start relative to `now_ns`, unless the claim is released.
-    pub(crate) fn describe_session(&self, now_ns: u64) -> Option<SessionRank> {
-        let started_ns = self.rank.started_ns.saturating_sub_unsigned(now_ns);
-        self.reported_status.is_some().then_some(SessionRank { started_ns, ..self.rank })
+    /// Describes the claim of `key` to the other home, unless it is released.
+    pub(crate) fn describe_session(&self, now_ns: u64, key: ClaimKey) -> Option<ReportedClaim> {
+        let rank = SessionRank {
+            started_ns: self.rank.started_ns.saturating_sub_unsigned(now_ns),
+            ..self.rank
+        };
+        self.reported_status.is_some().then(|| ReportedClaim { key, name: self.name.clone(), rank })
     }
 
     pub(crate) fn prefetch_messages(&self) {
@@ -174,11 +186,14 @@ impl Claim {
         self.drained_ns.max(last_unresolved.map_or(0, |message| message.expiry_ns))
     }
 
-    /// Returns the distance from `sequence` to the last accepted message, or 0 if that has expired.
-    pub(crate) fn compute_predecessor_distance(&self, now_ns: u64, sequence: u64) -> u8 {
-        let predecessor = self.messages.back().filter(|message| message.expiry_ns > now_ns);
-        predecessor
-            .map_or(0, |message| u8::try_from(sequence - message.sequence).unwrap_or(u8::MAX))
+    pub(crate) fn has_messages(&self) -> bool {
+        !self.messages.is_empty()
+    }
+
+    /// Returns the distance from `sequence` to the last accepted message, unless that has expired.
+    pub(crate) fn compute_predecessor_distance(&self, now_ns: u64, sequence: u64) -> Option<u8> {
+        let predecessor = self.messages.back().filter(|message| message.expiry_ns > now_ns)?;
+        Some(u8::try_from(sequence.checked_sub(predecessor.sequence)?).unwrap_or(u8::MAX))
     }
 
     /// Records an accepted message. A leg without a route in `route_mask` is discarded at once.

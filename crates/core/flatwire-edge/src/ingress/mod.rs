@@ -7,6 +7,7 @@ mod egress_checks;
 mod egress_leases;
 mod fallback;
 mod flow;
+mod named_claims;
 mod other_home;
 mod rate_limiter;
 mod route;
@@ -51,6 +52,8 @@ pub(crate) struct Ingress {
     wait_limits: FxHashMap<FlowId, WaitLimit>,
     names: BTreeSet<(EndpointId, String, FlowId)>,
     claims: FxHashMap<ClaimKey, Box<Claim>>,
+    /// The `claims` whose name is known.
+    claim_names: BTreeSet<(EndpointId, String, FlowId)>,
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
     /// The ends of restart drains, of restrictions to one egress, and of the retention of removed flows.
     timeouts: BTreeSet<(u64, FlowId)>,
@@ -103,6 +106,7 @@ impl Ingress {
         }
         self.update_egress_checks(context, now_ns, id, &previous_legs);
         self.update_flow_state(context, now_ns, id);
+        self.announce_circuit(context, id);
     }
 
     pub(crate) fn remove_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
@@ -182,10 +186,21 @@ impl Ingress {
         self.take_claim((grant.flow, grant.spec.source));
     }
 
-    /// Removes a claim from both indices.
+    fn insert_claim(&mut self, key: ClaimKey, claim: Box<Claim>) {
+        self.claim_names.extend(claim.name.clone().map(|name| (key.1, name, key.0)));
+        if let Some(connection) = claim.connection {
+            self.connection_claims.entry(connection).or_default().insert(key.0);
+        }
+        self.claims.insert(key, claim);
+    }
+
+    /// Removes a claim from all indices.
     fn take_claim(&mut self, key: ClaimKey) -> Option<Box<Claim>> {
         let claim = self.claims.remove(&key)?;
         self.claim_reports.remove_claim(key);
+        if let Some(name) = &claim.name {
+            self.claim_names.remove(&(key.1, name.clone(), key.0));
+        }
         if let Some(flows) =
             claim.connection.and_then(|connection| self.connection_claims.get_mut(&connection))
         {

@@ -13,7 +13,7 @@ use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
 use super::{ClaimKey, Ingress};
 use crate::ConnectionId;
 use crate::context::{Client, Context};
-use crate::peer::{ClaimMessage, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+use crate::peer::{ClaimMessage, MAX_MESSAGE_SESSION_COUNT, PeerMessage, ReportedClaim};
 
 /// How long a report waits for those of other flows.
 const REPORT_DELAY_NS: u64 = 5 * NS_PER_MS;
@@ -94,10 +94,9 @@ impl Ingress {
             }
             report.repeat_ns = now_ns + ACKNOWLEDGEMENT_TIMEOUT_NS;
             let batch = report.keys.iter().filter(|key| context.is_home(key.1, peer));
-            let claims =
-                Vec::from_iter(batch.filter_map(|&key| {
-                    Some((key, self.claims.get(&key)?.describe_session(now_ns)?))
-                }));
+            let claims = Vec::from_iter(
+                batch.filter_map(|&key| self.claims.get(&key)?.describe_session(now_ns, key)),
+            );
             if claims.is_empty() {
                 sent_reports.remove(&peer);
             } else {
@@ -121,8 +120,8 @@ impl Ingress {
                 context.outputs.push_back(PeerMessage::Claims(acknowledgement).to_output(peer));
             }
             ClaimMessage::Acknowledgement { sent_ns, claims } => {
-                for (key, _) in self.apply_reported_claims(context, now_ns, peer, claims) {
-                    self.claim_reports.add_claim(context, now_ns, key);
+                for winner in self.apply_reported_claims(context, now_ns, peer, claims) {
+                    self.claim_reports.add_claim(context, now_ns, winner.key);
                 }
                 self.claim_reports.handle_acknowledgement(peer, sent_ns);
                 self.report_forwarded_claims(context);
@@ -136,20 +135,25 @@ impl Ingress {
         context: &mut Context,
         now_ns: u64,
         peer: RelayId,
-        claims: Vec<(ClaimKey, SessionRank)>,
-    ) -> Vec<(ClaimKey, SessionRank)> {
+        claims: Vec<ReportedClaim>,
+    ) -> Vec<ReportedClaim> {
         let mut winners = Vec::new();
-        for (key, mut rival) in claims {
-            let Some(own) = self.claims.get(&key) else { continue };
-            if own.rank.session == rival.session || !context.is_home(key.1, peer) {
+        for ReportedClaim { key, name, mut rank } in claims {
+            if !context.is_home(key.1, peer) {
                 continue;
             }
-            rival.started_ns = rival.started_ns.min(0).saturating_add_unsigned(now_ns);
-            if rival.outranks(own.rank) {
-                // The rival's connection to this relay is unknown, and may be older than the loser's.
-                self.fence_claim(context, key, rival, ConnectionId(0));
-            } else {
-                winners.extend(own.describe_session(now_ns).map(|rank| (key, rank)));
+            rank.started_ns = rank.started_ns.min(0).saturating_add_unsigned(now_ns);
+            let mut losers = Vec::new();
+            for (own_key, own) in self.iter_rivals(key, name.as_deref(), rank) {
+                if rank.outranks(own.rank) {
+                    losers.push(own_key);
+                } else {
+                    winners.extend(own.describe_session(now_ns, own_key));
+                }
+            }
+            for loser in losers {
+                // The winner's connection to this relay is unknown, and may be older than the loser's.
+                self.fence_claim(context, loser, rank, ConnectionId(0));
             }
         }
         winners
@@ -229,6 +233,8 @@ impl Ingress {
             context.send_event(previous, RelayEvent::SenderFenced { flow: key.0, rival });
         }
         claim.replace_session(winner, connection);
-        self.claims.insert(key, claim);
+        if self.get_owned_flow(key).is_some() {
+            self.insert_claim(key, claim);
+        }
     }
 }

@@ -2,12 +2,11 @@
 
 use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::{Message, Rejection, RelayEvent, SessionRank, Verdict};
-use flatwire_model::{EndpointId, FlowId, NS_PER_MS, RelayId};
+use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
 use super::claim::Claim;
 use super::egress_leases::{find_lease_peer, get_boot_restriction_end_ns};
-use crate::age_error::compute_age_error_ns;
 use crate::context::{Client, Context};
 use crate::identity::FlowIdentity;
 use crate::receipt::Receipt;
@@ -25,6 +24,7 @@ pub(crate) struct ClaimRequest {
     pub rank: SessionRank,
     pub names: Vec<String>,
     pub names_receivers: bool,
+    pub follows_circuits: bool,
 }
 
 impl Ingress {
@@ -34,7 +34,7 @@ impl Ingress {
         context: &mut Context,
         now_ns: u64,
         client: Client,
-        ClaimRequest { flow, mut rank, names, names_receivers }: ClaimRequest,
+        ClaimRequest { flow, mut rank, names, names_receivers, follows_circuits }: ClaimRequest,
     ) -> Result<(), String> {
         let (key, connection) = ((flow, client.endpoint), client.connection);
         rank.started_ns = rank.started_ns.min(now_ns as i64);
@@ -47,24 +47,24 @@ impl Ingress {
                 "the connection exceeds the limit of {MAX_CLAIM_COUNT} claimed flows"
             ));
         }
-        if let Some(current) = self.claims.get(&key) {
-            if current.rank.session == rank.session {
-                if connection < current.latest_connection {
-                    // The client has abandoned this connection.
-                    return Ok(());
-                }
-            } else if current.rank.outranks(rank) {
-                let rival = current.rank.to_rival(rank);
-                context.send_event(connection, RelayEvent::SenderFenced { flow, rival });
-                return Ok(());
-            }
-        }
-        if let Some(rival) = self.fence_named_sessions(context, client, flow, rank) {
-            context.send_event(
-                connection,
-                RelayEvent::SenderFenced { flow, rival: rival.to_rival(rank) },
-            );
+        let current = self.claims.get(&key).filter(|current| current.rank.session == rank.session);
+        if current.is_some_and(|current| connection < current.latest_connection) {
+            // The client has abandoned this connection.
             return Ok(());
+        }
+        let name = names.first().or_else(|| Some(&self.get_owned_flow(key)?.grant.name)).cloned();
+        // A client may have its own reasons for a session on each of two flows.
+        let rivals = self.iter_rivals(key, name.as_deref(), rank);
+        let rivals =
+            rivals.filter(|(other, rival)| *other == key || rival.latest_connection != connection);
+        let rivals = Vec::from_iter(rivals.map(|(key, rival)| (key, rival.rank)));
+        if let Some((_, winner)) = rivals.iter().find(|(_, rival)| rival.outranks(rank)) {
+            let rival = winner.to_rival(rank);
+            context.send_event(connection, RelayEvent::SenderFenced { flow, rival });
+            return Ok(());
+        }
+        for (other, _) in rivals.into_iter().filter(|(other, _)| *other != key) {
+            self.fence_claim(context, other, rank, connection);
         }
         let mut claim =
             self.take_claim(key).unwrap_or_else(|| Box::new(Claim::new(rank, connection, 0)));
@@ -78,40 +78,33 @@ impl Ingress {
         (claim.rank.generation, claim.latest_connection) = (rank.generation, connection);
         claim.identity = (!names.is_empty())
             .then(|| FlowIdentity::new(&context.network, flow, client.endpoint, &names));
-        claim.names_receivers = names_receivers;
+        (claim.name, claim.names_receivers) = (name, names_receivers);
+        (claim.connection, claim.follows_circuits) = (Some(connection), follows_circuits);
         if !names_receivers {
             let ready_ns = get_boot_restriction_end_ns(context);
             self.timeouts.extend((ready_ns > now_ns).then_some((ready_ns, flow)));
             self.egress_leases.schedule_requests(now_ns, flow);
         }
-        let (mut drained_ns, mut bucket_full_ns) = (claim.drained_ns, 0);
-        if let Some(installed) = self.get_owned_flow(key) {
-            // A receiver fails a message that looks older than an earlier session's last delivery.
-            let legs = installed.grant.legs.iter();
-            let error_ns = legs.map(|leg| compute_age_error_ns(&context.network, leg)).max();
-            let error_ns = error_ns.filter(|_| drained_ns > 0).unwrap_or(0);
-            drained_ns = installed.drained_ns.max(drained_ns + error_ns);
-            bucket_full_ns = installed.rate_limiter.compute_full_ns(context.pause_totals);
+        let drained_ns = self.compute_drained_ns(context, key, &claim);
+        let predecessor_bound_ns = claim
+            .name
+            .as_ref()
+            .map_or(0, |name| self.find_predecessor_bound_ns(context, key, name));
+        let bucket_full_ns = self.get_owned_flow(key).map_or(0, |installed| {
             context.request_keys(&installed.grant);
-        }
-        let closed_ns =
-            names.first().and_then(|name| self.find_closed_drain_ns(client.endpoint, name));
-        drained_ns = drained_ns.max(closed_ns.filter(|&time_ns| time_ns > now_ns).unwrap_or(0));
+            installed.rate_limiter.compute_full_ns(context.pause_totals)
+        });
         let status = self.compute_status(context, now_ns, key, &claim);
-        context.send_event(connection, RelayEvent::Claimed { flow, drained_ns, bucket_full_ns });
+        let claimed =
+            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns };
+        context.send_event(connection, claimed);
+        // The status may be `Absent`, which ends a session that knows of no successor.
+        self.report_successor(context, key, &claim);
         context.send_event(connection, RelayEvent::Status { flow, status: status.clone() });
-        (claim.connection, claim.reported_status) = (Some(connection), Some(status));
+        claim.reported_status = Some(status);
         claim.repeat_verdicts(context, now_ns);
-        self.claims.insert(key, claim);
-        self.connection_claims.entry(connection).or_default().insert(flow);
+        self.insert_claim(key, claim);
         Ok(())
-    }
-
-    /// Returns the time after which no message of a closed online flow with this `name` can be delivered.
-    fn find_closed_drain_ns(&self, source: EndpointId, name: &str) -> Option<u64> {
-        let flows = self.iter_named_flows(source, name);
-        let closed = flows.filter(|&id| !id.is_circuit() && !self.has_flow(id));
-        closed.filter_map(|id| Some(self.claims.get(&(id, source))?.compute_drained_ns())).max()
     }
 
     /// Returns whether a connection other than that of `client` has claimed `flow`.
@@ -187,7 +180,14 @@ impl Ingress {
     ) -> Result<(), Rejection> {
         let Message { flow: id, sequence, .. } = message;
         let accepted = RelayEvent::Accepted { flow: id, sequence };
-        let claim = self.claims.get_mut(&(id, client.endpoint)).ok_or(Rejection::NotOpen)?;
+        let key = (id, client.endpoint);
+        // A sole ingress has its rejections before the sender does, and links past them.
+        if message.predecessor_distance != 0 && context.get_home_relays(client.endpoint).len() == 1
+        {
+            message.predecessor_distance =
+                self.compute_predecessor_distance(now_ns, key, sequence).unwrap_or(0);
+        }
+        let claim = self.claims.get_mut(&key).ok_or(Rejection::NotOpen)?;
         if claim.connection != Some(client.connection) {
             return Err(Rejection::Fenced);
         }
@@ -215,11 +215,6 @@ impl Ingress {
             return Err(Rejection::Expired);
         }
         message.origin_ns = message.origin_ns.min(now_ns);
-        // A sole ingress has its rejections before the sender does, and links past them.
-        if message.predecessor_distance != 0 && context.get_home_relays(client.endpoint).len() == 1
-        {
-            message.predecessor_distance = claim.compute_predecessor_distance(now_ns, sequence);
-        }
         flow.check_readiness(context, now_ns)?;
         flow.check_message(now_ns, &message)?;
         let mut rival_mask = 0;

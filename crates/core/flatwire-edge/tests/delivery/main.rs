@@ -17,4 +17,5 @@ mod routes;
 mod sender;
 mod sessions;
 mod slow_receiver;
+mod succession;
 mod unnamed_messages;

@@ -57,6 +57,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         is_sole_home: false,
         names_receivers: false,
         awaits_forwarding: false,
+        follows_circuits: false,
     })
     .chain(messages.map(ClientRequest::Send))
 }

@@ -278,7 +278,6 @@ fn reopened_name_waits_for_the_messages_of_its_closed_generation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue TS2")]
 fn name_that_is_reopened_at_the_other_home_keeps_the_order_of_messages() {
     let mut grant = build_grant("dual_source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
     (grant.bound_ns, grant.spec.deadline_ns) = (NS_PER_S, NS_PER_S);
@@ -306,6 +305,5 @@ fn name_that_is_reopened_at_the_other_home_keeps_the_order_of_messages() {
     }
     harness.run_ms(1_000);
     let payloads = harness.get_payloads(RECEIVER);
-    assert_eq!(payloads.len(), 2);
-    assert_eq!(payloads, ["earlier", "later"], "known issue TS2");
+    assert_eq!(payloads, ["earlier", "later"]);
 }

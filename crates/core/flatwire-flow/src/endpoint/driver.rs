@@ -217,9 +217,13 @@ impl EndpointCore {
                 }
                 self.finish_closes(now_ns);
             }
-            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
-                let convert_time = |relay_ns| offset.to_latest_client_ns(now_ns, relay_ns);
-                sender.handle_claimed(flow, convert_time(drained_ns), convert_time(bucket_full_ns));
+            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns } => {
+                let [drained_ns, bucket_full_ns] = [drained_ns, bucket_full_ns]
+                    .map(|relay_ns| offset.to_latest_client_ns(now_ns, relay_ns));
+                sender.handle_claimed(flow, drained_ns, bucket_full_ns, predecessor_bound_ns);
+            }
+            RelayEvent::Replaced { flow, successor } => {
+                sender.handle_replaced(context, now_ns, flow, successor)
             }
             RelayEvent::ClaimForwarded { flow, is_acknowledged } => {
                 sender.handle_claim_forwarded(context, now_ns, flow, is_acknowledged)

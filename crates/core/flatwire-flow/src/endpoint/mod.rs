@@ -107,7 +107,7 @@ impl EndpointCore {
 
     /// Ends the sender session. The flow stays open, and outstanding messages get their outcomes.
     pub fn release_flow(&mut self, _now_ns: u64, flow: FlowId) {
-        self.sender.release_session(&mut self.context, flow);
+        self.sender.release_handle(&mut self.context, flow);
     }
 
     /// Reports that nobody awaits `request`. It starts no sender session, unless it has started one,

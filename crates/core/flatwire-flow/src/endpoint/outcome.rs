@@ -51,6 +51,8 @@ impl Attempt {
 struct Outstanding {
     /// Its origin is on the client's clock.
     message: Message,
+    /// The identifier of the flow in the application's call, and so in the events.
+    handle: FlowId,
     class: FlowClass,
     /// The flow's name if it carries trips, whose results the homes record.
     trip_name: Option<String>,
@@ -88,7 +90,7 @@ impl Outstanding {
         leg_mask: u32,
         outcome: Outcome,
     ) {
-        let Message { flow, sequence, .. } = self.message;
+        let (flow, sequence) = (self.handle, self.message.sequence);
         while self.unresolved_leg_mask & leg_mask != 0 {
             let leg_index = (self.unresolved_leg_mask & leg_mask).trailing_zeros() as usize;
             self.unresolved_leg_mask &= !(1 << leg_index);
@@ -134,12 +136,14 @@ impl Outcomes {
         context: &mut Context,
         now_ns: u64,
         session: &Session,
-        sequence: u64,
+        (handle, sequence): MessageKey,
         payload: Bytes,
     ) {
         let (info, flow) = (&session.info, session.info.flow);
-        let predecessor =
-            self.messages.range((flow, session.first_sequence)..(flow, sequence)).next_back();
+        let find_latest = |flow| {
+            self.messages.range((flow, session.first_sequence)..(flow, sequence)).next_back()
+        };
+        let predecessor = find_latest(flow).or_else(|| find_latest(session.predecessor?));
         let predecessor = predecessor.filter(|(_, predecessor)| predecessor.expiry_ns >= now_ns);
         let predecessor_gap_ns =
             predecessor.map_or(0, |(_, earlier)| now_ns.saturating_sub(earlier.message.origin_ns));
@@ -158,6 +162,7 @@ impl Outcomes {
                 is_sole_home: session.lacks_home(context),
                 payload,
             },
+            handle,
             class: info.spec.class,
             trip_name: (info.spec.class == FlowClass::Trip).then(|| info.name.clone()),
             expiry_ns: now_ns + info.bound_ns,
@@ -232,7 +237,7 @@ impl Outcomes {
         if outstanding.attempts[home_index].answer != Answer::Awaited {
             return;
         }
-        let (flow, sequence) = key;
+        let (flow, sequence) = (outstanding.handle, key.1);
         let was_accepted = outstanding.is_accepted();
         outstanding.attempts[home_index].answer =
             if answer.is_ok() { Answer::Accepted } else { Answer::Rejected };

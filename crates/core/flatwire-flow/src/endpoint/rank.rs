@@ -38,7 +38,7 @@ impl RankClock {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct LocalRank {
     /// Its `started_ns` is on the client's clock.
     rank: SessionRank,

@@ -3,8 +3,8 @@
 mod provisional;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::sync::Arc;
+use std::collections::{BinaryHeap, HashMap};
+use std::sync::{Arc, Mutex};
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{FlowId, NS_PER_S};
@@ -19,7 +19,7 @@ use super::rank::{FenceResponse, LocalRank};
 use super::{EndpointEvent, MAX_HOME_COUNT};
 use crate::api::{ClientRequest, IncomingFlow, Message, SessionRank};
 use crate::clock::{ClockOffset, compute_drift_ns};
-use crate::resequencer::{Arrival, Resequencer};
+use crate::resequencer::{Arrival, NameOrder, Resequencer};
 use crate::{prefetch_entries, prefetch_shared};
 
 /// How long past a flow's bound its duplicate filter is kept once it is no longer in use.
@@ -42,6 +42,10 @@ impl Flow {
         self.home_mask &= !(1 << home_index);
         was_last.then(|| Reverse((self.retention_ns, Timer::Remove { flow: self.info.flow })))
     }
+}
+
+fn create_name_key(flow: &IncomingFlow) -> (String, String) {
+    (flow.source.clone(), flow.name.clone())
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +71,8 @@ pub(super) struct Receiver {
     is_fenced: bool,
     /// After the reuse of an identifier, the homes can disagree on its flow, or return to an earlier one.
     flows: FxHashMap<FlowId, SmallVec<[Box<Flow>; 1]>>,
+    /// By source and name. An entry lasts as long as one of `flows` shares it.
+    orders: HashMap<(String, String), Arc<Mutex<NameOrder>>>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
     pub inbox: Inbox,
 }
@@ -82,6 +88,7 @@ impl Receiver {
             exclusive_ns: None,
             is_fenced: false,
             flows: FxHashMap::default(),
+            orders: HashMap::new(),
             timers: BinaryHeap::new(),
             inbox: Inbox::default(),
         }
@@ -172,6 +179,7 @@ impl Receiver {
             FenceResponse::Yield => {
                 self.is_fenced = true;
                 self.flows.clear();
+                self.orders.clear();
                 self.inbox.discard_messages();
                 context.events.push_back(EndpointEvent::ReceiverFenced);
             }
@@ -186,9 +194,10 @@ impl Receiver {
         let others = flows.iter_mut().filter(|flow| *flow.info != info);
         self.timers.extend(others.filter_map(|flow| flow.remove_home(home_index)));
         let index = flows.iter().position(|flow| *flow.info == info).unwrap_or_else(|| {
+            let order = self.orders.entry(create_name_key(&info)).or_default();
             flows.push(Box::new(Flow {
                 info: Arc::new(info),
-                resequencer: Resequencer::default(),
+                resequencer: Resequencer::new(order.clone()),
                 home_mask: 0,
                 retention_ns: 0,
                 listing: Listing::default(),
@@ -300,7 +309,15 @@ impl Receiver {
                 }
                 Timer::Remove { flow: id } => {
                     let Some(flows) = self.flows.get_mut(&id) else { continue };
-                    flows.retain(|flow| flow.home_mask != 0 || flow.retention_ns > now_ns);
+                    let is_unused =
+                        |flow: &mut Box<Flow>| flow.home_mask == 0 && flow.retention_ns <= now_ns;
+                    while let Some(index) = flows.iter_mut().position(is_unused) {
+                        let key = create_name_key(&flows.remove(index).info);
+                        if self.orders.get(&key).is_some_and(|order| Arc::strong_count(order) == 1)
+                        {
+                            self.orders.remove(&key);
+                        }
+                    }
                     if flows.is_empty() {
                         self.flows.remove(&id);
                     }

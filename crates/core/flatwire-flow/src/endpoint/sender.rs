@@ -1,11 +1,13 @@
 //! The sender sessions of one endpoint.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flatwire_model::FlowHealth;
-use flatwire_model::{FlowClass, FlowId, FlowState, NS_PER_S, NS_PER_US};
+use flatwire_model::timing::MAX_BOUND_NS;
+use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowState, NS_PER_S, NS_PER_US};
 
 use super::home::{Context, Home};
 use super::operation::{NewOpen, SessionStart};
@@ -31,6 +33,8 @@ const MAX_REPORTED_PAYLOAD_BYTES: usize = 1_536;
 #[derive(Debug, Default)]
 pub(super) struct Sender {
     sessions: BTreeMap<FlowId, Box<Session>>,
+    /// For each handle whose session has moved to another flow of its name, that flow.
+    moved_handles: BTreeMap<FlowId, FlowId>,
     /// The name and flow of each session.
     names: BTreeSet<(String, FlowId)>,
     /// The time at which an update of all sessions continues, and the first flow that it has not reached.
@@ -57,33 +61,31 @@ impl Sender {
         SessionStart { request, info, new_open }: SessionStart,
         rank: LocalRank,
     ) {
-        let flow = info.flow;
-        let mut owned_since_ns = now_ns;
-        for session in self.iter_named_flows(&info.name).map(|flow| &self.sessions[&flow]) {
-            match session.phase {
-                Phase::Fenced if session.resuming_request >= Some(request) => {
-                    let result = Err(OperationError::Fenced);
-                    return context.events.push_back(EndpointEvent::Opened { request, result });
-                }
-                Phase::Active => owned_since_ns = owned_since_ns.min(session.owned_since_ns),
-                _ => {}
-            }
+        let (handle, flow) = (info.flow, self.resolve_handle(info.flow));
+        let shares_fence = |session: &Session| {
+            matches!(session.phase, Phase::Fenced) && session.resuming_request >= Some(request)
+        };
+        if self.iter_named_flows(&info.name).any(|flow| shares_fence(&self.sessions[&flow])) {
+            let result = Err(OperationError::Fenced);
+            return context.events.push_back(EndpointEvent::Opened { request, result });
         }
-        let is_other_flow = |known: &FlowInfo| known.name != info.name || known.spec != info.spec;
-        if self.sessions.get(&flow).is_some_and(|session| is_other_flow(&session.info)) {
-            self.end_closed_session(context, flow);
+        let is_other_flow = |known: &FlowInfo| {
+            known.name != info.name || known.spec != info.spec && !flow.is_circuit()
+        };
+        self.remove_session_if_fenced(flow);
+        match self.sessions.get_mut(&flow) {
+            Some(session) if is_other_flow(&session.info) => self.end_closed_session(context, flow),
+            Some(session) if flow == handle => session.replace_contract(now_ns, info.clone()),
+            _ => {}
         }
-        let existing =
-            self.sessions.remove(&flow).filter(|session| !matches!(session.phase, Phase::Fenced));
-        let mut session = existing.unwrap_or_else(|| {
-            self.names.insert((info.name.clone(), flow));
-            let mut session = Session::new(now_ns, info.clone(), rank);
-            session.owned_since_ns = owned_since_ns;
-            context
-                .iter_attached()
-                .for_each(|(index, offset)| session.send_claim(context, index, offset));
-            Box::new(session)
-        });
+        let flow = self.resolve_handle(handle);
+        if !self.sessions.contains_key(&flow) {
+            self.create_session(context, now_ns, info.clone(), rank);
+        }
+        let Some(session) = self.sessions.get_mut(&flow) else { return };
+        if !session.handles.contains(&handle) {
+            session.handles.push(handle);
+        }
         match &mut session.phase {
             Phase::Starting { requests, .. } => {
                 session.new_open = new_open.filter(|_| requests.is_empty());
@@ -91,14 +93,21 @@ impl Sender {
             }
             _ => context.events.push_back(EndpointEvent::Opened { request, result: Ok(info) }),
         }
-        self.sessions.insert(flow, session);
         self.update_session(context, now_ns, flow);
     }
 
-    pub(crate) fn release_session(&mut self, context: &mut Context, flow: FlowId) {
+    /// Removes a session from all indices.
+    fn remove_session(&mut self, flow: FlowId) -> Option<Box<Session>> {
+        let session = self.sessions.remove(&flow)?;
+        self.names.remove(&(session.info.name.clone(), flow));
+        session.handles.iter().for_each(|handle| _ = self.moved_handles.remove(handle));
+        Some(session)
+    }
+
+    fn release_session(&mut self, context: &mut Context, flow: FlowId) {
         self.set_phase(context, flow, Phase::Fenced, Some(OperationError::NotFound));
-        if let Some(session) = self.sessions.remove(&flow) {
-            self.names.remove(&(session.info.name.clone(), flow));
+        self.cancel_succession(context, flow);
+        if let Some(session) = self.remove_session(flow) {
             for (home_index, _) in context.iter_attached() {
                 context.send_flow_request(
                     home_index,
@@ -146,9 +155,9 @@ impl Sender {
         }
     }
 
-    pub(crate) fn get_active_session(&self, flow: FlowId) -> Option<&Session> {
+    pub(crate) fn get_active_session(&self, handle: FlowId) -> Option<&Session> {
         self.sessions
-            .get(&flow)
+            .get(&self.resolve_handle(handle))
             .map(Box::as_ref)
             .filter(|session| matches!(session.phase, Phase::Active))
     }
@@ -201,10 +210,11 @@ impl Sender {
         context: &mut Context,
         now_ns: u64,
         origin_ns: u64,
-        flow: FlowId,
+        handle: FlowId,
         payload: Bytes,
     ) -> Result<u64, Rejection> {
-        let session = self.sessions.get_mut(&flow).ok_or(Rejection::NotOpen)?;
+        let session =
+            self.sessions.get_mut(&self.resolve_handle(handle)).ok_or(Rejection::NotOpen)?;
         match session.phase {
             Phase::Starting { .. } => return Err(Rejection::NotOpen),
             Phase::Fenced => return Err(Rejection::Fenced),
@@ -225,18 +235,19 @@ impl Sender {
         context.expect_replies(now_ns);
         let sequence = session.next_sequence;
         session.next_sequence += 1;
-        self.outcomes.send(context, origin_ns, session, sequence, payload);
+        self.outcomes.send(context, origin_ns, session, (handle, sequence), payload);
         Ok(sequence)
     }
 
     pub(crate) fn report_rejection(
         &mut self,
         context: &mut Context,
-        flow: FlowId,
+        handle: FlowId,
         origin_ns: u64,
         payload: &Bytes,
         rejection: Rejection,
     ) {
+        let flow = self.resolve_handle(handle);
         let Some(session) = self.sessions.get_mut(&flow) else { return };
         if session.info.spec.class != FlowClass::Trip
             || !session.report_policer.try_take_token(origin_ns)
@@ -288,10 +299,19 @@ impl Sender {
     }
 
     /// Takes the instants of `RelayEvent::Claimed`, converted to the client's clock.
-    pub(crate) fn handle_claimed(&mut self, flow: FlowId, drained_ns: i64, bucket_full_ns: i64) {
+    pub(crate) fn handle_claimed(
+        &mut self,
+        flow: FlowId,
+        drained_ns: i64,
+        bucket_full_ns: i64,
+        predecessor_bound_ns: u64,
+    ) {
         if let Some(session) = self.sessions.get_mut(&flow)
             && matches!(session.phase, Phase::Starting { .. })
+            && session.predecessor.is_none()
         {
+            session.predecessor_bound_ns =
+                session.predecessor_bound_ns.max(predecessor_bound_ns.min(MAX_BOUND_NS));
             session.drained_ns =
                 session.drained_ns.max(SESSION_MARGIN_NS.saturating_add_signed(drained_ns));
             session.policer.delay_refill(bucket_full_ns.max(0) as u64);
@@ -343,10 +363,15 @@ impl Sender {
     }
 
     fn end_closed_session(&mut self, context: &mut Context, flow: FlowId) {
-        if self.get_active_session(flow).is_some() {
-            context.events.push_back(EndpointEvent::FlowEnded { flow, reason: Rejection::NotOpen });
-        }
+        self.report_end(context, flow, Rejection::NotOpen);
         self.release_session(context, flow);
+    }
+
+    fn report_end(&self, context: &mut Context, flow: FlowId, reason: Rejection) {
+        let session =
+            self.sessions.get(&flow).filter(|session| matches!(session.phase, Phase::Active));
+        let handles = session.into_iter().flat_map(|session| &session.handles);
+        context.events.extend(handles.map(|&flow| EndpointEvent::FlowEnded { flow, reason }));
     }
 
     pub(crate) fn handle_fenced(
@@ -376,11 +401,17 @@ impl Sender {
         }
     }
 
+    /// Ends the session on `flow`, and on the flow from or to which it is moving.
     fn fence_session(&mut self, context: &mut Context, flow: FlowId) {
-        if self.get_active_session(flow).is_some() {
-            context.events.push_back(EndpointEvent::FlowEnded { flow, reason: Rejection::Fenced });
+        let Some(session) = self.sessions.get(&flow) else { return };
+        let flows = self.iter_named_flows(&session.info.name);
+        let flows =
+            flows.filter(|flow| self.sessions[flow].first_sequence == session.first_sequence);
+        for flow in Vec::from_iter(flows) {
+            self.report_end(context, flow, Rejection::Fenced);
+            self.set_phase(context, flow, Phase::Fenced, Some(OperationError::Fenced));
         }
-        self.set_phase(context, flow, Phase::Fenced, Some(OperationError::Fenced));
+        self.cancel_succession(context, flow);
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
@@ -420,6 +451,7 @@ impl Sender {
 
     /// Activates the session if it is due, and reports a change of the flow's state.
     fn update_session(&mut self, context: &mut Context, now_ns: u64, flow: FlowId) {
+        self.advance_succession(context, now_ns, flow);
         let Some(session) = self.sessions.get_mut(&flow) else { return };
         if session.is_closed(context) {
             // The answer to this core's own close reports the end.
@@ -461,16 +493,23 @@ impl Sender {
                 self.timeouts.insert((start_ns, flow));
             }
             Phase::Starting { .. } => {
-                self.set_phase(context, flow, Phase::Active, None);
-                self.update_session(context, now_ns, flow);
+                if self.can_activate(context, flow) {
+                    self.activate_session(context, now_ns, flow);
+                }
             }
             Phase::Active => {
                 let health @ FlowHealth { state, .. } = session.compute_health(context);
                 if std::mem::replace(&mut session.reported_health, health).state != state {
-                    context.events.push_back(EndpointEvent::FlowState { flow, state });
+                    let handles = session.handles.iter();
+                    context
+                        .events
+                        .extend(handles.map(|&flow| EndpointEvent::FlowState { flow, state }));
                 }
                 if session.update_grant_version() {
-                    context.events.push_back(EndpointEvent::Rerouted { flow, state });
+                    let handles = session.handles.iter();
+                    context
+                        .events
+                        .extend(handles.map(|&flow| EndpointEvent::Rerouted { flow, state }));
                 }
             }
             Phase::Fenced => {}

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S, Protection, TokenBucket};
+use flatwire_model::{FlowHealth, FlowId, FlowState, NS_PER_MS, NS_PER_S, Protection, TokenBucket};
+use smallvec::SmallVec;
 
 use super::home::Context;
 use super::operation::NewOpen;
@@ -45,6 +46,14 @@ pub(super) enum Phase {
 pub(super) struct Session {
     pub info: Arc<FlowInfo>,
     pub phase: Phase,
+    /// The identifiers by which the application knows the session: those that its opens have returned.
+    pub handles: SmallVec<[FlowId; 1]>,
+    /// The flow of this name on which the session ran before, or runs until it is active here.
+    pub predecessor: Option<FlowId>,
+    /// The flow of this name on which the session is starting, and will continue.
+    pub successor: Option<FlowId>,
+    /// A circuit that has replaced the flow, until the session has started there.
+    pub replacement: Option<Box<FlowInfo>>,
     pub rank: LocalRank,
     /// Random, so it also identifies the session.
     pub first_sequence: u64,
@@ -71,9 +80,9 @@ pub(super) struct Session {
     pub is_closing: bool,
     /// The time after which no message of an earlier session can be delivered.
     pub drained_ns: u64,
+    /// The largest bound of the name's other flows on which an earlier session may have sent, or 0.
+    pub predecessor_bound_ns: u64,
     started_ns: u64,
-    /// The time since which this core has been the sender of the flow's name.
-    pub owned_since_ns: u64,
     /// The latest attach that was requested while the flow was down. It shares this session's fence.
     pub resuming_request: Option<RequestId>,
     /// The latest origin of a message.
@@ -131,6 +140,11 @@ impl Session {
                 0,
             ),
             reported_health: FlowHealth { state: FlowState::Protected, ..info.health },
+            handles: SmallVec::new(),
+            predecessor: None,
+            successor: None,
+            replacement: None,
+            predecessor_bound_ns: 0,
             info,
             phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },
             rank,
@@ -146,11 +160,18 @@ impl Session {
             is_closing: false,
             drained_ns: now_ns,
             started_ns: now_ns,
-            owned_since_ns: now_ns,
             resuming_request: None,
             last_origin_ns: 0,
             routed_ns: None,
             new_open: None,
+        }
+    }
+
+    /// Applies the contract of a further open of the flow. Those of one circuit can differ.
+    pub(crate) fn replace_contract(&mut self, now_ns: u64, info: Arc<FlowInfo>) {
+        if info.spec != self.info.spec {
+            self.policer.set_parameters(now_ns, &create_policer(&info));
+            self.info = info;
         }
     }
 
@@ -170,7 +191,7 @@ impl Session {
         // A core that already was the sender of the name has no predecessor to wait for.
         let awaits_forwarding = is_sole_home
             && matches!(self.phase, Phase::Starting { .. })
-            && self.owned_since_ns == self.started_ns;
+            && self.predecessor.is_none();
         self.awaits_forwarding |= awaits_forwarding;
         let request = ClientRequest::Claim {
             flow,
@@ -179,6 +200,7 @@ impl Session {
             is_sole_home,
             names_receivers: true,
             awaits_forwarding,
+            follows_circuits: true,
         };
         context.send_flow_request(home_index, self.info.spec.class, request);
     }
@@ -229,12 +251,13 @@ impl Session {
         let awaits_home = state != FlowState::Protected && self.has_lost_home(context);
         let wait_ns = if awaits_home { wait_ns.max(LOST_HOME_TIMEOUT_NS) } else { wait_ns };
         let start_ns = self.drained_ns.max(self.started_ns + wait_ns);
-        if statuses.iter().all(Option::is_some) || self.has_sole_ingress(context) {
+        // A home that has not answered may have just sent an earlier session's message.
+        let own_bound_ns = if self.has_sole_ingress(context) { 0 } else { self.info.bound_ns };
+        let bound_ns = own_bound_ns.max(self.predecessor_bound_ns);
+        if statuses.iter().all(Option::is_some) || bound_ns == 0 || self.predecessor.is_some() {
             return start_ns;
         }
-        // A home that has not answered may have just sent an earlier session's message.
-        let drained_ns =
-            self.owned_since_ns.max(self.fenced_ns) + self.info.bound_ns + SESSION_MARGIN_NS;
+        let drained_ns = self.started_ns.max(self.fenced_ns) + bound_ns + SESSION_MARGIN_NS;
         let forwarding_ns = if self.awaits_forwarding { FORWARDING_TIMEOUT_NS } else { 0 };
         start_ns.max(drained_ns).max(self.started_ns + forwarding_ns)
     }

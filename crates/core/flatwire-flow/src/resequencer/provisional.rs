@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 
-use super::{Arrival, Resequencer, Session};
+use super::{Arrival, Resequencer, Session, lock_order};
 
 /// The provisional copies of one sender session's undecided messages.
 #[derive(Debug, Default)]
@@ -69,7 +69,7 @@ impl Resequencer {
         self.sessions
             .iter()
             .filter_map(Session::get_next_provisional)
-            .find(|copy| !self.order.may_be_older(copy))
+            .find(|copy| !lock_order(&self.order).may_be_older(copy))
     }
 
     /// Removes and returns the result of [`Self::get_next_provisional`].

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{ClientHomes, find_standing_legs};
-use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_control::messages::Operation;
 use flatwire_model::{FlowId, Leg, NS_PER_S, Refusal};
 
 use super::presence::{ANSWER_POLL_INTERVAL_NS, SOLE_HOME_POLL_INTERVAL_NS};
-use super::{Context, Leader, Requester, Submission};
-use crate::ledger::{Command, FlowKey, FlowRecord, Reservation, create_flow_key};
+use super::{Context, Leader, Submission};
+use crate::ledger::{Command, FlowKey, FlowRecord, Reservation};
 
 /// How long a circuit's own routes must be in service before it returns to them.
 const RETURN_DELAY_NS: u64 = 2 * NS_PER_S;
@@ -95,35 +95,6 @@ impl Leader {
         self.repairs.returning.schedule_return(flow, context.now_ns + delay_ns);
     }
 
-    /// Closes the open flows of `key` other than its circuit and `kept`.
-    pub(super) fn close_predecessors(
-        &mut self,
-        context: &Context,
-        key: &FlowKey,
-        kept: Option<FlowId>,
-    ) {
-        let flows = context.state.iter_open_flows(key).map(|record| record.grant.flow);
-        for flow in flows.filter(|&flow| Some(flow) != kept) {
-            self.proposals.push_command(Command::Close { flow, close_id: None });
-        }
-    }
-
-    /// Serves [`Operation::AdoptCircuit`].
-    pub(super) fn adopt_circuit(&mut self, context: &Context, requester: Requester, flow: FlowId) {
-        let network = context.state.get_network();
-        let record = context.state.get_flow(flow).filter(|record| {
-            record.standing.is_circuit
-                && network
-                    .get_endpoint(record.grant.spec.source)
-                    .home_relays
-                    .contains(&requester.relay)
-        });
-        if let Some(record) = record {
-            self.close_predecessors(context, &create_flow_key(&record.grant), None);
-        }
-        self.outbox.queue_result(requester, OperationResult::Closed { was_open: false }, None);
-    }
-
     /// Answers `submission` if `key` names a circuit, and otherwise returns it. An ordinary flow with
     /// the same name, which preceded the circuit, takes the requests that do not match the circuit.
     pub(super) fn dispatch_to_circuit(
@@ -136,7 +107,6 @@ impl Leader {
         let (requester, predecessor) = (submission.requester, context.state.find_open_flow(key));
         match &submission.operation {
             Operation::Open { spec, .. } if *spec == circuit.grant.spec => {
-                self.close_predecessors(context, key, None);
                 self.installer.add_waiter(circuit.grant.flow, requester, &mut self.outbox);
             }
             Operation::Close { flow, .. }

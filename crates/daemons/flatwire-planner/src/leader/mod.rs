@@ -9,6 +9,7 @@ mod installer;
 mod job;
 mod operations;
 mod outbox;
+mod predecessors;
 mod presence;
 mod progress;
 mod proposals;
@@ -44,6 +45,7 @@ use operations::PendingChange;
 pub(crate) use operations::Submission;
 use outbox::Outbox;
 pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
+use predecessors::Predecessors;
 pub(crate) use presence::{CLIENT_QUERY_TIMEOUT_NS, MAX_QUERY_CLIENT_COUNT};
 use proposals::{Continuation, Proposals};
 pub(crate) use recent_results::RecentResults;
@@ -137,6 +139,7 @@ pub(crate) struct Leader {
     unplaced_opens: UnplacedOpens,
     sequencer: Sequencer,
     repairs: RepairQueue,
+    predecessors: Predecessors,
     installer: Installer,
     outbox: Outbox,
     outputs: Vec<Output>,
@@ -167,6 +170,7 @@ impl Leader {
             unplaced_opens: UnplacedOpens::default(),
             sequencer: Sequencer::new(context.state, first_flow),
             repairs: RepairQueue::default(),
+            predecessors: Predecessors::default(),
             installer: Installer::default(),
             outbox: Outbox::default(),
             outputs: Vec::new(),
@@ -289,6 +293,7 @@ impl Leader {
     fn track_flow(&mut self, context: &Context, flow: FlowId) {
         self.installer.start_revision(context, flow, &mut self.outbox);
         self.repairs.check_flow(context, flow);
+        self.predecessors.check_flow(context, flow);
     }
 
     /// Proposes the placements and repairs that a search found.
@@ -380,6 +385,7 @@ impl Leader {
         }
         self.repairs.update_queue(context);
         self.return_circuits(context);
+        self.predecessors.close_due_flows(context, &mut self.proposals);
         self.expire_unplaced_opens(context);
         self.sequencer.resume_opens(context.now_ns);
         self.outbox.flush_requests(context, |request| self.outputs.push(Output::Send(request)));
@@ -402,6 +408,7 @@ impl Leader {
             self.outbox.poll_timeout(),
             self.proposals.poll_timeout(),
             self.repairs.poll_timeout(),
+            self.predecessors.poll_timeout(),
             self.sequencer.poll_timeout(),
             self.unplaced_opens.poll_timeout(),
             self.verification_deadline_ns,

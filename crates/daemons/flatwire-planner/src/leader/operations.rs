@@ -61,7 +61,6 @@ impl Leader {
             Operation::Open { name, spec, epoch, .. } => ((spec.source, name.clone()), *epoch),
             Operation::Close { source, name, epoch, .. }
             | Operation::Withdraw { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
-            &Operation::AdoptCircuit(flow) => return self.adopt_circuit(context, requester, flow),
             &Operation::MoveFlow { flow, endpoint, home: relay } => {
                 let home = SoleHome { endpoint, relay };
                 return self.move_flow(context, requester, flow, home);
@@ -161,14 +160,11 @@ impl Leader {
                 let result = OperationResult::StaleGeneration { closed_flow: record.grant.flow };
                 self.outbox.queue_result(requester, result, None);
             }
-            (Operation::Close { flow, close_id, confirms_generation, .. }, Some(record))
+            (Operation::Close { flow, close_id, .. }, Some(record))
                 if flow.is_none_or(|flow| flow == record.grant.flow) =>
             {
                 if is_new_client {
                     self.cancel_requests(context, &key);
-                }
-                if flow.is_none() || confirms_generation {
-                    self.close_predecessors(context, &key, Some(record.grant.flow));
                 }
                 self.proposals.push_command(Command::Close {
                     flow: record.grant.flow,

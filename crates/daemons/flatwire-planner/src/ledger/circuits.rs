@@ -98,7 +98,7 @@ impl LedgerState {
                 let names =
                     Vec::from_iter(names.into_iter().take(MAX_NAMED_CIRCUIT_COUNT)).join(", ");
                 Refusal::InvalidRequest(format!(
-                    "{cause}; replaced circuits, such as {names}, hold capacity until a client opens their successors or `flatwire flow close` closes them"
+                    "{cause}; replaced circuits, such as {names}, hold capacity until their senders have had time to move; repeat the command in a few seconds"
                 ))
             }
             refusal => refusal,
@@ -108,6 +108,21 @@ impl LedgerState {
     /// Returns the circuit in effect with this source and name.
     pub(crate) fn find_circuit_flow(&self, key: &FlowKey) -> Option<&FlowRecord> {
         self.get_flow(*self.circuit_flows.get(key)?)
+    }
+
+    /// Returns the circuit in effect that has taken the name of the open flow of `record`.
+    pub(crate) fn find_successor(&self, record: &FlowRecord) -> Option<&FlowRecord> {
+        let circuit = self.find_circuit_flow(&create_flow_key(&record.grant))?;
+        let is_open = record.phase != FlowPhase::Stopping && !record.standing.is_pending;
+        (is_open && circuit.grant.flow != record.grant.flow).then_some(circuit)
+    }
+
+    /// Lists the open flows whose name a circuit in effect has taken, in increasing order.
+    pub(crate) fn list_predecessors(&self) -> Vec<FlowId> {
+        let records = self.circuit_flows.keys().flat_map(|key| self.iter_open_flows(key));
+        let mut flows = Vec::from_iter(records.map(|record| record.grant.flow));
+        flows.sort_unstable();
+        flows
     }
 
     /// Returns the circuit of `record`, unless it has none or a change of it is pending.
@@ -269,7 +284,7 @@ impl LedgerState {
     }
 
     /// Turns a circuit whose name has a successor into an ordinary flow, so that its sender misses
-    /// nothing. It is closed once a client opens the successor.
+    /// nothing while it moves there. The leader then closes it.
     fn demote_circuit(&mut self, flow: FlowId) {
         let Some(mut record) = self.get_flow(flow).cloned() else { return };
         record.standing.apply_circuit(self.get_network().version, None);

@@ -194,7 +194,7 @@ impl LedgerState {
     }
 
     /// Iterates over the open flows of `key` other than its circuit, the latest first. There are
-    /// several only if versions have replaced that circuit before any client opened it.
+    /// several only if versions replace that circuit faster than the leader closes them.
     pub(crate) fn iter_open_flows(
         &self,
         key: &FlowKey,

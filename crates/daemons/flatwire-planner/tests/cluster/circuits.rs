@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use flatwire_admission::{Ledger, Outages, Purpose, find_placement};
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
-use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_control::messages::OperationResult;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
-    AdminState, Circuit, FlowClass, FlowId, FlowSpec, Network, Refusal, RelayId, Route,
+    AdminState, Circuit, EndpointId, FlowClass, FlowId, FlowSpec, Network, Protection, Refusal,
+    RelayId, Route,
 };
 use flatwire_planner::{Backup, Storage};
 use rand::{RngExt, SeedableRng};
@@ -16,6 +17,9 @@ use crate::disk::Disk;
 use crate::harness::Cluster;
 use crate::network::{call_leader, create_next_version, create_stage, update_relays};
 use crate::workload::*;
+
+/// How long the leader keeps a flow open beside the circuit that replaces it.
+pub(crate) const HANDOVER_MS: u64 = 5_000;
 
 /// Returns a circuit whose routes avoid the relay `avoided`.
 pub(crate) fn create_circuit(name: &str, spec: FlowSpec, avoided: u16) -> Circuit {
@@ -226,32 +230,29 @@ async fn old_disks_never_use_released_routes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn predecessor_of_a_circuit_runs_until_a_client_attaches() {
+async fn predecessor_of_a_circuit_runs_for_the_handover_and_is_then_closed() {
     let mut grid = Grid::start(vec![create_trip("standing", 3)], 1).await;
     let predecessors =
         [grid.cluster.open_flow("standing").await, grid.cluster.open_flow("online").await];
     let names = ["standing", "online"];
     grid.publish_circuits(names.map(|name| create_circuit(name, create_larger_spec(), 7)).into())
         .await;
-    grid.cluster.assert_converged(grid.list_circuit_flows().into_iter().chain(predecessors)).await;
     for (name, predecessor) in names.into_iter().zip(predecessors) {
         assert_eq!(grid.cluster.open_flow(name).await, predecessor);
         let open = create_open_with_spec(name, create_larger_spec());
         let flow = expect_grant(grid.cluster.run_operation(INGRESS, open).await);
         assert!(grid.list_circuit_flows().contains(&flow));
     }
+    grid.cluster.advance_time(HANDOVER_MS - 1_000).await;
+    assert_eq!(grid.list_sending_routes().len(), 8);
+    grid.cluster.advance_time(1_000).await;
     grid.assert_only_circuits_remain().await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn added_home_gets_the_circuits_of_its_source_and_their_predecessors() {
-    let create_unprotected = |spec| {
-        vec![create_circuit(
-            "a",
-            FlowSpec { protection: flatwire_model::Protection::None, ..spec },
-            3,
-        )]
-    };
+    let create_unprotected =
+        |spec| vec![create_circuit("a", FlowSpec { protection: Protection::None, ..spec }, 3)];
     let (mut grid, home) =
         (Grid::start(create_unprotected(create_spec(FlowClass::Trip)), 1).await, RelayId(7));
     grid.publish_circuits(create_unprotected(create_larger_spec())).await;
@@ -350,11 +351,8 @@ async fn random_changes_between_faults_never_send_on_a_released_route() {
         }
         crashed.into_iter().for_each(|relay| grid.cluster.start_relay(relay));
         grid.complete_version().await;
-        grid.cluster.advance_time(1_000).await;
         // A circuit that was removed and added again between two completions has a predecessor.
-        for circuit in grid.cluster.network.clone().circuits.iter_circuits() {
-            grid.cluster.open_flow(&circuit.name).await;
-        }
+        grid.cluster.advance_time(HANDOVER_MS).await;
         grid.assert_only_circuits_remain().await;
     }
 }
@@ -364,7 +362,7 @@ fn create_burst_circuit(burst_messages: u32) -> Circuit {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_replaced_circuit_runs_until_a_client_adopts_the_latest() {
+async fn every_replaced_circuit_is_released_after_an_outage_of_all_planners() {
     let mut grid = Grid::start(vec![create_burst_circuit(1)], 1).await;
     let mut flows = grid.list_circuit_flows();
     for burst_messages in [2, 3] {
@@ -372,11 +370,28 @@ async fn every_replaced_circuit_runs_until_a_client_adopts_the_latest() {
         flows.extend(grid.list_circuit_flows());
         grid.cluster.assert_converged(flows.clone()).await;
     }
-    assert_eq!(grid.cluster.open_flow("a").await, flows[0]);
-    grid.cluster.run_operation(INGRESS, Operation::AdoptCircuit(flows[1])).await;
-    grid.cluster.assert_converged(flows.clone()).await;
-    grid.cluster.run_operation(INGRESS, Operation::AdoptCircuit(flows[2])).await;
+    let planners = grid.cluster.list_planners();
+    planners.iter().for_each(|&id| grid.cluster.crash_planner(id));
+    grid.cluster.advance_time(2 * HANDOVER_MS).await;
+    planners.iter().for_each(|&id| grid.cluster.start_planner(id));
+    grid.cluster.advance_time(HANDOVER_MS + 2_000).await;
     grid.assert_only_circuits_remain().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_circuit_stays_while_a_failure_makes_its_successor_worse() {
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    let mut grid = Grid::start(vec![create_circuit("a", spec.clone(), 3)], 1).await;
+    let predecessor = grid.list_circuit_flows()[0];
+    let spec = FlowSpec { destinations: vec![EndpointId(3)], ..spec };
+    grid.publish_circuits(vec![create_circuit("a", spec, 7)]).await;
+    grid.cluster.crash_relay(RelayId(3));
+    grid.cluster.advance_time(3 * HANDOVER_MS).await;
+    assert!(grid.cluster.relays[&INGRESS].flows.contains_key(&predecessor));
+    grid.cluster.start_relay(RelayId(3));
+    grid.cluster.advance_time(HANDOVER_MS + 3_000).await;
+    let records = grid.cluster.read_leader_records();
+    assert!(records.iter().map(|record| record.grant.flow).eq(grid.list_circuit_flows()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::circuits::create_circuit;
+use crate::circuits::{HANDOVER_MS, create_circuit};
 use crate::disk::Disk;
 use crate::harness::{Cluster, TestPlanner};
 use crate::network::*;
@@ -450,20 +450,23 @@ async fn restore_books_a_replaced_circuit_like_an_online_flow() {
         let [online, circuit] = [0, 1].map(|index| records[index].grant.legs[0].routes[0].clone());
         assert_eq!(online.paths[0].hops[0].direction, circuit.paths[0].hops[0].direction);
         let backup = create_backup(&cluster);
-        publish_change(&mut cluster, &key, set_circuit(&small_spec)).await;
-        let (closure, running) = match is_circuit_running {
-            true => (create_close("online"), &records[1].grant),
-            false => (create_open_with_spec("edited", small_spec), &records[0].grant),
+        let running = if is_circuit_running {
+            cluster.run_operation(INGRESS, create_close("online")).await;
+            &records[1].grant
+        } else {
+            publish_change(&mut cluster, &key, set_circuit(&small_spec)).await;
+            &records[0].grant
         };
-        cluster.run_operation(INGRESS, closure).await;
-        cluster.advance_time(3_000).await;
+        cluster.advance_time(HANDOVER_MS).await;
         publish_change(&mut cluster, &key, |network| {
+            set_circuit(&small_spec)(network);
             let schedules = network.links.iter_mut().flat_map(|link| &mut link.schedules);
             schedules.for_each(|schedule| schedule.cells_per_slot = 8);
         })
         .await;
         restore_backup(&mut cluster, &key, &backup);
-        cluster.advance_time(8_000).await;
+        // The end of the handover would free the link in any case.
+        cluster.advance_time(HANDOVER_MS - 100).await;
         assert_eq!(read_legs(&cluster, INGRESS, running.flow), running.legs);
         let leader = &cluster.planners[&cluster.find_leader().unwrap()].handle;
         let verdict = leader.read_state(|state| state.get_links().check_supply([&circuit]));

@@ -1,6 +1,6 @@
 //! What differs between two network versions, in a form for an operator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::{AdminState, CircuitEntry, Link, LinkId, Network, RelayId};
 
@@ -37,23 +37,25 @@ fn compare_circuits(current: &Network, next: &Network) -> Vec<String> {
     let format_circuit = |network: &Network, entry: &CircuitEntry| {
         format!("{}/{}", network.get_endpoint(entry.source).name, entry.to_circuit().name)
     };
-    let mut replaced_names = BTreeSet::new();
-    for entry in current.circuits.get_entries() {
-        if next.circuits.find_entry(entry.flow).is_none() {
-            replaced_names.insert(format_circuit(current, entry));
-        }
-    }
+    let entries = current.circuits.get_entries().iter();
+    let removed = entries.filter(|entry| next.circuits.find_entry(entry.flow).is_none());
+    let mut removed =
+        BTreeMap::from_iter(removed.map(|entry| (format_circuit(current, entry), entry)));
     let mut changes = Vec::new();
     for entry in next.circuits.iter_changed_entries(&current.circuits) {
         let name = format_circuit(next, entry);
-        let verb = match current.circuits.find_entry(entry.flow) {
-            Some(_) => "reroute",
-            None if replaced_names.remove(&name) => "replace",
-            None => "add",
-        };
-        changes.push(format!("{verb} circuit {name}"));
+        changes.push(match (current.circuits.find_entry(entry.flow), removed.remove(&name)) {
+            (Some(_), _) => format!("reroute circuit {name}"),
+            (None, None) => format!("add circuit {name}"),
+            (None, Some(old)) if entry.to_circuit().spec.covers(&old.to_circuit().spec) => {
+                format!("replace circuit {name}")
+            }
+            (None, Some(_)) => {
+                format!("replace circuit {name}, which ends a sender of its old specification")
+            }
+        });
     }
-    changes.extend(replaced_names.iter().map(|name| format!("remove circuit {name}")));
+    changes.extend(removed.keys().map(|name| format!("remove circuit {name}")));
     changes
 }
 

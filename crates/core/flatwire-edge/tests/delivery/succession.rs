@@ -1,0 +1,275 @@
+//! A name keeps one sender and one order while its flow is replaced.
+
+use std::sync::Arc;
+
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::Instruction;
+use flatwire_edge::describe_grant;
+use flatwire_flow::EndpointEvent;
+use flatwire_flow::Outcome::{Confirmed, NotDelivered};
+use flatwire_flow::api::Rejection;
+use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_S, Network};
+
+use crate::harness::*;
+
+/// Routes 0>3 and 1>2, whose first hops no route of `build_dual_homed_grant` has.
+fn build_successor(predecessor: &Grant) -> Grant {
+    let mut grant = Grant { flow: FlowId(predecessor.flow.0 + 1), ..predecessor.clone() };
+    grant.legs[0].routes = vec![build_route(&[&[0, 3]]), build_route(&[&[1, 2]])];
+    grant
+}
+
+fn install_grant(harness: &mut Harness, grant: &Grant) {
+    let grant = Arc::new(grant.clone());
+    let install = Instruction::Install { grant, is_ingress_enabled: true };
+    harness.broadcast_control(EdgeInput::Instruction(install));
+}
+
+fn remove_flow(harness: &mut Harness, flow: FlowId) {
+    harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(flow)));
+}
+
+/// Gives all relays the next version of `network`, with `grant` as its only circuit. Returns that circuit.
+fn publish_circuit(harness: &mut Harness, network: &mut Network, grant: &Grant) -> Grant {
+    network.circuits.set_circuits([grant.to_circuit()]);
+    for relay in &mut harness.relays {
+        relay.edge.handle_network(harness.now_ns + relay.offset_ns, network.clone().into());
+    }
+    let circuit = Grant { flow: network.circuits.get_entries()[0].flow, ..grant.clone() };
+    install_grant(harness, &circuit);
+    circuit
+}
+
+/// Starts a flow with a bound of 1 s, whose routes take 500 ms.
+fn start_slow_flow() -> Harness {
+    let mut grant = Grant { bound_ns: NS_PER_S, ..build_dual_homed_grant() };
+    grant.spec.deadline_ns = NS_PER_S;
+    let mut harness = Harness::start(grant);
+    harness.run_ms(1_500);
+    harness.conditions[0][2].delay_ms = 500;
+    harness.conditions[1][3].delay_ms = 500;
+    harness
+}
+
+/// Sends `payload` on `flow` as soon as the session of `client` is active.
+fn send_when_active(harness: &mut Harness, client: usize, flow: FlowId, payload: &'static str) {
+    for _ in 0..4_000 {
+        let Client { core, start_ns, .. } = &mut harness.clients[client];
+        if core.send(harness.now_ns - *start_ns, flow, payload.into()).is_ok() {
+            return;
+        }
+        harness.run_ms(1);
+    }
+    panic!("client {client} has no active session on flow {flow}");
+}
+
+fn attach_client(harness: &mut Harness, missing_home_index: Option<usize>) -> usize {
+    let client = harness.start_client(harness.grant.spec.source, false);
+    missing_home_index.into_iter().for_each(|index| harness.disconnect(client, index));
+    harness.clients[client].core.attach_flow(0, "trip".into());
+    client
+}
+
+fn list_end_reasons(harness: &Harness, client: usize) -> Vec<Rejection> {
+    Vec::from_iter(harness.iter_events(client).filter_map(|event| match event {
+        EndpointEvent::FlowEnded { reason, .. } => Some(*reason),
+        _ => None,
+    }))
+}
+
+#[test]
+fn next_sender_waits_for_the_messages_of_every_kind_of_predecessor() {
+    for (is_first_circuit, is_second_circuit) in
+        [(false, false), (false, true), (true, true), (true, false)]
+    {
+        for missing_home_index in [None, Some(0), Some(1)] {
+            let (mut harness, mut network) = (start_slow_flow(), build_network());
+            let mut first = Grant::clone(&harness.grant);
+            if is_first_circuit {
+                first = publish_circuit(&mut harness, &mut network, &first);
+                harness.run_ms(10);
+                remove_flow(&mut harness, FLOW);
+            }
+            harness.send(SENDER, "earlier").unwrap();
+            harness.run_ms(10);
+            // Its bound is shorter than the remaining delay, and it does not cover the first sender.
+            let mut second = build_successor(&build_dual_homed_grant());
+            second.spec.burst_messages -= 1;
+            if is_second_circuit {
+                second = publish_circuit(&mut harness, &mut network, &second);
+            } else {
+                remove_flow(&mut harness, first.flow);
+                install_grant(&mut harness, &second);
+            }
+            let successor = attach_client(&mut harness, missing_home_index);
+            send_when_active(&mut harness, successor, second.flow, "later");
+            harness.run_ms(2_000);
+            let case = format!("{is_first_circuit}, {is_second_circuit}, {missing_home_index:?}");
+            assert_eq!(harness.get_payloads(RECEIVER), ["earlier", "later"], "{case}");
+        }
+    }
+}
+
+#[test]
+fn receiver_fails_a_message_that_another_flow_of_its_name_has_overtaken() {
+    let mut harness = start_slow_flow();
+    harness.send(SENDER, "earlier").unwrap();
+    harness.run_ms(10);
+    // Restarted homes know nothing of the first flow's messages.
+    let second = build_successor(&build_dual_homed_grant());
+    install_grant(&mut harness, &second);
+    harness.crash_client(SENDER);
+    harness.grant = second.clone().into();
+    [0, 1].into_iter().for_each(|relay| harness.restart_relay(relay));
+    harness.run_ms(20);
+    let successor = attach_client(&mut harness, None);
+    send_when_active(&mut harness, successor, second.flow, "later");
+    harness.run_ms(2_000);
+    assert_eq!(harness.get_payloads(RECEIVER), ["later"]);
+}
+
+#[test]
+fn sender_at_one_home_fences_the_sender_of_the_replaced_flow_at_the_other() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.disconnect(SENDER, 1);
+    harness.is_planner_silent = true;
+    let mut smaller = build_dual_homed_grant();
+    smaller.spec.burst_messages -= 1;
+    let circuit = publish_circuit(&mut harness, &mut build_network(), &smaller);
+    let successor = attach_client(&mut harness, Some(0));
+    send_when_active(&mut harness, successor, circuit.flow, "new");
+    assert_eq!(harness.send(SENDER, "old"), Err(Rejection::Fenced));
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(successor), [Confirmed]);
+}
+
+#[test]
+fn running_sender_follows_each_circuit_that_covers_it_without_a_loss() {
+    for grant in [build_dual_homed_grant(), build_single_homed_grant()] {
+        let (mut harness, mut network) = (Harness::start(grant.clone()), build_network());
+        let (mut current, mut expected) = (grant.clone(), Vec::new());
+        // The last circuit covers the sender, but not its predecessor. Its routes are the fastest.
+        for (added_burst, delay_ms) in [(2, 30), (1, 3)] {
+            let mut next = grant.clone();
+            next.spec.burst_messages += added_burst;
+            for message_index in 0..20 {
+                if message_index == 10 {
+                    let circuit = publish_circuit(&mut harness, &mut network, &next);
+                    harness.conditions = [[Condition { delay_ms, ..Condition::default() }; 5]; 5];
+                    next = std::mem::replace(&mut current, circuit);
+                }
+                expected.push(expected.len().to_string());
+                harness.send(SENDER, expected.last().unwrap().clone()).unwrap();
+                harness.run_ms(10);
+            }
+            remove_flow(&mut harness, next.flow);
+        }
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_payloads(RECEIVER), expected);
+        assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 40]);
+        assert_eq!(harness.clients[RECEIVER].deliveries[39].1.flow.flow, current.flow);
+        assert_eq!(list_end_reasons(&harness, SENDER), []);
+        assert_eq!(harness.get_states(SENDER), []);
+    }
+}
+
+#[test]
+fn first_message_on_a_circuit_waits_for_no_predecessor_that_has_arrived() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.send(SENDER, "earlier").unwrap();
+    publish_circuit(&mut harness, &mut build_network(), &build_dual_homed_grant());
+    harness.run_ms(1);
+    harness.send(SENDER, "later").unwrap();
+    harness.run_ms(4);
+    let deliveries = &harness.clients[RECEIVER].deliveries;
+    assert!(deliveries.len() == 2 && deliveries[1].1.flow.flow.is_circuit());
+}
+
+#[test]
+fn sender_that_a_circuit_does_not_cover_runs_until_its_flow_is_closed() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let mut smaller = build_dual_homed_grant();
+    smaller.spec.max_message_bytes -= 1;
+    publish_circuit(&mut harness, &mut build_network(), &smaller);
+    harness.run_ms(100);
+    harness.send(SENDER, vec![0; 1_000]).unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+    remove_flow(&mut harness, FLOW);
+    assert_eq!(list_end_reasons(&harness, SENDER), [Rejection::NotOpen]);
+}
+
+#[test]
+fn sender_stays_on_its_flow_while_the_circuit_is_worse() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&[(0, 3)]);
+    let successor = build_successor(&build_dual_homed_grant());
+    let circuit = publish_circuit(&mut harness, &mut build_network(), &successor);
+    for expected in [FLOW, circuit.flow] {
+        harness.run_ms(2_000);
+        harness.send(SENDER, "trip").unwrap();
+        harness.run_ms(10);
+        assert_eq!(harness.clients[RECEIVER].deliveries.last().unwrap().1.flow.flow, expected);
+        harness.set_down_links(&[]);
+    }
+    assert_eq!(harness.get_states(SENDER), []);
+}
+
+#[test]
+fn sender_that_missed_the_handover_follows_the_circuit_when_it_reconnects() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    (0..2).for_each(|index| harness.disconnect(SENDER, index));
+    publish_circuit(&mut harness, &mut build_network(), &build_dual_homed_grant());
+    remove_flow(&mut harness, FLOW);
+    harness.run_ms(2_000);
+    (0..2).for_each(|index| harness.reconnect(SENDER, index));
+    harness.run_ms(10);
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+    assert_eq!(harness.clients[SENDER].core.get_flow_state(FLOW), Some(FlowState::Protected));
+}
+
+#[test]
+fn open_of_a_specification_that_the_circuit_covers_needs_no_planner_and_keeps_its_contract() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_client(SENDER);
+    let mut larger = build_dual_homed_grant();
+    larger.spec.max_message_bytes += 1;
+    let circuit = publish_circuit(&mut harness, &mut build_network(), &larger);
+    remove_flow(&mut harness, FLOW);
+    harness.is_planner_silent = true;
+    let sender = harness.start_sender();
+    send_when_active(&mut harness, sender, circuit.flow, "trip");
+    let Client { core, start_ns, .. } = &mut harness.clients[sender];
+    let result = core.send(harness.now_ns - *start_ns, circuit.flow, vec![0; 1_001].into());
+    assert_eq!(result, Err(Rejection::TooLarge));
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(sender), [Confirmed]);
+}
+
+#[test]
+fn client_that_opens_another_flow_of_its_name_keeps_the_order_and_ends_its_old_sender() {
+    type Edit = fn(&mut Grant);
+    let edits: [Edit; 3] = [
+        |_| {},
+        |grant| grant.spec.class = FlowClass::Alarm,
+        |grant| (grant.bound_ns, grant.spec.deadline_ns) = (NS_PER_S / 10, NS_PER_S / 10),
+    ];
+    for edit in edits {
+        let mut harness = start_slow_flow();
+        harness.send(SENDER, "earlier").unwrap();
+        let mut next = build_successor(&harness.grant);
+        next.spec.burst_messages -= 1;
+        edit(&mut next);
+        let circuit = publish_circuit(&mut harness, &mut build_network(), &next);
+        let info = describe_grant(&build_network(), &circuit, |_| true);
+        let Client { core, start_ns, .. } = &mut harness.clients[SENDER];
+        core.open_flow(harness.now_ns - *start_ns, info.name, info.spec);
+        send_when_active(&mut harness, SENDER, circuit.flow, "later");
+        assert_eq!(harness.send(SENDER, "ended"), Err(Rejection::NotOpen));
+        harness.run_ms(2_000);
+        assert_eq!(harness.get_payloads(RECEIVER), ["earlier", "later"]);
+        assert!(!harness.get_outcomes(SENDER).contains(&NotDelivered));
+    }
+}
