@@ -197,6 +197,11 @@ impl Client {
         self.get_shared().lock_state().core.has_receiver()
     }
 
+    /// Returns whether this client is not the receiver because it yields to a protected one.
+    pub fn has_receiver_yielded(&self) -> bool {
+        self.get_shared().lock_state().core.has_receiver_yielded()
+    }
+
     /// For a receiver, returns whether another client was polling the endpoint's key at the latest pings.
     /// Returns `None` if the home relays that answer cannot tell.
     pub fn has_other_client(&self) -> Option<bool> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flatwire_flow::EndpointConfig;
+use flatwire_flow::api::SessionKind;
 use flatwire_model::{FlowClass, FlowSpec, NS_PER_S, Protection, Refusal};
 
 use crate::error::ConnectError;
@@ -34,6 +35,20 @@ impl ConnectOptions {
     /// Makes the client the endpoint's receiver, which fences the previous one.
     pub fn enable_receiving(mut self) -> Self {
         self.config.is_receiver = true;
+        self
+    }
+
+    /// Keeps `flatwire send` from fencing this client's senders without `--force`. A receiver is
+    /// always protected from `flatwire receive` in that way.
+    pub fn protect_senders(mut self) -> Self {
+        self.config.session_kind = SessionKind::Protected;
+        self
+    }
+
+    /// Makes the relays refuse this client's sessions while a protected one is connected, as they do
+    /// those of `flatwire send` and `flatwire receive`.
+    pub fn yield_to_protected_sessions(mut self) -> Self {
+        self.config.session_kind = SessionKind::Yielding;
         self
     }
 

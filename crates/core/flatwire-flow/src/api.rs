@@ -24,6 +24,18 @@ pub const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1_024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
+/// Decides between two sessions before their starts do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionKind {
+    /// The later session wins.
+    #[default]
+    Ordinary,
+    /// Like `Ordinary`, but wins against every `Yielding` session.
+    Protected,
+    /// Like `Ordinary`, but runs only while no `Protected` session is connected.
+    Yielding,
+}
+
 /// Identifies a sender or receiver session, and orders it among those of its flow or endpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionRank {
@@ -33,16 +45,31 @@ pub struct SessionRank {
     pub session: u64,
     /// No earlier than the start of the session. Negative before the zero of the relay's clock.
     pub started_ns: i64,
+    /// The same in every request of the session.
+    pub kind: SessionKind,
 }
 
 impl SessionRank {
     /// Returns whether this session wins against `other`. Unless a generation is 0 or the maximum, the result
     /// depends on no clock, so all homes agree on it.
     pub fn outranks(self, other: Self) -> bool {
+        if self.yields_to(other) || other.yields_to(self) {
+            return other.yields_to(self);
+        }
         if !(self.can_raise_generation() && other.can_raise_generation()) {
             return self.started_ns > other.started_ns;
         }
         (self.generation, self.session) > (other.generation, other.session)
+    }
+
+    /// Returns whether this session loses against `other` whichever started later.
+    pub fn yields_to(self, other: Self) -> bool {
+        (self.kind, other.kind) == (SessionKind::Yielding, SessionKind::Protected)
+    }
+
+    /// Returns whether a home that has this session, which may have ended, refuses `candidate`.
+    pub fn excludes(self, is_connected: bool, candidate: Self) -> bool {
+        self.outranks(candidate) && (is_connected || !candidate.yields_to(self))
     }
 
     /// Returns this rank if `loser` can outrank it with a higher generation.

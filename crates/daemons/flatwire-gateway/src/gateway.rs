@@ -65,7 +65,9 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
 }
 
 fn build_connect_options(config: &GatewayConfig) -> Result<ConnectOptions, ConnectError> {
-    Ok(ConnectOptions::new(&config.endpoint, config.relays.clone())?.enable_receiving())
+    Ok(ConnectOptions::new(&config.endpoint, config.relays.clone())?
+        .enable_receiving()
+        .protect_senders())
 }
 
 /// Fails if a relay refuses the endpoint. A relay that has not started yet is awaited.

@@ -39,7 +39,12 @@ impl RawClient {
     }
 
     fn create_rank(&self) -> SessionRank {
-        SessionRank { generation: 0, session: 1, started_ns: self.get_relay_ns() as i64 }
+        SessionRank {
+            generation: 0,
+            session: 1,
+            started_ns: self.get_relay_ns() as i64,
+            kind: Default::default(),
+        }
     }
 
     fn get_relay_ns(&self) -> u64 {

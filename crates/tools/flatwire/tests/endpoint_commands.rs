@@ -5,7 +5,10 @@ mod ring;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use ring::{CommandResult, Process, Ring, create_command, retry_until_ok, run_command};
+use flatwire_client::EndpointEvent;
+use ring::{
+    CommandResult, Process, Ring, connect_client, create_command, retry_until_ok, run_command,
+};
 use serde_json::Value;
 
 /// Runs a command at `r0` until it exits with `exit_code` and prints `expected_text`.
@@ -125,4 +128,29 @@ async fn bad_input_gets_a_message_that_names_its_cause() {
         "{second_relay:?}"
     );
     expect_result(&ring, "flow list --json", 0, "[]").await;
+}
+
+#[tokio::test]
+async fn send_and_receive_displace_a_protected_client_only_with_force() {
+    let ring = Ring::start().await;
+    let open = "flow open trip --endpoint scada --to breaker --class trip --deadline-ms 1000";
+    expect_result(&ring, open, 0, "route to breaker").await;
+    let connect = async |endpoint| {
+        let options = ring.create_connect_options(endpoint);
+        connect_client(options.enable_receiving().protect_senders()).await
+    };
+    let (scada, breaker) = (connect("scada").await, connect("breaker").await);
+    let sender = scada.attach_flow("trip").await.unwrap();
+    let run_receive =
+        |arguments: &str| run_command(&mut ring.create_client_command(2, arguments), "");
+
+    let result = run_receive("receive --endpoint breaker --count 0");
+    assert!(result.exit_code == 2 && result.stderr.contains("--force"), "{result:?}");
+    expect_result(&ring, "send trip OPEN --endpoint scada", 2, "running gateway").await;
+    assert!(sender.get_state().is_some());
+
+    expect_result(&ring, "send trip OPEN --endpoint scada --force", 1, "not_delivered").await;
+    while !matches!(scada.next_event().await.unwrap(), EndpointEvent::FlowEnded { .. }) {}
+    assert_eq!(run_receive("receive --endpoint breaker --count 0 --force").exit_code, 0);
+    assert!(breaker.receive().await.is_none());
 }

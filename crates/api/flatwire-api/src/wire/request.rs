@@ -2,7 +2,8 @@
 
 use flatwire_flow::Outcome;
 use flatwire_flow::api::{
-    Acknowledgement, ClientRequest, FlowOperation, OutcomeReport, RequestId, SessionRank,
+    Acknowledgement, ClientRequest, FlowOperation, OutcomeReport, RequestId, SessionKind,
+    SessionRank,
 };
 use flatwire_model::FlowId;
 
@@ -178,18 +179,31 @@ fn encode_rank(rank: SessionRank) -> (u64, u64, Option<proto::Rank>) {
 
 fn decode_rank(session: u64, started_ns: u64, rank: Option<proto::Rank>) -> SessionRank {
     let started_ns = i64::try_from(started_ns).unwrap_or(i64::MAX);
-    rank.map_or(SessionRank { generation: 0, session, started_ns }, Into::into)
+    rank.map_or(
+        SessionRank { generation: 0, session, started_ns, kind: SessionKind::Ordinary },
+        Into::into,
+    )
 }
 
 impl From<SessionRank> for proto::Rank {
-    fn from(SessionRank { generation, session, started_ns }: SessionRank) -> Self {
-        Self { generation, session, started_ns }
+    fn from(SessionRank { generation, session, started_ns, kind }: SessionRank) -> Self {
+        let kind = match kind {
+            SessionKind::Ordinary => proto::SessionKind::Ordinary,
+            SessionKind::Protected => proto::SessionKind::Protected,
+            SessionKind::Yielding => proto::SessionKind::Yielding,
+        };
+        Self { generation, session, started_ns, kind: kind.into() }
     }
 }
 
 impl From<proto::Rank> for SessionRank {
-    fn from(proto::Rank { generation, session, started_ns }: proto::Rank) -> Self {
-        Self { generation, session, started_ns }
+    fn from(rank @ proto::Rank { generation, session, started_ns, .. }: proto::Rank) -> Self {
+        let kind = match rank.kind() {
+            proto::SessionKind::Ordinary => SessionKind::Ordinary,
+            proto::SessionKind::Protected => SessionKind::Protected,
+            proto::SessionKind::Yielding => SessionKind::Yielding,
+        };
+        Self { generation, session, started_ns, kind }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_flow::api::SessionRank;
+use flatwire_flow::api::{SessionKind, SessionRank};
 use flatwire_model::{EndpointId, NS_PER_MS, NS_PER_S, RelayId};
 
 use super::Egress;
@@ -80,7 +80,9 @@ impl Egress {
             if is_reachable && !is_overdue {
                 continue;
             }
-            let SessionRank { generation, session, .. } = subscription.rank;
+            let SessionRank { generation, session, kind, .. } = subscription.rank;
+            // The senders then prefer the other home's receiver, which may be protected.
+            let generation = if kind == SessionKind::Yielding { 0 } else { generation };
             let session = Some(AdvertisedSession { is_live, is_confirmed, generation, session });
             for &ingress in ingresses.iter().filter(|&&ingress| context.can_reach_relay(ingress)) {
                 state.sessions.insert((ingress, endpoint), session);

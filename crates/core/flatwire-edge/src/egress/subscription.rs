@@ -131,7 +131,7 @@ impl Egress {
                 (confirmed_ns, subscribed_ns) = (current.confirmed_ns, current.subscribed_ns);
                 current.exclusive_ns
             }
-            Some(current) if current.rank.outranks(rank) => {
+            Some(current) if current.rank.excludes(current.connection.is_some(), rank) => {
                 let rival = current.rank.to_rival(rank);
                 return context.send_event(client.connection, RelayEvent::ReceiverFenced { rival });
             }

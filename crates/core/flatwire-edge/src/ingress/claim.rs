@@ -161,13 +161,18 @@ impl Claim {
         self.messages.is_empty() && self.session_ends.iter().any(is_overlap)
     }
 
+    /// Returns whether the session is connected, and has not released the claim.
+    pub(crate) fn is_running(&self) -> bool {
+        self.reported_status.is_some()
+    }
+
     /// Describes the claim of `key` to the other home, unless it is released.
     pub(crate) fn describe_session(&self, now_ns: u64, key: ClaimKey) -> Option<ReportedClaim> {
         let rank = SessionRank {
             started_ns: self.rank.started_ns.saturating_sub_unsigned(now_ns),
             ..self.rank
         };
-        self.reported_status.is_some().then(|| ReportedClaim { key, name: self.name.clone(), rank })
+        self.is_running().then(|| ReportedClaim { key, name: self.name.clone(), rank })
     }
 
     pub(crate) fn prefetch_messages(&self) {

@@ -57,13 +57,15 @@ impl Ingress {
         let rivals = self.iter_rivals(key, name.as_deref(), rank);
         let rivals =
             rivals.filter(|(other, rival)| *other == key || rival.latest_connection != connection);
-        let rivals = Vec::from_iter(rivals.map(|(key, rival)| (key, rival.rank)));
-        if let Some((_, winner)) = rivals.iter().find(|(_, rival)| rival.outranks(rank)) {
+        let rivals =
+            Vec::from_iter(rivals.map(|(key, rival)| (key, rival.rank, rival.is_running())));
+        let winner = rivals.iter().find(|(_, rival, is_running)| rival.excludes(*is_running, rank));
+        if let Some((_, winner, _)) = winner {
             let rival = winner.to_rival(rank);
             context.send_event(connection, RelayEvent::SenderFenced { flow, rival });
             return Ok(());
         }
-        for (other, _) in rivals.into_iter().filter(|(other, _)| *other != key) {
+        for (other, ..) in rivals.into_iter().filter(|(other, ..)| *other != key) {
             self.fence_claim(context, other, rank, connection);
         }
         let mut claim =

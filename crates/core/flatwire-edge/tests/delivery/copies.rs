@@ -182,7 +182,8 @@ fn receiver_without_a_rank_gets_no_spare_copy_behind_a_gap() {
         client_ns: 0,
         confirms_pauses: false,
     };
-    let rank = SessionRank { generation: 0, session: 1, started_ns: i64::MAX };
+    let rank =
+        SessionRank { generation: 0, session: 1, started_ns: i64::MAX, kind: Default::default() };
     for request in [attach, ClientRequest::Subscribe { rank, confirms_subscription: false }] {
         harness.queue_input(2, 0, RelayInput::Request(flatwire_edge::ConnectionId(1), request));
     }

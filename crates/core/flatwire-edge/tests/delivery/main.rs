@@ -9,6 +9,7 @@ mod harness;
 mod identity;
 mod outcome_reports;
 mod priority;
+mod protected_sessions;
 mod protocol;
 mod random_faults;
 mod replacement;

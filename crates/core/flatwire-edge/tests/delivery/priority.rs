@@ -203,7 +203,12 @@ fn new_receiver_gets_each_flow_described_once_before_any_message() {
         confirms_pauses: false,
     };
     let subscribe = |session| ClientRequest::Subscribe {
-        rank: flatwire_flow::api::SessionRank { generation: 0, session, started_ns: i64::MAX },
+        rank: flatwire_flow::api::SessionRank {
+            generation: 0,
+            session,
+            started_ns: i64::MAX,
+            kind: Default::default(),
+        },
         confirms_subscription: true,
     };
     for request in [attach, subscribe(1), subscribe(2)] {

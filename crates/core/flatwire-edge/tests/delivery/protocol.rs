@@ -49,7 +49,8 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         origin_ns,
         payload: "raw".into(),
     });
-    let rank = SessionRank { generation: 0, session: 1, started_ns: i64::MAX };
+    let rank =
+        SessionRank { generation: 0, session: 1, started_ns: i64::MAX, kind: Default::default() };
     std::iter::once(ClientRequest::Claim {
         flow: FLOW,
         rank,
@@ -250,7 +251,7 @@ fn receivers_without_a_session_number_at_different_homes_take_a_trip_once() {
     harness.crash_client(RECEIVER);
     for relay in [2, 3] {
         let started_ns = (harness.now_ns + harness.relays[relay].offset_ns) as i64;
-        let rank = SessionRank { generation: 0, session: 0, started_ns };
+        let rank = SessionRank { generation: 0, session: 0, started_ns, kind: Default::default() };
         let subscribe = ClientRequest::Subscribe { rank, confirms_subscription: false };
         exchange_requests_at(&mut harness, relay, "dual_sink", [subscribe]);
         harness.run_ms(500);

@@ -212,7 +212,11 @@ impl EndpointCore {
                 if let Some(start) =
                     self.operations.handle_reply(context, now_ns, home_index, request, reply)
                 {
-                    let rank = self.rank_clock.create_rank(now_ns, self.rng.next_u64() >> 2);
+                    let rank = self.rank_clock.create_rank(
+                        now_ns,
+                        self.rng.next_u64() >> 2,
+                        self.config.session_kind,
+                    );
                     sender.start_session(context, now_ns, start, rank);
                 }
                 self.finish_closes(now_ns);

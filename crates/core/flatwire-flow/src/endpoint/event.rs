@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flatwire_model::{FlowId, FlowState, NS_PER_S, Refusal};
 
-use crate::api::{ClientRequest, FlowInfo, IncomingFlow, Priority, Rejection, RequestId};
+use crate::api::{
+    ClientRequest, FlowInfo, IncomingFlow, Priority, Rejection, RequestId, SessionKind,
+};
 
 /// Most home relays of an endpoint.
 pub const MAX_HOME_COUNT: usize = 2;
@@ -19,6 +21,8 @@ pub struct EndpointConfig {
     pub home_count: usize,
     /// Whether to start a receiver session, which fences the endpoint's previous one.
     pub is_receiver: bool,
+    /// The kind of its sender sessions. A receiver is `Protected` unless this is `Yielding`.
+    pub session_kind: SessionKind,
     /// How long an operation is retried before it fails with [`OperationError::Pending`].
     pub operation_timeout_ns: u64,
     /// The wall clock at the creation of the core, or 0. It sets the first generation of each session.
@@ -33,6 +37,7 @@ impl EndpointConfig {
             endpoint: endpoint.into(),
             home_count,
             is_receiver,
+            session_kind: SessionKind::Ordinary,
             operation_timeout_ns,
             start_unix_ms: 0,
         }
@@ -92,6 +97,9 @@ pub enum OperationError {
     /// Another client has since opened the flow for sending.
     #[error("a later sender session owns the flow")]
     Fenced,
+    /// This client yields to protected sessions, and one sends on the flow.
+    #[error("a running gateway or another protected session sends on the flow")]
+    InUse,
 }
 
 /// A notification for the application. Deliveries are taken separately.

@@ -29,7 +29,7 @@ use self::operation::Operations;
 use self::rank::RankClock;
 use self::receiver::Receiver;
 use self::sender::Sender;
-use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId};
+use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId, SessionKind};
 
 /// Ages are overestimated, so a message sent just after a change of session looks older than the
 /// change and is dropped. A session that replaces another is reported ready this much later, and
@@ -54,8 +54,12 @@ impl EndpointCore {
     pub fn new(now_ns: u64, config: EndpointConfig, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let rank_clock = RankClock { start_ns: now_ns, start_unix_ms: config.start_unix_ms };
+        let kind = match config.session_kind {
+            SessionKind::Ordinary => SessionKind::Protected,
+            kind => kind,
+        };
         let create_receiver =
-            || Receiver::new(now_ns, rank_clock.create_rank(now_ns, rng.next_u64()));
+            || Receiver::new(now_ns, rank_clock.create_rank(now_ns, rng.next_u64(), kind));
         Self {
             context: Context::new(config.home_count, config.is_receiver),
             startup: Startup::AwaitingFirstHome,
@@ -211,6 +215,11 @@ impl EndpointCore {
     /// Returns `None` if the home relays that answer cannot tell.
     pub fn has_other_client(&self) -> Option<bool> {
         self.context.has_other_client()
+    }
+
+    /// Returns whether the receiver session has ended because it yields to a protected one.
+    pub fn has_receiver_yielded(&self) -> bool {
+        self.receiver.as_ref().is_some_and(|receiver| receiver.has_yielded)
     }
 
     /// Returns whether `take_delivery` may return a message.

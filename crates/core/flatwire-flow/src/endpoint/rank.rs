@@ -9,7 +9,7 @@
 use flatwire_model::NS_PER_MS;
 
 use super::MAX_HOME_COUNT;
-use crate::api::SessionRank;
+use crate::api::{SessionKind, SessionRank};
 use crate::clock::ClockOffset;
 
 /// The response to a fence.
@@ -20,6 +20,8 @@ pub(super) enum FenceResponse {
     /// The generation was raised, and every home must get it.
     Repeat,
     Yield,
+    /// The rival is protected against this session.
+    Refused,
 }
 
 /// Creates the ranks of one core's sessions.
@@ -31,9 +33,9 @@ pub(super) struct RankClock {
 }
 
 impl RankClock {
-    pub(crate) fn create_rank(&self, now_ns: u64, session: u64) -> LocalRank {
+    pub(crate) fn create_rank(&self, now_ns: u64, session: u64, kind: SessionKind) -> LocalRank {
         let generation = 1 + self.start_unix_ms + now_ns.saturating_sub(self.start_ns) / NS_PER_MS;
-        let rank = SessionRank { generation, session, started_ns: now_ns as i64 };
+        let rank = SessionRank { generation, session, started_ns: now_ns as i64, kind };
         LocalRank { rank, raise_count: 0 }
     }
 }
@@ -67,6 +69,9 @@ impl LocalRank {
         if rival.session == self.rank.session || self.rank.outranks(rival) {
             return FenceResponse::Ignore;
         }
+        if self.rank.yields_to(rival) {
+            return FenceResponse::Refused;
+        }
         let (earliest_ns, latest_ns) = offset.to_relay_range(self.rank.started_ns).into_inner();
         let wins_ties = is_starting && self.raise_count < MAX_HOME_COUNT;
         let started_ns = if wins_ties { latest_ns } else { earliest_ns };
@@ -89,8 +94,9 @@ mod tests {
 
     #[test]
     fn later_session_outranks_the_highest_generation() {
-        let earlier = SessionRank { generation: u64::MAX, session: 2, started_ns: 1 };
-        let later = SessionRank { generation: 1, session: 1, started_ns: 2 };
+        let kind = SessionKind::Ordinary;
+        let earlier = SessionRank { generation: u64::MAX, session: 2, started_ns: 1, kind };
+        let later = SessionRank { generation: 1, session: 1, started_ns: 2, kind };
         assert!(later.outranks(earlier) && !earlier.outranks(later));
     }
 
@@ -98,7 +104,11 @@ mod tests {
     fn later_session_wins_when_both_started_before_the_zero_of_the_relay_clock() {
         let offset = ClockOffset::measure(9_000 * NS_PER_S, NS_PER_S, 9_000 * NS_PER_S + 1_000);
         let create_rank = |start_ns, session| {
-            RankClock { start_ns, start_unix_ms: 0 }.create_rank(start_ns, session)
+            RankClock { start_ns, start_unix_ms: 0 }.create_rank(
+                start_ns,
+                session,
+                SessionKind::Ordinary,
+            )
         };
         for (started_s, expected) in [(10, FenceResponse::Yield), (30, FenceResponse::Repeat)] {
             let rival = create_rank(20 * NS_PER_S, 2).to_relay_rank(offset);

@@ -69,6 +69,8 @@ pub(super) struct Receiver {
     /// before it is known.
     exclusive_ns: Option<i64>,
     is_fenced: bool,
+    /// Whether a protected session has caused that fence.
+    pub has_yielded: bool,
     /// After the reuse of an identifier, the homes can disagree on its flow, or return to an earlier one.
     flows: FxHashMap<FlowId, SmallVec<[Box<Flow>; 1]>>,
     /// By source and name. An entry lasts as long as one of `flows` shares it.
@@ -87,6 +89,7 @@ impl Receiver {
             home_exclusive_ns: [None; MAX_HOME_COUNT],
             exclusive_ns: None,
             is_fenced: false,
+            has_yielded: false,
             flows: FxHashMap::default(),
             orders: HashMap::new(),
             timers: BinaryHeap::new(),
@@ -176,8 +179,8 @@ impl Receiver {
             FenceResponse::Repeat => context
                 .iter_attached()
                 .for_each(|(index, offset)| self.send_subscribe(context, index, offset)),
-            FenceResponse::Yield => {
-                self.is_fenced = true;
+            response @ (FenceResponse::Yield | FenceResponse::Refused) => {
+                (self.is_fenced, self.has_yielded) = (true, response == FenceResponse::Refused);
                 self.flows.clear();
                 self.orders.clear();
                 self.inbox.discard_messages();

@@ -397,19 +397,20 @@ impl Sender {
                     .iter_attached()
                     .for_each(|(index, offset)| session.send_claim(context, index, offset))
             }
-            FenceResponse::Yield => self.fence_session(context, flow),
+            FenceResponse::Yield => self.fence_session(context, flow, OperationError::Fenced),
+            FenceResponse::Refused => self.fence_session(context, flow, OperationError::InUse),
         }
     }
 
     /// Ends the session on `flow`, and on the flow from or to which it is moving.
-    fn fence_session(&mut self, context: &mut Context, flow: FlowId) {
+    fn fence_session(&mut self, context: &mut Context, flow: FlowId, error: OperationError) {
         let Some(session) = self.sessions.get(&flow) else { return };
         let flows = self.iter_named_flows(&session.info.name);
         let flows =
             flows.filter(|flow| self.sessions[flow].first_sequence == session.first_sequence);
         for flow in Vec::from_iter(flows) {
             self.report_end(context, flow, Rejection::Fenced);
-            self.set_phase(context, flow, Phase::Fenced, Some(OperationError::Fenced));
+            self.set_phase(context, flow, Phase::Fenced, Some(error.clone()));
         }
         self.cancel_succession(context, flow);
     }

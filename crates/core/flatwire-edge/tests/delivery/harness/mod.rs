@@ -8,7 +8,7 @@ use std::sync::Arc;
 use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::{ConnectionId, Edge, describe_grant};
-use flatwire_flow::api::{ClientRequest, Priority, Rejection, RelayEvent};
+use flatwire_flow::api::{ClientRequest, Priority, Rejection, RelayEvent, SessionKind};
 use flatwire_flow::{Bytes, Delivery, EndpointConfig, EndpointCore, EndpointEvent, Outcome};
 use flatwire_model::{EndpointId, FlowState, Grant, NS_PER_MS, NS_PER_S, Network, RelayId};
 use rand::{RngExt, SeedableRng};
@@ -101,6 +101,8 @@ pub(crate) struct Harness {
     pub unrouted_events: Vec<RelayEvent>,
     /// Whether the clients that start from now on have a correct wall clock.
     pub has_wall_clock: bool,
+    /// The kind of the clients that start from now on.
+    pub session_kind: SessionKind,
     /// Whether senders state no rank and name no receiver, like those of release 0.5.0.
     pub has_unranked_senders: bool,
     /// Whether receivers confirm their subscriptions, unlike those before release 0.7.0.
@@ -136,6 +138,7 @@ impl Harness {
             is_planner_silent: false,
             unrouted_events: Vec::new(),
             has_wall_clock: false,
+            session_kind: SessionKind::Ordinary,
             has_naming_senders: true,
             has_confirming_receivers: true,
             has_unranked_senders: false,
@@ -170,6 +173,7 @@ impl Harness {
         let (index, home_count) = (self.clients.len(), homes.len());
         let mut config = EndpointConfig::new(&endpoint.name, home_count, is_receiver);
         config.start_unix_ms = if self.has_wall_clock { self.now_ns / NS_PER_MS } else { 0 };
+        config.session_kind = self.session_kind;
         let core = EndpointCore::new(0, config, self.rng.random());
         let (events, deliveries, inbox) = Default::default();
         self.clients.push(Client {

@@ -17,4 +17,10 @@ impl EndpointArguments {
     pub(crate) fn to_connect_options(&self) -> anyhow::Result<ConnectOptions> {
         self.relay.to_connect_options(&self.endpoint)
     }
+
+    /// Returns the options of a command that displaces a protected session only if it `is_forced`.
+    pub(crate) fn to_session_options(&self, is_forced: bool) -> anyhow::Result<ConnectOptions> {
+        let options = self.to_connect_options()?;
+        Ok(if is_forced { options } else { options.yield_to_protected_sessions() })
+    }
 }

@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{bail, ensure};
 use flatwire_client::{Client, Delivery};
 use nix::libc::{O_NOCTTY, O_NONBLOCK, PIPE_BUF};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -22,17 +22,30 @@ pub(crate) struct Arguments {
     /// Print one JSON object for each message, instead of its bytes and a newline
     #[arg(long)]
     json: bool,
+    /// Take the endpoint's messages from a running gateway or application, which then gets none
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     connection: EndpointArguments,
 }
 
 pub(crate) async fn receive_messages(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let client =
-        Client::connect(arguments.connection.to_connect_options()?.enable_receiving()).await?;
+    let options = arguments.connection.to_session_options(arguments.force)?;
+    let client = Client::connect(options.enable_receiving()).await?;
+    check_refusal(&client)?;
     eprintln!("receiving as {}", client.get_endpoint());
     let result = print_messages(&client, arguments.count.unwrap_or(u64::MAX), arguments.json).await;
     client.close().await;
     result.map(|()| ExitCode::SUCCESS)
+}
+
+fn check_refusal(client: &Client) -> anyhow::Result<()> {
+    ensure!(
+        !client.has_receiver_yielded(),
+        "a running gateway or application receives the messages of endpoint {:?}; --force takes them from it",
+        client.get_endpoint()
+    );
+    Ok(())
 }
 
 /// Prints `message_count` messages. Each is confirmed only if its whole line was written within its bound.
@@ -53,10 +66,10 @@ async fn print_messages(client: &Client, message_count: u64, json: bool) -> anyh
             let is_written = matches!(result, Ok(true));
             (!is_written || Instant::now() <= deadline).then_some(is_written)
         };
-        client
-            .forward_message(print_delivery)
-            .await
-            .context("a later receiver session owns the endpoint")?;
+        if client.forward_message(print_delivery).await.is_none() {
+            check_refusal(client)?;
+            bail!("a later receiver session owns the endpoint");
+        }
         printed_count += u64::from(result?);
     }
     Ok(())

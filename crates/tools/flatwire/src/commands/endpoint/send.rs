@@ -6,9 +6,9 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use flatwire_client::{
-    Bytes, Client, FlowSender, MessageResult, Outcome, PendingMessage, Rejection,
+    Bytes, Client, FlowSender, MessageResult, OperationError, Outcome, PendingMessage, Rejection,
 };
 use flatwire_model::MAX_MESSAGE_BYTES;
 use futures_util::StreamExt;
@@ -35,14 +35,20 @@ pub(crate) struct Arguments {
     /// Print one JSON object for each outcome
     #[arg(long)]
     json: bool,
+    /// Take the flow from a running gateway, which then stops
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     connection: EndpointArguments,
 }
 
 pub(crate) async fn send_messages(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let payloads = open_payloads(arguments.messages, arguments.file.as_deref())?;
-    let client = Client::connect(arguments.connection.to_connect_options()?).await?;
-    let flow = client.attach_flow(&arguments.flow).await;
+    let client = Client::connect(arguments.connection.to_session_options(arguments.force)?).await?;
+    let flow = client.attach_flow(&arguments.flow).await.map_err(|error| match error {
+        OperationError::InUse => anyhow!("{error}; --force takes the flow from it, and stops it"),
+        error => error.into(),
+    });
     let flow = flow.with_context(|| format!("cannot send on flow {:?}", arguments.flow))?;
     let (submissions, outstanding) = mpsc::channel(MAX_OUTSTANDING_MESSAGE_COUNT);
     // After an input error, the messages that were sent still get their outcomes printed.
