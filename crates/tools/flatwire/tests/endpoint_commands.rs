@@ -144,12 +144,21 @@ async fn send_and_receive_displace_a_protected_client_only_with_force() {
     let run_receive =
         |arguments: &str| run_command(&mut ring.create_client_command(2, arguments), "");
 
-    let result = run_receive("receive --endpoint breaker --count 0");
-    assert!(result.exit_code == 2 && result.stderr.contains("--force"), "{result:?}");
+    // After a stall, the protected client may be reconnecting.
+    retry_until_ok(async || {
+        let result = run_receive("receive --endpoint breaker --count 0");
+        if result.exit_code == 2 && result.stderr.contains("--force") {
+            Ok(())
+        } else {
+            Err(result)
+        }
+    })
+    .await;
     expect_result(&ring, "send trip OPEN --endpoint scada", 2, "running gateway").await;
     assert!(sender.get_state().is_some());
 
-    expect_result(&ring, "send trip OPEN --endpoint scada --force", 1, "not_delivered").await;
+    expect_result(&ring, "send trip OPEN --endpoint scada --force", 1, "message 0 to breaker")
+        .await;
     while !matches!(scada.next_event().await.unwrap(), EndpointEvent::FlowEnded { .. }) {}
     assert_eq!(run_receive("receive --endpoint breaker --count 0 --force").exit_code, 0);
     assert!(breaker.receive().await.is_none());

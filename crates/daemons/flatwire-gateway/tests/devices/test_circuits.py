@@ -1,10 +1,8 @@
 """Gateways on the standing circuits that `flatwire gateway --check --csv` printed."""
 
 import contextlib
-import signal
 import socket
 import tempfile
-import time
 from pathlib import Path
 
 from conftest import SERVICE
@@ -128,7 +126,7 @@ def test_running_gateway_moves_to_its_published_circuit() -> None:
             assert gateway.count_alarms("active") == 1
 
 
-def test_outage_does_not_move_a_service_to_a_circuit_with_other_parameters() -> None:
+def test_service_that_its_new_circuit_does_not_cover_uses_it_with_an_alarm() -> None:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         listen = f"127.0.0.1:{next(PORTS)}"
@@ -140,18 +138,12 @@ def test_outage_does_not_move_a_service_to_a_circuit_with_other_parameters() -> 
         )
         stack.callback(cluster.close)
         cluster.start_nodes()
-        west = Gateway(cluster, "west", format_service("east", 2_100, listen=listen))
+        west = Gateway(cluster, "west", format_service("east", 1_900, listen=listen))
         stack.callback(west.close)
         west.wait_until_protected()
         [online_flow] = cluster.list_flows("west")
         cluster.publish_flows(rows)
-        east_relay = cluster.processes[1]
-        east_relay.send_signal(signal.SIGSTOP)
-        try:
-            wait_until(lambda: west.read_metric("flow_state") == 2)
-            time.sleep(1)
-        finally:
-            east_relay.send_signal(signal.SIGCONT)
+        west.read_alarm("flow_outdated", "specification")
         west.wait_until_protected()
-        flows = [flow["flow"] for flow in cluster.list_flows("west")]
-        assert online_flow["flow"] in flows
+        [circuit] = cluster.list_flows("west")
+        assert circuit["flow"] != online_flow["flow"]
