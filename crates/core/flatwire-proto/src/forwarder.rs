@@ -136,8 +136,8 @@ pub struct Forwarder {
     pause_backlog: PauseBacklog,
     /// False while a backlog may hide a pause. No record with an age then leaves the forwarder.
     is_clock_verified: bool,
-    /// Since when records wait for the links with a backlog to show the fall of another link.
-    fall_hold_start_ns: Option<u64>,
+    /// A link shows a pause that the others have not confirmed.
+    is_pause_suspected: bool,
     /// The time of the latest [`Self::finish_read`].
     last_read_ns: u64,
     /// The next event, which precedes the queued ones.
@@ -167,7 +167,7 @@ impl Forwarder {
             reported_until_ns: 0,
             pause_backlog: PauseBacklog::default(),
             is_clock_verified: true,
-            fall_hold_start_ns: None,
+            is_pause_suspected: false,
             last_read_ns: now_ns,
             unreported_pause: None,
             route_source: RouteSource::Leader,
@@ -303,64 +303,52 @@ impl Forwarder {
         }
         link.statistics.dropped_records += dropped_count;
         link.statistics.unroutable_records += unroutable_count;
-        let fall_ns = link.get_offset_fall_ns(arrival_ns).unwrap_or(0);
+        self.is_pause_suspected |= link.compute_shown_pause_ns(arrival_ns) > 0;
         let is_pause_proven = link.clock_pause_ns >= arrival_ns + PAUSE_BACKLOG_NS;
         self.links.0[port.to_index()] = Some(link);
-        if fall_ns > 0 {
-            self.detect_clock_pause(arrival_ns, fall_ns, is_pause_proven);
+        if self.is_pause_suspected {
+            self.detect_clock_pause(arrival_ns, is_pause_proven);
         }
     }
 
-    /// Takes one link's `fall_ns` for a pause of the local clock, if `is_proven` or as far as all links
-    /// permit. That is indistinguishable from links that all get faster at once.
+    /// Reports the longest pause of the local clock that a link shows, if `is_proven` or as far as all
+    /// links permit. That is indistinguishable from links that all get faster at once.
     #[cold]
-    fn detect_clock_pause(&mut self, now_ns: u64, fall_ns: u64, is_proven: bool) {
-        let max_pauses_ns =
-            self.links.0.iter().flatten().filter_map(|link| link.compute_max_pause_ns(now_ns));
+    fn detect_clock_pause(&mut self, now_ns: u64, is_proven: bool) {
+        let links = self.links.0.iter().flatten();
+        let shown_ns =
+            links.clone().map(|link| link.compute_shown_pause_ns(now_ns)).max().unwrap_or(0);
+        self.is_pause_suspected = shown_ns > 0;
+        let max_pauses_ns = links.clone().filter_map(|link| link.compute_max_pause_ns(now_ns));
         // Once a pause is too long for jitter, the link that shows the most of it counts.
         let is_certain = is_proven || self.clock_pauses.get_lost_ns(now_ns) > MAX_FALSE_PAUSE_NS;
-        let length_ns = if is_certain { fall_ns } else { max_pauses_ns.fold(fall_ns, u64::min) };
+        let length_ns = if is_certain { shown_ns } else { max_pauses_ns.fold(shown_ns, u64::min) };
         let is_first_sign = now_ns >= self.pause_window_end_ns;
         if length_ns <= if is_first_sign { MIN_PAUSE_NS } else { 0 } {
             return;
         }
         self.pause_backlog.add_pause(length_ns);
-        // The pause may have lasted until just before the next cell, which only that cell will show.
-        let limits_ns = self.links.0.iter().flatten().filter_map(|link| {
-            Some(
-                link.compute_max_pause_ns(now_ns)?
-                    .saturating_add(link.get_schedules()[1].period_ns()),
-            )
-        });
-        let limit_ns = limits_ns.min().filter(|_| is_first_sign);
-        let margin_ns = limit_ns.unwrap_or(0).saturating_sub(length_ns);
+        let mut margin_ns = 0;
         if is_first_sign {
             self.pause_window_end_ns = now_ns + PAUSE_BACKLOG_NS;
+            let limits_ns = links.filter_map(|link| {
+                let max_pause_ns = link.compute_max_pause_ns(now_ns);
+                let link_ns = Some(link.compute_shown_pause_ns(now_ns)).filter(|&ns| ns > 0);
+                Some(max_pause_ns.or(link_ns)? + link.compute_pause_margin_ns())
+            });
+            margin_ns = limits_ns.min().unwrap_or(0).saturating_sub(length_ns);
         }
-        self.add_clock_pause(now_ns, length_ns, margin_ns, if is_proven { fall_ns } else { 0 });
+        let pause = ClockPause {
+            until_ns: now_ns + PAUSE_BACKLOG_NS,
+            length_ns: length_ns + margin_ns,
+            proven_ns: if is_proven { length_ns } else { 0 },
+        };
+        self.report_pause(now_ns, pause, length_ns);
     }
 
-    /// Takes `fall_ns` of each link's fall for a pause that may have lasted `margin_ns` longer.
-    fn add_clock_pause(&mut self, now_ns: u64, fall_ns: u64, margin_ns: u64, proven_ns: u64) {
-        let until_ns = now_ns + PAUSE_BACKLOG_NS;
-        let pause = ClockPause { until_ns, length_ns: fall_ns + margin_ns, proven_ns };
-        self.report_pause(now_ns, pause, fall_ns);
-    }
-
-    /// Ends a hold for `fall_ns` on a current link once it has lasted that long, by assuming the pause.
-    /// The links with a backlog may never decide, and a further wait would cost more than the age.
-    fn limit_fall_hold(&mut self, now_ns: u64, fall_ns: u64) {
-        if now_ns >= *self.fall_hold_start_ns.get_or_insert(now_ns) + fall_ns {
-            let periods_ns = self.iter_schedules().map(|[_, inbound]| inbound.period_ns());
-            let margin_ns = periods_ns.min().unwrap_or(0);
-            self.add_clock_pause(now_ns, fall_ns, margin_ns, 0);
-            (self.is_clock_verified, self.fall_hold_start_ns) = (true, None);
-        }
-    }
-
-    fn report_pause(&mut self, now_ns: u64, pause: ClockPause, fall_ns: u64) {
+    fn report_pause(&mut self, now_ns: u64, pause: ClockPause, shown_ns: u64) {
         self.clock_pauses.add_pause(pause);
-        self.links.iter_links_mut().for_each(|link| link.add_clock_pause(now_ns, pause, fall_ns));
+        self.links.iter_links_mut().for_each(|link| link.add_clock_pause(now_ns, pause, shown_ns));
         let earlier = self.unreported_pause.unwrap_or_default();
         self.unreported_pause = Some(ClockPause {
             until_ns: pause.until_ns,
@@ -380,7 +368,7 @@ impl Forwarder {
         let has_stalled = now_ns > self.last_read_ns + MIN_SOCKET_BUFFER_NS;
         self.last_read_ns = now_ns;
         let (mut has_backlog, mut may_hide_pause) = (false, false);
-        let (mut has_current_cell, mut current_fall_ns) = (false, 0);
+        let mut has_current_cell = false;
         for (index, link) in self.links.0.iter_mut().enumerate() {
             let Some(link) = link else { continue };
             link.finish_read(
@@ -389,19 +377,13 @@ impl Forwarder {
             );
             has_backlog |= link.has_unread_cells();
             may_hide_pause |= link.may_hide_pause();
-            if link.has_current_cell(now_ns) {
-                has_current_cell = true;
-                current_fall_ns = current_fall_ns.max(link.get_offset_fall_ns(now_ns).unwrap_or(0));
-            }
+            has_current_cell |= link.has_current_cell(now_ns);
+        }
+        if self.is_pause_suspected {
+            self.detect_clock_pause(now_ns, false);
         }
         // A pause shows on every link, so the backlog of one link delays no flow of the others.
-        self.is_clock_verified =
-            !may_hide_pause || has_current_cell && current_fall_ns <= MIN_PAUSE_NS;
-        if has_current_cell && !self.is_clock_verified {
-            self.limit_fall_hold(now_ns, current_fall_ns);
-        } else {
-            self.fall_hold_start_ns = None;
-        }
+        self.is_clock_verified = !may_hide_pause || has_current_cell;
         if self.is_clock_verified {
             self.links.iter_links_mut().for_each(Link::confirm_clock);
         }

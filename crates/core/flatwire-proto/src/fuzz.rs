@@ -107,6 +107,7 @@ fn create_first_cell(sessions: &SessionTable) -> [u8; CELL_BYTES] {
         is_delayed: false,
         is_interrupted: false,
         offset_ns: NS_PER_MS as i64,
+        corrections: Default::default(),
         acknowledged_cell_index: 1,
     };
     queue.push_link_message(&LinkMessage::Status(status));

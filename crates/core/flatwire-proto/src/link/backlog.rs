@@ -60,7 +60,7 @@ impl Link {
     }
 
     /// Returns whether the next cell is not overdue at `now_ns`.
-    pub(super) fn has_recent_cell(&self, now_ns: u64) -> bool {
+    fn has_recent_cell(&self, now_ns: u64) -> bool {
         let limit_ns = self.compute_gap_limit_ns();
         self.peer.as_ref().is_some_and(|peer| now_ns <= peer.last_arrival_ns + limit_ns)
     }

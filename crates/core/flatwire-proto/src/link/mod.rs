@@ -49,7 +49,7 @@ pub(crate) struct Link {
     handshake: HandshakeState,
     handshake_replays: HandshakeReplayFilter,
     backlog: Backlog,
-    /// The parts of the pauses that this link's cells have not shown. The clock filter adds the
+    /// The parts of the pauses that no link has shown. The clock filter adds the
     /// other parts to the ages of arriving records.
     unmeasured_pauses: ClockPauses,
     health: LinkHealth,
@@ -135,29 +135,34 @@ impl Link {
         self.peer.as_ref().filter(|_| !self.is_silent()).map(|peer| peer.stated_revision.revision)
     }
 
-    /// Returns by how much the inbound offset has just fallen, or `None` if the link shows no time.
-    pub(crate) fn get_offset_fall_ns(&self, now_ns: u64) -> Option<u64> {
-        let peer =
-            self.peer.as_ref().filter(|peer| peer.filter.is_settled() && !self.is_silent())?;
-        Some(peer.filter.get_fall_ns(now_ns))
+    /// Returns the length of the unreported pause of the local clock that the link's cells show.
+    pub(crate) fn compute_shown_pause_ns(&self, now_ns: u64) -> u64 {
+        self.peer.as_ref().map_or(0, |peer| peer.filter.compute_shown_pause_ns(now_ns))
     }
 
     /// Returns the longest pause of the local clock that the link's cells permit, or `None` if it has
-    /// no cell to judge by.
+    /// no current cell to judge by.
     pub(crate) fn compute_max_pause_ns(&self, now_ns: u64) -> Option<u64> {
-        let peer = self.peer.as_ref().filter(|_| self.has_recent_cell(now_ns))?;
-        Some(self.get_offset_fall_ns(now_ns)?.saturating_add(peer.filter.compute_hidden_fall_ns()))
+        let peer = self.peer.as_ref().filter(|peer| peer.filter.is_settled())?;
+        self.has_current_cell(now_ns).then(|| peer.filter.compute_max_pause_ns(now_ns))
     }
 
-    /// Records `pause`, which explains `fall_ns` of the fall of each link's offset.
-    pub(crate) fn add_clock_pause(&mut self, now_ns: u64, pause: ClockPause, fall_ns: u64) {
+    /// Returns how much of a pause the link's cells may not show yet: it may have lasted until just
+    /// before the next cell, and jitter may have delayed the latest.
+    pub(crate) fn compute_pause_margin_ns(&self) -> u64 {
+        self.config.inbound_schedule.period_ns()
+            + self.peer.as_ref().map_or(0, |peer| peer.filter.get_tolerance_ns())
+    }
+
+    /// Records `pause`, of which some link has shown `shown_ns`.
+    pub(crate) fn add_clock_pause(&mut self, now_ns: u64, pause: ClockPause, shown_ns: u64) {
         self.queue.clock_pauses.add_pause(pause);
-        let length_ns = pause.length_ns - self.get_offset_fall_ns(now_ns).unwrap_or(0).min(fall_ns);
-        if length_ns > 0 {
+        if pause.length_ns > shown_ns {
+            let length_ns = pause.length_ns - shown_ns;
             self.unmeasured_pauses.add_pause(ClockPause::new(pause.until_ns, length_ns));
         }
-        if let Some(peer) = self.peer.as_mut().filter(|_| fall_ns > 0) {
-            peer.filter.add_pause(now_ns, fall_ns);
+        if let Some(peer) = self.peer.as_mut().filter(|_| shown_ns > 0) {
+            peer.filter.add_pause(now_ns, shown_ns);
         }
     }
 

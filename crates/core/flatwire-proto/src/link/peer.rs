@@ -120,6 +120,7 @@ impl Peer {
     pub(crate) fn handle_status(&mut self, status: Status, peer_time_ns: u64) {
         self.filter.add_report(
             status.offset_ns,
+            status.corrections,
             peer_time_ns,
             status.is_receiving && !status.is_interrupted,
         );
@@ -157,6 +158,7 @@ impl Peer {
             is_delayed: is_receiving && health.is_delayed(),
             is_interrupted: self.is_inbound_interrupted,
             offset_ns: self.filter.compute_report_ns(now_ns),
+            corrections: self.filter.get_correction_sums(),
             acknowledged_cell_index: self
                 .requests
                 .first()
@@ -170,6 +172,7 @@ impl Peer {
                     >= sent.acknowledged_cell_index + STATUS_INTERVAL_CELLS
                 || (sent.is_receiving, sent.is_delayed) != (status.is_receiving, status.is_delayed)
                 || sent.is_interrupted != status.is_interrupted
+                || sent.corrections != status.corrections
                 || sent.known_revision != status.known_revision
                 || sent.offset_ns.abs_diff(status.offset_ns) > FILTER_ERROR_NS
         });

@@ -5,6 +5,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 
 use super::{MAX_WIRE_VALUE, Malformed, read_array, read_bounded_u64};
+use crate::clock_filter::CorrectionSums;
 use crate::key_exchange::{HANDSHAKE_MESSAGE_BYTES, HandshakeMessage};
 use crate::route_source::KnownRevision;
 
@@ -29,6 +30,7 @@ pub(crate) struct Status {
     pub is_interrupted: bool,
     /// The filtered minimum of arrival time less send time, each on its own relay's clock.
     pub offset_ns: i64,
+    pub corrections: CorrectionSums,
     /// No cell below this index will be requested again.
     pub acknowledged_cell_index: u64,
     /// The highest revision of the circuit table that the relay knows of.
@@ -58,6 +60,8 @@ impl LinkMessage {
                 output.extend(status.offset_ns.to_be_bytes());
                 output.extend(status.acknowledged_cell_index.to_be_bytes());
                 output.extend(status.known_revision.number.to_be_bytes());
+                output.extend(status.corrections.stated_us.to_be_bytes());
+                output.extend(status.corrections.echoed_us.to_be_bytes());
             }
             Self::Retransmit(cells) => {
                 // Only the newest cells of a longer range can still be in the neighbor's history.
@@ -97,6 +101,10 @@ impl LinkMessage {
                     known_revision: KnownRevision {
                         number: u32::from_be_bytes(read_array(input)?),
                         hop_count,
+                    },
+                    corrections: CorrectionSums {
+                        stated_us: u32::from_be_bytes(read_array(input)?),
+                        echoed_us: u32::from_be_bytes(read_array(input)?),
                     },
                 })
             }

@@ -499,7 +499,6 @@ fn only_link_that_gets_faster_adds_no_age() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K1")]
 fn pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full() {
     let mut harness = connect_with_least_latency(2, 14 * MS);
     for (relay, pause_ms, gap_ms) in [(0, 10, 2), (1, 20, 100)] {
@@ -508,8 +507,51 @@ fn pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full() {
     }
     let [first_ns, second_ns] =
         [0, 1].map(|relay| harness.nodes[relay].clock_pauses.get_total_ns());
-    assert!(first_ns >= 10 * MS && second_ns >= 10 * MS);
-    assert!(second_ns >= 20 * MS, "known issue K1");
+    assert!(first_ns >= 10 * MS && second_ns >= 20 * MS);
+}
+
+#[test]
+#[should_panic(expected = "known issue K1")]
+fn simultaneous_pauses_at_both_ends_of_the_only_link_are_measured() {
+    let mut harness = connect_with_least_latency(2, 0);
+    harness.pause_with_clock(0, 20 * MS);
+    harness.pause_with_clock(1, 30 * MS);
+    harness.run_for(200 * MS);
+    let total_ns = harness.nodes[1].clock_pauses.get_total_ns();
+    assert!(total_ns >= 10 * MS);
+    assert!(total_ns >= 30 * MS, "known issue K1");
+}
+
+#[test]
+fn three_close_pauses_at_the_ends_of_a_link_hide_no_age() {
+    for least_ms in [0, 20] {
+        for pauses_ms in [[50, 55, 36], [43, 9, 16], [40, 9, 9]] {
+            for (first_gap_ms, second_gap_ms) in [(11, 25), (25, 11), (18, 18), (30, 39), (42, 26)]
+            {
+                let mut network = create_line(2, Schedule::default(), 100_000_000);
+                (network.links[0].min_latency_ns, network.links[0].latency_ns) =
+                    (least_ms * MS, 20 * MS);
+                let mut harness = Harness::new(network);
+                // The reverse direction has the least latency, so no overstatement hides an error.
+                harness.get_channel(1, 0).extra_latency_ns = (least_ms as i64 - 20) * MS as i64;
+                harness.run_for(600 * MS);
+                let gaps_ms = [first_gap_ms, second_gap_ms, 400];
+                for ((relay, pause_ms), gap_ms) in [1, 0, 1].into_iter().zip(pauses_ms).zip(gaps_ms)
+                {
+                    harness.pause_with_clock(relay, pause_ms * MS);
+                    if relay == 0 {
+                        harness.run_for(pause_ms * MS);
+                    } else {
+                        harness.send_stream(&[0, 1], 0..pause_ms, MS);
+                    }
+                    // The harness checks that no age is too low.
+                    harness.send_stream(&[0, 1], 0..gap_ms, MS);
+                }
+                let delivery = harness.nodes[1].deliveries.last().unwrap();
+                assert!(delivery.reported_age_ns < delivery.true_age_ns + MS, "{delivery:?}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -111,6 +111,8 @@ pub(crate) struct Harness {
     pub now_ns: u64,
     /// Whether a delivered body must be that of `create_body`.
     pub verifies_bodies: bool,
+    /// Whether a reported age must be at least the true one.
+    pub verifies_ages: bool,
     channels: BTreeMap<(usize, usize), Channel>,
     /// Keyed by arrival time and sequence number.
     in_flight: BTreeMap<(u64, u64), (usize, PortIndex, Vec<u8>)>,
@@ -125,6 +127,7 @@ impl Harness {
             nodes: Vec::new(),
             now_ns: 0,
             verifies_bodies: true,
+            verifies_ages: true,
             channels: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             sequence: 0,
@@ -415,8 +418,9 @@ impl Harness {
                         !self.verifies_bodies || body[16..].iter().all(|byte| *byte == tag as u8)
                     );
                     assert!(
-                        reported_age_ns >= true_age_ns,
-                        "age {reported_age_ns} < {true_age_ns}"
+                        !self.verifies_ages || reported_age_ns >= true_age_ns,
+                        "age {reported_age_ns} < {true_age_ns} at now_ns = {}",
+                        self.now_ns
                     );
                     node.deliveries.push(Delivery {
                         tag,

@@ -9,6 +9,7 @@ mod faults;
 mod handshake_replay;
 mod harness;
 mod imprecise_ages;
+mod jitter;
 mod latency;
 mod latency_limits;
 mod loss;

@@ -5,7 +5,7 @@
 
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_ERROR_NS, HOST_LATENCY_NS};
 
-use crate::clock_filter::scale_by_ppm;
+use super::scale_by_ppm;
 
 /// A larger change of the round trip starts a new measurement.
 const MAX_ROUND_TRIP_CHANGE_NS: i64 = 2 * HOST_LATENCY_NS as i64;

@@ -7,8 +7,8 @@
 use flatwire_model::NS_PER_MS;
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_SLEW_PPM};
 
-use crate::clock_filter::{RELAXATION_PPM, scale_by_ppm};
-use crate::drift_estimate::DriftEstimate;
+use super::drift_estimate::DriftEstimate;
+use super::{RELAXATION_PPM, scale_by_ppm};
 
 /// A report that rises faster than this is still following its cells.
 const MAX_CURRENT_RISE_PPM: u64 = FILTER_SLEW_PPM - CLOCK_DRIFT_PPM;

@@ -5,16 +5,22 @@
 //! offset. Ages use the outbound offset that the neighbor reports, which no delay on the inbound
 //! direction can reduce.
 
+mod drift_estimate;
+mod offset_correction;
+mod pause_evidence;
+mod round_trip_floor;
+mod round_trip_limit;
+
+use drift_estimate::{DriftEstimate, OffsetPair};
 use flatwire_model::timing::{
     CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_SLEW_PPM, HOST_LATENCY_NS, LinkLatency,
     PAUSE_BACKLOG_NS, SEND_JITTER_NS,
 };
-
-use crate::drift_estimate::{DriftEstimate, OffsetPair};
-use crate::offset_fall::OffsetFall;
-use crate::pause_backlog::MAX_FALSE_PAUSE_NS;
-use crate::report_fall::{DelayedFall, ReportFall, ReversibleFall};
-use crate::round_trip_limit::RoundTripLimit;
+pub(crate) use offset_correction::CorrectionSums;
+use offset_correction::OffsetCorrection;
+use pause_evidence::PauseEvidence;
+use round_trip_floor::RoundTripFloor;
+use round_trip_limit::RoundTripLimit;
 
 /// Timely samples after which the minimum is taken to be the link's delay, and not a stall.
 const SETTLED_SAMPLE_COUNT: u8 = 16;
@@ -23,11 +29,14 @@ const MIN_SAMPLE_SPACING_NS: u64 = SEND_JITTER_NS;
 /// What the hosts add to a round trip.
 const ROUND_TRIP_MARGIN_NS: i64 = 2 * HOST_LATENCY_NS as i64;
 /// How fast an earlier, shorter round trip loses its weight.
-pub(crate) const RELAXATION_PPM: u64 = 20;
+const RELAXATION_PPM: u64 = 20;
 /// The filter slews by more than its error in a longer gap between two cells or reports.
 const MIN_OUTAGE_NS: u64 = FILTER_ERROR_NS * 1_000_000 / FILTER_SLEW_PPM;
 /// A minimum that falls faster than this shows a stopped clock, and not a wrong rate.
 const MAX_RATE_ERROR_PPM: u64 = 250_000;
+
+/// Limits the sums that a neighbor's times feed, so that they cannot overflow. About 36 years.
+const MAX_OFFSET_NS: i64 = 1 << 60;
 
 /// Returns `ppm` millionths of `duration_ns`, rounded up.
 pub(crate) fn scale_by_ppm(duration_ns: u64, ppm: u64) -> i64 {
@@ -57,11 +66,6 @@ impl DeclaredDelay {
             + ROUND_TRIP_MARGIN_NS
     }
 
-    /// Returns the time in which both relays have followed a pause, and each has reported that.
-    fn compute_exchange_ns(&self) -> u64 {
-        self.max_round_trip_ns() as u64 + PAUSE_BACKLOG_NS + 3 * self.report_interval_ns
-    }
-
     fn max_round_trip_ns(&self) -> i64 {
         self.compute_round_trip_ns(self.latency.limit_ns) + ROUND_TRIP_MARGIN_NS
     }
@@ -80,6 +84,7 @@ pub(crate) struct SampleVerdict {
 
 #[derive(Clone, Copy, Debug)]
 struct Report {
+    /// The neighbor's minimum offset, less the local corrections that it has echoed.
     offset_ns: i64,
     /// When the neighbor sent the report, on its clock.
     peer_time_ns: u64,
@@ -104,16 +109,13 @@ pub(crate) struct ClockFilter {
     /// `None` until the first timely cell.
     round_trip_limit: Option<RoundTripLimit>,
     declared: DeclaredDelay,
-    fall: OffsetFall,
-    report_fall: ReportFall,
-    delayed_fall: DelayedFall,
-    reversible_fall: ReversibleFall,
+    floor: RoundTripFloor,
+    correction: OffsetCorrection,
+    evidence: Option<PauseEvidence>,
     /// The slot time of the latest cell, on the neighbor's clock.
     peer_time_ns: u64,
     /// By how much that cell exceeded the minimum.
     excess_ns: i64,
-    /// Until this time, the minimum may be that of a cell that waited through a stall.
-    restart_end_ns: u64,
     /// No cell has arrived since `minimum_ns` was adjusted to another cell size.
     is_minimum_estimated: bool,
     timely_sample_count: u8,
@@ -134,13 +136,11 @@ impl ClockFilter {
             least_round_trip_ns: i64::MAX,
             round_trip_limit: None,
             declared: DeclaredDelay::default(),
-            fall: OffsetFall::default(),
-            report_fall: ReportFall::default(),
-            delayed_fall: DelayedFall::default(),
-            reversible_fall: ReversibleFall::default(),
+            floor: RoundTripFloor::new(offset_ns),
+            correction: OffsetCorrection::default(),
+            evidence: None,
             peer_time_ns: send_ns,
             excess_ns: 0,
-            restart_end_ns: 0,
             is_minimum_estimated: false,
             timely_sample_count: 0,
             timely_sample_ns: 0,
@@ -153,10 +153,14 @@ impl ClockFilter {
             let added_ns = declared.inbound_cell_ns.saturating_sub(self.declared.inbound_cell_ns);
             self.minimum_ns += added_ns as i64;
             self.smoothed_ns += added_ns as i64;
+            let [previous_ns, next_ns] =
+                [self.declared, declared].map(|delay| delay.compute_round_trip_ns(0));
+            if let Some(floor_ns) = self.floor.get_floor_ns() {
+                self.floor.add_round_trip(floor_ns + next_ns - previous_ns);
+            }
             self.declared = declared;
             self.is_minimum_estimated = true;
             self.clear_round_trips();
-            self.update_least_round_trip();
         }
     }
 
@@ -176,87 +180,69 @@ impl ClockFilter {
         }
         let sample_ns = arrival_ns as i64 - (slot_time_ns + send_delay_ns) as i64;
         let elapsed_ns = arrival_ns.saturating_sub(self.updated_ns);
-        if !std::mem::take(&mut self.is_minimum_estimated) && self.is_settled() {
-            let fall_ns = self.minimum_ns - sample_ns;
-            // Every age allows for a small fall. The minimum can also rise to a sample, which undoes one.
-            if fall_ns > FILTER_ERROR_NS as i64 || self.has_negative_round_trip() {
-                self.fall.add_fall(arrival_ns, fall_ns);
-                if elapsed_ns > MIN_OUTAGE_NS {
-                    self.fall.add_outage(elapsed_ns, fall_ns);
-                }
-            }
-        }
+        let is_minimum_measured = !std::mem::take(&mut self.is_minimum_estimated);
+        let fall_ns = self.minimum_ns - sample_ns;
         self.update_offsets(elapsed_ns, sample_ns);
-        // The slew would take 2 s for each millisecond of a pause of the neighbor's clock.
-        let excess_ns = sample_ns - self.minimum_ns;
-        let mut step_ns = self.report_fall.add_cell(excess_ns, is_timely_sample);
-        step_ns +=
-            self.reversible_fall.add_cell(slot_time_ns, excess_ns - step_ns, is_timely_sample);
-        self.minimum_ns += step_ns;
-        self.least_round_trip_ns = self.least_round_trip_ns.saturating_add(step_ns);
         let excess_ns = sample_ns - self.minimum_ns;
         (self.peer_time_ns, self.excess_ns) = (slot_time_ns, excess_ns);
-        let verdict = match self.round_trip_ns() {
-            Some(round_trip_ns) => {
-                let latencies_ns = round_trip_ns - self.declared.compute_round_trip_ns(0);
-                SampleVerdict {
-                    is_timely: self.check_round_trip(round_trip_ns, excess_ns),
-                    estimated_latency_ns: (latencies_ns / 2 + excess_ns).max(0) as u64,
-                    shows_clock_pause: false,
-                }
-            }
-            None => SampleVerdict {
-                shows_clock_pause: self.report.is_some()
-                    && self.rate_limited_ns - sample_ns > self.declared.max_variation_ns(),
-                ..SampleVerdict::default()
-            },
+        self.expire_evidence();
+        // Every age allows for a small fall.
+        if is_minimum_measured && self.is_settled() && fall_ns > FILTER_ERROR_NS as i64 {
+            self.record_fall(fall_ns);
+        }
+        self.check_floor();
+        // While the minimum still slews, the cells are queued or the rise is too recent to be lasting.
+        if excess_ns <= self.floor.get_tolerance_ns() + ROUND_TRIP_MARGIN_NS {
+            self.floor.advance_time(elapsed_ns.min(self.declared.report_interval_ns));
+        }
+        if is_timely_sample {
+            self.floor.update_jitter(sample_ns);
+        }
+        let mut verdict = SampleVerdict {
+            shows_clock_pause: self.has_negative_round_trip()
+                && self.rate_limited_ns - sample_ns > self.declared.max_variation_ns(),
+            ..SampleVerdict::default()
         };
+        if let Some(round_trip_ns) = self.round_trip_ns() {
+            let latencies_ns = round_trip_ns - self.declared.compute_round_trip_ns(0);
+            verdict.is_timely = self.check_round_trip(round_trip_ns, excess_ns);
+            verdict.estimated_latency_ns = (latencies_ns / 2 + excess_ns).max(0) as u64;
+        }
         if verdict.is_timely {
             let relaxation_ns = scale_by_ppm(elapsed_ns, RELAXATION_PPM);
             self.least_round_trip_ns = self.least_round_trip_ns.saturating_add(relaxation_ns);
         }
-        // A report from before an outage lacks the drift since then.
-        let max_report_age_ns = 2 * self.declared.report_interval_ns;
-        if self.report.is_some_and(|report| slot_time_ns <= report.peer_time_ns + max_report_age_ns)
-        {
-            self.update_least_round_trip();
-        }
         verdict
     }
 
-    /// Stores the outbound offset that the neighbor reported at `peer_time_ns`. `has_cells` is whether
-    /// it was receiving cells then.
-    pub(crate) fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64, has_cells: bool) {
-        if let Some(report) = self.report {
-            let (gap_ns, rise_ns) =
-                (peer_time_ns.abs_diff(report.peer_time_ns), offset_ns - report.offset_ns);
-            let slew_ns = scale_by_ppm(gap_ns, FILTER_SLEW_PPM);
-            self.relax_limit(gap_ns, rise_ns);
-            self.report_fall.add_fall(-rise_ns);
-            if self.is_settled() {
-                let unreported_ns = self.fall.get_unreported_ns(self.updated_ns);
-                let round_trip_ns = self.minimum_ns + report.offset_ns + unreported_ns;
-                let delay_ns = self.declared.compute_exchange_ns();
-                self.delayed_fall.add_fall(peer_time_ns, -rise_ns, round_trip_ns, delay_ns);
-            }
-            if gap_ns > 2 * self.declared.report_interval_ns {
-                self.fall.add_outage_rise(rise_ns.min(slew_ns));
-            }
-            // Only a step of the neighbor's filter raises its report this fast.
-            if rise_ns > slew_ns + FILTER_ERROR_NS as i64 {
-                self.fall.reduce_unreported(rise_ns - slew_ns);
-                self.clear_round_trips();
+    /// Stores the outbound offset and the corrections that the neighbor reported at `peer_time_ns`.
+    /// `has_cells` is whether it was receiving cells then.
+    pub(crate) fn add_report(
+        &mut self,
+        offset_ns: i64,
+        corrections: CorrectionSums,
+        peer_time_ns: u64,
+        has_cells: bool,
+    ) {
+        let (stated_ns, echoed_ns) = self.correction.handle_sums(corrections);
+        let next = Report { offset_ns: offset_ns - self.correction.get_echoed_ns(), peer_time_ns };
+        if let Some(report) = self.report.replace(next) {
+            let gap_ns = peer_time_ns.abs_diff(report.peer_time_ns);
+            self.relax_limit(gap_ns, next.offset_ns - report.offset_ns);
+            if next.offset_ns + (FILTER_ERROR_NS as i64) < report.offset_ns {
+                let recent = self.higher_report.filter(|(earlier, _)| {
+                    earlier.offset_ns > report.offset_ns
+                        && report.peer_time_ns < earlier.peer_time_ns + 2 * PAUSE_BACKLOG_NS
+                });
+                self.higher_report =
+                    Some((recent.map_or(report, |(earlier, _)| earlier), peer_time_ns));
             }
         }
-        if let Some(report) =
-            self.report.filter(|report| offset_ns + (FILTER_ERROR_NS as i64) < report.offset_ns)
-        {
-            let recent = self.higher_report.filter(|(earlier, _)| {
-                earlier.offset_ns > report.offset_ns
-                    && report.peer_time_ns < earlier.peer_time_ns + 2 * PAUSE_BACKLOG_NS
-            });
-            self.higher_report =
-                Some((recent.map_or(report, |(earlier, _)| earlier), peer_time_ns));
+        self.follow_correction(stated_ns);
+        self.handle_echo(echoed_ns);
+        self.check_floor();
+        if stated_ns > 0 || echoed_ns > 0 {
+            self.clear_round_trips();
         }
         let max_round_trip_ns = self.declared.max_round_trip_ns() as u64;
         match &mut self.round_trip_limit {
@@ -268,8 +254,6 @@ impl ClockFilter {
             Some(limit) => limit.clear_intervals(),
             None => {}
         }
-        self.report = Some(Report { offset_ns, peer_time_ns });
-        self.update_least_round_trip();
     }
 
     /// Until the filter has settled, each age includes a whole round trip.
@@ -281,41 +265,21 @@ impl ClockFilter {
         self.report.is_some()
     }
 
-    /// Returns by how much the offset has just fallen, apart from the pauses that explain it.
-    pub(crate) fn get_fall_ns(&self, now_ns: u64) -> u64 {
-        self.fall.get_unexplained_ns(now_ns)
-    }
-
-    /// Returns how much of a local pause a late cell, or a recent pause of the neighbor, may hide.
-    pub(crate) fn compute_hidden_fall_ns(&self) -> u64 {
-        let jitter_ns = self.declared.max_variation_ns();
-        let late_ns = if self.excess_ns > jitter_ns { self.excess_ns } else { 0 };
-        // A report is a minimum, which varies less than single cells.
-        let fall_ns = self.delayed_fall.get_fall_ns(self.peer_time_ns);
-        let is_pause = fall_ns > jitter_ns.min(MAX_FALSE_PAUSE_NS as i64);
-        late_ns.max(if is_pause { fall_ns } else { 0 }) as u64
-    }
-
-    /// Records that the local clock was stopped for `length_ns`. The neighbor's report is too low by
-    /// that much until its filter has followed.
-    pub(crate) fn add_pause(&mut self, now_ns: u64, length_ns: u64) {
-        self.fall.add_pause(now_ns, length_ns, self.declared.max_round_trip_ns());
-        let duration_ns = self.declared.compute_exchange_ns();
-        self.reversible_fall.add_pause(self.peer_time_ns, length_ns, duration_ns);
+    pub(crate) fn get_correction_sums(&self) -> CorrectionSums {
+        self.correction.get_sums()
     }
 
     /// Returns the inbound offset to report, allowing for drift since the last cell. It omits a fall
     /// that may be a pause, which would make the waiting records look younger to the neighbor.
     pub(crate) fn compute_report_ns(&self, now_ns: u64) -> i64 {
         self.minimum_ns
-            + self.get_fall_ns(now_ns) as i64
+            + self.get_undecided_fall_ns(now_ns)
             + scale_by_ppm(now_ns.saturating_sub(self.updated_ns), 2 * CLOCK_DRIFT_PPM)
     }
 
-    /// Returns the filtered round trip, unless it is unknown or impossible.
+    /// Returns the filtered round trip, or `None` before the first report.
     pub(crate) fn round_trip_ns(&self) -> Option<i64> {
-        let round_trip_ns = self.minimum_ns + self.report?.offset_ns;
-        (round_trip_ns >= -(FILTER_ERROR_NS as i64)).then_some(round_trip_ns.max(0))
+        Some((self.minimum_ns + self.report?.offset_ns + self.correction.get_total_ns()).max(0))
     }
 
     /// Returns the mean of the two directions' filtered latencies, without serialization.
@@ -344,25 +308,22 @@ impl ClockFilter {
     /// Returns a local time no later than the instant `peer_time_ns`, provided that the outbound
     /// direction is no faster than its least latency.
     pub(crate) fn map_to_lower_bound_ns(&self, peer_time_ns: u64) -> Option<i64> {
-        let round_trip_ns = self.round_trip_ns()?;
-        let least_ns = if self.updated_ns < self.restart_end_ns { 0 } else { round_trip_ns };
-        let missing_ns = (self.declared.max_round_trip_ns() - least_ns).max(0);
-        let measured_ns = self.fall.get_unreported_ns(self.updated_ns);
-        let paused_ns = self
-            .delayed_fall
-            .compute_unreported_ns(peer_time_ns, round_trip_ns, measured_ns)
-            .min(missing_ns);
         let higher_report = self.higher_report.filter(|&(_, fall_ns)| peer_time_ns < fall_ns);
         let report = higher_report
             .map(|(report, _)| report)
             .into_iter()
             .chain(self.report)
             .max_by_key(|report| report.offset_ns)?;
+        let clock_difference_ns =
+            self.compute_outbound_ns(report, peer_time_ns) - self.compute_least_outbound_ns();
+        Some(peer_time_ns as i64 - clock_difference_ns - FILTER_ERROR_NS as i64)
+    }
+
+    /// Returns an upper bound of the minimum outbound offset at `peer_time_ns`.
+    fn compute_outbound_ns(&self, report: Report, peer_time_ns: u64) -> i64 {
         let drift_ns =
             scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), 2 * CLOCK_DRIFT_PPM);
-        let clock_difference_ns =
-            report.offset_ns + paused_ns - self.compute_least_outbound_ns() + drift_ns;
-        Some(peer_time_ns as i64 - clock_difference_ns - FILTER_ERROR_NS as i64)
+        report.offset_ns + self.correction.get_total_ns() + drift_ns
     }
 
     /// Returns a lower bound of an outbound cell's delay.
@@ -379,11 +340,6 @@ impl ClockFilter {
         measured_ns.clamp(latency_ns, least_ns + outbound_cell_ns as i64)
     }
 
-    /// A negative round trip proves that a clock stopped, as in a suspended virtual machine.
-    fn has_negative_round_trip(&self) -> bool {
-        self.report.is_some() && self.round_trip_ns().is_none()
-    }
-
     /// Lets the limit follow an offset that slewed by `rise_ns` during an outage of `gap_ns`. After
     /// a clock fault the filtered round trip is too short, and no timely cell has moved the limit.
     fn relax_limit(&mut self, gap_ns: u64, rise_ns: i64) {
@@ -395,12 +351,6 @@ impl ClockFilter {
     fn update_offsets(&mut self, elapsed_ns: u64, sample_ns: i64) {
         let slew_ns = scale_by_ppm(elapsed_ns, FILTER_SLEW_PPM);
         self.updated_ns += elapsed_ns;
-        if self.has_negative_round_trip() {
-            self.minimum_ns = sample_ns;
-            self.restart_end_ns = self.updated_ns + PAUSE_BACKLOG_NS;
-            self.report_fall = ReportFall::default();
-            self.clear_round_trips();
-        }
         self.relax_limit(elapsed_ns, slew_ns.min(sample_ns - self.minimum_ns));
         self.minimum_ns = sample_ns.min(self.minimum_ns + slew_ns);
         let max_fall_ns = scale_by_ppm(elapsed_ns, MAX_RATE_ERROR_PPM);
@@ -440,12 +390,38 @@ impl ClockFilter {
     }
 
     fn clear_round_trips(&mut self) {
-        (self.least_round_trip_ns, self.round_trip_limit) = (i64::MAX, None);
+        self.least_round_trip_ns = self.round_trip_ns().unwrap_or(i64::MAX);
+        self.round_trip_limit = None;
     }
+}
 
-    fn update_least_round_trip(&mut self) {
-        if let Some(round_trip_ns) = self.round_trip_ns() {
-            self.least_round_trip_ns = self.least_round_trip_ns.min(round_trip_ns);
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::wire::MAX_WIRE_VALUE;
+
+    #[test]
+    fn extreme_times_of_a_neighbor_show_a_bounded_sum_of_pauses() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let times_ns = [0, 1 << 30, 1 << 40, MAX_WIRE_VALUE / 2, MAX_WIRE_VALUE];
+        for _ in 0..200 {
+            let (mut filter, mut total_ns) = (ClockFilter::new(1 << 40, 0), 0);
+            for now_ns in (0..200).map(|index| (1 << 40) + index * SEND_JITTER_NS) {
+                let [slot_time_ns, offset_ns] =
+                    [(); 2].map(|()| *times_ns.choose(&mut rng).unwrap());
+                filter.add_sample(now_ns, slot_time_ns, 0);
+                let corrections =
+                    CorrectionSums { stated_us: rng.random(), echoed_us: rng.random() };
+                let offset_ns = offset_ns as i64 * rng.random_range(-1..=1);
+                filter.add_report(offset_ns, corrections, slot_time_ns, true);
+                let pause_ns = filter.compute_shown_pause_ns(now_ns);
+                filter.add_pause(now_ns, pause_ns);
+                total_ns += pause_ns;
+            }
+            assert!(total_ns <= MAX_OFFSET_NS as u64, "total_ns = {total_ns}");
         }
     }
 }

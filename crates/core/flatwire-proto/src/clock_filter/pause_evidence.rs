@@ -1,0 +1,195 @@
+//! What one link's latest cells show of a pause of the local clock, until the other links decide.
+
+use flatwire_model::timing::PAUSE_BACKLOG_NS;
+
+use super::{ClockFilter, MAX_OFFSET_NS, ROUND_TRIP_MARGIN_NS};
+use crate::pause_backlog::MAX_FALSE_PAUSE_NS;
+
+/// The sums omit the pauses that the forwarder has reported since the evidence began.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PauseEvidence {
+    /// The falls of the minimum inbound offset. Negative if another link showed a pause first.
+    fall_ns: i64,
+    /// The corrections for round trips below the floor.
+    deficit_ns: i64,
+    /// A round trip was below the floor, or the forwarder has reported a pause. Every further fall
+    /// then counts, without a tolerance.
+    has_step: bool,
+    /// The least round trip, without the corrections since the evidence began.
+    round_trip_ns: i64,
+    /// The sum of all corrections when the evidence began.
+    start_correction_ns: i64,
+    expiry_ns: u64,
+}
+
+impl PauseEvidence {
+    fn new(now_ns: u64, start_correction_ns: i64) -> Self {
+        let (round_trip_ns, expiry_ns) = (i64::MAX, now_ns + PAUSE_BACKLOG_NS);
+        Self { round_trip_ns, start_correction_ns, expiry_ns, ..Self::default() }
+    }
+
+    /// Returns whether this is the first step, from which the other links get the whole time.
+    fn record_step(&mut self, now_ns: u64) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_step, true);
+        if is_first {
+            self.expiry_ns = now_ns + PAUSE_BACKLOG_NS;
+        }
+        is_first
+    }
+
+    /// Takes `length_ns` for a pause, and returns the part that this link has not corrected.
+    fn add_pause(&mut self, length_ns: i64) -> i64 {
+        let corrected_ns = self.deficit_ns.min(length_ns);
+        self.deficit_ns -= corrected_ns;
+        self.fall_ns = self.fall_ns.saturating_sub(length_ns);
+        length_ns - corrected_ns
+    }
+}
+
+impl ClockFilter {
+    /// Returns the length of the unreported local pause that the latest round trips show.
+    pub(crate) fn compute_shown_pause_ns(&self, now_ns: u64) -> u64 {
+        let Some(evidence) = self.find_evidence(now_ns) else { return 0 };
+        // Without a fall of the inbound offset, a faster outbound direction explains a deficit too.
+        let is_impossible =
+            evidence.round_trip_ns < self.compute_causal_limit_ns() - MAX_FALSE_PAUSE_NS as i64;
+        let limit_ns = if is_impossible { i64::MAX } else { evidence.fall_ns };
+        evidence.deficit_ns.min(limit_ns).max(0) as u64
+    }
+
+    /// Returns the longest unreported local pause that the latest cells permit.
+    pub(crate) fn compute_max_pause_ns(&self, now_ns: u64) -> u64 {
+        let is_late = self.excess_ns > self.declared.max_variation_ns();
+        let evidence = self.find_evidence(now_ns).unwrap_or_default();
+        (evidence.fall_ns.max(evidence.deficit_ns).min(MAX_OFFSET_NS)
+            + if is_late { self.excess_ns } else { 0 }) as u64
+    }
+
+    /// Returns by how much the link's jitter may shorten the pause that its cells show.
+    pub(crate) fn get_tolerance_ns(&self) -> u64 {
+        self.floor.get_tolerance_ns() as u64
+    }
+
+    /// Records that the local clock was stopped for `length_ns`.
+    pub(crate) fn add_pause(&mut self, now_ns: u64, length_ns: u64) {
+        self.record_step(now_ns);
+        let uncorrected_ns = self.start_evidence(now_ns).add_pause(length_ns as i64);
+        self.correction.add_correction(uncorrected_ns);
+    }
+
+    /// Notes that the latest cell has lowered the minimum by `fall_ns`.
+    pub(super) fn record_fall(&mut self, fall_ns: i64) {
+        let evidence = self.start_evidence(self.updated_ns);
+        evidence.fall_ns = evidence.fall_ns.saturating_add(fall_ns);
+    }
+
+    /// Returns the recent fall of the minimum that no reported pause explains.
+    pub(super) fn get_undecided_fall_ns(&self, now_ns: u64) -> i64 {
+        self.find_evidence(now_ns).map_or(0, |evidence| evidence.fall_ns.clamp(0, MAX_OFFSET_NS))
+    }
+
+    /// Raises the minimum by the `stated_ns` that the neighbor's clock may have lost.
+    pub(super) fn follow_correction(&mut self, stated_ns: i64) {
+        // A cell that is not late shows that the link got faster instead. A late one shows only the
+        // part of the neighbor's pause that no local pause has cancelled.
+        let jitter_ns = self.floor.get_tolerance_ns() + ROUND_TRIP_MARGIN_NS;
+        let rise_ns =
+            if self.excess_ns > jitter_ns { stated_ns } else { stated_ns.min(self.excess_ns) };
+        let fall_ns = (rise_ns - self.excess_ns).max(0);
+        self.minimum_ns += rise_ns - fall_ns;
+        self.excess_ns -= rise_ns - fall_ns;
+        if fall_ns > 0 {
+            self.record_fall(fall_ns);
+        }
+    }
+
+    /// Lowers the floor as far as the neighbor's cells have refuted a correction of `echoed_ns`.
+    pub(super) fn handle_echo(&mut self, echoed_ns: i64) {
+        if let Some((floor_ns, round_trip_ns)) =
+            self.floor.get_floor_ns().zip(self.measure_round_trip_ns())
+        {
+            let round_trip_ns = round_trip_ns + self.get_uncorrected_fall_ns();
+            self.floor.add_round_trip(round_trip_ns.max(floor_ns - echoed_ns));
+        }
+    }
+
+    /// Compares the round trip of the latest cell with the floor, and corrects a deficit that neither
+    /// jitter nor the hosts explain.
+    pub(super) fn check_floor(&mut self) {
+        let Some(round_trip_ns) = self.measure_round_trip_ns() else { return };
+        let floor_ns = self.floor.get_floor_ns().filter(|_| self.is_settled()).unwrap_or(0);
+        let limit_ns =
+            (floor_ns - self.floor.get_tolerance_ns()).max(self.compute_causal_limit_ns());
+        let (fall_ns, total_ns) = (self.get_uncorrected_fall_ns(), self.correction.get_total_ns());
+        let mut deficit_ns = 0;
+        if round_trip_ns < limit_ns - ROUND_TRIP_MARGIN_NS {
+            self.record_step(self.updated_ns);
+        }
+        if let Some(evidence) = &mut self.evidence {
+            let uncorrected_ns = round_trip_ns - (total_ns - evidence.start_correction_ns);
+            evidence.round_trip_ns = evidence.round_trip_ns.min(uncorrected_ns);
+            if evidence.has_step {
+                deficit_ns = fall_ns.max(floor_ns - round_trip_ns);
+                evidence.deficit_ns += self.correction.add_correction(deficit_ns);
+            }
+        }
+        // The cells that waited through a pause show it in small falls, which must not lower the floor.
+        self.record_round_trip(round_trip_ns + deficit_ns.max(fall_ns));
+    }
+
+    /// Notes a sign of a pause. The first one also corrects the part that jitter may hide.
+    fn record_step(&mut self, now_ns: u64) {
+        if self.start_evidence(now_ns).record_step(now_ns) {
+            self.correction.add_correction(self.floor.get_tolerance_ns());
+        }
+    }
+
+    fn record_round_trip(&mut self, round_trip_ns: i64) {
+        self.floor.add_round_trip(round_trip_ns);
+        self.least_round_trip_ns = self.least_round_trip_ns.min(round_trip_ns);
+    }
+
+    /// Returns the round trip of the latest cell, with the neighbor's fastest recent one.
+    fn measure_round_trip_ns(&self) -> Option<i64> {
+        Some(
+            self.minimum_ns
+                + self.excess_ns
+                + self.compute_outbound_ns(self.report?, self.peer_time_ns),
+        )
+    }
+
+    /// Returns twice the least latency, or 0 if the floor disproves that latency.
+    fn compute_causal_limit_ns(&self) -> i64 {
+        let limit_ns = 2 * self.declared.latency.least_ns as i64;
+        let floor_ns = self.floor.get_floor_ns().filter(|_| self.is_settled());
+        if floor_ns >= Some(limit_ns) { limit_ns } else { 0 }
+    }
+
+    fn get_uncorrected_fall_ns(&self) -> i64 {
+        self.evidence.map_or(0, |evidence| {
+            evidence.fall_ns.saturating_sub(evidence.deficit_ns).clamp(0, MAX_OFFSET_NS)
+        })
+    }
+
+    fn find_evidence(&self, now_ns: u64) -> Option<PauseEvidence> {
+        self.evidence.filter(|evidence| now_ns < evidence.expiry_ns)
+    }
+
+    fn start_evidence(&mut self, now_ns: u64) -> &mut PauseEvidence {
+        let evidence = PauseEvidence::new(now_ns, self.correction.get_total_ns());
+        self.evidence.insert(self.find_evidence(now_ns).unwrap_or(evidence))
+    }
+
+    /// Takes falls that stayed within the tolerance for jitter.
+    pub(super) fn expire_evidence(&mut self) {
+        let expired = self.evidence.take_if(|evidence| self.updated_ns >= evidence.expiry_ns);
+        if let Some(evidence) = expired.filter(|evidence| !evidence.has_step) {
+            self.record_round_trip(evidence.round_trip_ns);
+        }
+    }
+
+    /// Returns whether a recent round trip was negative, which no change of the latency explains.
+    pub(super) fn has_negative_round_trip(&self) -> bool {
+        self.evidence.is_some_and(|evidence| evidence.round_trip_ns < 0)
+    }
+}
