@@ -107,6 +107,13 @@ pub struct UnixAccount {
     pub principal: Principal,
 }
 
+impl UnixAccount {
+    /// Returns whether the account may use the socket of the relay named `relay`.
+    pub fn is_on_relay(&self, relay: &str) -> bool {
+        matches_any(&self.relays, relay)
+    }
+}
+
 /// Permits flows of `classes` from `sources` to `destinations`. An absent quota is unlimited.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -86,7 +86,7 @@ pub fn check_config(config: &RelayConfig) -> anyhow::Result<SignedNetwork> {
     config.node.load_key(network.get_relay(relay).public_key)?;
     list_local_links(config, network, relay)?;
     check_neighbors_file(config)?;
-    check_api_config(&config.api)?;
+    check_api_config(&config.api, network, relay)?;
     Ok(signed)
 }
 
@@ -115,7 +115,7 @@ fn start_driver(
     let name = &config.node.name;
     let version = network.version;
     let (relay, private_key) = load_identity(config, &network)?;
-    let access = AccessTable::new(&config.api.unix_users, &network);
+    let access = AccessTable::new(&config.api.unix_users, &network, relay);
     let pacer = Pacer::start(config, &network, relay, &clock)?;
     // Threads that start after the pacer inherit `pacer.other_cores`.
     let (entries, event_writer) = start_writer(&config.node.state_directory, &network)?;

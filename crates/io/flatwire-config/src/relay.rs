@@ -45,6 +45,7 @@ pub struct ApiConfig {
     /// The Unix socket for planners on this host.
     pub planner_socket: Option<PathBuf>,
     /// The accounts, by name or numeric ID, that may use `socket` besides root and the relay's own.
+    /// They apply only while the network version has no list of accounts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unix_users: Vec<Principal>,
     /// `None` if the API is served only on its Unix socket.

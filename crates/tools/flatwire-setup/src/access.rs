@@ -6,7 +6,7 @@ use flatwire_config::file::get_parent_directory;
 use flatwire_inventory::FileError;
 use flatwire_inventory::table::{Row, read_table};
 use flatwire_model::{
-    Credential, FlowClass, FlowRule, NamePattern, Network, Principal, RelayId, validate_name,
+    Credential, FlowClass, FlowRule, NamePattern, Network, Principal, UnixAccount, validate_name,
 };
 
 use crate::certificate::read_fingerprint;
@@ -21,12 +21,6 @@ const RULE_COLUMNS: [&str; 7] = [
     "max_burst_messages",
     "max_messages_per_second",
 ];
-
-/// An account that may use the Unix socket of `relay`.
-pub(crate) struct UnixUser {
-    pub relay: RelayId,
-    pub principal: Principal,
-}
 
 /// Reads the flow rules.
 pub(crate) fn read_rules(path: &Path, network: &Network) -> Result<Vec<FlowRule>, FileError> {
@@ -51,12 +45,12 @@ pub(crate) fn read_rules(path: &Path, network: &Network) -> Result<Vec<FlowRule>
     })
 }
 
-/// Stores the users that have a certificate in `network`, and returns those that have an account.
-pub(crate) fn read_users(path: &Path, network: &mut Network) -> Result<Vec<UnixUser>, FileError> {
-    let mut unix_users = Vec::new();
+/// Stores the users in `network`. Without the file, it has no list of Unix accounts.
+pub(crate) fn read_users(path: &Path, network: &mut Network) -> Result<(), FileError> {
     if !path.exists() {
-        return Ok(unix_users);
+        return Ok(());
     }
+    let mut accounts = Vec::new();
     read_table(path, &["name", "endpoints"], |row| {
         let role = row.get_optional_text("role").unwrap_or("endpoint");
         let principal = Principal {
@@ -71,13 +65,14 @@ pub(crate) fn read_users(path: &Path, network: &mut Network) -> Result<Vec<UnixU
             (Some(file), None) => {
                 add_credential(row, network, &get_parent_directory(path).join(file), principal)
             }
-            (None, Some(_)) => add_unix_user(row, network, &mut unix_users, &principal),
+            (None, Some(_)) => add_unix_account(row, network, &mut accounts, principal),
             _ => Err(row.create_error(
                 "give either certificate_file (TLS) or relays (a Unix account on those hosts)",
             )),
         }
     })?;
-    Ok(unix_users)
+    network.unix_accounts = Some(accounts);
+    Ok(())
 }
 
 fn add_credential(
@@ -96,26 +91,24 @@ fn add_credential(
     Ok(())
 }
 
-fn add_unix_user(
+fn add_unix_account(
     row: &Row<'_>,
     network: &Network,
-    users: &mut Vec<UnixUser>,
-    principal: &Principal,
+    accounts: &mut Vec<UnixAccount>,
+    principal: Principal,
 ) -> Result<(), FileError> {
-    let patterns = read_patterns(row, "relays", network.relays.iter().map(|relay| &relay.name))?;
-    for (index, entry) in network.relays.iter().enumerate() {
-        if !patterns.iter().any(|pattern| pattern.matches(&entry.name)) {
-            continue;
-        }
-        let relay = RelayId::from_index(index);
-        if users.iter().any(|user| user.relay == relay && user.principal.name == principal.name) {
-            return Err(row.create_error(format!(
-                "an earlier row has this account on relay {:?}",
-                entry.name
-            )));
-        }
-        users.push(UnixUser { relay, principal: principal.clone() });
+    let mut names = network.relays.iter().map(|relay| &relay.name);
+    let account = UnixAccount { relays: read_patterns(row, "relays", names.clone())?, principal };
+    let earlier = Vec::from_iter(
+        accounts.iter().filter(|other| other.principal.name == account.principal.name),
+    );
+    let is_repeated = |name: &&String| {
+        account.is_on_relay(name) && earlier.iter().any(|other| other.is_on_relay(name))
+    };
+    if let Some(name) = names.find(is_repeated) {
+        return Err(row.create_error(format!("an earlier row has this account on relay {name:?}")));
     }
+    accounts.push(account);
     Ok(())
 }
 

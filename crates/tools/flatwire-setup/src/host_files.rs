@@ -40,11 +40,10 @@ pub(crate) fn write_host_files(
         std::fs::remove_file(&planner_file)
             .map_err(|error| FileError::new(&planner_file, error))?;
     }
-    let unix_users = inventory.unix_users.iter().filter(|user| user.relay == relay);
     let api = ApiConfig {
         socket: DEFAULT_API_SOCKET.into(),
         planner_socket: planner.map(|_| PLANNER_SOCKET.into()),
-        unix_users: unix_users.map(|user| user.principal.clone()).collect(),
+        unix_users: Vec::new(),
         tls: inventory.relay_settings[relay.to_index()].tls_address.map(|listen_address| {
             TlsConfig {
                 listen_address,

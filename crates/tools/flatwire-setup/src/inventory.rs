@@ -10,7 +10,7 @@ use flatwire_inventory::table::{Row, check_columns};
 use flatwire_inventory::{FileError, Flow, Inventory, normalize_group_name, read_deployment_flows};
 use flatwire_model::{AdminState, Network, Planner};
 
-use crate::access::{UnixUser, read_rules, read_users};
+use crate::access::{read_rules, read_users};
 use crate::links::{Interface, read_link_ends};
 use crate::nodes::{RelaySettings, read_planners, read_relay_settings};
 use crate::schedules::read_schedules;
@@ -26,7 +26,6 @@ pub struct DeploymentInventory {
     pub(crate) interfaces: Vec<Option<Interface>>,
     /// Whether a direction's schedule is decided, indexed by `DirectedLinkId`.
     pub(crate) is_scheduled: Vec<bool>,
-    pub(crate) unix_users: Vec<UnixUser>,
     /// The forecast, if there is a `flows.csv`.
     pub(crate) flows: Option<Vec<Flow>>,
 }
@@ -39,11 +38,11 @@ impl DeploymentInventory {
         let planners = read_planners(&directory.join("planners.csv"), &network)?;
         let interfaces = read_link_ends(&directory.join("links.csv"), &mut network)?;
         network.policy.rules = read_rules(&directory.join("policy.csv"), &network)?;
-        let unix_users = read_users(&directory.join("users.csv"), &mut network)?;
+        read_users(&directory.join("users.csv"), &mut network)?;
         let is_scheduled = read_schedules(&directory.join("schedule.csv"), &mut network)?;
         let has_forecast = directory.join("flows.csv").exists();
         let flows = has_forecast.then(|| read_deployment_flows(directory, &network)).transpose()?;
-        Ok(Self { network, planners, relay_settings, interfaces, is_scheduled, unix_users, flows })
+        Ok(Self { network, planners, relay_settings, interfaces, is_scheduled, flows })
     }
 
     /// Keeps each relay that is draining in `previous` draining, unless its row has a `state`.
@@ -91,6 +90,12 @@ pub(crate) fn check_optional_tables(directory: &Path, previous: &Network) -> any
     let uses = [
         ("flows.csv", "standing", "circuits", previous.circuits.get_entries().len()),
         ("users.csv", "certificate_file", "certificates", previous.policy.credentials.len()),
+        (
+            "users.csv",
+            "relays",
+            "Unix accounts",
+            previous.unix_accounts.as_ref().map_or(0, Vec::len),
+        ),
     ];
     for (file, column, kind, count) in uses.into_iter().filter(|(.., count)| *count > 0) {
         check_columns(&directory.join(file), &["name", column]).with_context(|| {

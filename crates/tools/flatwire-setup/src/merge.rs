@@ -20,6 +20,11 @@ pub(crate) fn merge_network(
     network.policy = inventory.policy.clone();
     keep_order(&mut network.policy.rules, &previous.policy.rules);
     keep_order(&mut network.policy.credentials, &previous.policy.credentials);
+    // Once a version has a list, the outdated accounts of a `relay.toml` must not return.
+    if let Some(accounts) = &inventory.unix_accounts {
+        let previous_accounts = previous.unix_accounts.as_deref().unwrap_or_default();
+        keep_order(network.unix_accounts.insert(accounts.clone()), previous_accounts);
+    }
     mark_all_removed(&mut network);
     let relay_ids = merge_relays(&mut network, inventory)?;
     let translate_id = |relay: RelayId| relay_ids[relay.to_index()];

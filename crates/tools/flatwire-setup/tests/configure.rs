@@ -90,7 +90,10 @@ fn host_files_are_valid() {
         assert_eq!(check_path(&hosts.join(file)).unwrap().summary, expected);
     }
     let count_users = |relay: &str| {
-        RelayConfig::read(&hosts.join(relay).join("relay.toml")).unwrap().api.unix_users.len()
+        let config = RelayConfig::read(&hosts.join(relay).join("relay.toml")).unwrap();
+        let signed = flatwire_config::SignedNetwork::read(&config.node.network_file).unwrap();
+        let accounts = signed.get_network().unix_accounts.iter().flatten();
+        accounts.filter(|account| account.is_on_relay(relay)).count()
     };
     assert_eq!(["center-1", "north-1"].map(count_users), [0, 1]);
 }

@@ -6,7 +6,7 @@ use flatwire_client::{
     ConnectError, ConnectOptions, EndpointEvent, OperationError, Refusal, RelayChannel,
 };
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
-use flatwire_model::{FlowRule, NamePattern, Network};
+use flatwire_model::{FlowRule, NamePattern, Network, Principal, Role, UnixAccount};
 use flatwire_relay::ManagementClient;
 use flatwire_relay::event_log::{EventKind, EventRow};
 use ring::certificates::{Certificates, create_principal, expect_connect_error};
@@ -94,6 +94,39 @@ async fn certificate_grants_only_its_permissions_until_it_is_revoked() {
     run_with_timeout(async { while !is_down(sender.next_event().await) {} }).await;
     // A stream that has not attached yet ends only with its connection.
     assert!(run_with_timeout(idle_events.receive_batch()).await.is_err());
+}
+
+/// Each relay's `relay.toml` keeps the account, as in the files that release 0.8.0 wrote.
+#[tokio::test]
+async fn version_adds_and_removes_the_permissions_of_an_account() {
+    let account = nix::unistd::User::from_uid(nix::unistd::Uid::effective()).unwrap();
+    let account = account.map_or(nix::unistd::Uid::effective().to_string(), |user| user.name);
+    let operator = Principal { role: Role::Operator, ..create_principal(&account, "scada") };
+    let ring = Ring::start_with(create_network(), |_, config| {
+        config.api.unix_users = vec![operator.clone()]
+    })
+    .await;
+    let sender = ring.connect_sender("scada").await;
+
+    let mut next = Network::clone(ring.deployment.network.get_network());
+    next.version += 1;
+    let create_account =
+        |relay, principal| UnixAccount { relays: vec![NamePattern::new(relay)], principal };
+    next.unix_accounts = Some(vec![
+        create_account("r0", create_principal(&account, "dual-source")),
+        create_account("r1", operator.clone()),
+    ]);
+    let key = SecretKey::read(&ring.deployment.authority_key_file, KeyKind::Authority).unwrap();
+    let next = SignedNetwork::sign(&next, &key).unwrap();
+    retry_until_ok(async || ring.create_management_client(1).publish_network(&next, false).await)
+        .await;
+    retry_until_ok(async || if sender.is_attached() { Err("still attached") } else { Ok(()) })
+        .await;
+    let channel = RelayChannel::new(ring.get_socket(0)).unwrap();
+    expect_connect_error("scada", channel.clone(), "may not attach").await;
+    let result = ring.create_management_client(0).publish_network(&next, false).await;
+    assert!(result.unwrap_err().to_string().contains("operator role"));
+    connect_client(ConnectOptions::from_channels("dual-source", vec![channel])).await;
 }
 
 #[tokio::test]

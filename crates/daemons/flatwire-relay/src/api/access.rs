@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::Context;
 use aws_lc_rs::digest::{SHA256, digest};
-use flatwire_model::{NamePattern, Network, Principal, Role};
-use nix::unistd::{Uid, User};
+use flatwire_model::{NamePattern, Network, Principal, RelayId, Role};
+use nix::unistd::Uid;
+use tokio::sync::Notify;
 use tonic::transport::server::TlsConnectInfo;
 use tonic::{Request, Status};
 
+use super::accounts::{list_accounts, resolve_user_ids};
 use super::read_gate::ConnectionInfo;
 
 /// What the transport has proved about a caller.
@@ -38,54 +39,94 @@ pub fn compute_fingerprint(certificate: &[u8]) -> [u8; 32] {
 }
 
 /// The principals that may use the API.
-pub(crate) struct AccessTable(HashMap<Identity, Arc<Principal>>);
+pub(crate) struct AccessTable {
+    relay: RelayId,
+    /// The accounts of `relay.toml`.
+    configured_accounts: Vec<Principal>,
+    /// Each account in effect, and its user ID once that is known.
+    accounts: Vec<(Arc<Principal>, Option<u32>)>,
+    principals: HashMap<Identity, Arc<Principal>>,
+    /// Notified after each network version.
+    pub accounts_loaded: Arc<Notify>,
+}
 
 impl AccessTable {
-    /// Root and the relay's own user can read the relay's key, so they have every permission
-    /// unless `unix_users` lists them.
-    pub(crate) fn new(unix_users: &[Principal], network: &Network) -> Self {
-        let mut table = Self(HashMap::new());
+    /// Creates the table of `relay`. It blocks while it looks up the accounts.
+    pub(crate) fn new(
+        configured_accounts: &[Principal],
+        network: &Network,
+        relay: RelayId,
+    ) -> Self {
+        let mut table = Self {
+            relay,
+            configured_accounts: configured_accounts.to_vec(),
+            accounts: Vec::new(),
+            principals: HashMap::new(),
+            accounts_loaded: Arc::default(),
+        };
+        table.load_credentials(network);
+        table.add_user_ids(resolve_user_ids(table.list_unresolved_names()));
+        table
+    }
+
+    /// Replaces the certificates and accounts with those of `network`. A new account has no access
+    /// until [`Self::add_user_ids`] gets its user ID.
+    pub(crate) fn load_credentials(&mut self, network: &Network) {
+        let accounts = list_accounts(&self.configured_accounts, network, self.relay);
+        for ignored in self.configured_accounts.iter().filter(|user| !accounts.contains(user)) {
+            tracing::warn!(
+                "api.unix_users entry {:?} is ignored: the network version lists the accounts, from users.csv",
+                ignored.name
+            );
+        }
+        let find_user_id = |name: &str| {
+            name.parse()
+                .ok()
+                .or_else(|| self.accounts.iter().find(|(user, _)| user.name == name)?.1)
+        };
+        let accounts =
+            accounts.into_iter().map(|user| (Arc::new(user.clone()), find_user_id(&user.name)));
+        self.accounts = accounts.collect();
+        let credentials = network.policy.credentials.iter();
+        self.principals = HashMap::from_iter(credentials.map(|credential| {
+            (Identity::Certificate(credential.fingerprint), Arc::new(credential.principal.clone()))
+        }));
+        self.add_user_ids(Vec::new());
+        self.accounts_loaded.notify_one();
+    }
+
+    pub(crate) fn list_unresolved_names(&self) -> Vec<String> {
+        let unresolved = self.accounts.iter().filter(|(_, user_id)| user_id.is_none());
+        unresolved.map(|(user, _)| user.name.clone()).collect()
+    }
+
+    /// Stores `user_ids`, and gives each account with a user ID its permissions. Root and the relay's
+    /// own user can read the relay's key, so they have every permission unless they are listed.
+    pub(crate) fn add_user_ids(&mut self, user_ids: Vec<(String, u32)>) {
         for user_id in [0, Uid::effective().as_raw()] {
             let endpoints = vec![NamePattern::new("*")];
             let principal =
                 Principal { name: format!("uid {user_id}"), endpoints, role: Role::Operator };
-            table.0.insert(Identity::UnixUser(user_id), Arc::new(principal));
+            self.principals.insert(Identity::UnixUser(user_id), Arc::new(principal));
         }
-        for principal in unix_users {
-            match resolve_user_id(&principal.name) {
-                Ok(user_id) => {
-                    _ = table.0.insert(Identity::UnixUser(user_id), Arc::new(principal.clone()))
-                }
-                // A deleted account must not keep the relay from forwarding.
-                Err(error) => tracing::error!("{error}"),
-            }
-        }
-        table.load_credentials(network);
-        table
-    }
-
-    /// Replaces the certificates with those of `network`.
-    pub(crate) fn load_credentials(&mut self, network: &Network) {
-        self.0.retain(|identity, _| matches!(identity, Identity::UnixUser(_)));
-        for credential in &network.policy.credentials {
-            self.0.insert(
-                Identity::Certificate(credential.fingerprint),
-                Arc::new(credential.principal.clone()),
-            );
+        let user_ids = HashMap::<_, _>::from_iter(user_ids);
+        for (user, user_id) in &mut self.accounts {
+            *user_id = user_id.or(user_ids.get(&user.name).copied());
+            self.principals.extend(user_id.map(|id| (Identity::UnixUser(id), user.clone())));
         }
     }
 
     /// Returns whether `identity` belongs to a principal.
     pub(crate) fn has_principal(&self, identity: Identity) -> bool {
-        self.0.contains_key(&identity)
+        self.principals.contains_key(&identity)
     }
 
     /// Returns the principal that `identity` belongs to.
     pub(crate) fn get_principal(&self, identity: Identity) -> Result<Arc<Principal>, Status> {
-        self.0.get(&identity).cloned().ok_or_else(|| {
+        self.principals.get(&identity).cloned().ok_or_else(|| {
             let message = match identity {
                 Identity::UnixUser(user_id) => {
-                    format!("user ID {user_id} is not in api.unix_users")
+                    format!("user ID {user_id} is not an account of this relay in users.csv")
                 }
                 Identity::Certificate(fingerprint) => format!(
                     "certificate {} is not in the network's policy",
@@ -114,12 +155,29 @@ impl AccessTable {
     }
 }
 
-/// Converts an account name, or a number, to a user ID.
-pub(crate) fn resolve_user_id(name: &str) -> anyhow::Result<u32> {
-    if let Ok(user_id) = name.parse() {
-        return Ok(user_id);
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{SiteId, UnixAccount};
+
+    use super::*;
+
+    #[test]
+    fn removed_account_loses_access_although_the_configuration_lists_it() {
+        let mut network = Network::default();
+        let relay = network.add_relay("north-1", SiteId(0)).unwrap();
+        let principal =
+            Principal { name: "54321".into(), endpoints: Vec::new(), role: Role::Operator };
+        let mut table = AccessTable::new(std::slice::from_ref(&principal), &network, relay);
+        assert!(table.has_principal(Identity::UnixUser(54_321)));
+        for (relays, expected) in [(Some("north-*"), true), (Some("south-*"), false), (None, false)]
+        {
+            let account = relays.map(|relays| UnixAccount {
+                relays: vec![NamePattern::new(relays)],
+                principal: principal.clone(),
+            });
+            network.unix_accounts = Some(Vec::from_iter(account));
+            table.load_credentials(&network);
+            assert_eq!(table.has_principal(Identity::UnixUser(54_321)), expected, "{relays:?}");
+        }
     }
-    let user =
-        User::from_name(name)?.with_context(|| format!("api.unix_users: unknown user {name:?}"))?;
-    Ok(user.uid.as_raw())
 }

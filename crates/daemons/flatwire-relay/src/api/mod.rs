@@ -1,9 +1,11 @@
 //! The gRPC server.
 
 pub(crate) mod access;
+pub(crate) mod accounts;
 mod authority;
 pub(crate) mod paced;
 pub(crate) mod read_gate;
+mod revocation;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -19,12 +21,14 @@ use flatwire_api::wire::{
 };
 use flatwire_config::ApiConfig;
 use flatwire_flow::Bytes;
+use flatwire_model::{Network, RelayId};
 use flatwire_node::ConnectionId;
 use futures_util::{Stream, TryFutureExt, TryStreamExt};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Server;
+use tonic::transport::server::Connected;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::Identity;
@@ -43,10 +47,15 @@ const REQUEST_OVERHEAD_BYTES: usize = 192;
 /// Most that one stream reads in one turn, so that a flooding client cannot delay the others.
 const MAX_TURN_BYTES: usize = 128 << 10;
 
-/// Checks that the accounts in `config` exist and that its TLS files are readable.
-pub(crate) fn check_api_config(config: &ApiConfig) -> anyhow::Result<()> {
+/// Checks that the accounts of `relay` exist, and that the TLS files in `config` are readable.
+pub(crate) fn check_api_config(
+    config: &ApiConfig,
+    network: &Network,
+    relay: RelayId,
+) -> anyhow::Result<()> {
     config.tls.as_ref().map(tls::read_identity).transpose()?;
-    config.unix_users.iter().try_for_each(|user| access::resolve_user_id(&user.name).map(drop))
+    let users = accounts::list_accounts(&config.unix_users, network, relay);
+    users.into_iter().try_for_each(|user| accounts::resolve_user_id(&user.name).map(drop))
 }
 
 fn create_server() -> Server {
@@ -70,9 +79,13 @@ pub(crate) async fn start_api(
         authenticator.lock().access.get_principal(Identity::from_request(&request)?)?;
         Ok(request)
     });
+    let (established_sender, established) = std::sync::mpsc::channel();
+    tasks.spawn(revocation::close_revoked_connections(driver.clone(), established));
+    tasks.spawn(accounts::resolve_new_accounts(driver.clone()));
     let mut server = create_server();
     if let Some(tls) = &config.tls {
-        let connections = tls::bind_tls_listener(tls, driver.clone(), tasks)?;
+        let connections =
+            tls::bind_tls_listener(tls, driver.clone(), established_sender.clone(), tasks)?;
         let mut server = server
             .clone()
             .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
@@ -84,6 +97,13 @@ pub(crate) async fn start_api(
     let has_principal =
         move |user_id| driver.lock().access.has_principal(Identity::UnixUser(user_id));
     let connections = unix::bind_api_socket(&config.socket, scheduler, has_principal)?;
+    let connections = connections.inspect_ok(move |stream| {
+        let ConnectionInfo { user_id, gate } = stream.connect_info();
+        // Only the connection of an account without a role has a permit.
+        if let (Some(user_id), None) = (user_id, &stream.permit) {
+            _ = established_sender.send((Identity::UnixUser(user_id), Arc::downgrade(&gate)));
+        }
+    });
     tasks.spawn(server.add_service(service).serve_with_incoming(connections).err_into());
     Ok(())
 }

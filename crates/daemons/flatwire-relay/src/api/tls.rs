@@ -3,7 +3,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -26,14 +26,14 @@ use tokio_rustls::server::TlsStream;
 use tonic::transport::server::Connected;
 
 use super::access::{Identity, compute_fingerprint};
-use super::read_gate::{GatedStream, ReadGate, ReadScheduler};
+use super::read_gate::{GatedStream, ReadScheduler};
+use super::revocation::Connection;
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
 use crate::listener::retry_accept;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 
@@ -42,12 +42,11 @@ const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 pub(crate) fn bind_tls_listener(
     config: &TlsConfig,
     driver: SharedDriver,
+    established: mpsc::Sender<Connection>,
     tasks: &mut JoinSet<anyhow::Result<()>>,
 ) -> anyhow::Result<impl Stream<Item = io::Result<TlsStream<GatedStream<TcpStream>>>> + use<>> {
     let (acceptor_sender, acceptor) = watch::channel(create_acceptor(config, driver.clone())?);
     let scheduler = driver.lock().read_scheduler.clone();
-    let (established_sender, established) = mpsc::channel();
-    tasks.spawn(close_revoked_connections(driver.clone(), established));
     tasks.spawn(reload_certificate(config.clone(), driver.clone(), acceptor_sender));
     let connections = stream::once(bind_address(config.listen_address)).flat_map(|listener| {
         stream::unfold(listener, async |listener| {
@@ -67,7 +66,7 @@ pub(crate) fn bind_tls_listener(
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.expect("the verifier requires a certificate");
         let identity = Identity::Certificate(compute_fingerprint(certificate));
-        _ = established_sender.send((identity, Arc::downgrade(&socket.connect_info().gate)));
+        _ = established.send((identity, Arc::downgrade(&socket.connect_info().gate)));
         if session.alpn_protocol() != Some(ALPN_PROTOCOL) {
             return Some(Ok(stream));
         }
@@ -78,26 +77,6 @@ pub(crate) fn bind_tls_listener(
     };
     let streams = handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT);
     Ok(streams.filter_map(move |result| std::future::ready(dispatch_connection(result))))
-}
-
-/// Closes each of the `established` connections once the policy no longer lists its certificate.
-async fn close_revoked_connections(
-    driver: SharedDriver,
-    established: mpsc::Receiver<(Identity, Weak<ReadGate>)>,
-) -> anyhow::Result<()> {
-    let (mut connections, mut revoked) = (Vec::new(), Vec::new());
-    loop {
-        // The delay of one interval lets the streams of a revoked connection report the reason.
-        tokio::time::sleep(REVOCATION_INTERVAL).await;
-        let gates = revoked.drain(..).filter_map(|(_, gate)| Weak::upgrade(&gate));
-        gates.for_each(|gate: Arc<ReadGate>| gate.close_connection());
-        connections.extend(established.try_iter());
-        connections.retain(|(_, gate)| gate.strong_count() > 0);
-        let driver = driver.lock();
-        revoked.extend(
-            connections.extract_if(.., |(identity, _)| !driver.access.has_principal(*identity)),
-        );
-    }
 }
 
 /// Retries until the host has `address` and its port is free.

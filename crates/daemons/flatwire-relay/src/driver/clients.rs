@@ -145,7 +145,7 @@ impl Driver {
     }
 
     /// Detaches the clients whose credentials the access table no longer accepts.
-    pub(super) fn detach_revoked_clients(&mut self) {
+    pub(crate) fn detach_revoked_clients(&mut self) {
         let revocations = self.attachments.iter().filter_map(|(&connection, attachment)| {
             let result =
                 self.access.check_attachment(attachment.identity, attachment.endpoint.as_ref()?);

@@ -18,7 +18,7 @@ use tonic::Status;
 
 use self::attachment::ProxyAttachment;
 use self::service::serve_api;
-use crate::api::access::resolve_user_id;
+use crate::api::accounts::resolve_user_id;
 use crate::listener::bind_unix_listener;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);

@@ -9,6 +9,7 @@ pub(crate) fn describe_changes(current: &Network, next: &Network) -> Vec<String>
     let format_link = |link: &Link| link.relays.map(|relay| &*next.get_relay(relay).name).join(">");
     let settings = [
         ("policy", current.policy != next.policy),
+        ("Unix accounts", current.unix_accounts != next.unix_accounts),
         ("authority keys", current.authority_keys != next.authority_keys),
     ];
     compare_elements("relay", &current.relays, &next.relays, |relay| {
