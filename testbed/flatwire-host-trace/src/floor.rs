@@ -171,7 +171,7 @@ impl HostTraces {
         let offers_ns = Vec::from_iter(offers_us.map(|time_us| run_client(time_us * NS_PER_US)));
         let mut slots = vec![vec![graph.last_slot; offers_ns.len()]; RELAY_HOST_COUNT];
         for host in homes.map(|plane| sites[0] * PLANE_COUNT + plane) {
-            let ClientPath { to_relay, .. } = self.create_client_path(host);
+            let ClientPath { to_relay, .. } = self.create_client_path(host, 0);
             for (slot, &offer_ns) in slots[host].iter_mut().zip(&offers_ns) {
                 let arrival_us = (add_delay(&to_relay, offer_ns) / NS_PER_US) as i64;
                 *slot = graph.wakes_us[host]
@@ -189,7 +189,7 @@ impl HostTraces {
         );
         let mut latencies_ns = vec![u64::MAX; offers_ns.len()];
         for host in homes.map(|plane| sites[SITE_COUNT - 1] * PLANE_COUNT + plane) {
-            let ClientPath { to_client, .. } = self.create_client_path(host);
+            let ClientPath { to_client, .. } = self.create_client_path(host, 0);
             for (index, latency_ns) in latencies_ns.iter_mut().enumerate() {
                 let read_ns = graph.wakes_us[host][slots[host][index]].max(0) as u64 * NS_PER_US;
                 let end_ns = run_client(add_delay(&to_client, read_ns));

@@ -49,10 +49,9 @@ impl Stalls {
         Some((base_ns + interval.start).saturating_sub(phase_ns)..base_ns + interval.end - phase_ns)
     }
 
-    /// Returns the time at which work that is due at `time_ns` runs.
+    /// Returns the time at which work that is due at `time_ns` runs. `u64::MAX` stands for never.
     pub fn get_resume_ns(&self, time_ns: u64) -> u64 {
-        let is_near_end = time_ns > u64::MAX / 2;
-        let stall = if is_near_end { None } else { self.find_next_stall(time_ns) };
+        let stall = if time_ns == u64::MAX { None } else { self.find_next_stall(time_ns) };
         stall.filter(|stall| stall.start <= time_ns).map_or(time_ns, |stall| stall.end)
     }
 }

@@ -18,15 +18,15 @@ const MIN_CYCLE_US: i64 = 500_000;
 const MIN_STALL_US: i64 = 200;
 /// Separates the relays that replay the same host.
 const REUSE_SHIFT_NS: u64 = 1_777 * NS_PER_MS;
+/// Makes the stalls of a host's two cores independent, but keeps them in the same busy period.
+const EVENT_LOOP_SHIFT_NS: u64 = 333 * NS_PER_MS;
 /// Stands for the client host if that was not recorded.
 const SUBSTITUTE_CLIENT_HOST: usize = RELAY_HOST_COUNT / 2;
 
 /// The delays between the client host and one relay.
 #[derive(Clone, Debug)]
-pub struct ClientPath {
-    /// From the client host.
+pub(crate) struct ClientPath {
     pub to_relay: Delays,
-    /// From the relay.
     pub to_client: Delays,
 }
 
@@ -35,12 +35,14 @@ pub struct ClientPath {
 pub struct NetworkTraces {
     /// Indexed by [`RelayId`].
     pub relay_stalls: Vec<Stalls>,
+    /// Those of a second core, for which the same host's series at another time stands.
+    pub event_loop_stalls: Vec<Stalls>,
     /// What a cell takes beyond its link's least latency, indexed by [`DirectedLinkId`].
     pub link_delays: Vec<Delays>,
     /// All clients run on one host.
-    pub client_stalls: Stalls,
+    pub(crate) client_stalls: Stalls,
     /// Indexed by [`RelayId`].
-    pub client_paths: Vec<ClientPath>,
+    pub(crate) client_paths: Vec<ClientPath>,
 }
 
 /// The recordings of all hosts. Time 0 is the end of the start margin, on the clock of host 0.
@@ -139,23 +141,30 @@ impl HostTraces {
         self.stalls[client_host].shift_by(shift_ns)
     }
 
-    pub(crate) fn create_client_path(&self, relay_index: usize) -> ClientPath {
+    pub(crate) fn create_client_path(&self, relay_index: usize, start_shift_ns: u64) -> ClientPath {
         let (client_host, shift_ns) = self.select_client_host();
         let inbound = &self.hosts[client_host].inbound;
         let own = inbound.iter().find(|cells| cells.sender == relay_index && shift_ns == 0);
         let host = own.unwrap_or(&inbound[relay_index % inbound.len()]).sender;
         let [to_relay, to_client] = [(client_host, host), (host, client_host)].map(|(from, to)| {
-            self.find_delays(from, to).expect("links have two directions").shift_by(shift_ns)
+            self.find_delays(from, to)
+                .expect("links have two directions")
+                .shift_by(shift_ns + start_shift_ns)
         });
         ClientPath { to_relay, to_client }
     }
 
     /// Assigns host `i % 27` to relay `i`. A link replays the link between its relays' hosts or, if
-    /// there is none, another link into its receiver's host.
-    pub fn assign_to_network(&self, network: &Network) -> NetworkTraces {
+    /// there is none, another link into its receiver's host. The recording begins at `start_ns`.
+    pub fn assign_to_network(&self, network: &Network, start_ns: u64) -> NetworkTraces {
+        let cycle_ns = self.cycle_us as u64 * NS_PER_US;
+        let start_shift_ns = cycle_ns - start_ns % cycle_ns;
         let locate_relay = |relay: RelayId| {
             let index = relay.to_index();
-            (index % RELAY_HOST_COUNT, (index / RELAY_HOST_COUNT) as u64 * REUSE_SHIFT_NS)
+            (
+                index % RELAY_HOST_COUNT,
+                start_shift_ns + (index / RELAY_HOST_COUNT) as u64 * REUSE_SHIFT_NS,
+            )
         };
         let relay_links = self.inbound_delays[..RELAY_HOST_COUNT].iter().flatten();
         let least_ns = relay_links.map(Delays::compute_least_ns).min().unwrap_or(0);
@@ -171,13 +180,20 @@ impl HostTraces {
                 .reduce_by(least_ns)
         };
         let relays = 0..network.relays.len();
+        let list_stalls = |extra_shift_ns| {
+            let locations = relays.clone().map(RelayId::from_index).map(locate_relay);
+            locations
+                .map(|(host, shift_ns)| self.stalls[host].shift_by(shift_ns + extra_shift_ns))
+                .collect()
+        };
         NetworkTraces {
-            relay_stalls: (relays.clone().map(RelayId::from_index).map(locate_relay))
-                .map(|(host, shift_ns)| self.stalls[host].shift_by(shift_ns))
-                .collect(),
+            relay_stalls: list_stalls(0),
+            event_loop_stalls: list_stalls(EVENT_LOOP_SHIFT_NS),
             link_delays: network.iter_directions().map(assign_direction).collect(),
-            client_stalls: self.create_client_stalls(),
-            client_paths: relays.map(|index| self.create_client_path(index)).collect(),
+            client_stalls: self.create_client_stalls().shift_by(start_shift_ns),
+            client_paths: relays
+                .map(|index| self.create_client_path(index, start_shift_ns))
+                .collect(),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flatwire_config::{PlannerConfig, RelayConfig};
+use flatwire_host_trace::NetworkTraces;
 use flatwire_model::{DirectedLinkId, PlannerId, RelayId};
 
 /// How the relays of one host are connected.
@@ -39,6 +40,8 @@ pub struct ClusterOptions {
     /// Also emulates lossless links of at most 0.1 ms that no fault of the scenario targets, so
     /// that [`Cluster::inject_fault`](crate::Cluster::inject_fault) can change any link.
     pub emulates_all_links: bool,
+    /// What the relays, the emulated links and the load driver replay, on the lab's clock.
+    pub host_traces: Option<Arc<NetworkTraces>>,
     /// Whether nothing else uses the cores, so that pacers and emulator threads can be pinned. That
     /// cut the p99 schedule error from 0.6 to 0.2 ms (journal/lab-core-layout.md). The commands
     /// turn it on, as should a benchmark. It is off here because concurrent tests would pin their
@@ -79,6 +82,7 @@ impl ClusterOptions {
             captured_directions: Vec::new(),
             capture_snapshot_bytes: u16::MAX,
             emulates_all_links: false,
+            host_traces: None,
             has_exclusive_cores: false,
             allows_realtime: false,
             keeps_emulator_awake: true,

@@ -32,6 +32,16 @@ pub enum ReplayOutput {
     Disconnect(ConnectionId),
 }
 
+impl ReplayOutput {
+    /// Returns the connection that this concerns.
+    pub fn get_connection(&self) -> ConnectionId {
+        let (Self::Connect(connection)
+        | Self::Request(connection, ..)
+        | Self::Disconnect(connection)) = self;
+        *connection
+    }
+}
+
 pub(crate) enum EndpointInput {
     Connected(ConnectionId),
     Disconnected(ConnectionId),

@@ -4,7 +4,6 @@
 
 mod api_queue;
 mod checks;
-mod client_host;
 mod clock;
 mod disk;
 mod message_log;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use flatwire_flow::api::{Priority, RelayEvent};
+use flatwire_host_trace::ClientHost;
 use flatwire_model::{ControlDatagram, DirectedLinkId, Network, NodeId, PlannerId, RelayId};
-use flatwire_replay::{ConnectionId, FaultStep, Replay, ReplayOutput};
+use flatwire_replay::{ConnectionId, FaultStep, Replay};
 
 use crate::api_queue::ApiQueue;
 use crate::checks::booking::Job;
-use crate::client_host::ClientHost;
 use crate::message_log::{MessageLog, Stage};
 use crate::planner::PlannerHost;
 use crate::relay::{ClientInput, RelayHost, RelayInput};
@@ -167,9 +167,7 @@ impl Shard {
             self.replay.handle_timeout(now_ns);
         }
         while let Some(output) = self.replay.poll_output() {
-            let (ReplayOutput::Connect(connection)
-            | ReplayOutput::Request(connection, ..)
-            | ReplayOutput::Disconnect(connection)) = output;
+            let connection = output.get_connection();
             let arrival_ns = match &mut self.environment.client_host {
                 Some(host) => host.send_to_relay(now_ns, connection.relay),
                 None => self.environment.get_local_arrival_ns(now_ns),

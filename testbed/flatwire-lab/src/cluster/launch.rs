@@ -22,6 +22,7 @@ use crate::clock::read_clock_ns;
 use crate::cores::{CorePlan, keep_cores_awake};
 use crate::emulator::Emulator;
 use crate::options::ClusterOptions;
+use crate::threads::ThreadGroup;
 use crate::wiring::Wiring;
 
 /// Marks a planner whose disk the lab has initialized once, so that a wiped one stays empty.
@@ -55,9 +56,15 @@ impl Cluster {
         let core_plan = CorePlan::new(&scenario, &wiring, &options)?;
         let mut cluster = Self {
             deployment: deploy_network(&scenario, &work_directory, &options, &wiring, &core_plan)?,
+            stall_thread: ThreadGroup::new(),
             processes: BTreeMap::new(),
             _planner_proxies: JoinSet::new(),
-            emulator: Emulator::start(&scenario, &wiring, &core_plan)?,
+            emulator: Emulator::start(
+                &scenario,
+                &wiring,
+                &core_plan,
+                options.host_traces.as_deref(),
+            )?,
             _spinners: keep_cores_awake(if options.keeps_emulator_awake {
                 &core_plan.emulator_cores
             } else {
@@ -93,6 +100,7 @@ impl Cluster {
             // A caller that waits for a signal can cancel the launch here.
             tokio::task::yield_now().await;
         }
+        cluster.start_stalls()?;
         Ok(cluster)
     }
 

@@ -5,6 +5,7 @@ mod helper;
 mod launch;
 mod planner_proxy;
 mod process;
+mod stalls;
 mod status;
 mod summary;
 
@@ -37,6 +38,7 @@ use crate::wiring::Wiring;
 /// namespaces and any temporary directory.
 pub struct Cluster {
     // Fields are dropped in this order.
+    stall_thread: ThreadGroup<()>,
     processes: BTreeMap<NodeId, Arc<Mutex<Process>>>,
     _planner_proxies: JoinSet<()>,
     emulator: Emulator,

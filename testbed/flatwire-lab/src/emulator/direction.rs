@@ -73,7 +73,7 @@ impl Direction {
             self.receive_packets(buffer);
             self.send_due_batches();
         }
-        let interval_ns = self.queue.conditions.latency_ns.max(TICK_NS);
+        let interval_ns = self.queue.get_least_latency_ns().max(TICK_NS);
         let next_poll_ns = (poll_ns + interval_ns) / TICK_NS * TICK_NS;
         self.queue
             .get_next_release_ns()

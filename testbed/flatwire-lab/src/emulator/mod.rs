@@ -14,6 +14,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::Context;
 use direction::Direction;
 pub use direction::EmulatorStatistics;
+use flatwire_host_trace::NetworkTraces;
+use flatwire_model::timing::LinkLatency;
 use flatwire_model::{DirectedLinkId, LinkId, Network};
 use flatwire_scenario::Scenario;
 use nix::sys::socket::{setsockopt, sockopt};
@@ -56,9 +58,10 @@ impl Emulator {
         scenario: &Scenario,
         wiring: &Wiring,
         core_plan: &CorePlan,
+        traces: Option<&NetworkTraces>,
     ) -> anyhow::Result<Self> {
         let directions =
-            wiring.run_in_emulator_namespace(|| create_directions(scenario, wiring))?;
+            wiring.run_in_emulator_namespace(|| create_directions(scenario, wiring, traces))?;
         let indices: BTreeMap<_, _> = directions.keys().copied().zip(0..).collect();
         let directions: Arc<[_]> = directions
             .into_values()
@@ -151,6 +154,7 @@ fn connect_socket(
 fn create_directions(
     scenario: &Scenario,
     wiring: &Wiring,
+    traces: Option<&NetworkTraces>,
 ) -> anyhow::Result<BTreeMap<DirectedLinkId, Direction>> {
     let mut directions = BTreeMap::new();
     for (link_index, (link, ends)) in scenario.network.links.iter().zip(&wiring.links).enumerate() {
@@ -169,7 +173,7 @@ fn create_directions(
         };
         for id in LinkId::from_index(link_index).to_directions() {
             let receiver_side = id.to_reverse().to_side();
-            let direction = Direction {
+            let mut direction = Direction {
                 input: sockets[id.to_side()].clone(),
                 output: sockets[receiver_side].clone(),
                 queue: DelayQueue::new(conditions, rand::random()),
@@ -178,6 +182,12 @@ fn create_directions(
                 overflow_count: 0,
                 received_ns: 0,
             };
+            if let Some(traces) = traces {
+                direction.queue.replay_delays(
+                    traces.link_delays[id.to_index()].clone(),
+                    LinkLatency::new(link).jitter_ns(),
+                );
+            }
             directions.insert(id, direction);
         }
     }

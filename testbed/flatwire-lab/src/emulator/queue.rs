@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use flatwire_host_trace::Delays;
 use flatwire_model::{NS_PER_MS, NS_PER_US};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -52,6 +53,9 @@ pub(super) struct DelayQueue {
     pub conditions: Conditions,
     /// Packets dropped because the sender exceeded the capacity.
     pub overrun_count: u64,
+    recorded_delays: Option<Delays>,
+    /// The part of the latency that `recorded_delays` replace.
+    replaced_latency_ns: u64,
     busy_until_ns: u64,
     batches: VecDeque<Batch>,
     spare_buffers: Vec<Vec<u8>>,
@@ -63,6 +67,8 @@ impl DelayQueue {
         Self {
             conditions,
             overrun_count: 0,
+            recorded_delays: None,
+            replaced_latency_ns: 0,
             busy_until_ns: 0,
             batches: VecDeque::new(),
             spare_buffers: Vec::new(),
@@ -70,8 +76,19 @@ impl DelayQueue {
         }
     }
 
+    /// Replaces `jitter_ns` of the latency with `delays`.
+    pub(crate) fn replay_delays(&mut self, delays: Delays, jitter_ns: u64) {
+        (self.recorded_delays, self.replaced_latency_ns) = (Some(delays), jitter_ns);
+    }
+
+    pub(crate) fn get_least_latency_ns(&self) -> u64 {
+        self.conditions.latency_ns.saturating_sub(self.replaced_latency_ns)
+    }
+
     pub(crate) fn push_packet(&mut self, arrival_ns: u64, packet: &[u8]) {
-        let Conditions { latency_ns, capacity_bps, loss_rate, is_cut } = self.conditions;
+        let Conditions { capacity_bps, loss_rate, is_cut, .. } = self.conditions;
+        let latency_ns = self.get_least_latency_ns()
+            + self.recorded_delays.as_ref().map_or(0, |delays| delays.get_delay_ns(arrival_ns));
         if self.busy_until_ns > arrival_ns + MAX_BACKLOG_NS {
             self.overrun_count += 1;
             return;

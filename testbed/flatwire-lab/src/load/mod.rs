@@ -1,6 +1,7 @@
 //! The load driver: shards of a [`Replay`], each on its own thread, on the relays' gRPC API.
 
 mod assignment;
+mod recorded_host;
 mod shard;
 
 use std::ops::Range;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 
 use assignment::{assign_endpoints, plan_threads};
 use flatwire_client::RelayAddress;
+use flatwire_host_trace::ClientHost;
 use flatwire_model::RelayId;
 use flatwire_replay::{FaultStep, Observation, Replay, ReplayProgress};
 use flatwire_sys::memory::{prefault_block, retain_freed_memory};
@@ -79,7 +81,8 @@ impl LoadDriver {
             if cluster.get_options().retries_initial_flows {
                 replay.retry_initial_flows();
             }
-            let shard = Shard::new(replay, options.clone());
+            let mut shard = Shard::new(replay, options.clone());
+            let client_host = cluster.get_options().host_traces.as_deref().map(ClientHost::new);
             driver.shards.push(shard.get_handles());
 
             driver.threads.spawn_thread("load-driver", move |_| {
@@ -88,6 +91,7 @@ impl LoadDriver {
                 prefault_block(Vec::with_capacity(thread.estimate_heap_bytes()));
                 let capacity = thread.estimate_heap_bytes() / 4 / size_of::<Observation>();
                 configure_thread(thread.role, &thread.cores);
+                client_host.map(|host| shard.replay_client_host(host)).transpose()?;
                 tokio::runtime::Builder::new_current_thread()
                     .enable_all()
                     .build()?

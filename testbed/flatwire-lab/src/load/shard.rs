@@ -8,6 +8,7 @@ use std::time::Duration;
 use flatwire_client::RelayChannel;
 use flatwire_client::wire::BatchSender;
 use flatwire_flow::api::{ClientRequest, RelayEvent};
+use flatwire_host_trace::ClientHost;
 use flatwire_model::RelayId;
 use flatwire_replay::{ConnectionId, FaultStep, Observation, Replay, ReplayOutput, ReplayProgress};
 use tokio::sync::{mpsc, watch};
@@ -15,6 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::LoadOptions;
+use super::recorded_host::RecordedHost;
 use crate::clock::{get_time_until, read_clock_ns};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,6 +30,9 @@ pub(super) enum ShardInput {
     Connected(ConnectionId, BatchSender<ClientRequest>),
     Events(ConnectionId, Vec<RelayEvent>),
     Disconnected(ConnectionId),
+    /// One of the above that has passed the recorded client host's delay.
+    DelayedInput(Box<ShardInput>),
+    DelayedOutput(ReplayOutput),
     Start(u64),
     Fault(FaultStep),
     Stop,
@@ -47,6 +52,7 @@ pub(super) struct Shard {
     input_sender: mpsc::UnboundedSender<ShardInput>,
     inputs: mpsc::UnboundedReceiver<ShardInput>,
     progress: watch::Sender<ReplayProgress>,
+    recorded_host: Option<RecordedHost>,
 }
 
 impl Shard {
@@ -61,7 +67,18 @@ impl Shard {
             input_sender,
             inputs,
             progress,
+            recorded_host: None,
         }
+    }
+
+    /// Starts a thread that inherits the caller's priority and cores.
+    pub(crate) fn replay_client_host(&mut self, host: ClientHost) -> std::io::Result<()> {
+        self.recorded_host = Some(RecordedHost::start(host, self.input_sender.clone())?);
+        Ok(())
+    }
+
+    fn get_resume_ns(&self, time_ns: u64) -> u64 {
+        self.recorded_host.as_ref().map_or(time_ns, |host| host.get_resume_ns(time_ns))
     }
 
     pub(crate) fn get_handles(
@@ -78,19 +95,27 @@ impl Shard {
         let mut batch = Vec::new();
         let mut is_stopped = false;
         while !is_stopped {
-            let duration = self.replay.poll_timeout().map_or(IDLE_TIMEOUT, get_time_until);
+            let due_ns = self.replay.poll_timeout().map(|time_ns| time_ns.max(read_clock_ns()));
+            let duration =
+                due_ns.map_or(IDLE_TIMEOUT, |time_ns| get_time_until(self.get_resume_ns(time_ns)));
             timeout(duration, self.inputs.recv_many(&mut batch, INPUT_BATCH_SIZE)).await.ok();
             for input in batch.drain(..) {
                 is_stopped |= matches!(input, ShardInput::Stop);
-                self.handle_input(input);
+                let input = match &mut self.recorded_host {
+                    Some(host) => host.delay_input(input),
+                    None => Some(input),
+                };
+                input.map(|input| self.handle_input(input)).transpose()?;
             }
             // The messages of a burst all count as offered now, but the first leave before the last.
             let now_ns = read_clock_ns();
-            while self.replay.perform_actions(now_ns, ACTION_BATCH_SIZE) {
-                self.flush_outputs(&mut observations)?;
-                tokio::task::yield_now().await;
+            if self.get_resume_ns(now_ns) == now_ns {
+                while self.replay.perform_actions(now_ns, ACTION_BATCH_SIZE) {
+                    self.flush_outputs(&mut observations)?;
+                    tokio::task::yield_now().await;
+                }
+                self.replay.handle_timeout(now_ns);
             }
-            self.replay.handle_timeout(now_ns);
             self.flush_outputs(&mut observations)?;
             self.progress.send_replace(self.replay.get_progress());
         }
@@ -101,15 +126,18 @@ impl Shard {
         observations.extend(self.replay.drain_observations());
         (self.options.sink)(observations)?;
         while let Some(output) = self.replay.poll_output() {
-            self.perform_output(output)?;
+            match &mut self.recorded_host {
+                Some(host) => host.delay_output(output),
+                None => self.perform_output(output)?,
+            }
         }
         Ok(())
     }
 
-    fn handle_input(&mut self, input: ShardInput) {
+    fn handle_input(&mut self, input: ShardInput) -> anyhow::Result<()> {
         match input {
             ShardInput::Connected(connection, requests) => {
-                let Some(stream) = self.streams.get_mut(&connection) else { return };
+                let Some(stream) = self.streams.get_mut(&connection) else { return Ok(()) };
                 stream.requests = Some(requests);
                 self.replay.handle_connected(read_clock_ns(), connection);
             }
@@ -122,10 +150,13 @@ impl Shard {
             ShardInput::Disconnected(connection) => {
                 self.replay.handle_disconnected(read_clock_ns(), connection)
             }
+            ShardInput::DelayedInput(input) => self.handle_input(*input)?,
+            ShardInput::DelayedOutput(output) => self.perform_output(output)?,
             ShardInput::Start(start_ns) => self.replay.start_replay(start_ns),
             ShardInput::Fault(step) => self.replay.handle_fault(read_clock_ns(), step),
             ShardInput::Stop => {}
         }
+        Ok(())
     }
 
     fn perform_output(&mut self, output: ReplayOutput) -> anyhow::Result<()> {

@@ -4,6 +4,7 @@
 mod bundle;
 mod deadlines;
 mod echo;
+mod floor;
 mod host;
 mod hosts;
 mod incarnation;
@@ -16,5 +17,6 @@ mod round_trips;
 mod timebase;
 
 pub use bundle::{BundleArguments, write_bundle};
+pub use floor::{FloorArguments, record_floor};
 pub use host::{HostArguments, run_host};
 pub use merge::{MergeArguments, merge_results};

@@ -3,11 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use flatwire_admission::{Plan, ScheduleOrigin};
+use flatwire_host_trace::HostTraces;
 use flatwire_model::DirectedLinkId;
 use flatwire_scenario::{PlanArguments, Scenario, plan_schedules, read_schedule_file};
 
+use crate::clock::read_clock_ns;
 use crate::options::{ClusterOptions, NetworkMode};
 use crate::wiring::declare_min_latency;
 
@@ -23,6 +26,9 @@ pub struct ClusterArguments {
     /// A schedule.csv whose rows replace the chosen schedules of their directions
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,
+    /// Replay the stalls and delays that `lab floor record` wrote to DIR
+    #[arg(long, value_name = "DIR")]
+    pub host_traces: Option<PathBuf>,
     /// The options that affect schedules.
     #[command(flatten)]
     pub plan: PlanArguments,
@@ -66,10 +72,17 @@ impl ClusterArguments {
         scenario: &mut Scenario,
         default_capture_count: usize,
     ) -> anyhow::Result<ClusterOptions> {
-        scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
+        let traces = self.host_traces.as_deref().map(HostTraces::read).transpose()?;
+        if traces.is_none() {
+            scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
+        }
         let plan = plan_with_overrides(scenario, &self.plan, self.schedule.as_deref())?;
         Ok(ClusterOptions {
             network_mode: self.network,
+            emulates_all_links: traces.is_some(),
+            host_traces: traces.map(|traces| {
+                Arc::new(traces.assign_to_network(&scenario.network, read_clock_ns()))
+            }),
             captured_directions: find_busiest_directions(
                 &plan,
                 self.capture.unwrap_or(default_capture_count),

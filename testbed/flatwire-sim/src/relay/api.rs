@@ -15,6 +15,8 @@ use crate::shard::Environment;
 
 /// A core whose timeout stays due this many times in a row would spin on a real host.
 const MAX_OVERDUE_TIMEOUT_COUNT: u32 = 10_000;
+/// On a recorded host, the pacer wakes the event loop this long after a read, since its send calls come first.
+const NOTIFICATION_DELAY_NS: u64 = 300 * flatwire_model::NS_PER_US;
 
 /// What reaches a relay from its own site.
 pub(crate) enum RelayInput {
@@ -104,7 +106,15 @@ impl RelayHost {
         environment: &mut Environment,
     ) -> bool {
         let mut has_event = false;
-        while let Some(mut event) = process.forwarder.poll_event() {
+        while let Some(event) = process.forwarder.poll_event() {
+            let stalls = self.event_loop_stalls.as_ref();
+            let due_ns = stalls
+                .map_or(now_ns, |stalls| stalls.get_resume_ns(now_ns + NOTIFICATION_DELAY_NS));
+            process.events.push_back((due_ns, event));
+        }
+        while let Some((_, mut event)) =
+            process.events.pop_front_if(|(due_ns, _)| *due_ns <= now_ns)
+        {
             let local_ns = self.clock.to_local_ns(now_ns);
             if let Some(bug) = environment.options.planted_bug {
                 bug.alter_forwarder_event(&mut event, local_ns);

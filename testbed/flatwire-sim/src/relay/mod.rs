@@ -13,7 +13,7 @@ use flatwire_host_trace::Stalls;
 use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{AdminState, NS_PER_S, Network, PortIndex, RelayId};
 use flatwire_node::{QueryId, QueryReply, RelayCore};
-use flatwire_proto::Forwarder;
+use flatwire_proto::{Forwarder, ForwarderEvent};
 use flatwire_replay::{ConnectionId, ReplayOutput};
 use rand::RngExt;
 
@@ -28,6 +28,8 @@ struct Process {
     forwarder: Forwarder,
     core: RelayCore,
     monitors: Vec<ScheduleMonitor>,
+    /// The forwarder's events, each with the time at which the core gets it.
+    events: VecDeque<(u64, ForwarderEvent)>,
     /// Keyed by the core's connection identifier.
     connections: BTreeMap<u64, ConnectionId>,
     /// The next timeout of `core`, on the relay's clock.
@@ -62,6 +64,8 @@ pub(crate) struct RelayHost {
     resume_ns: Option<u64>,
     /// Set if the relay replays a recorded host.
     pub stalls: Option<Stalls>,
+    /// Delay the forwarder's events further.
+    pub event_loop_stalls: Option<Stalls>,
     /// When [`run_events`](Self::run_events) is next due.
     pub wake_ns: u64,
 }
@@ -89,6 +93,7 @@ impl RelayHost {
             inputs: ApiQueue::new(),
             resume_ns: None,
             stalls: None,
+            event_loop_stalls: None,
             wake_ns: u64::MAX,
         }
     }
@@ -134,6 +139,7 @@ impl RelayHost {
             monitors: ports
                 .map(|&direction| ScheduleMonitor::new(network.get_schedule(direction)))
                 .collect(),
+            events: VecDeque::new(),
             connections: BTreeMap::new(),
             timeout_ns: 0,
             overdue_timeout_count: 0,
@@ -209,9 +215,9 @@ impl RelayHost {
         if has_input || process.timeout_ns <= local_ns {
             self.run_core(&mut process, now_ns, environment);
         }
-        self.request_wake(
-            self.clock.to_virtual_ns(prepare_ns.min(process.timeout_ns)).max(now_ns + 1),
-        );
+        let event_ns = process.events.front().map_or(u64::MAX, |(due_ns, _)| *due_ns);
+        let timer_ns = self.clock.to_virtual_ns(prepare_ns.min(process.timeout_ns));
+        self.request_wake(timer_ns.min(event_ns).max(now_ns + 1));
         self.process = Some(process);
     }
 }

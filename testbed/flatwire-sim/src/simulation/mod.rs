@@ -9,7 +9,7 @@ mod update;
 
 use std::sync::Arc;
 
-use flatwire_host_trace::{Floor, HostTraces};
+use flatwire_host_trace::{ClientHost, Floor, HostTraces};
 use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{NS_PER_MS, NS_PER_S, PlannerId, RelayId};
 use flatwire_replay::{FaultExpander, Observation, ReplayProgress};
@@ -18,7 +18,6 @@ use rayon::prelude::*;
 
 use self::operator::Operator;
 use self::states::StateMonitor;
-use crate::client_host::ClientHost;
 use crate::partition::Partition;
 use crate::planner::PlannerHost;
 use crate::relay::RelayHost;
@@ -120,12 +119,14 @@ impl Simulation {
     /// Makes the relays, links and clients replay `traces` from now on, and logs each message's way.
     pub fn replay_host_traces(&mut self, traces: &HostTraces) {
         let network = &self.scenario.network;
-        let assigned = traces.assign_to_network(network);
+        let assigned = traces.assign_to_network(network, self.now_ns);
         for shard in &mut self.shards {
             shard.environment.client_host = Some(ClientHost::new(&assigned));
             shard.environment.message_log.is_enabled = true;
             for relay in &mut shard.relays {
                 relay.stalls = Some(assigned.relay_stalls[relay.id.to_index()].clone());
+                relay.event_loop_stalls =
+                    Some(assigned.event_loop_stalls[relay.id.to_index()].clone());
                 for (wire, direction) in
                     relay.wires.iter_mut().zip(&network.get_relay(relay.id).ports)
                 {

@@ -1,6 +1,7 @@
 //! Dispatch of the `flatwire lab` subcommands.
 
 mod cluster;
+mod floor;
 mod generate;
 mod simulate;
 
@@ -17,6 +18,9 @@ pub(crate) enum Command {
     Cluster(cluster::Command),
     #[command(flatten)]
     Simulate(simulate::Command),
+    /// Record the stalls and delays of a ladder of hosts, and compute the least latency that they allow
+    #[command(subcommand)]
+    Floor(floor::Command),
     #[command(flatten)]
     Helper(flatwire_lab::HelperCommand),
 }
@@ -26,6 +30,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Generate(command) => generate::run_command(command),
         Command::Cluster(command) => cluster::run_command(command),
         Command::Simulate(command) => simulate::run_command(command),
+        Command::Floor(command) => floor::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Helper(command) => command.run_command().map(|()| ExitCode::SUCCESS),
     }
 }

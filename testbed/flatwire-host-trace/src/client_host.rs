@@ -1,7 +1,8 @@
 //! The recorded host of the clients, and its connections to the relays.
 
-use flatwire_host_trace::{Delays, NetworkTraces, Stalls};
 use flatwire_model::RelayId;
+
+use crate::{Delays, NetworkTraces, Stalls};
 
 /// One direction of a TCP connection, in which nothing overtakes.
 struct Stream {
@@ -20,7 +21,8 @@ impl Stream {
     }
 }
 
-pub(crate) struct ClientHost {
+/// Gives the times at which clients run, and at which their requests and events arrive.
+pub struct ClientHost {
     stalls: Stalls,
     /// Indexed by [`RelayId`].
     to_relays: Vec<Stream>,
@@ -28,7 +30,8 @@ pub(crate) struct ClientHost {
 }
 
 impl ClientHost {
-    pub(crate) fn new(traces: &NetworkTraces) -> Self {
+    /// Creates a host whose connections are idle.
+    pub fn new(traces: &NetworkTraces) -> Self {
         let paths = &traces.client_paths;
         Self {
             stalls: traces.client_stalls.clone(),
@@ -38,17 +41,17 @@ impl ClientHost {
     }
 
     /// Returns when the clients run if they are due at `time_ns`.
-    pub(crate) fn get_resume_ns(&self, time_ns: u64) -> u64 {
+    pub fn get_resume_ns(&self, time_ns: u64) -> u64 {
         self.stalls.get_resume_ns(time_ns)
     }
 
     /// Returns the arrival time of a request to `relay`.
-    pub(crate) fn send_to_relay(&mut self, now_ns: u64, relay: RelayId) -> u64 {
+    pub fn send_to_relay(&mut self, now_ns: u64, relay: RelayId) -> u64 {
         self.to_relays[relay.to_index()].send_item(now_ns)
     }
 
     /// Returns the arrival time of an event from `relay`.
-    pub(crate) fn send_to_client(&mut self, now_ns: u64, relay: RelayId) -> u64 {
+    pub fn send_to_client(&mut self, now_ns: u64, relay: RelayId) -> u64 {
         self.from_relays[relay.to_index()].send_item(now_ns)
     }
 }
