@@ -1,9 +1,11 @@
 //! Converts the faults of a run to the intervals in which each element was impaired.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use super::input::{Fault, Scenario};
+use super::intervals::{IntervalSet, has_overlap};
 use super::report::RelayOutage;
 use super::routes::Topology;
 
@@ -23,8 +25,14 @@ pub(super) enum Element {
     Quorum,
 }
 
+impl Element {
+    fn is_in_network(self) -> bool {
+        matches!(self, Self::Relay(_) | Self::Link(_))
+    }
+}
+
 /// A cause of impairment. `sender` is the relay at which a link direction starts.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Cause {
     Crash,
     Cut {
@@ -50,30 +58,30 @@ pub(super) struct Impairment {
     pub time_ns: Range<u64>,
 }
 
-/// Returns whether the closed intervals `first` and `second` intersect.
-fn has_overlap(first: &Range<u64>, second: &Range<u64>) -> bool {
-    first.start <= second.end && second.start <= first.end
-}
+type ElementIntervals = BTreeMap<Element, IntervalSet>;
 
 fn iter_overlapping(
-    impairments: &[(Element, Range<u64>)],
+    intervals: &ElementIntervals,
     time_ns: &Range<u64>,
 ) -> impl Iterator<Item = Element> {
-    let overlapping = impairments.iter().filter(|(_, interval)| has_overlap(interval, time_ns));
-    overlapping.map(|(element, _)| *element)
+    intervals.iter().filter(|(_, set)| set.has_overlap(time_ns)).map(|(element, _)| *element)
 }
 
 /// The faults of a run, on the history's clock.
 #[derive(Default)]
 pub(super) struct FaultTimeline {
     impairments: BTreeMap<Element, Vec<Impairment>>,
+    /// The index in `impairments` of each one that has not ended.
+    open_impairments: BTreeMap<(Element, Cause), usize>,
+    /// The union of each element's `impairments`.
+    impaired_times: ElementIntervals,
     /// Each fault of a relay or link in time order, with the relay if it is the crash of just one.
     pub network_changes: Vec<(u64, Option<usize>)>,
     /// The times of crashes, restarts, cuts and restorations, in order.
     topology_changes_ns: Vec<u64>,
     /// When a relay or link was impaired but possibly in service, light loss apart.
-    partial_failures: Vec<(Element, Range<u64>)>,
-    light_losses: Vec<(Element, Range<u64>)>,
+    partial_failures: ElementIntervals,
+    light_losses: ElementIntervals,
     /// The times of relay crashes, site crashes and cuts, in order.
     pub crash_times_ns: Vec<u64>,
     pub first_planner_fault_ns: Option<u64>,
@@ -107,14 +115,16 @@ impl FaultTimeline {
                 timeline.apply_network_fault(topology, &fault);
             }
         }
-        timeline.partial_failures = timeline.list_impairments(|cause| {
-            matches!(
-                cause,
-                Cause::Pause | Cause::Drift | Cause::Latency { .. } | Cause::Loss { .. }
-            )
+        timeline.partial_failures = timeline.merge_impairments(|element, cause| {
+            element.is_in_network()
+                && matches!(
+                    cause,
+                    Cause::Pause | Cause::Drift | Cause::Latency { .. } | Cause::Loss { .. }
+                )
         });
+        timeline.impaired_times = timeline.merge_impairments(|_, _| true);
         timeline.light_losses =
-            timeline.list_impairments(|cause| matches!(cause, Cause::LightLoss { .. }));
+            timeline.merge_impairments(|_, cause| matches!(cause, Cause::LightLoss { .. }));
         timeline
     }
 
@@ -124,8 +134,7 @@ impl FaultTimeline {
 
     /// Returns whether `element` was impaired at any time in `time_ns`.
     pub(crate) fn is_impaired(&self, element: Element, time_ns: &Range<u64>) -> bool {
-        let mut impairments = self.get_impairments(element).iter();
-        impairments.any(|impairment| has_overlap(&impairment.time_ns, time_ns))
+        self.impaired_times.get(&element).is_some_and(|set| set.has_overlap(time_ns))
     }
 
     /// Returns whether `element` was paused at any time in `time_ns`.
@@ -140,7 +149,7 @@ impl FaultTimeline {
     }
 
     /// Iterates over the relays and links that were paused, drifting, slow or lossy in `time_ns`,
-    /// light loss apart. An element can occur several times.
+    /// light loss apart.
     pub(crate) fn iter_partial_failures(
         &self,
         time_ns: &Range<u64>,
@@ -161,22 +170,25 @@ impl FaultTimeline {
 
     /// Lists the intervals in which a relay was crashed or paused.
     pub(crate) fn list_relay_outages(&self, scenario: &Scenario) -> Vec<RelayOutage> {
-        let outages = self.list_impairments(|cause| matches!(cause, Cause::Crash | Cause::Pause));
-        let outages = outages.into_iter().filter_map(|(element, time_ns)| {
-            let Element::Relay(index) = element else { return None };
-            Some(RelayOutage { relay: scenario.relays[index].name.clone(), time_ns })
+        let outages = scenario.relays.iter().enumerate().flat_map(|(index, relay)| {
+            (self.get_impairments(Element::Relay(index)).iter())
+                .filter(|impairment| matches!(impairment.cause, Cause::Crash | Cause::Pause))
+                .map(|impairment| RelayOutage {
+                    relay: relay.name.clone(),
+                    time_ns: impairment.time_ns.clone(),
+                })
         });
         outages.collect()
     }
 
     fn set_impaired(&mut self, element: Element, cause: Cause, is_impaired: bool, time_ns: u64) {
         let impairments = self.impairments.entry(element).or_default();
-        let current = impairments
-            .iter_mut()
-            .find(|impairment| impairment.cause == cause && impairment.time_ns.end == u64::MAX);
-        match (current, is_impaired) {
-            (None, true) => impairments.push(Impairment { cause, time_ns: time_ns..u64::MAX }),
-            (Some(impairment), false) => impairment.time_ns.end = time_ns,
+        match (self.open_impairments.entry((element, cause.clone())), is_impaired) {
+            (Entry::Vacant(entry), true) => {
+                entry.insert(impairments.len());
+                impairments.push(Impairment { cause, time_ns: time_ns..u64::MAX });
+            }
+            (Entry::Occupied(entry), false) => impairments[entry.remove()].time_ns.end = time_ns,
             _ => {}
         }
     }
@@ -278,34 +290,35 @@ impl FaultTimeline {
         self.set_impaired(Element::Quorum, Cause::Crash, !has_quorum, fault.time_ns);
     }
 
-    /// Lists the impairments of relays and links whose cause is selected.
-    fn list_impairments(&self, is_selected: fn(&Cause) -> bool) -> Vec<(Element, Range<u64>)> {
-        (self.impairments.iter())
-            .filter(|(element, _)| matches!(element, Element::Relay(_) | Element::Link(_)))
-            .flat_map(|(&element, impairments)| {
-                let selected = impairments.iter().filter(|other| is_selected(&other.cause));
-                selected.map(move |impairment| (element, impairment.time_ns.clone()))
-            })
-            .collect()
+    /// Returns the times of the selected impairments, for each element that has any.
+    fn merge_impairments(&self, is_selected: fn(Element, &Cause) -> bool) -> ElementIntervals {
+        let sets = self.impairments.iter().map(|(&element, impairments)| {
+            let selected = impairments.iter().filter(|other| is_selected(element, &other.cause));
+            (element, IntervalSet::from_iter(selected.map(|other| other.time_ns.clone())))
+        });
+        sets.filter(|(_, set)| !set.is_empty()).collect()
     }
 }
 
 /// Returns the faults in time order. A planned fault takes the time of its `fault` row, if it has
 /// one. A row that matches no planned fault is a fault that was injected from outside.
 fn merge_faults(planned: &[Fault], rows: &[(u64, String)], replay_start_ns: u64) -> Vec<Fault> {
-    let mut rows = Vec::from_iter(rows);
+    // A row is listed under each of its prefixes that ends with a word.
+    let mut row_indices: HashMap<&str, VecDeque<usize>> = HashMap::new();
+    for (index, (_, detail)) in rows.iter().enumerate() {
+        for end in detail.match_indices(' ').map(|(end, _)| end).chain([detail.len()]) {
+            row_indices.entry(&detail[..end]).or_default().push_back(index);
+        }
+    }
+    let mut rows = Vec::from_iter(rows.iter().map(Some));
     let mut faults = Vec::from_iter(planned.iter().map(|fault| {
-        let prefix = format!("{} {}", fault.action, fault.target);
-        let row_index = rows.iter().position(|(_, detail)| {
-            detail
-                .strip_prefix(&prefix)
-                .is_some_and(|rest| rest.is_empty() || rest.starts_with(' '))
-        });
-        let time_ns =
-            row_index.map_or(replay_start_ns + fault.time_ns, |index| rows.remove(index).0);
+        let mut indices = row_indices.get_mut(&*format!("{} {}", fault.action, fault.target));
+        let row = std::iter::from_fn(|| indices.as_mut()?.pop_front())
+            .find_map(|index| rows[index].take());
+        let time_ns = row.map_or(replay_start_ns + fault.time_ns, |(time_ns, _)| *time_ns);
         Fault { time_ns, ..fault.clone() }
     }));
-    faults.extend(rows.into_iter().filter_map(|(time_ns, detail)| {
+    faults.extend(rows.into_iter().flatten().filter_map(|(time_ns, detail)| {
         let (action, rest) = detail.split_once(' ')?;
         let has_value = action.starts_with("set_") || action.ends_with("_ms");
         let (target, value) = if has_value { rest.rsplit_once(' ')? } else { (rest, "0") };

@@ -6,6 +6,7 @@
 mod faults;
 mod flows;
 mod input;
+mod intervals;
 mod messages;
 mod owed;
 mod records;

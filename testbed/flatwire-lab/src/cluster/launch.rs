@@ -204,7 +204,7 @@ fn deploy_network(
 ) -> anyhow::Result<Deployment> {
     let network = &scenario.network;
     let deployment = write_deployment(
-        &wiring.apply_to_network(network),
+        &wiring.apply_to_network(network, options),
         directory,
         |relay, config| {
             config.pacer = core_plan.create_pacer_config(wiring.get_local_position(relay));

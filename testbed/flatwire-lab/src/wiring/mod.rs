@@ -94,12 +94,12 @@ impl Wiring {
     }
 
     /// Returns `network` with its addresses, and with the least latency that this wiring ensures.
-    pub(crate) fn apply_to_network(&self, network: &Network) -> Network {
+    pub(crate) fn apply_to_network(&self, network: &Network, options: &ClusterOptions) -> Network {
         let mut network = network.clone();
         for (link, ends) in network.links.iter_mut().zip(&self.links) {
             link.addresses = Some(ends.relay_addresses.map(Into::into));
-            // A bundle has already declared it for the links between hosts.
-            if ends.network_latency_ns == 0 {
+            // A bundle has already declared it for the links between hosts. Recorded delays add to it.
+            if ends.network_latency_ns == 0 && options.host_traces.is_none() {
                 declare_min_latency(link, 0);
             }
         }
