@@ -15,8 +15,8 @@ use crate::shard::Environment;
 
 /// A core whose timeout stays due this many times in a row would spin on a real host.
 const MAX_OVERDUE_TIMEOUT_COUNT: u32 = 10_000;
-/// On a recorded host, the pacer wakes the event loop this long after a read, since its send calls come first.
-const NOTIFICATION_DELAY_NS: u64 = 300 * flatwire_model::NS_PER_US;
+/// On a recorded host, the event loop takes an event this long after its read, if it does not stall.
+const EVENT_DELAY_NS: u64 = 300 * flatwire_model::NS_PER_US;
 
 /// What reaches a relay from its own site.
 pub(crate) enum RelayInput {
@@ -108,8 +108,8 @@ impl RelayHost {
         let mut has_event = false;
         while let Some(event) = process.forwarder.poll_event() {
             let stalls = self.event_loop_stalls.as_ref();
-            let due_ns = stalls
-                .map_or(now_ns, |stalls| stalls.get_resume_ns(now_ns + NOTIFICATION_DELAY_NS));
+            let due_ns =
+                stalls.map_or(now_ns, |stalls| stalls.get_resume_ns(now_ns + EVENT_DELAY_NS));
             process.events.push_back((due_ns, event));
         }
         while let Some((_, mut event)) =

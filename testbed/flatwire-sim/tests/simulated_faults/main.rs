@@ -10,6 +10,7 @@ mod missed_repairs;
 mod planners;
 mod plans;
 mod planted;
+mod recorded_hosts;
 mod relays;
 mod results;
 mod sweep;

@@ -57,6 +57,7 @@ fn protocol_bugs_are_detected_under_faults() {
     let cases = [
         (PlantedBug::MissingRoute, "OwedMiss"),
         (PlantedBug::AgeReset, "LateDelivery"),
+        (PlantedBug::AgeReset, "carried ages"),
         (PlantedBug::Truncation, "Corruption"),
         (PlantedBug::LostClose, "final state"),
         (PlantedBug::IgnoredSync, "final state"),
