@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Writes the scenarios that run with one relay on each host.
 
-ladder: 9 sites of 3 relays, with 12 trip flows over the 8 hops between the end sites.
+ladder: 9 sites of 3 relays, with 12 trip flows over the 8 hops between the end sites. Its links
+        declare the latencies of small virtual machines.
 leak:   5 sites of 2 relays, and a schedule.csv. Sites 0, 2 and 4 are control centers, site 1 has
         most senders, and site 3 only forwards. A random half of the one-second blocks are storms.
 """
@@ -19,6 +20,9 @@ FLOW_COLUMNS = (
     "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,"
     "peak_messages_per_second,open_time_s,close_time_s"
 )
+# The limit, the least and the floor latency of each link
+HOST_LATENCIES_MS = (1.95, 0.3, 0.5)
+LAN_LATENCIES_MS = (0.05, "", "")
 LADDER_FLOW_COUNT = 12
 LADDER_TRIP_INTERVAL_S = 0.04
 SOURCE_SITES = (1, 1, 1, 0)
@@ -39,7 +43,11 @@ def write_table(path: Path, header: str, rows: Iterable[Row]) -> None:
 
 
 def write_ladder(
-    directory: Path, site_count: int, plane_count: int, centers: Container[int]
+    directory: Path,
+    site_count: int,
+    plane_count: int,
+    centers: Container[int],
+    latencies_ms: Row,
 ) -> list[tuple[str, str]]:
     """Writes a row of sites whose relays are linked in each site and plane. Returns the links."""
     sites, planes = range(site_count), range(plane_count)
@@ -70,8 +78,8 @@ def write_ladder(
     ]
     write_table(
         directory / "links.csv",
-        "a,b,latency_ms,capacity_bps",
-        ((*link, 0.05, 100_000_000) for link in links),
+        "a,b,capacity_bps,latency_ms,min_latency_ms,floor_latency_ms",
+        ((*link, 100_000_000, *latencies_ms) for link in links),
     )
     return links
 
@@ -90,7 +98,7 @@ def write_load(
 
 
 def write_ladder_scenario(directory: Path, duration_s: int) -> None:
-    write_ladder(directory, 9, 3, (3, 4, 5))
+    write_ladder(directory, 9, 3, (3, 4, 5), HOST_LATENCIES_MS)
     endpoints: list[Row] = []
     flows: list[Row] = []
     messages = []
@@ -130,7 +138,7 @@ def draw_times(block: int, count: int) -> list[float]:
 def write_leak_scenario(
     directory: Path, block_count: int, calm_message_rate: int, setup_rate: int
 ) -> None:
-    links = write_ladder(directory, 5, 2, (0, 2, 4))
+    links = write_ladder(directory, 5, 2, (0, 2, 4), LAN_LATENCIES_MS)
     write_table(
         directory / "schedule.csv",
         "a,b,cell_bytes,period_us,cells_per_slot",

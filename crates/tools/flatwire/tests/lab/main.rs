@@ -3,6 +3,7 @@
 mod commands;
 mod concurrency;
 mod faults;
+mod host_traces;
 mod line_rate;
 mod load;
 mod multihost;
