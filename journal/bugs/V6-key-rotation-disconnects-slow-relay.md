@@ -26,3 +26,9 @@
 - **Not changed.** After a version that changes one of those parts, the links stay out of service. Messages may pass, but no bound holds for them
   (`links_of_a_returned_relay_that_lacks_a_change_of_schedules_stay_out_of_service`). `links_of_a_returning_relay_stay_down_until_it_has_the_current_network` raised only the version's number, and now also changes a schedule.
   That includes changes that affect no running flow. The expected failure is `flow_is_not_down_at_a_returned_relay_that_lacks_only_an_added_endpoint`.
+- **A digest for each link (10.5).** The checksum now covers only the link's schedules, latencies and capacity, and whether its ends forward. Two things had relied on the wider one:
+  - A link between two outdated relays is compared by nobody. A relay that has such a link therefore sends the checksum of all links, and its neighbor compares each packet
+    again (`no_route_reaches_a_changed_link_between_two_outdated_relays`). Flows of such a group are still `down` after a version that changes any link's schedule, until it arrives.
+  - An egress may lack a circuit that the version added. An ingress now verifies the egress of a circuit that it gets while that egress is cut off
+    (`circuit_is_down_until_an_egress_that_missed_its_version_has_it`).
+  - **Rejected:** an outdated relay holds its links to other outdated ones down. One neighbor with a version that is never committed would keep them down for good.

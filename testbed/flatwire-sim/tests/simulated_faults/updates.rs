@@ -85,11 +85,20 @@ fn links_of_a_returned_relay_that_lacks_a_change_of_schedules_stay_out_of_servic
 }
 
 #[test]
-#[should_panic(expected = "known issue V6")]
 fn flow_is_not_down_at_a_returned_relay_that_lacks_only_an_added_endpoint() {
     let result = run_with_outdated_egress(|network| {
         network.add_endpoint("added", &[RelayId(0)]).unwrap();
     });
     assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&2_000));
-    assert_eq!(get_states(&result, 0, [2_900]), [FlowState::Protected], "known issue V6");
+    assert_eq!(get_states(&result, 0, [2_900]), [FlowState::Protected]);
+}
+
+#[test]
+fn flow_is_not_down_at_a_returned_relay_that_lacks_only_a_change_of_other_links() {
+    let state = measure_state_at_outdated_egress(|network| {
+        let egress = network.find_relay("f1").unwrap();
+        let others = network.links.iter_mut().filter(|link| !link.relays.contains(&egress));
+        others.for_each(|link| link.capacity_bps += 1);
+    });
+    assert_eq!(state, FlowState::Protected);
 }

@@ -20,12 +20,24 @@ struct SentUpdate {
     origins: Vec<RelayId>,
 }
 
+/// Why a link that is in service is advertised as up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Confirmation {
+    /// It is advertised as down.
+    Pending,
+    /// The neighbor has an earlier network version with an equal digest. Each packet is compared again.
+    ByDigest,
+    /// The neighbor has had this relay's version. Later ones change the link only once both ends have them.
+    ByVersion,
+}
+
 /// Queues hold origins, not advertisements, so their size is bounded by the relay count and a
 /// superseded advertisement is never sent.
 pub(crate) struct Adjacency {
     pub unsent_origins: BTreeSet<RelayId>,
-    /// Whether the neighbor has reported its state, with a current network version, and sent its database.
-    pub is_confirmed: bool,
+    pub confirmation: Confirmation,
+    /// The neighbor's network version, or 0 before its first packet.
+    pub network_version: u64,
     in_flight: VecDeque<SentUpdate>,
     pending_acks: Vec<u32>,
     pub is_sync_due: bool,
@@ -45,7 +57,8 @@ impl Adjacency {
     ) -> Self {
         Self {
             unsent_origins,
-            is_confirmed: false,
+            confirmation: Confirmation::Pending,
+            network_version: 0,
             in_flight: VecDeque::new(),
             pending_acks: Vec::new(),
             next_packet_id: first_packet_id,

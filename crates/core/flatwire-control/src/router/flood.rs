@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId};
 
-use super::adjacency::Adjacency;
+use super::adjacency::{Adjacency, Confirmation};
 use super::wire::{
-    Advertisement, BootTag, FloodPacket, NeighborState, TopologyDigest, compute_topology_digest,
+    Advertisement, BootTag, FloodPacket, LinkDigest, NeighborState, compute_link_digest,
 };
 
 /// After boot, links have this long to enter service before they are advertised as down, and
@@ -23,7 +23,8 @@ const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 pub(crate) struct Flood {
     relay: RelayId,
     boot_tag: BootTag,
-    topology_digest: TopologyDigest,
+    /// Of all links of the network.
+    network_digest: LinkDigest,
     /// The relays whose advertised boot has changed, until the owner takes them.
     pub restarted_relays: BTreeMap<RelayId, BootTag>,
     database: BTreeMap<RelayId, Advertisement>,
@@ -43,7 +44,7 @@ impl Flood {
         Self {
             relay,
             boot_tag,
-            topology_digest: compute_topology_digest(network),
+            network_digest: compute_link_digest(network, &network.links),
             restarted_relays: BTreeMap::new(),
             database: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
@@ -90,7 +91,7 @@ impl Flood {
 
     /// Notifies the neighbors of the new network version, and advertises any added ports.
     pub(crate) fn handle_network_change(&mut self, network: &Network) {
-        self.topology_digest = compute_topology_digest(network);
+        self.network_digest = compute_link_digest(network, &network.links);
         self.adjacencies.values_mut().for_each(|adjacency| adjacency.is_sync_due = true);
         self.is_origination_due = true;
     }
@@ -113,15 +114,24 @@ impl Flood {
         port: PortIndex,
         state: NeighborState,
     ) {
-        let NeighborState { is_starting, network_version, topology_digest, has_backlog } = state;
+        let NeighborState { is_starting, network_version, link_digest, has_backlog } = state;
         let Some(adjacency) = self.adjacencies.get_mut(&port) else { return };
-        // A neighbor that missed an update may not supply the schedule that the ledger assumes.
-        // Until its database has arrived, this relay may count on an egress that has restarted.
-        let is_current =
-            network_version >= network.version || topology_digest == self.topology_digest;
-        if is_current && !has_backlog {
-            self.is_origination_due |= !std::mem::replace(&mut adjacency.is_confirmed, true);
-        }
+        adjacency.network_version = network_version;
+        let has_same_link = || {
+            [self.network_digest, compute_port_digest(network, self.relay, port)]
+                .contains(&link_digest)
+        };
+        let confirmation = match adjacency.confirmation {
+            Confirmation::ByVersion => Confirmation::ByVersion,
+            // Until its database has arrived, this relay may count on an egress that has restarted.
+            Confirmation::Pending if has_backlog => Confirmation::Pending,
+            _ if network_version >= network.version => Confirmation::ByVersion,
+            // A neighbor that missed an update may not supply the schedule that the ledger assumes.
+            _ if has_same_link() => Confirmation::ByDigest,
+            _ => Confirmation::Pending,
+        };
+        self.is_origination_due |=
+            std::mem::replace(&mut adjacency.confirmation, confirmation) != confirmation;
         let neighbor = network.get_receiver(network.get_relay(self.relay).ports[port.to_index()]);
         let stored = self.database.get(&neighbor).copied().unwrap_or_default();
         if is_starting && !stored.is_starting {
@@ -243,7 +253,7 @@ impl Flood {
             self.is_origination_due = false;
             let stored = self.database.get(&self.relay).copied().unwrap_or_default();
             let down_ports = self.select_ports(network, |adjacency| {
-                adjacency.is_none_or(|adjacency| !adjacency.is_confirmed)
+                adjacency.is_none_or(|adjacency| adjacency.confirmation == Confirmation::Pending)
             });
             let current =
                 Advertisement { down_ports, is_starting, boot_tag: self.boot_tag, ..stored };
@@ -257,19 +267,32 @@ impl Flood {
                 self.next_origination_ns = now_ns + MIN_ORIGINATION_INTERVAL_NS;
             }
         }
+        // A route may continue over a link to another outdated relay, which no neighbor can compare.
+        let has_only_later_neighbors = self.adjacencies.values().all(|adjacency| {
+            adjacency.confirmation == Confirmation::Pending
+                || adjacency.network_version > network.version
+        });
         for (&port, adjacency) in &mut self.adjacencies {
             while let Some(packet) = adjacency.poll_packet(now_ns, &self.database) {
                 let has_backlog = !adjacency.unsent_origins.is_empty();
                 let state = NeighborState {
                     is_starting,
                     network_version: network.version,
-                    topology_digest: self.topology_digest,
+                    link_digest: match has_only_later_neighbors {
+                        true => compute_port_digest(network, self.relay, port),
+                        false => self.network_digest,
+                    },
                     has_backlog,
                 };
                 send_packet(port, (state, packet));
             }
         }
     }
+}
+
+fn compute_port_digest(network: &Network, relay: RelayId, port: PortIndex) -> LinkDigest {
+    let direction = network.get_relay(relay).ports[port.to_index()];
+    compute_link_digest(network, [network.get_link(direction)])
 }
 
 /// Iterates over the links on those ports of `relay` whose bit is set in `port_mask`, except

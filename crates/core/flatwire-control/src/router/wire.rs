@@ -1,7 +1,7 @@
 //! The layout of a control record's body.
 
 use flatwire_model::{
-    ControlDatagram, ControlPriority, Network, NodeId, PlannerId, RecordBody, RelayId,
+    ControlDatagram, ControlPriority, Link, Network, NodeId, PlannerId, RecordBody, RelayId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,13 +19,26 @@ pub(crate) fn to_boot_tag(boot_id: u64) -> BootTag {
     (boot_id as u32).to_be_bytes()
 }
 
-/// A checksum of those parts of a network version that decide what a relay forwards and delivers.
-pub(crate) type TopologyDigest = [u8; 4];
+/// A checksum of what the delay bounds assume about some links.
+pub(crate) type LinkDigest = [u8; 4];
 
-pub(crate) fn compute_topology_digest(network: &Network) -> TopologyDigest {
-    let relays = Vec::from_iter(network.relays.iter().map(|relay| (relay.transit, relay.state)));
-    let parts = (relays, &network.links, &network.endpoints, network.circuits.get_revision());
-    crc32fast::hash(&encode(&parts)).to_be_bytes()
+pub(crate) fn compute_link_digest<'a>(
+    network: &Network,
+    links: impl IntoIterator<Item = &'a Link>,
+) -> LinkDigest {
+    let mut hasher = crc32fast::Hasher::new();
+    for link in links {
+        let forwards = link.relays.map(|relay| network.get_relay(relay).transit);
+        let latencies = (link.latency_ns, link.min_latency_ns, link.floor_latency_ns);
+        hasher.update(&encode(&(
+            link.relays,
+            forwards,
+            link.schedules,
+            latencies,
+            link.capacity_bps,
+        )));
+    }
+    hasher.finalize().to_be_bytes()
 }
 
 /// One relay's view of its links. Of two advertisements from one origin the greater is the newer.
@@ -45,7 +58,8 @@ pub(crate) struct Advertisement {
 pub(crate) struct NeighborState {
     pub is_starting: bool,
     pub network_version: u64,
-    pub topology_digest: TopologyDigest,
+    /// Covers only this link if all of the relay's neighbors have later versions, and otherwise all links.
+    pub link_digest: LinkDigest,
     /// Whether further advertisements wait for this link.
     pub has_backlog: bool,
 }

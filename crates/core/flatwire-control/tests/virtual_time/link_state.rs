@@ -97,20 +97,39 @@ fn a_link_failure_just_after_boot_is_advertised_without_the_boot_delay() {
     assert_down_links(&grid, &list_links(&grid, 4)[..1]);
 }
 
-#[test]
-fn links_of_a_returning_relay_stay_down_until_it_has_the_current_network() {
-    let mut grid = Grid::new(3, 3, 2_000_000);
-    grid.notify_neighbors(8, false);
+/// Isolates `relays` while the others get a version that changes the schedule of `changed_link`.
+fn return_outdated_relays(grid: &mut Grid, relays: &[usize], changed_link: LinkId) {
+    relays.iter().for_each(|&relay| grid.notify_neighbors(relay, false));
     let network = std::sync::Arc::make_mut(&mut grid.network);
     network.version += 1;
-    network.links[0].schedules[0].cell_bytes += 1;
-    for relay in grid.relays[..8].iter_mut().flatten() {
-        relay.handle_network(grid.now_ns, grid.network.clone());
+    network.links[changed_link.to_index()].schedules[0].cell_bytes += 1;
+    for index in (0..grid.relays.len()).filter(|index| !relays.contains(index)) {
+        let (now_ns, network) = (grid.now_ns, grid.network.clone());
+        grid.get_relay(index).handle_network(now_ns, network);
     }
-    grid.notify_neighbors(8, true);
+    relays.iter().for_each(|&relay| grid.notify_neighbors(relay, true));
+}
+
+#[test]
+fn no_route_reaches_a_changed_link_between_two_outdated_relays() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    let mut links = [list_links(&grid, 7), list_links(&grid, 8)].concat();
+    links.sort();
+    let changed_link = links.array_windows().find(|[first, second]| first == second).unwrap()[0];
+    return_outdated_relays(&mut grid, &[7, 8], changed_link);
+    grid.run_for_ms(1_000);
+    links.retain(|&link| link != changed_link);
+    assert_down_links(&grid, &links);
+}
+
+#[test]
+fn changed_link_of_a_returning_relay_stays_down_until_it_has_the_current_network() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    let changed_link = list_links(&grid, 8)[0];
+    return_outdated_relays(&mut grid, &[8], changed_link);
     grid.send_to_relay(8, 7, b"control traffic passes");
     grid.run_for_ms(1_000);
-    assert_down_links(&grid, &list_links(&grid, 8));
+    assert_down_links(&grid, &[changed_link]);
     assert_eq!(grid.list_peer_messages(7).len(), 1);
     let (now_ns, network) = (grid.now_ns, grid.network.clone());
     grid.get_relay(8).handle_network(now_ns, network);

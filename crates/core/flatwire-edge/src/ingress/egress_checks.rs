@@ -1,4 +1,4 @@
-//! Verifies that the egress of a replacement route has the flow, and that a flow without protection
+//! Verifies that the egress of a replacement route or a new circuit has the flow, and that a flow without protection
 //! ends at a home that its receiver reaches.
 //!
 //! A leader does not delay a repair for an egress that is cut off, and may fail before that returns.
@@ -144,14 +144,15 @@ impl Ingress {
         for &key in previous_legs.iter().filter(|key| !legs.contains(key)) {
             self.finish_egress_check(context, key);
         }
-        // The egresses have a first grant before the ingresses, and every home has a listed circuit.
-        if self.get_grant(id).is_some_and(|grant| grant.version > 1)
-            && !context.is_listed_circuit(id)
-        {
-            for (leg, egress) in legs.into_iter().filter(|key| !previous_legs.contains(key)) {
-                if egress != context.relay {
-                    self.egress_checks.schedule_check(now_ns, leg, egress);
-                }
+        // The egresses have a first grant before the ingresses. Every home has a listed circuit, unless
+        // it was cut off from the version that added it.
+        let is_rerouted = self.get_grant(id).is_some_and(|grant| grant.version > 1);
+        let is_listed = context.is_listed_circuit(id);
+        for (leg, egress) in legs.into_iter().filter(|key| !previous_legs.contains(key)) {
+            let is_uncertain =
+                if is_listed { !context.can_reach_relay(egress) } else { is_rerouted };
+            if is_uncertain && egress != context.relay {
+                self.egress_checks.schedule_check(now_ns, leg, egress);
             }
         }
     }

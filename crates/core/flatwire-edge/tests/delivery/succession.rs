@@ -216,6 +216,25 @@ fn sender_stays_on_its_flow_while_the_circuit_is_worse() {
 }
 
 #[test]
+fn circuit_is_down_until_an_egress_that_missed_its_version_has_it() {
+    let grant = build_single_homed_grant();
+    let mut harness = Harness::start(grant.clone());
+    harness.crash_client(SENDER);
+    harness.isolate_relay(2);
+    let circuit = publish_circuit(&mut harness, &mut build_network(), &grant);
+    let removal = EdgeInput::Instruction(Instruction::Remove(circuit.flow));
+    harness.queue_input(2, 0, RelayInput::Control(removal));
+    harness.run_ms(2_000);
+    harness.set_down_links(&[]);
+    let sender = attach_client(&mut harness, None);
+    for expected in [FlowState::Down, FlowState::Protected] {
+        harness.run_ms(1_000);
+        assert_eq!(harness.clients[sender].core.get_flow_state(circuit.flow), Some(expected));
+        install_grant(&mut harness, &circuit);
+    }
+}
+
+#[test]
 fn sender_that_missed_the_handover_follows_the_circuit_when_it_reconnects() {
     let mut harness = Harness::start(build_dual_homed_grant());
     (0..2).for_each(|index| harness.disconnect(SENDER, index));
