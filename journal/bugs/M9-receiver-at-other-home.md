@@ -29,3 +29,8 @@ failure, and `unprotected_flow_is_down_while_its_receiver_reaches_only_the_other
 **No fix exists for the rest.** A flow with one route has one egress. The messages between the failure of the receiver's connection and the new route have no admitted route, and get true notices.
 The state follows after 100 to 200 ms, as for a link, or after 1 s for a silent failure. The leader's view, which the console shows, rests on the link state alone.
 The expected failure is `unprotected_flow_loses_no_message_while_it_moves_to_the_home_of_its_receiver`. It does not cover the console.
+
+**Fourth fix: the leader's view (10.5).** The console and `flow list` still showed `protected`. No new report was needed: each second's `MoveFlow` already names the only home
+that a client reaches. The leader now keeps that for 2.5 s, and counts no route at the client's other home. That also covers a sender that reaches only a home without a route.
+The test is `leader_reports_a_flow_as_down_while_its_client_reaches_only_a_home_without_a_route`. The cost is a state that stays `down` for up to 2.5 s after the client's return,
+and `protected` for up to 1 s after an election.

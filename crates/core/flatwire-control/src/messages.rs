@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::identifiers::IdentifierDigest;
-pub use crate::presence::{ClientKey, Presence};
+pub use crate::presence::{ClientKey, Presence, SoleHomes};
 
 /// Most operations in one [`PlannerRequest::Submit`].
 pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
@@ -133,7 +133,7 @@ pub enum OperationResult {
     /// The flow is closed, or was not open. For an open: it took effect, and its flow is closed.
     Closed { was_open: bool },
     /// One page of flows.
-    Listed { grants: Vec<Arc<Grant>>, has_more: bool },
+    Listed { grants: Vec<Arc<Grant>>, has_more: bool, sole_homes: SoleHomes },
     /// No leader answered within the timeout. The operation may still take effect.
     Pending,
     /// The source has used the higher request epoch `epoch`, so the operation may be an abandoned

@@ -14,6 +14,7 @@ use flatwire_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::activity::ActivityReport;
+use crate::presence::SoleHomes;
 
 /// Most flows that one [`FlowScan`] examines.
 pub const MAX_SCANNED_FLOW_COUNT: usize = 8_192;
@@ -66,6 +67,8 @@ pub struct LinkReservation {
 pub struct Connectivity {
     /// The links that are out of service.
     pub down_links: BTreeSet<LinkId>,
+    /// Only the leader knows these. Initially none.
+    pub sole_homes: SoleHomes,
     reachable_relays: Vec<bool>,
 }
 
@@ -86,7 +89,7 @@ impl Connectivity {
                 stack.extend(directions.map(|&direction| network.get_receiver(direction)));
             }
         }
-        Self { down_links, reachable_relays }
+        Self { down_links, sole_homes: SoleHomes::default(), reachable_relays }
     }
 
     /// Returns whether links in service connect `relay` to the observer.
@@ -94,10 +97,11 @@ impl Connectivity {
         self.reachable_relays.get(relay.to_index()) == Some(&true)
     }
 
-    /// Applies the link state to `route`. No relay advertises a link between two failed relays as
+    /// Applies the link state and `sole_homes` to `route` of `grant`. No relay advertises a link between two failed relays as
     /// down, hence the reachability test.
-    pub fn is_route_up(&self, route: &Route) -> bool {
+    pub fn is_route_up(&self, grant: &Grant, route: &Route) -> bool {
         self.is_reachable(route.ingress)
+            && self.sole_homes.is_route_served(grant, route)
             && route.iter_hops().all(|hop| !self.down_links.contains(&hop.direction.to_link()))
     }
 }
@@ -119,12 +123,12 @@ impl FlowDetail {
         let routes_in_service = grant.legs.iter().flat_map(|leg| {
             let endpoints = [grant.spec.source, leg.destination];
             leg.routes.iter().map(move |route| {
-                is_route_intact(network, endpoints, route) && connectivity.is_route_up(route)
+                is_route_intact(network, endpoints, route) && connectivity.is_route_up(grant, route)
             })
         });
         Self {
             grant: grant.clone(),
-            health: assess_flow(network, grant, |route| connectivity.is_route_up(route)),
+            health: assess_flow(network, grant, |route| connectivity.is_route_up(grant, route)),
             routes_in_service: routes_in_service.collect(),
         }
     }
@@ -259,7 +263,8 @@ impl FlowScan {
             {
                 continue;
             }
-            let health = assess_flow(network, grant, |route| connectivity.is_route_up(route));
+            let health =
+                assess_flow(network, grant, |route| connectivity.is_route_up(grant, route));
             if filter.is_impaired && health.state == FlowState::Protected {
                 continue;
             }

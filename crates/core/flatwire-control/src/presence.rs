@@ -1,6 +1,8 @@
 //! What a home relay tells the leader about a client.
 
-use flatwire_model::{EndpointId, FlowId, NS_PER_MS};
+use std::collections::BTreeMap;
+
+use flatwire_model::{EndpointId, FlowId, Grant, Leg, NS_PER_MS, Protection, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 /// Twice the longest interval between the pings of a client.
@@ -50,5 +52,32 @@ impl Presence {
             (Self::Connected { .. }, _) | (Self::Disconnected, Self::Absent) => true,
             _ => false,
         }
+    }
+}
+
+/// The clients that are known to reach only one of their two homes, each with that home.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SoleHomes(pub BTreeMap<ClientKey, RelayId>);
+
+impl SoleHomes {
+    /// Iterates over the clients whose homes decide the state of `grant`. A protected flow also sends
+    /// spare copies to the other home of a receiver, and its sender counts on those.
+    pub fn iter_clients(grant: &Grant) -> impl Iterator<Item = ClientKey> {
+        let destinations = grant.spec.destinations.iter();
+        let receivers = destinations.filter(|_| grant.spec.protection == Protection::None);
+        receivers.copied().map(ClientKey::Receiver).chain([ClientKey::Sender(grant.flow)])
+    }
+
+    /// Returns whether `route`, which is one of `grant`, joins homes that its clients reach.
+    pub fn is_route_served(&self, grant: &Grant, route: &Route) -> bool {
+        let has_route = |leg: &Leg| leg.routes.iter().any(|other| std::ptr::eq(other, route));
+        Self::iter_clients(grant).all(|client| match (client, self.0.get(&client)) {
+            (_, None) => true,
+            (ClientKey::Sender(_), Some(&home)) => route.ingress == home,
+            (ClientKey::Receiver(id), Some(&home)) => {
+                route.egress == home
+                    || !grant.legs.iter().any(|leg| leg.destination == id && has_route(leg))
+            }
+        })
     }
 }

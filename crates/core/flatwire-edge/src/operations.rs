@@ -216,8 +216,13 @@ impl Operations {
             }
             (OperationResult::StaleEpoch { epoch }, _) => OperationReply::StaleEpoch { epoch },
             (OperationResult::Closed { was_open }, _) => OperationReply::Closed { was_open },
-            (OperationResult::Listed { grants, has_more }, _) => {
-                let flows = grants.iter().map(|grant| describe_flow(context, grant)).collect();
+            (OperationResult::Listed { grants, has_more, sole_homes }, _) => {
+                let flows = Vec::from_iter(grants.iter().map(|grant| {
+                    describe_grant(&context.network, grant, |route| {
+                        context.is_route_up(grant.flow, route)
+                            && sole_homes.is_route_served(grant, route)
+                    })
+                }));
                 OperationReply::Listed { flows, has_more }
             }
             (OperationResult::Pending, _) => {

@@ -119,7 +119,8 @@ fn remove_circuit_at_one_home(is_listed: bool) -> Option<flatwire_model::FlowSta
     assert!(harness.clients[SENDER].core.get_flow_state(flow).is_some());
     harness.crash_relay(1);
     let grants = Vec::from_iter(is_listed.then_some(grant));
-    harness.scripted_results = vec![OperationResult::Listed { grants, has_more: false }];
+    harness.scripted_results =
+        vec![OperationResult::Listed { grants, has_more: false, sole_homes: Default::default() }];
     harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(flow)));
     harness.run_ms(3_000);
     assert!(

@@ -1,16 +1,55 @@
 //! The opens and moves that give a flow a route between the only homes that its clients reach.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use flatwire_admission::{ClientHomes, SoleHome, validate_spec};
-use flatwire_control::messages::{OperationResult, Presence};
-use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
+use flatwire_control::messages::{ClientKey, OperationResult, Presence, SoleHomes};
+use flatwire_model::{FlowId, Grant, NS_PER_MS, Protection, RelayId};
 
 use super::search::QueuedOpen;
 use super::{Context, Leader, Requester};
 
 /// An open is searched after this time, also if a home of a destination has not answered.
 const PRESENCE_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
+
+/// A home repeats `Operation::MoveFlow` each second, so a report outlasts one lost repetition.
+const REPORT_LIFETIME_NS: u64 = 2_500 * NS_PER_MS;
+
+/// The homes that the requests for moves have named, for the states of flows that the leader reports.
+#[derive(Default)]
+pub(crate) struct HomeReports {
+    /// The only home of each client, and the expiry of that report.
+    homes: BTreeMap<ClientKey, (RelayId, u64)>,
+    next_pruning_ns: u64,
+}
+
+impl HomeReports {
+    fn add_report(&mut self, now_ns: u64, client: ClientKey, home: RelayId) {
+        if self.next_pruning_ns <= now_ns {
+            self.next_pruning_ns = now_ns + REPORT_LIFETIME_NS;
+            self.homes.retain(|_, (_, expiry_ns)| *expiry_ns > now_ns);
+        }
+        self.homes.insert(client, (home, now_ns + REPORT_LIFETIME_NS));
+    }
+
+    pub(crate) fn list_sole_homes(&self, now_ns: u64) -> SoleHomes {
+        self.find_sole_homes(now_ns, self.homes.keys().copied())
+    }
+
+    /// Returns only those that concern `grants`.
+    pub(super) fn select_sole_homes(&self, now_ns: u64, grants: &[Arc<Grant>]) -> SoleHomes {
+        self.find_sole_homes(now_ns, grants.iter().flat_map(|grant| SoleHomes::iter_clients(grant)))
+    }
+
+    fn find_sole_homes(&self, now_ns: u64, clients: impl Iterator<Item = ClientKey>) -> SoleHomes {
+        let homes = clients.filter_map(|client| {
+            let &(home, expiry_ns) = self.homes.get(&client)?;
+            (expiry_ns > now_ns).then_some((client, home))
+        });
+        SoleHomes(homes.collect())
+    }
+}
 
 /// The opens without protection that wait for the homes of their receivers, in the order of arrival.
 #[derive(Default)]
@@ -69,6 +108,12 @@ impl Leader {
         if endpoint.is_some_and(|endpoint| endpoint.home_relays.contains(&requester.relay))
             && let Some(record) = context.state.get_flow(flow)
         {
+            let client =
+                match home.endpoint == record.grant.spec.source && home.relay == requester.relay {
+                    true => ClientKey::Sender(flow),
+                    false => ClientKey::Receiver(home.endpoint),
+                };
+            self.home_reports.add_report(context.now_ns, client, home.relay);
             self.repairs.request_home_move(context, record, home);
         }
         self.outbox.queue_result(requester, OperationResult::Closed { was_open: false }, None);

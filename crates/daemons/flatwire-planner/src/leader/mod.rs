@@ -38,7 +38,7 @@ use flatwire_control::messages::{
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
 use cancellations::Cancellations;
-use home_moves::UnplacedOpens;
+use home_moves::{HomeReports, UnplacedOpens};
 use installer::Installer;
 pub(crate) use job::{SearchJob, SearchOutput};
 use operations::PendingChange;
@@ -137,6 +137,7 @@ pub(crate) struct Leader {
     withdrawn_flows: Vec<FlowId>,
     recent_results: RecentResults,
     unplaced_opens: UnplacedOpens,
+    pub home_reports: HomeReports,
     sequencer: Sequencer,
     repairs: RepairQueue,
     predecessors: Predecessors,
@@ -168,6 +169,7 @@ impl Leader {
             withdrawn_flows: Vec::new(),
             recent_results,
             unplaced_opens: UnplacedOpens::default(),
+            home_reports: HomeReports::default(),
             sequencer: Sequencer::new(context.state, first_flow),
             repairs: RepairQueue::default(),
             predecessors: Predecessors::default(),

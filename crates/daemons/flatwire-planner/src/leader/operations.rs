@@ -69,8 +69,9 @@ impl Leader {
                 let is_hidden = |flow| {
                     self.outbox.new_flows.contains(&flow) || self.withdrawn_flows.contains(&flow)
                 };
-                let result = list_flows(context.state, is_hidden, source, after);
-                if let OperationResult::Listed { grants, .. } = &result {
+                let mut result = list_flows(context.state, is_hidden, source, after);
+                if let OperationResult::Listed { grants, sole_homes, .. } = &mut result {
+                    *sole_homes = self.home_reports.select_sole_homes(context.now_ns, grants);
                     for grant in grants {
                         self.outbox.inherited_flows.remove(&grant.flow);
                         self.withdrawable_flows.remove_flow(grant.flow);
@@ -495,5 +496,9 @@ fn list_flows(
         .filter(|record| record.phase == FlowPhase::Active && !is_hidden(record.grant.flow))
         .map(|record| record.grant.clone());
     let page = grants.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
-    OperationResult::Listed { grants: page, has_more: grants.next().is_some() }
+    OperationResult::Listed {
+        grants: page,
+        has_more: grants.next().is_some(),
+        sole_homes: Default::default(),
+    }
 }

@@ -1,6 +1,7 @@
 //! Serves the console's read-only queries.
 
 use flatwire_admission::Outages;
+use flatwire_control::messages::SoleHomes;
 use flatwire_control::monitor::{
     Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
@@ -13,13 +14,15 @@ pub(super) fn answer_monitor_request(
     state: &LedgerState,
     resources: &Resources,
     outages: &Outages,
+    sole_homes: SoleHomes,
     request: &MonitorRequest,
 ) -> MonitorReply {
     let is_active = |record: &&FlowRecord| record.phase == FlowPhase::Active;
     let network = state.get_network();
     let down_links = outages.directions.iter().map(|direction| direction.to_link());
     let observer = network.get_host_relay(NodeId::Planner(resources.id));
-    let connectivity = Connectivity::new(network, observer, down_links.collect());
+    let mut connectivity = Connectivity::new(network, observer, down_links.collect());
+    connectivity.sole_homes = sole_homes;
     match request {
         MonitorRequest::ScanFlows(scan) => {
             let records = state.iter_flows_after(scan.cursor).filter(is_active);

@@ -46,7 +46,16 @@ impl Service {
                 return self.send_read_reply(handle, async move { survey.list_flows(&rpc).await });
             }
             OperatorRequest::Monitor(request) => {
-                let reply = answer_monitor_request(state, &self.resources, outages, &request);
+                let leader = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref());
+                let now_ns = self.resources.clock.read_ns();
+                let homes = leader.map(|leader| leader.home_reports.list_sole_homes(now_ns));
+                let reply = answer_monitor_request(
+                    state,
+                    &self.resources,
+                    outages,
+                    homes.unwrap_or_default(),
+                    &request,
+                );
                 Err(OperatorReply::Monitor(reply))
             }
             OperatorRequest::CompleteNetwork { version } => {

@@ -1,11 +1,12 @@
 //! No placement, drain, repair or version takes a flow from the only home that its client reaches.
 
 use flatwire_config::{KeyKind, SecretKey};
-use flatwire_control::messages::{ClientKey, Operation};
+use flatwire_control::messages::{ClientKey, Operation, OperationResult};
+use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
-    AdminState, EndpointId, FlowClass, FlowId, FlowSpec, Network, NodeId, Protection, RelayId,
-    Route,
+    AdminState, EndpointId, FlowClass, FlowId, FlowSpec, FlowState, HealthLabel, Network, NodeId,
+    Protection, RelayId, Route,
 };
 
 use crate::circuits::create_circuit;
@@ -218,5 +219,54 @@ async fn drain_names_a_protected_flow_until_its_client_reaches_the_other_home() 
         // A home that does not answer may have lost the client.
         cluster.partitioned.insert(NodeId::Relay(other_home));
         assert_eq!(count_flows_to_drain(&mut cluster).await, 1, "side {side}");
+    }
+}
+
+/// Returns the state of the only flow in the console's detail and in its listing.
+async fn read_monitored_states(cluster: &mut Cluster, flow: FlowId) -> (FlowState, HealthLabel) {
+    let requests = [MonitorRequest::GetFlow(flow), MonitorRequest::ScanFlows(Default::default())];
+    let mut replies = Vec::new();
+    for request in requests {
+        replies.push(call_leader(cluster, OperatorRequest::Monitor(request)).await);
+    }
+    match &replies[..] {
+        [
+            OperatorReply::Monitor(MonitorReply::Flow(Some(detail))),
+            OperatorReply::Monitor(MonitorReply::Flows(scan)),
+        ] => (detail.health.state, scan.rows[0].rank.state),
+        replies => panic!("unexpected replies {replies:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_reports_a_flow_as_down_while_its_client_reaches_only_a_home_without_a_route() {
+    for side in 0..2 {
+        let (mut cluster, key) = start_dual_homed_cluster(false).await;
+        let flow = open_unprotected_flow(&mut cluster).await;
+        let (_, endpoint, homes) = get_client(flow, side);
+        let used_home = read_ends(&cluster)[0][side];
+        let home = if homes[0] == used_home { homes[1] } else { homes[0] };
+        // The sender's only home reports it, and the home that a receiver lacks.
+        let reporter = if side == 0 { home } else { used_home };
+        // No new route may use the links of that home, so the flow cannot move.
+        publish_change(&mut cluster, &key, |network| {
+            let links = network.links.iter_mut().filter(|link| link.relays.contains(&home));
+            links.for_each(|link| link.state = AdminState::Draining);
+        })
+        .await;
+        assert_eq!(read_ends(&cluster)[0][side], used_home);
+        cluster.run_operation(reporter, Operation::MoveFlow { flow, endpoint, home }).await;
+        let states = read_monitored_states(&mut cluster, flow).await;
+        assert_eq!(states, (FlowState::Down, HealthLabel::Down), "side {side}");
+        let list = Operation::List { source: None, after: None };
+        let OperationResult::Listed { grants, sole_homes, .. } =
+            cluster.run_operation(INGRESS, list).await
+        else {
+            panic!("the leader lists no flows");
+        };
+        assert!(!sole_homes.is_route_served(&grants[0], &grants[0].legs[0].routes[0]));
+        cluster.advance_time(2_500).await;
+        let states = read_monitored_states(&mut cluster, flow).await;
+        assert_eq!(states, (FlowState::Protected, HealthLabel::Unprotected));
     }
 }

@@ -23,7 +23,7 @@ async fn open_is_idempotent_and_installed_before_its_grant() {
     );
     let listed = cluster.run_operation(EGRESS, Operation::List { source: None, after: None }).await;
     assert!(
-        matches!(listed, OperationResult::Listed { grants, has_more: false } if grants.len() == 1)
+        matches!(listed, OperationResult::Listed { grants, has_more: false, .. } if grants.len() == 1)
     );
     cluster.assert_converged([flow]).await;
 }

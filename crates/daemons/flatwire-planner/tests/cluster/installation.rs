@@ -69,7 +69,14 @@ async fn flow_that_can_be_aborted_is_neither_listed_nor_enabled_by_a_registratio
     assert!(cluster.relays[&INGRESS].flows.values().map(|(_, is_enabled)| *is_enabled).eq([false]));
     let listed =
         cluster.run_operation(INGRESS, Operation::List { source: None, after: None }).await;
-    assert_eq!(listed, OperationResult::Listed { grants: Vec::new(), has_more: false });
+    assert_eq!(
+        listed,
+        OperationResult::Listed {
+            grants: Vec::new(),
+            has_more: false,
+            sole_homes: Default::default()
+        }
+    );
     let refusal = Refusal::Installation { relay: "r5".into() };
     assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
     cluster.partitioned.clear();

@@ -156,7 +156,7 @@ async fn get_planner_status(driver: &SharedDriver, name: &str) -> Result<Planner
 
 async fn list_flows(driver: &SharedDriver, after: Option<FlowId>) -> Result<String, Status> {
     let reply = driver.run_query(Query::Ledger(Operation::List { source: None, after })).await?;
-    let QueryReply::Ledger(OperationResult::Listed { grants, has_more }) = reply else {
+    let QueryReply::Ledger(OperationResult::Listed { grants, has_more, sole_homes }) = reply else {
         return Err(Status::failed_precondition("no planner leader answered"));
     };
     let (network, relay, down_links) = {
@@ -164,10 +164,14 @@ async fn list_flows(driver: &SharedDriver, after: Option<FlowId>) -> Result<Stri
         (core.get_network().clone(), core.get_relay_id(), core.get_down_links().clone())
     };
     run_blocking(move || {
-        let connectivity = Connectivity::new(&network, relay, down_links.iter().copied().collect());
-        let is_up = |route: &_| connectivity.is_route_up(route);
-        let flows =
-            grants.iter().map(|grant| flatwire_edge::describe_grant(&network, grant, is_up));
+        let mut connectivity =
+            Connectivity::new(&network, relay, down_links.iter().copied().collect());
+        connectivity.sole_homes = sole_homes;
+        let flows = grants.iter().map(|grant| {
+            flatwire_edge::describe_grant(&network, grant, |route| {
+                connectivity.is_route_up(grant, route)
+            })
+        });
         encode_reply(&FlowPage { flows: flows.collect(), has_more })
     })
     .await
