@@ -198,13 +198,13 @@ groups:
           summary: "Gateway service {{ $labels.service }} has lost its LAN."
 
       - alert: FlatwireGatewayMessageFailed
-        expr: flatwire:gateway_alarms:recent{kind=~"message_rejected|message_failed|stream_reset|device_error"}
+        expr: flatwire:gateway_alarms:recent{kind=~"message_rejected|message_failed|stream_reset|device_error|device_silent"}
         labels: {severity: critical}
         annotations:
           summary: "Gateway service {{ $labels.service }} raised {{ $labels.kind }}."
 
       - alert: FlatwireGatewayLimited
-        expr: flatwire:gateway_alarms:recent{kind=~"message_throttled|flow_outdated"}
+        expr: flatwire:gateway_alarms:recent{kind=~"message_throttled|flow_outdated|flow_undersized"}
         labels: {severity: warning}
         annotations:
           summary: "Gateway service {{ $labels.service }} raised {{ $labels.kind }}."

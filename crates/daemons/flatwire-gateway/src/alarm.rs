@@ -32,11 +32,14 @@ pub(crate) enum AlarmKind {
     MessageUnexpected,
     StreamReset,
     DeviceError,
+    DeviceSilent,
+    DeviceFound,
     LanDown,
     LanUp,
     RelayRefused,
     FlowUnavailable,
     FlowOutdated,
+    FlowUndersized,
     FlowDegraded,
     FlowDown,
     FlowProtected,
@@ -50,7 +53,12 @@ impl AlarmKind {
     fn is_notice(self) -> bool {
         matches!(
             self,
-            Self::FlowProtected | Self::LanUp | Self::PartnerFound | Self::Active | Self::Standby
+            Self::FlowProtected
+                | Self::DeviceFound
+                | Self::LanUp
+                | Self::PartnerFound
+                | Self::Active
+                | Self::Standby
         )
     }
 

@@ -34,6 +34,8 @@ pub(crate) struct PacketInfo {
     pub source: Option<SocketAddr>,
     /// The unicast address at which a datagram arrived, if the socket requests it.
     pub local_address: Option<IpAddr>,
+    /// The multicast address at which it arrived, and the index of the interface.
+    pub group: Option<(IpAddr, u32)>,
     /// Whether this host sent the frame, which then does not show that the LAN works.
     pub is_outgoing: bool,
     /// The tag that the kernel removed from an Ethernet frame.
@@ -160,10 +162,14 @@ fn read_packet(
             }
             ControlMessageOwned::Ipv4PacketInfo(packet) => {
                 info.local_address = Some(packet.ipi_spec_dst.s_addr.to_ne_bytes().into());
+                let address = IpAddr::from(packet.ipi_addr.s_addr.to_ne_bytes());
+                info.group = address.is_multicast().then_some((address, packet.ipi_ifindex as u32));
             }
             ControlMessageOwned::Ipv6PacketInfo(packet) => {
                 let address = IpAddr::from(packet.ipi6_addr.s6_addr).to_canonical();
-                if address.is_ipv6() && !address.is_multicast() {
+                if address.is_multicast() {
+                    info.group = Some((address, packet.ipi6_ifindex));
+                } else if address.is_ipv6() {
                     info.local_address = Some(address);
                 }
             }

@@ -38,8 +38,8 @@ const NOTIFICATION_GROUPS: libc::c_int = libc::RTMGRP_LINK
 /// Above the number of services, so that one that can carry trips outweighs all others.
 const TRIP_FAULT_WEIGHT: u32 = 1 << 16;
 /// Twice the longest repeat interval of a GOOSE publisher.
-const MAX_TIME_TO_LIVE: Duration = Duration::from_secs(120);
-const TIME_TO_LIVE_MARGIN: Duration = Duration::from_millis(500);
+pub(crate) const MAX_TIME_TO_LIVE: Duration = Duration::from_secs(120);
+pub(crate) const TIME_TO_LIVE_MARGIN: Duration = Duration::from_millis(500);
 /// Has a file for each VLAN interface of this network namespace.
 const VLAN_DIRECTORY: &str = "/proc/self/net/vlan";
 
@@ -135,6 +135,10 @@ impl LanStatus {
 
     pub(crate) fn is_host_address(&self, address: &[u8; 6]) -> bool {
         self.host_addresses.borrow().values().any(|other| other == address)
+    }
+
+    pub(crate) fn find_host_address(&self, interface_index: u32) -> Option<[u8; 6]> {
+        self.host_addresses.borrow().get(&interface_index).copied()
     }
 
     /// Returns the fault of a physical port below the interface. Its other ports may still work.

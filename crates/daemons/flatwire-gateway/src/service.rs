@@ -24,10 +24,11 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The sockets of one service.
 pub(crate) trait Adapter: Send + Sync {
-    /// Passes a peer's message, whose bound ends at `expiry`, to the LAN, or raises an alarm.
+    /// Passes a message of `peer`, whose bound ends at `expiry`, to the LAN, or raises an alarm.
     fn inject_message(
         self: Arc<Self>,
         message: &Bytes,
+        peer: &str,
         expiry: Instant,
         lan: &LanStatus,
     ) -> Injection;
@@ -70,7 +71,7 @@ impl RunningService {
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
             return Injection::Complete(false);
         };
-        let injection = adapter.inject_message(message, expiry, &self.lan);
+        let injection = adapter.inject_message(message, &flow.source, expiry, &self.lan);
         if !matches!(injection, Injection::Complete(false))
             && matches!(self.uplink.service.device, Device::Goose { .. } | Device::Udp { .. })
         {
@@ -150,8 +151,14 @@ async fn open_adapter(
             adapter
         }
         &Device::Udp { listen, connect } => {
-            let adapter = Arc::new(UdpAdapter::open(listen, connect, uplink.clone())?);
-            tasks.spawn(adapter.clone().forward_datagrams(lan.clone()));
+            let adapter = Arc::new(UdpAdapter::open(
+                &config.endpoint,
+                listen,
+                connect,
+                uplink.clone(),
+                lan.clone(),
+            )?);
+            tasks.spawn(adapter.forward_datagrams());
             adapter
         }
         Device::TcpListen(address) => {
@@ -175,5 +182,5 @@ fn start_tcp_adapter(
     let adapter = TcpAdapter::new(role, uplink.clone(), lan.clone());
     let (handle_message, accept_streams) = adapter.start_service();
     tasks.spawn(accept_streams);
-    Arc::new(TcpInjector { handle_message, uplink: uplink.clone() })
+    Arc::new(TcpInjector { handle_message, uplink: uplink.clone(), presence: Mutex::default() })
 }

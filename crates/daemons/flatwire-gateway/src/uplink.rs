@@ -307,8 +307,14 @@ mod tests {
     #[tokio::test]
     async fn messages_wait_for_the_outcomes_of_the_previous_flow() {
         let device = Device::Udp { listen: None, connect: None };
-        let service =
-            Service { name: "trip".into(), peers: vec![], flow: None, carries_trips: true, device };
+        let service = Service {
+            name: "trip".into(),
+            peers: vec![],
+            flow: None,
+            carries_trips: true,
+            profile: crate::config::Profile::Goose,
+            device,
+        };
         let uplink = Uplink::new(service, Alarms::new());
         uplink.outstanding_count.send_replace(1);
         assert_eq!(uplink.wait_for_previous_flow().await, Duration::ZERO);

@@ -25,6 +25,12 @@ fn profiles_supply_the_parameters_that_are_not_overridden() {
 }
 
 #[test]
+fn control_block_count_sizes_a_goose_flow() {
+    let text = EXAMPLE.replace("groups =", "control_block_count = 5\ngroups =");
+    assert!(describe_config(&text).unwrap().contains("512 bytes, burst 40, 950/s"));
+}
+
+#[test]
 fn errors_name_the_line_and_the_cause() {
     let overlapping = "[[goose]]\nname = 'copy'\npeers = ['east-gateway']\ninterface = 'eth1'\ngroups = ['01:0c:cd:01:00:01']\n[[udp]]";
     let cases = [
@@ -53,7 +59,7 @@ fn flow_table_lists_each_outgoing_flow_as_standing() {
     GatewayConfig::read(file.path()).unwrap().write_flow_table(&mut table).unwrap();
     let expected = "\
 name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,protection,standing
-intertrip,north-gateway,south-gateway;east-gateway,trip,40,512,8,100,full,true
+intertrip,north-gateway,south-gateway;east-gateway,trip,40,512,8,250,full,true
 north-pmu,north-gateway,center-gateway,telemetry,100,1472,4,120,relay,true
 \"rtu, north\",north-gateway,center-gateway,control,100,256,12,200,full,true
 north-monitor,north-gateway,center-gateway,other,1000,1024,8,50,full,true

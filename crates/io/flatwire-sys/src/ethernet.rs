@@ -61,6 +61,11 @@ pub fn open_tap_socket(interface_index: u32, sender: &Socket) -> io::Result<Sock
     Ok(socket)
 }
 
+/// Sends a whole `frame` on `interface_index` through a raw `socket`.
+pub fn send_frame(socket: &Socket, interface_index: u32, frame: &[u8]) -> io::Result<()> {
+    socket.send_to(frame, &build_address(interface_index as libc::c_int)).map(drop)
+}
+
 /// Returns the bytes that `socket` has sent, and that the kernel still holds.
 pub fn count_queued_bytes(socket: &Socket) -> io::Result<u64> {
     let mut queued_bytes: libc::c_int = 0;

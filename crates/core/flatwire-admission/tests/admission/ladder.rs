@@ -77,7 +77,7 @@ fn the_default_goose_profile_crosses_eight_e3_lines_in_40_ms() {
     let goose = FlowSpec {
         max_message_bytes: 512,
         burst_messages: 8,
-        message_interval_ns: 10 * NS_PER_MS,
+        message_interval_ns: 4 * NS_PER_MS,
         ..create_trip(40)
     };
     let mut line = create_line(34_000_000, 500, 1_000, 1_279);

@@ -14,6 +14,9 @@ use flatwire_config::{FileError, FormatVersion};
 use serde::Deserialize;
 use toml::Spanned;
 
+#[cfg(test)]
+pub(crate) use self::profile::FlowOverrides;
+pub(crate) use self::profile::Profile;
 pub(crate) use self::service::{Device, Service};
 use self::service::{GooseTable, TcpTable, UdpTable};
 

@@ -11,8 +11,12 @@ const MIN_MESSAGE_BYTES: u32 = 16;
 /// Default `max_message_bytes` of a UDP service: the largest datagram in an Ethernet frame.
 /// Unlike TCP data, a datagram is never split over messages.
 const DATAGRAM_BYTES: u32 = 1_472;
+/// Added to a GOOSE flow's messages per second. With a MinTime of 2 ms, three states in 40 ms need a
+/// rate of 175 for each control block, and longer sequences borrow from this. A larger burst would
+/// serve too, but would lengthen the flow's bound.
+const GOOSE_SHARED_RATE: f64 = 75.0;
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Profile {
     Goose,
@@ -49,12 +53,13 @@ impl FlowOverrides {
         peers: &[String],
     ) -> Result<FlowOptions, String> {
         let (class, deadline_ms, message_bytes, burst, rate) = match profile {
-            Profile::Goose => (FlowClass::Trip, 40, 512, 8, 100.0),
+            Profile::Goose => (FlowClass::Trip, 40, 512, 8, 175.0),
             Profile::Iec104 => (FlowClass::Control, 100, 256, 12, 200.0),
             Profile::Dnp3 => (FlowClass::Control, 100, 304, 8, 100.0),
             Profile::C37118 => (FlowClass::Telemetry, 100, 512, 4, 120.0),
             Profile::Management => (FlowClass::Other, 1_000, 1_024, 8, 50.0),
         };
+        let shared_rate = if profile == Profile::Goose { GOOSE_SHARED_RATE } else { 0.0 };
         let options = FlowOptions {
             destinations: peers.to_vec(),
             class: self.class.unwrap_or(class),
@@ -63,7 +68,7 @@ impl FlowOverrides {
             burst_messages: self.burst_messages.unwrap_or(burst * device_count),
             peak_messages_per_second: self
                 .peak_messages_per_second
-                .unwrap_or(rate * f64::from(device_count)),
+                .unwrap_or(rate * f64::from(device_count) + shared_rate),
             protection: self.protection.unwrap_or_default(),
         };
         if !(MIN_MESSAGE_BYTES..=MAX_MESSAGE_BYTES).contains(&options.max_message_bytes) {

@@ -24,6 +24,7 @@ pub(crate) struct Service {
     pub flow: Option<FlowOptions>,
     /// Whether the service is GOOSE or has the trip class, even if it only receives.
     pub carries_trips: bool,
+    pub profile: Profile,
     pub device: Device,
 }
 
@@ -63,6 +64,7 @@ impl Service {
         peers: Vec<String>,
         flow: FlowOptions,
         is_receive_only: bool,
+        profile: Profile,
         device: Device,
     ) -> Result<Self, String> {
         validate_name("service", &name)
@@ -77,7 +79,14 @@ impl Service {
             return Err(format!("listen must be a unicast address, but {address} is multicast"));
         }
         let carries_trips = matches!(device, Device::Goose { .. }) || flow.class == FlowClass::Trip;
-        Ok(Self { name, peers, flow: (!is_receive_only).then_some(flow), carries_trips, device })
+        Ok(Self {
+            name,
+            peers,
+            flow: (!is_receive_only).then_some(flow),
+            carries_trips,
+            profile,
+            device,
+        })
     }
 }
 
@@ -92,6 +101,8 @@ pub(super) struct GooseTable {
     #[serde(default)]
     publishers: Vec<String>,
     #[serde(default)]
+    control_block_count: u16,
+    #[serde(default)]
     flow: FlowOverrides,
 }
 
@@ -99,7 +110,8 @@ impl TryFrom<GooseTable> for Service {
     type Error = String;
 
     fn try_from(table: GooseTable) -> Result<Self, String> {
-        let GooseTable { name, peers, interface, groups, publishers, flow } = table;
+        let GooseTable { name, peers, interface, groups, publishers, control_block_count, flow } =
+            table;
         if groups.is_empty() && !publishers.is_empty() {
             return Err("publishers requires groups".into());
         }
@@ -112,9 +124,17 @@ impl TryFrom<GooseTable> for Service {
         let filter = FrameFilter {
             groups: parse_addresses(&groups, true)?,
             publishers: parse_addresses(&publishers, false)?,
+            control_block_count,
         };
         let flow = flow.apply(Profile::Goose, filter.count_devices() as u32, &peers)?;
-        Self::new(name, peers, flow, groups.is_empty(), Device::Goose { interface, filter })
+        Self::new(
+            name,
+            peers,
+            flow,
+            groups.is_empty(),
+            Profile::Goose,
+            Device::Goose { interface, filter },
+        )
     }
 }
 
@@ -152,7 +172,7 @@ impl TryFrom<UdpTable> for Service {
             return Err("a UDP service requires listen, connect or both".into());
         }
         let flow = flow.fit_datagrams().apply(profile, 1, &peers)?;
-        Self::new(name, peers, flow, receive_only, Device::Udp { listen, connect })
+        Self::new(name, peers, flow, receive_only, profile, Device::Udp { listen, connect })
     }
 }
 
@@ -179,7 +199,7 @@ impl TryFrom<TcpTable> for Service {
         };
         let peers = vec![table.peer];
         let flow = table.flow.apply(table.profile, 1, &peers)?;
-        Self::new(table.name, peers, flow, false, device)
+        Self::new(table.name, peers, flow, false, table.profile, device)
     }
 }
 

@@ -17,8 +17,8 @@ const DATA_TAG: u8 = 0xab;
 /// The origin of a sequence of states. It displays as the addresses that identify the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct ControlBlock {
-    group: [u8; 6],
-    publisher: [u8; 6],
+    pub group: [u8; 6],
+    pub publisher: [u8; 6],
     application_id: u16,
     reference_hash: Option<u64>,
 }

@@ -2,6 +2,7 @@
 
 mod frame;
 mod injected;
+mod publishers;
 mod scheduler;
 mod taps;
 
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
-use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
+use flatwire_flow::goose::ADDRESS_BYTES;
 use flatwire_sys::ethernet::{
     get_bound_interface, get_interface_flags, marks_sent_frames, open_ethernet_socket,
 };
@@ -20,6 +21,7 @@ use flatwire_sys::ethernet::{
 pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame, parse_time_to_live};
 pub(crate) use self::injected::InjectedStates;
+use self::publishers::PublisherMonitor;
 use self::scheduler::{Contract, Scheduler, Throttle};
 use self::taps::Taps;
 use crate::alarm::AlarmKind;
@@ -41,6 +43,8 @@ pub(crate) struct FrameFilter {
     pub groups: Vec<[u8; 6]>,
     /// Source addresses; empty selects all.
     pub publishers: Vec<[u8; 6]>,
+    /// Zero if the configuration does not state it.
+    pub control_block_count: u16,
 }
 
 impl FrameFilter {
@@ -57,7 +61,7 @@ impl FrameFilter {
 
     /// Returns the least number of control blocks that the filter selects.
     pub(crate) fn count_devices(&self) -> usize {
-        self.groups.len().max(self.publishers.len()).max(1)
+        self.groups.len().max(self.publishers.len()).max(self.control_block_count.into()).max(1)
     }
 
     fn matches(&self, frame: &[u8]) -> bool {
@@ -79,6 +83,7 @@ pub(crate) struct GooseAdapter {
     /// The filters of all services on this interface.
     interface_filters: Vec<FrameFilter>,
     taps: Mutex<Taps>,
+    publishers: Mutex<PublisherMonitor>,
     uplink: Arc<Uplink>,
 }
 
@@ -94,12 +99,14 @@ impl GooseAdapter {
             .and_then(|index| open_ethernet_socket(index, &filter.groups))
             .and_then(|socket| DeviceSocket::new(socket, uplink.service.is_urgent()))
             .with_context(|| format!("cannot open a raw socket on {interface:?}"))?;
+        let publishers = Mutex::new(PublisherMonitor::new(Instant::now(), &filter));
         Ok(Self {
             socket,
             interface: interface.to_owned(),
             filter,
             interface_filters,
             taps: Mutex::default(),
+            publishers,
             uplink,
         })
     }
@@ -112,17 +119,34 @@ impl GooseAdapter {
             let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             info.age += self.uplink.wait_for_previous_flow().await;
             let frame = &buffer[..info.length];
-            if !self.filter.matches(frame) || info.is_outgoing && !self.is_local_frame(frame, &lan)
-            {
+            if !self.filter.matches(frame) {
+                if !info.is_outgoing {
+                    self.report_unlisted_frame(
+                        frame,
+                        start + start.elapsed().saturating_sub(info.age),
+                    );
+                }
                 continue;
             }
-            if split_header(frame).is_some() && !info.is_outgoing {
-                lan.expect_frame(parse_time_to_live(frame).unwrap_or(DEFAULT_TIME_TO_LIVE));
+            if info.is_outgoing && !self.is_local_frame(frame, &lan) {
+                continue;
+            }
+            let summary = parse_frame(frame);
+            if let Some(FrameSummary { control_block, .. }) = summary {
+                let time_to_live = parse_time_to_live(frame);
+                self.lock_publishers().record_local_frame(
+                    Instant::now(),
+                    control_block,
+                    time_to_live,
+                );
+                if !info.is_outgoing {
+                    lan.expect_frame(time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
+                }
             }
             if self.uplink.record_standby_frame(frame) {
                 continue;
             }
-            let Some(summary) = parse_frame(frame) else {
+            let Some(summary) = summary else {
                 self.report_foreign_frame(frame);
                 continue;
             };
@@ -153,6 +177,26 @@ impl GooseAdapter {
                 || marks_sent_frames(&socket) && !lan.has_controller())
     }
 
+    fn lock_publishers(&self) -> MutexGuard<'_, PublisherMonitor> {
+        self.publishers.lock().expect("no holder of the lock panics")
+    }
+
+    /// Reports a frame that `publishers` excludes, if it may come from the spare of a listed device.
+    fn report_unlisted_frame(&self, frame: &[u8], arrival: Instant) {
+        if let Some(FrameSummary { control_block, .. }) = parse_frame(frame)
+            && self.filter.groups.contains(&control_block.group)
+            && !self.uplink.is_standby()
+            && let Some(missing) = self.lock_publishers().find_missing_publisher(arrival)
+        {
+            let detail = format_args!(
+                "the source is not among publishers, and publisher {} is silent",
+                format_address(missing)
+            );
+            let detail = append_frame_identity(detail, frame);
+            self.uplink.raise_device_alarm(AlarmKind::MessageRejected, control_block, detail);
+        }
+    }
+
     fn lock_taps(&self) -> MutexGuard<'_, Taps> {
         self.taps.lock().expect("no holder of the lock panics")
     }
@@ -179,7 +223,15 @@ impl GooseAdapter {
         let spec = &sender.get_info().spec;
         let contract =
             Contract { burst_messages: spec.burst_messages, interval_ns: spec.message_interval_ns };
-        let (kind, detail) = match scheduler.submit_frame(time, contract, summary, send) {
+        let result = scheduler.submit_frame(time, contract, summary, send);
+        if let Some(count) = scheduler.poll_excess_block_count(contract) {
+            let detail = format_args!(
+                "{count} control blocks share a burst of {}, so simultaneous new states can be rejected; set control_block_count",
+                contract.burst_messages
+            );
+            self.uplink.raise_alarm(AlarmKind::FlowUndersized, detail);
+        }
+        let (kind, detail) = match result {
             Ok(()) => return,
             Err(Throttle::Repeat) => (
                 AlarmKind::MessageThrottled,
@@ -218,6 +270,7 @@ impl Adapter for GooseAdapter {
     fn inject_message(
         self: Arc<Self>,
         frame: &Bytes,
+        _peer: &str,
         expiry: Instant,
         lan: &LanStatus,
     ) -> Injection {
@@ -235,6 +288,11 @@ impl Adapter for GooseAdapter {
         let mut transmission = self.lock_taps().start_transmission();
         let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
         lan.lock_injected_states().record_frame(Instant::now(), summary);
+        self.lock_publishers().record_remote_frame(
+            Instant::now(),
+            control_block,
+            parse_time_to_live(frame),
+        );
         if let Err(error) = result {
             let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
             self.report_frame_error(summary, frame, detail);
@@ -251,6 +309,7 @@ impl Adapter for GooseAdapter {
 
     fn check_socket(&self, lan: &LanStatus) -> bool {
         self.socket.report_losses(&self.uplink);
+        self.lock_publishers().report_changes(&self.uplink);
         let result =
             self.lock_taps().update_ports(lan.list_port_groups(), &self.socket.get_socket());
         if let Err(error) = result {

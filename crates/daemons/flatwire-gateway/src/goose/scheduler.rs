@@ -84,6 +84,8 @@ pub(super) struct Scheduler {
     flow: TokenBucket,
     blocks: HashMap<ControlBlock, BlockState>,
     established_count: usize,
+    /// The last result of `poll_excess_block_count`.
+    reported_count: usize,
     /// Meters the first frame of each control block.
     first_frames: TokenBucket,
     /// The latest arrival time. Receive timestamps can be slightly out of order.
@@ -131,6 +133,16 @@ impl Scheduler {
             }
         }
         Ok(())
+    }
+
+    /// Returns the number of control blocks, each time that it rises above the least shares that
+    /// the burst of `contract` holds.
+    pub(crate) fn poll_excess_block_count(&mut self, contract: Contract) -> Option<usize> {
+        let share_count = (contract.burst_messages / MIN_SHARE_BURST).max(1) as usize;
+        (self.established_count > share_count.max(self.reported_count)).then(|| {
+            self.reported_count = self.established_count;
+            self.reported_count
+        })
     }
 
     fn count_shares(&self) -> u64 {

@@ -11,7 +11,7 @@ mod timer;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +32,9 @@ use self::stream::{Stream, WINDOW_SEGMENTS};
 use self::timer::{CHECK_INTERVAL, MAX_ACKNOWLEDGEMENT_DELAY};
 use crate::alarm::AlarmKind;
 use crate::arrival::measure_recent_stall;
+use crate::config::Device;
 use crate::lan::LanStatus;
+use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
 use crate::service::Adapter;
 use crate::uplink::Uplink;
@@ -121,6 +123,7 @@ impl MessageSink for Arc<Uplink> {
 pub(crate) struct TcpInjector<F> {
     pub handle_message: F,
     pub uplink: Arc<Uplink>,
+    pub presence: std::sync::Mutex<PresenceMonitor>,
 }
 
 impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F> {
@@ -129,6 +132,7 @@ impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F
     fn inject_message(
         self: Arc<Self>,
         message: &Bytes,
+        _peer: &str,
         expiry: std::time::Instant,
         lan: &LanStatus,
     ) -> Injection {
@@ -144,7 +148,16 @@ impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F
         (self.handle_message)(message.clone(), expiry.into())
     }
 
-    fn check_socket(&self, _lan: &LanStatus) -> bool {
+    fn check_socket(&self, lan: &LanStatus) -> bool {
+        if let Device::TcpConnect(device) = self.uplink.service.device {
+            let source = if device.is_ipv4() {
+                Ipv4Addr::UNSPECIFIED.into()
+            } else {
+                Ipv6Addr::UNSPECIFIED.into()
+            };
+            let mut presence = self.presence.lock().expect("no holder of the lock panics");
+            presence.check_device(source, device, lan, &self.uplink);
+        }
         true
     }
 }

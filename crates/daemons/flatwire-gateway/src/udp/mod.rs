@@ -1,22 +1,35 @@
 //! UDP datagrams, one message each.
+//!
+//! A gateway without `connect` labels the datagrams of its further clients. The device's gateway
+//! sends those of each client from a socket of its own, and so knows whom a reply is for.
 
+mod clients;
+mod envelope;
 mod socket;
+mod streams;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use flatwire_client::Bytes;
-use tokio::sync::watch;
+use tokio::task::JoinSet;
 
+use self::clients::{ClientTable, MAX_CLIENT_COUNT};
+use self::envelope::{ClientId, Envelope, PRIMARY_CLIENT, hash_text};
 use self::socket::DatagramSocket;
+use self::streams::{Sender, StreamMonitor};
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
+use crate::config::Profile;
 use crate::departure::confirm_departure;
-use crate::device_socket::PACKET_BUFFER_BYTES;
+use crate::device_socket::{PACKET_BUFFER_BYTES, PacketInfo};
 use crate::lan::LanStatus;
 use crate::neighbor::{Resolution, resolve_neighbor};
+use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
 use crate::service::Adapter;
 use crate::uplink::Uplink;
@@ -25,73 +38,199 @@ use crate::uplink::Uplink;
 const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(3);
 const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
+/// The socket through which one of the peers' clients reaches the `connect` device.
+struct Session {
+    socket: Arc<DatagramSocket>,
+    request_time: Instant,
+    /// Dropping it ends the socket's reader.
+    _reader: JoinSet<()>,
+}
+
+/// Where a peer's datagram goes.
+struct Recipient {
+    socket: Arc<DatagramSocket>,
+    address: SocketAddr,
+    local_address: Option<IpAddr>,
+}
+
+#[derive(Default)]
+struct State {
+    clients: ClientTable,
+    last_source: Option<IpAddr>,
+    sessions: BTreeMap<ClientId, Session>,
+    /// The address to which the `connect` device last sent, if `listen` is a wildcard.
+    reply_address: Option<IpAddr>,
+    /// The `connect` device, and the clients whose latest datagrams may have been lost.
+    devices: BTreeMap<SocketAddr, PresenceMonitor>,
+    streams: Option<StreamMonitor>,
+    /// The multicast groups that the socket has joined, with their interfaces.
+    groups: BTreeSet<(IpAddr, u32)>,
+}
+
 pub(crate) struct UdpAdapter {
-    socket: DatagramSocket,
+    socket: Arc<DatagramSocket>,
     local_address: IpAddr,
     connect: Option<SocketAddr>,
-    last_source: watch::Sender<Option<SocketAddr>>,
-    /// The address to which the device last sent, if `local_address` is a wildcard.
-    reply_address: watch::Sender<Option<IpAddr>>,
+    endpoint: String,
+    endpoint_hash: u32,
+    /// Whether the device's datagrams are for every peer, whichever has asked for them.
+    is_published: bool,
+    state: Mutex<State>,
     uplink: Arc<Uplink>,
+    lan: LanStatus,
 }
 
 impl UdpAdapter {
     pub(crate) fn open(
+        endpoint: &str,
         listen: Option<SocketAddr>,
         connect: Option<SocketAddr>,
         uplink: Arc<Uplink>,
+        lan: LanStatus,
     ) -> anyhow::Result<Self> {
+        let service = &uplink.service;
         let address = listen.unwrap_or(match connect {
             Some(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, 0).into(),
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
         });
-        let socket = DatagramSocket::bind(address, uplink.service.is_urgent())
+        let label = format!("{endpoint}/{}", service.name);
+        let socket = DatagramSocket::bind(address, &label, service.is_urgent())
             .with_context(|| format!("cannot bind UDP address {address}"))?;
+        let state = State {
+            devices: connect
+                .map(|device| (device, PresenceMonitor::default()))
+                .into_iter()
+                .collect(),
+            streams: (service.profile == Profile::C37118)
+                .then(|| StreamMonitor::new(Instant::now())),
+            ..State::default()
+        };
         Ok(Self {
-            socket,
+            socket: Arc::new(socket),
             local_address: address.ip(),
             connect,
-            last_source: watch::Sender::new(None),
-            reply_address: watch::Sender::new(None),
+            endpoint: endpoint.to_owned(),
+            endpoint_hash: hash_text(endpoint),
+            is_published: matches!(service.profile, Profile::C37118 | Profile::Goose),
+            state: Mutex::new(state),
             uplink,
+            lan,
         })
     }
 
-    /// Sends the device's datagrams to the peers. Never returns.
-    pub(crate) async fn forward_datagrams(self: Arc<Self>, lan: LanStatus) {
-        let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
-        loop {
-            let mut info = self.socket.socket.receive_packet(&mut buffer, &mut clock).await;
-            info.age += self.uplink.wait_for_previous_flow().await;
-            let Some(source) = info.source else { continue };
-            if self.connect.is_none() {
-                let previous = self.last_source.send_replace(Some(source));
-                if previous.is_none_or(|previous| previous.ip() != source.ip()) {
-                    lan.record_device(source);
+    /// Sends the datagrams that arrive at the service's own socket to the peers. Never returns.
+    pub(crate) fn forward_datagrams(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        read_datagrams(Arc::downgrade(self), self.socket.clone(), Envelope::Plain)
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+
+    /// `envelope` is that of the socket at which `datagram` arrived.
+    fn forward_datagram(&self, datagram: &[u8], info: PacketInfo, mut envelope: Envelope) {
+        let Some(source) = info.source else { return };
+        let (mut state, now) = (self.lock_state(), Instant::now());
+        let has_flow = self.uplink.service.flow.is_some();
+        match self.connect {
+            None => {
+                if !has_flow {
+                    state.clients.clear();
+                }
+                if state.last_source.replace(source.ip()) != Some(source.ip()) {
+                    self.lan.record_device(source);
                     resolve_neighbor(self.local_address, source);
                 }
+                envelope = state.clients.record_datagram(now, source, info.local_address);
             }
-            let is_device = self
-                .connect
-                .is_none_or(|device| device.ip().to_canonical() == source.ip().to_canonical());
-            if is_device {
-                self.reply_address.send_replace(info.local_address);
+            Some(device) if device.ip().to_canonical() == source.ip().to_canonical() => {
+                state.reply_address = info.local_address;
             }
-            if self.uplink.service.flow.is_none() {
-                continue;
-            }
-            if !is_device {
+            Some(_) if has_flow => {
                 let detail = "the sender is not the configured device";
-                self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
-                continue;
+                return self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
             }
-            let _ =
-                self.uplink.send_message(buffer[..info.length].to_vec().into(), info.age, source);
+            Some(_) => {}
+        }
+        if !has_flow {
+            return;
+        }
+        let _ = self.uplink.send_message(envelope.encode(datagram), info.age, source);
+        if let Some(streams) = &mut state.streams {
+            streams.record_datagram(now, Sender::Device(source.ip()), datagram);
+        }
+        // The datagram has arrived because another program is in its group, which it may leave.
+        if let Some(group) = info.group.filter(|group| state.groups.insert(*group))
+            && let Err(error) = self.socket.join_group(group)
+        {
+            let detail = format_args!("cannot join multicast group {}: {error}", group.0);
+            self.uplink.raise_device_alarm(AlarmKind::DeviceError, source, detail);
         }
     }
 
-    fn get_destination(&self) -> Option<SocketAddr> {
-        self.connect.or(*self.last_source.borrow())
+    /// Returns the recipient of a datagram of `peer`, or `None` if it is for another gateway's client.
+    fn select_recipient(
+        self: &Arc<Self>,
+        peer: &str,
+        envelope: Envelope,
+    ) -> anyhow::Result<Option<Recipient>> {
+        let (mut state, now, service) = (self.lock_state(), Instant::now(), &self.uplink.service);
+        let (requester, key) = match envelope {
+            Envelope::Reply(id) if id.endpoint != self.endpoint_hash => return Ok(None),
+            Envelope::Reply(id) => (None, id.client),
+            Envelope::Request(client) => (Some(client), PRIMARY_CLIENT),
+            Envelope::Plain => (Some(PRIMARY_CLIENT), PRIMARY_CLIENT),
+        };
+        let requester = requester
+            .filter(|_| service.flow.is_some())
+            .map(|client| ClientId { endpoint: hash_text(peer), client });
+        if let Some(address) = self.connect {
+            let is_shared = self.is_published || service.peers.len() == 1;
+            let socket = match requester.filter(|id| id.client != PRIMARY_CLIENT || !is_shared) {
+                Some(id) => {
+                    self.open_session(&mut state.sessions, id).context("cannot bind a socket")?
+                }
+                None => self.socket.clone(),
+            };
+            return Ok(Some(Recipient { socket, address, local_address: state.reply_address }));
+        }
+        ensure!(
+            requester.is_none_or(|id| self.is_published || state.clients.admit_requester(now, id)),
+            "the device has yet to answer another client; set connect to serve several at once"
+        );
+        if state.clients.has_several_clients() {
+            self.report_errors(&self.socket, &mut state.clients);
+        }
+        let client = state.clients.select_recipient(now, key);
+        let client =
+            client.context("its device has sent no datagram yet, and connect is not set")?;
+        let (address, local_address) = (client.address, client.local_address);
+        Ok(Some(Recipient { socket: self.socket.clone(), address, local_address }))
+    }
+
+    fn open_session(
+        self: &Arc<Self>,
+        sessions: &mut BTreeMap<ClientId, Session>,
+        id: ClientId,
+    ) -> io::Result<Arc<DatagramSocket>> {
+        if let Some(session) = sessions.get_mut(&id) {
+            session.request_time = Instant::now();
+            return Ok(session.socket.clone());
+        }
+        if sessions.len() >= MAX_CLIENT_COUNT {
+            let oldest = sessions.iter().min_by_key(|(_, session)| session.request_time);
+            oldest.map(|(id, _)| *id).and_then(|id| sessions.remove(&id));
+        }
+        let service = &self.uplink.service;
+        let label = format!("{}/{}/{}/{}", self.endpoint, service.name, id.endpoint, id.client);
+        let socket =
+            DatagramSocket::bind((self.local_address, 0).into(), &label, service.is_urgent())?;
+        let (socket, mut reader) = (Arc::new(socket), JoinSet::new());
+        reader.spawn(read_datagrams(Arc::downgrade(self), socket.clone(), Envelope::Reply(id)));
+        let session =
+            Session { socket: socket.clone(), request_time: Instant::now(), _reader: reader };
+        sessions.insert(id, session);
+        Ok(socket)
     }
 
     /// Returns whether the address of `device` is resolved within a short time.
@@ -106,52 +245,89 @@ impl UdpAdapter {
         true
     }
 
-    /// Fails if the kernel would hold `payload`, or `expiry` has passed.
+    /// Returns the datagram's number. Fails if the kernel would hold `datagram`, or `expiry` has passed.
     fn send_datagram(
         &self,
-        payload: &[u8],
-        device: SocketAddr,
+        datagram: &[u8],
+        Recipient { socket, address: device, local_address }: &Recipient,
         expiry: Instant,
     ) -> anyhow::Result<u32> {
-        let resolution = resolve_neighbor(self.local_address, device);
+        self.lan.check_carrier()?;
+        let resolution = resolve_neighbor(self.local_address, *device);
         let can_send = match resolution {
             Resolution::Complete | Resolution::Blocked => true,
-            Resolution::Started => self.wait_for_resolution(device, expiry),
+            Resolution::Started => self.wait_for_resolution(*device, expiry),
             Resolution::Unanswered => false,
         };
+        if !can_send {
+            self.lock_state().clients.record_failure(*device);
+        }
         ensure!(can_send, "the device does not answer address resolution");
         ensure!(Instant::now() < expiry, "its bound has ended");
-        let number = self.socket.send_datagram(payload, *self.reply_address.borrow(), device)?;
-        if resolution == Resolution::Blocked && !self.wait_for_resolution(device, expiry) {
+        let number = socket.send_datagram(datagram, *local_address, *device)?;
+        if resolution == Resolution::Blocked && !self.wait_for_resolution(*device, expiry) {
             let detail = "a datagram waits for address resolution, and may reach the device late; permit UDP port 9 in this host's firewall";
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
         }
+        self.lock_state().devices.entry(*device).or_default().record_datagram(Instant::now());
         Ok(number)
+    }
+
+    fn report_errors(&self, socket: &DatagramSocket, clients: &mut ClientTable) {
+        for (device, error) in socket.take_errors() {
+            clients.record_failure(device);
+            let detail = format_args!("a datagram did not reach the device: {error}");
+            self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
+        }
+    }
+}
+
+/// Passes the datagrams of `socket` to `adapter`, which owns this task.
+async fn read_datagrams(
+    adapter: Weak<UdpAdapter>,
+    socket: Arc<DatagramSocket>,
+    envelope: Envelope,
+) {
+    let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
+    loop {
+        let mut info = socket.socket.receive_packet(&mut buffer, &mut clock).await;
+        let Some(adapter) = adapter.upgrade() else { return };
+        info.age += adapter.uplink.wait_for_previous_flow().await;
+        adapter.forward_datagram(&buffer[..info.length], info, envelope);
     }
 }
 
 impl Adapter for UdpAdapter {
-    /// Sends to the configured device, or else to the one that last sent.
     fn inject_message(
         self: Arc<Self>,
-        payload: &Bytes,
+        message: &Bytes,
+        peer: &str,
         expiry: Instant,
         lan: &LanStatus,
     ) -> Injection {
-        let Some(device) = self.get_destination() else {
-            let detail = "no device has sent a datagram yet, and connect is not set";
-            self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
-            return Injection::Complete(false);
+        let (envelope, datagram) = Envelope::decode(message);
+        let recipient = match self.select_recipient(peer, envelope) {
+            Ok(Some(recipient)) => recipient,
+            Ok(None) => return Injection::Complete(true),
+            Err(error) => {
+                let detail = format_args!("cannot send a datagram: {error:#}");
+                self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
+                return Injection::Complete(false);
+            }
         };
-        let result = lan.check_carrier().and_then(|()| self.send_datagram(payload, device, expiry));
-        let uplink = self.uplink.clone();
-        let raise_alarm =
-            move |detail: String| uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
+        let (result, device) =
+            (self.send_datagram(datagram, &recipient, expiry), recipient.address);
+        if let Some(streams) = &mut self.lock_state().streams {
+            streams.record_datagram(Instant::now(), Sender::Peer(peer.to_owned()), datagram);
+        }
+        let raise_alarm = move |detail: String| {
+            self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail)
+        };
         match result {
             Ok(number) => confirm_departure(
                 lan,
                 expiry,
-                move || self.socket.find_departure(number, device.ip()),
+                move || recipient.socket.find_departure(number, device.ip()),
                 move |cause| raise_alarm(format!("a datagram {cause}")),
             ),
             Err(error) => {
@@ -163,13 +339,20 @@ impl Adapter for UdpAdapter {
 
     /// Also resolves the device's address ahead of the next datagram.
     fn check_socket(&self, lan: &LanStatus) -> bool {
-        if let Some(device) = self.get_destination().filter(|_| lan.check_carrier().is_ok()) {
-            resolve_neighbor(self.local_address, device);
+        let State { clients, sessions, devices, streams, .. } = &mut *self.lock_state();
+        for socket in sessions.values().map(|session| &session.socket).chain([&self.socket]) {
+            socket.socket.report_losses(&self.uplink);
+            self.report_errors(socket, clients);
         }
-        self.socket.socket.report_losses(&self.uplink);
-        for (device, error) in self.socket.take_errors() {
-            let detail = format_args!("a datagram did not reach the device: {error}");
-            self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
+        devices.retain(|&device, monitor| {
+            monitor.check_device(self.local_address, device, lan, &self.uplink);
+            self.connect.is_some() || monitor.has_datagrams()
+        });
+        if let Some(client) = clients.get_primary().filter(|_| lan.check_carrier().is_ok()) {
+            resolve_neighbor(self.local_address, client.address);
+        }
+        if let Some(streams) = streams {
+            streams.report_changes(&self.uplink);
         }
         true
     }

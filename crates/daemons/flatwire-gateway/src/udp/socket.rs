@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
 use std::os::fd::AsRawFd;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
@@ -13,10 +14,15 @@ use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, TimestampingFlag, recvmsg,
     sendmsg, setsockopt, sockopt,
 };
+use socket2::InterfaceIndexOrAddress;
 
+use super::envelope::hash_text;
 use crate::departure::convert_timestamp;
 use crate::device_socket::{DeviceSocket, convert_address};
 
+/// Above the range from which Linux chooses a port.
+const DERIVED_PORTS: RangeInclusive<u16> = 61_000..=u16::MAX;
+const PORT_CANDIDATE_COUNT: u32 = 8;
 /// Most departures and errors that are stored, and most reports that one call reads.
 const MAX_REPORT_COUNT: usize = 1_024;
 /// `SCM_TSTAMP_SND`: the driver has taken the datagram. The other timestamps precede each queue.
@@ -44,8 +50,15 @@ pub(super) struct DatagramSocket {
 }
 
 impl DatagramSocket {
-    pub(super) fn bind(address: SocketAddr, is_urgent: bool) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
+    /// If `address` has no port, `label` selects one, so that a device can keep sending to it after a restart.
+    pub(super) fn bind(address: SocketAddr, label: &str, is_urgent: bool) -> io::Result<Self> {
+        let derive_address = |index| {
+            let offset = hash_text(&format!("{label}/{index}")) % DERIVED_PORTS.len() as u32;
+            SocketAddr::new(address.ip(), DERIVED_PORTS.start() + offset as u16)
+        };
+        let candidate_count = if address.port() == 0 { PORT_CANDIDATE_COUNT } else { 0 };
+        let addresses = Vec::from_iter((0..candidate_count).map(derive_address).chain([address]));
+        let socket = UdpSocket::bind(&addresses[..])?;
         setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
         let is_wildcard = address.ip().is_unspecified();
         setsockopt(&socket, sockopt::Ipv4PacketInfo, &is_wildcard)?;
@@ -56,6 +69,16 @@ impl DatagramSocket {
         let flags = TimestampingFlag::from_bits_retain(TIMESTAMPING_FLAGS);
         setsockopt(&socket, sockopt::Timestamping, &flags)?;
         Ok(Self { socket: DeviceSocket::new(socket.into(), is_urgent)?, reports: Mutex::default() })
+    }
+
+    pub(super) fn join_group(&self, (group, interface_index): (IpAddr, u32)) -> io::Result<()> {
+        let socket = self.socket.get_socket();
+        match group {
+            IpAddr::V4(group) => {
+                socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface_index))
+            }
+            IpAddr::V6(group) => socket.join_multicast_v6(&group, interface_index),
+        }
     }
 
     /// Sends from `source`, or from the kernel's choice if that fails. Returns the datagram's number.

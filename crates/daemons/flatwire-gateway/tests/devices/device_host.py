@@ -27,22 +27,29 @@ class DeviceHost:
             f"address add {self.device_ip}/24 dev {self.device_interface}",
             f"link set {self.device_interface} up",
         ]:
-            subprocess.run(
-                ["nsenter", f"--net={self.namespace}", "ip", *command.split()],
-                check=True,
-            )
+            self.run_ip(command)
 
-    def open_socket(self, kind: socket.SocketKind) -> socket.socket:
+    def run_ip(self, command: str) -> None:
+        """Run an `ip` command on the device."""
+        subprocess.run(
+            ["nsenter", f"--net={self.namespace}", "ip", *command.split()], check=True
+        )
+
+    def open_socket(
+        self, kind: socket.SocketKind, ipv6_address: str = ""
+    ) -> socket.socket:
         """Return a socket of the device that is bound to a new port."""
 
         def open_in_namespace() -> socket.socket:
             with open(self.namespace) as namespace:
                 assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-            return socket.socket(type=kind)
+            return socket.socket(
+                socket.AF_INET6 if ipv6_address else socket.AF_INET, kind
+            )
 
         with concurrent.futures.ThreadPoolExecutor() as executor:
             device = executor.submit(open_in_namespace).result()
-        device.bind((self.device_ip, next(PORTS)))
+        device.bind((ipv6_address or self.device_ip, next(PORTS)))
         device.settimeout(20)
         return device
 

@@ -8,24 +8,16 @@ import pytest
 from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
 from test_contracts import fill_links_after_probe
-from test_datagrams import WEST_GROUP, format_goose
-from test_lan_faults import LONG_DEADLINE, format_udp
-from test_local_addresses import count_sent_frames
+from test_lan_faults import format_udp
 from test_pairs import isolate_standby
 
 from testbed import (
     FLATWIRE,
     PORTS,
-    SOL_PACKET,
     Cluster,
-    build_frame,
-    create_lan,
     format_table,
-    open_raw_socket,
     wait_until,
 )
-
-PACKET_QDISC_BYPASS = 20
 
 
 class KnownIssueError(Exception):
@@ -131,22 +123,3 @@ def test_removed_peer_of_several_gets_nothing(start_gateway: StartGateway) -> No
         master.sendto(b"operate", listen)
         if east2.read_metric('messages_total.*"received"'):
             raise KnownIssueError("a removed peer got a message")
-
-
-@pytest.mark.xfail(reason="known issue TE3", raises=KnownIssueError, strict=True)
-@pytest.mark.parametrize("is_bridge_port", [False, True])
-def test_frame_of_any_local_publisher_is_sent(
-    start_gateway: StartGateway, is_bridge_port: bool
-) -> None:
-    """It has a foreign source address on a bridge's port, or else bypasses the queueing discipline."""
-    [name] = create_lan(1)
-    interface, remote = (f"{name}s", name) if is_bridge_port else (name, f"{name}s")
-    west = start_gateway(
-        "west", format_goose(interface, ["east"], WEST_GROUP) + LONG_DEADLINE
-    )
-    west.wait_until_protected()
-    raw = open_raw_socket(interface)
-    raw.setsockopt(SOL_PACKET, PACKET_QDISC_BYPASS, not is_bridge_port)
-    raw.send(build_frame(WEST_GROUP, 0))
-    if count_sent_frames(west, open_raw_socket(remote)) == 0:
-        raise KnownIssueError("a selected frame was ignored")

@@ -1,6 +1,7 @@
-//! Publishers in virtual time, against the client library's policer and the default profile.
+//! Publishers in virtual time, against the client library's policer.
 
 use super::*;
+use crate::config::{FlowOverrides, Profile};
 use crate::goose::frame::parse_frame;
 use crate::goose::frame::tests::build_frame;
 
@@ -30,10 +31,28 @@ fn publish_states(reference: u8, change_times_ms: &[u64], offsets_ms: &[u64]) ->
     frames
 }
 
-/// Returns the frames that are not sent on a flow for `device_count` devices.
-fn find_dropped_frames(device_count: u32, mut frames: Vec<Frame>) -> Vec<Frame> {
-    let (burst_messages, interval_ns) =
-        (8 * device_count, NS_PER_S / u64::from(100 * device_count));
+/// Returns the frames that are not sent on a flow with a burst of 8 and a rate of 100 for each of `device_count` devices.
+fn find_dropped_frames(device_count: u32, frames: Vec<Frame>) -> Vec<Frame> {
+    find_drops_on_flow(device_count, 8 * device_count, 100 * device_count, frames)
+}
+
+fn find_drops_with_profile(device_count: u32, frames: Vec<Frame>) -> Vec<Frame> {
+    let flow = FlowOverrides::default().apply(Profile::Goose, device_count, &[]).unwrap();
+    find_drops_on_flow(
+        device_count,
+        flow.burst_messages,
+        flow.peak_messages_per_second as u32,
+        frames,
+    )
+}
+
+fn find_drops_on_flow(
+    device_count: u32,
+    burst_messages: u32,
+    messages_per_second: u32,
+    mut frames: Vec<Frame>,
+) -> Vec<Frame> {
+    let interval_ns = NS_PER_S / u64::from(messages_per_second);
     let contract = Contract { burst_messages, interval_ns };
     let mut policer = TokenBucket::new(burst_messages, interval_ns, 0);
     let mut scheduler = Scheduler::new(device_count as usize);
@@ -126,11 +145,41 @@ fn storm_leaves_every_other_control_block_its_whole_share() {
 }
 
 #[test]
-#[should_panic(expected = "known issue C10")]
-fn each_control_block_of_one_group_has_a_burst_of_four() {
-    let count_drops = |block_count| {
-        find_dropped_frames(1, publish_simultaneous_states(block_count, 4).collect()).len()
-    };
-    assert_eq!(count_drops(2), 0);
-    assert_eq!(count_drops(3), 0, "known issue C10");
+fn default_profile_keeps_every_repeat_with_a_min_time_of_2_ms() {
+    let offsets_ms = [0, 2, 4, 8, 16, 32, 64, 128, 256];
+    for (device_count, change_times_ms) in [
+        (1, &[1_000, 1_010, 1_020, 1_030][..]),
+        (1, &Vec::from_iter((1_000..3_000).step_by(20))),
+        (2, &[1_000, 1_020, 1_040]),
+        (32, &[1_000, 1_020, 1_040]),
+    ] {
+        let frames = (0..device_count)
+            .flat_map(|reference| publish_states(reference, change_times_ms, &offsets_ms));
+        let dropped = find_drops_with_profile(device_count.into(), frames.collect());
+        assert_eq!(dropped, [], "{device_count} devices, {change_times_ms:?}");
+    }
+    for device_count in [8, 32] {
+        let frames = publish_states(0, &[1_000, 1_020, 1_040], &offsets_ms);
+        assert_eq!(find_drops_with_profile(device_count, frames), []);
+    }
+}
+
+#[test]
+fn each_control_block_has_a_burst_of_four_or_its_heartbeats_raise_an_alarm() {
+    let contract = Contract { burst_messages: 8, interval_ns: NS_PER_S / 100 };
+    let mut scheduler = Scheduler::new(1);
+    for block_count in 1..=8 {
+        let summary = parse_frame(&build_frame(1, block_count, 0, 0)).unwrap();
+        for _ in 0..2 {
+            let time = Duration::from_secs(block_count.into());
+            assert_eq!(scheduler.submit_frame(time, contract, summary, || true), Ok(()));
+        }
+        let count_drops = |device_count| {
+            let frames = publish_simultaneous_states(block_count, 4).collect();
+            find_drops_with_profile(device_count, frames).len()
+        };
+        assert_eq!(scheduler.poll_excess_block_count(contract).is_some(), block_count > 2);
+        assert_eq!(scheduler.poll_excess_block_count(contract), None);
+        assert_eq!((count_drops(1) > 0, count_drops(block_count.into())), (block_count > 2, 0));
+    }
 }

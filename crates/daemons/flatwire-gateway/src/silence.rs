@@ -1,0 +1,72 @@
+//! Alarms for a sender whose next message is overdue.
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::hash::Hash;
+use std::time::{Duration, Instant};
+
+use crate::alarm::AlarmKind;
+use crate::uplink::Uplink;
+
+/// How long after the start a configured sender may first be heard.
+pub(crate) const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Further senders replace silent ones, or else are not watched.
+const MAX_SENDER_COUNT: usize = 4_096;
+
+pub(crate) struct SilenceMonitor<K> {
+    deadlines: HashMap<K, Instant>,
+    /// The senders that were reported as silent, and whether each has been heard since.
+    silent_senders: HashMap<K, bool>,
+    previous_check: Option<Instant>,
+}
+
+impl<K> Default for SilenceMonitor<K> {
+    fn default() -> Self {
+        Self { deadlines: HashMap::new(), silent_senders: HashMap::new(), previous_check: None }
+    }
+}
+
+impl<K: Clone + Eq + Hash + Display> SilenceMonitor<K> {
+    /// Records that `sender` is live, and must be heard again by `deadline`.
+    pub(crate) fn expect_message(&mut self, sender: K, deadline: Instant) {
+        self.end_expectation(&sender);
+        if self.deadlines.len() < MAX_SENDER_COUNT {
+            self.deadlines.insert(sender, deadline);
+        }
+    }
+
+    /// Records that `sender` is live, and need not be heard again.
+    pub(crate) fn end_expectation(&mut self, sender: &K) {
+        self.deadlines.remove(sender);
+        if let Some(is_heard) = self.silent_senders.get_mut(sender) {
+            *is_heard = true;
+        }
+    }
+
+    /// Returns the senders whose deadline has passed at `time`, each only once.
+    pub(crate) fn take_silent(&mut self, time: Instant) -> Vec<K> {
+        let expired = self.deadlines.extract_if(|_, deadline| *deadline <= time);
+        let senders = Vec::from_iter(expired.map(|(sender, _)| sender));
+        if self.silent_senders.len() + senders.len() > MAX_SENDER_COUNT {
+            self.silent_senders.clear();
+        }
+        self.silent_senders.extend(senders.iter().map(|sender| (sender.clone(), false)));
+        senders
+    }
+
+    /// Raises `device_found` and `device_silent`. It compares the deadlines with the time of the
+    /// previous call, so that the messages which waited for a stall of this thread have been read.
+    pub(crate) fn report_changes(
+        &mut self,
+        uplink: &Uplink,
+        describe_silence: impl Fn(&K) -> &'static str,
+    ) {
+        for (sender, _) in self.silent_senders.extract_if(|_, is_heard| *is_heard) {
+            uplink.raise_device_alarm(AlarmKind::DeviceFound, sender, "it is heard again");
+        }
+        let Some(time) = self.previous_check.replace(Instant::now()) else { return };
+        for sender in self.take_silent(time) {
+            uplink.raise_device_alarm(AlarmKind::DeviceSilent, &sender, describe_silence(&sender));
+        }
+    }
+}
