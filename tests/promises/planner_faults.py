@@ -89,8 +89,13 @@ def cancel_pending_open(cluster: Cluster, name: str, kills_leader: bool) -> Plan
             "dual-sender", sockets[1:], timeout_s=RECOVERY_TIMEOUT_S
         ) as closer,
     ):
-        # Without the current request epoch, the open would be stale whatever the close does.
+        # Without the current revision, the open would be stale whatever the close does.
+        # The opener learns it from a stale attempt, which a too short deadline then has refused.
         opener.close_flow("never-opened")
+        with suppress(flatwire.RefusedError):
+            opener.open_flow(
+                "never-opened", **create_spec(["dual-receiver"], "trip", 1, 40)
+            )
         resume_relay = apply_fault(cluster, "pause", ["a1"])
         cluster.record.append_event("request", flow=key)
         try:

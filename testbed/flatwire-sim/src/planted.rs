@@ -2,7 +2,7 @@
 //! The production crates have no switch for any of them.
 
 use flatwire_flow::api::{ClientRequest, FlowOperation, RelayEvent};
-use flatwire_model::{InboundRecord, NS_PER_MS, Network, OutboundRecord};
+use flatwire_model::{FlowChange, FlowPut, InboundRecord, NS_PER_MS, Network, OutboundRecord};
 use flatwire_proto::ForwarderEvent;
 
 /// A defect to inject.
@@ -83,7 +83,10 @@ impl PlantedBug {
         self == Self::LostClose
             && matches!(
                 request,
-                ClientRequest::Operation { operation: FlowOperation::Close { .. }, .. }
+                ClientRequest::Operation {
+                    operation: FlowOperation::Put(FlowPut { change: FlowChange::Close(_), .. }),
+                    ..
+                }
             )
     }
 }

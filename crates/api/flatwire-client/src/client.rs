@@ -87,6 +87,18 @@ impl Client {
         self.start_sender(name, |core, now_ns| core.open_flow(now_ns, name.to_owned(), spec)).await
     }
 
+    /// Like [`Self::open_flow`], but an open flow `name` with other options closes in the commit that
+    /// admits the new one. That must fit beside the old one, which stays open after a refusal.
+    pub async fn replace_flow(
+        &self,
+        name: &str,
+        options: FlowOptions,
+    ) -> Result<FlowSender, OperationError> {
+        let spec = self.create_spec(options)?;
+        self.start_sender(name, |core, now_ns| core.replace_flow(now_ns, name.to_owned(), spec))
+            .await
+    }
+
     /// Opens the flow `name` unless it is open, without becoming its sender.
     pub async fn reserve_flow(
         &self,

@@ -64,7 +64,7 @@ impl Client {
 
     #[pyo3(signature = (
         name, destinations, *, flow_class, deadline_ms=40.0, max_message_bytes=250,
-        burst_messages=3, peak_messages_per_second=10.0, protection="full",
+        burst_messages=3, peak_messages_per_second=10.0, protection="full", replace=false,
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are Python keyword arguments")]
     fn open_flow(
@@ -78,6 +78,7 @@ impl Client {
         burst_messages: u32,
         peak_messages_per_second: f64,
         protection: &str,
+        replace: bool,
     ) -> PyResult<Flow> {
         let options = FlowOptions {
             destinations,
@@ -88,9 +89,13 @@ impl Client {
             peak_messages_per_second,
             protection: parse_keyword("protection", protection)?,
         };
-        run_future(python, None, self.0.open_flow(name, options))?
-            .map(Flow)
-            .map_err(convert_operation_error)
+        let open_flow = async {
+            match replace {
+                true => self.0.replace_flow(name, options).await,
+                false => self.0.open_flow(name, options).await,
+            }
+        };
+        run_future(python, None, open_flow)?.map(Flow).map_err(convert_operation_error)
     }
 
     fn attach_flow(&self, python: Python<'_>, name: &str) -> PyResult<Flow> {

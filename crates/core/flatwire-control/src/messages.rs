@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use flatwire_model::{
-    CircuitRevision, EndpointId, FlowId, FlowSpec, Grant, LinkId, Network, PlannerId, Refusal,
+    CircuitRevision, EndpointId, FlowId, FlowPut, Grant, LinkId, Network, PlannerId, Refusal,
     RelayId, Route,
 };
 use serde::de::DeserializeOwned;
@@ -30,10 +30,6 @@ pub const EPOCH_SHIFT: u32 = 32;
 
 /// A wait for a commit that takes this long means that admission has stopped.
 pub const COMMIT_STALL_NS: u64 = crate::OPERATION_TIMEOUT_NS;
-
-/// The time after a flow's booking during which [`Operation::Withdraw`] can close it. It covers the
-/// installation, a relay's wait for a repair and the start of a sender session.
-pub const WITHDRAWAL_TIMEOUT_NS: u64 = 15 * flatwire_model::NS_PER_S;
 
 /// Serializes a message body.
 pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
@@ -71,52 +67,14 @@ pub struct OperationToken(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum Operation {
-    /// Opens the flow `name` of `spec.source`.
-    Open {
-        name: String,
-        spec: FlowSpec,
-        /// The latest closed generation of this name that the client has seen.
-        closed_flow: Option<FlowId>,
-        /// The client's request epoch, which it increments when it abandons an attempt.
-        epoch: u64,
-        /// The same in every attempt of one open.
-        open_id: Option<u64>,
-        /// Whether the client reaches no other home than the submitting relay.
-        is_sole_home: bool,
-    },
-    /// Closes the flow `name` of `source`.
-    Close {
-        source: EndpointId,
-        name: String,
-        /// The generation to close; `None` closes whichever is open.
-        flow: Option<FlowId>,
-        epoch: u64,
-        /// The same in every attempt of one close.
-        close_id: u64,
-        /// Closes the name, but only if `flow` is its open generation. Otherwise the result is
-        /// `StaleGeneration` with that one, so a delayed copy cannot close a later generation.
-        confirms_generation: bool,
-    },
+    /// Opens, replaces or closes a flow of `source`. With `is_id_ambiguous`, the relay has derived
+    /// `put.request_id`, and a later close of the name can have the same one.
+    Put { source: EndpointId, put: FlowPut, is_id_ambiguous: bool },
     /// Lists flows in increasing order of identifier, starting past `after`.
     List { source: Option<EndpointId>, after: Option<FlowId> },
     /// The client of `endpoint` is attached only to `home`, and no route of `flow` serves it.
     /// The relay repeats this while it holds, and the ledger does not store it.
     MoveFlow { flow: FlowId, endpoint: EndpointId, home: RelayId },
-    /// Closes `flow` only if the open `open_id` created it, no other request has seen it, and it is not
-    /// protected. The result is `Closed`, and `was_open` is false if the flow stays.
-    Withdraw { source: EndpointId, name: String, flow: FlowId, epoch: u64, open_id: u64 },
-}
-
-/// Returns a `close_id` for a client that sends none. The upper half advances with its `epoch`.
-pub fn derive_close_id(request_hash: u32, epoch: u64, nonce: u32) -> u64 {
-    u64::from(request_hash.wrapping_add(epoch as u32)) << 32 | u64::from(nonce)
-}
-
-/// Returns whether [`derive_close_id`] gave both identifiers to one request, which was abandoned in between.
-pub fn is_retried_close(earlier_id: u64, later_id: u64) -> bool {
-    const MAX_RETRY_COUNT: u32 = 64;
-    (1..=MAX_RETRY_COUNT)
-        .contains(&((later_id >> 32) as u32).wrapping_sub((earlier_id >> 32) as u32))
 }
 
 /// The outcome of an [`Operation`].
@@ -127,18 +85,15 @@ pub enum OperationResult {
     Granted(FlowId),
     /// The operation changed nothing.
     Refused(Refusal),
-    /// A generation later than the open's `closed_flow` was closed recently, so the open may be a
-    /// delayed duplicate. A client that still needs the flow repeats the open with this value.
-    StaleGeneration { closed_flow: FlowId },
     /// The flow is closed, or was not open. For an open: it took effect, and its flow is closed.
     Closed { was_open: bool },
     /// One page of flows.
     Listed { grants: Vec<Arc<Grant>>, has_more: bool, sole_homes: SoleHomes },
     /// No leader answered within the timeout. The operation may still take effect.
     Pending,
-    /// The source has used the higher request epoch `epoch`, so the operation may be an abandoned
-    /// attempt. A client that still awaits its result repeats it with this value.
-    StaleEpoch { epoch: u64 },
+    /// The name has a later revision than the put expects. A client that still awaits the result
+    /// repeats the put with this one.
+    StaleRevision(u64),
 }
 
 /// The state that a flow must have on one relay.

@@ -2,15 +2,15 @@
 
 mod attach_check;
 mod installed_grant;
-mod repair_wait;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
-use flatwire_control::messages::{Operation, OperationResult, OperationToken, derive_close_id};
+use flatwire_control::messages::{Operation, OperationResult, OperationToken};
 use flatwire_flow::api::{FlowInfo, FlowOperation, OperationReply, RelayEvent, RequestId};
 use flatwire_model::{
-    EndpointId, FlowId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name,
+    EndpointId, ExpectedRevision, FlowChange, FlowPut, FlowSpec, Grant, MAX_DESTINATION_COUNT,
+    Refusal, validate_name,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -34,10 +34,6 @@ struct PendingOperation {
     submitted_ns: u64,
     /// Whether no planner will answer, so that the operation awaits only the other home.
     has_expired: bool,
-    /// Whether the operation opens a flow that this relay had before.
-    was_installed: bool,
-    /// Set while the grant waits for a repair.
-    granted_flow: Option<FlowId>,
 }
 
 #[derive(Default)]
@@ -45,7 +41,7 @@ pub(crate) struct Operations {
     pending: BTreeMap<OperationToken, PendingOperation>,
     pending_counts: BTreeMap<EndpointId, usize>,
     pending_list_counts: BTreeMap<EndpointId, usize>,
-    /// The times at which opens stop waiting for a planner, the other home or a repair.
+    /// The times at which opens stop waiting for a planner or the other home.
     timeouts: BTreeSet<(u64, OperationToken)>,
     /// The time of the latest result from a planner.
     last_result_ns: u64,
@@ -70,88 +66,73 @@ impl Operations {
         if let Some(reply) = self.attach_circuit(context, ingress, source, &operation) {
             return context.send_event(client.connection, RelayEvent::Reply { request, reply });
         }
-        // With no identifier from the client, only this relay's resubmissions are recognized.
-        let local_id = FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count));
-        let operation = match operation {
+        let (verdict, has_other_home) = match operation {
             FlowOperation::Find { name } => {
                 return self.start_attach(context, ingress, now_ns, client, request, name);
             }
-            FlowOperation::Open { name, spec, closed_flow, epoch, open_id, is_sole_home } => {
-                check_name(&name).and_then(|()| check_spec(context, source, &spec)).and_then(
-                    |(spec, refusal)| match refusal {
-                        Some(refusal) if epoch == 0 => Err(refusal),
-                        // An abandoned attempt may be valid at the other home. Only a planner cancels it.
-                        _ => {
-                            let open_id = open_id.or(Some(local_id));
-                            Ok((
-                                Operation::Open {
-                                    name,
-                                    spec,
-                                    closed_flow,
-                                    epoch,
-                                    open_id,
-                                    is_sole_home,
-                                },
-                                refusal,
-                            ))
-                        }
-                    },
-                )
+            FlowOperation::Put(put) => {
+                let has_other_home = !put.is_sole_home;
+                (self.resolve_put(context, source, request, put), has_other_home)
             }
-            FlowOperation::Close { name, flow, epoch, close_id, confirms_generation } => {
-                // The generation identifies the close of an older client.
-                let close_id = close_id.or(flow.map(|flow| flow.0)).unwrap_or_else(|| {
-                    // Such a client keeps `request` in all attempts, at both homes.
-                    let request_hash =
-                        FxBuildHasher.hash_one((source, &name, request.0, epoch >> 32));
-                    derive_close_id(request_hash as u32, epoch, local_id as u32)
-                });
-                check_name(&name).map(|()| {
-                    (
-                        Operation::Close {
-                            source,
-                            name,
-                            flow,
-                            epoch,
-                            close_id,
-                            confirms_generation,
-                        },
-                        None,
-                    )
-                })
-            }
-            FlowOperation::Withdraw { name, flow, epoch, open_id } => check_name(&name)
-                .map(|()| (Operation::Withdraw { source, name, flow, epoch, open_id }, None)),
-            FlowOperation::List { after } => {
+            FlowOperation::List { after, has_other_home } => {
                 if self.pending_list_counts.get(&source) >= Some(&MAX_PENDING_LIST_COUNT) {
                     let reply = OperationReply::Pending;
                     return context
                         .send_event(client.connection, RelayEvent::Reply { request, reply });
                 }
-                Ok((Operation::List { source: Some(source), after }, None))
+                (Ok((Operation::List { source: Some(source), after }, None)), has_other_home)
             }
         };
-        if let Err(refusal) = operation.and_then(|(operation, local_refusal)| {
-            self.submit(
-                context,
-                ingress,
-                PendingOperation {
-                    client,
-                    request,
-                    operation,
-                    local_refusal,
-                    submitted_ns: now_ns,
-                    has_expired: false,
-                    was_installed: false,
-                    granted_flow: None,
-                },
-            )
+        if let Err(refusal) = verdict.and_then(|(operation, local_refusal)| {
+            let (submitted_ns, has_expired) = (now_ns, false);
+            let pending = PendingOperation {
+                client,
+                request,
+                operation,
+                local_refusal,
+                submitted_ns,
+                has_expired,
+            };
+            self.submit(context, ingress, pending, has_other_home)
         }) {
             context.send_event(
                 client.connection,
                 RelayEvent::Reply { request, reply: OperationReply::Refused(refusal) },
             );
         }
+    }
+
+    /// Returns the operation for the planners, and this relay's own refusal of its destinations.
+    fn resolve_put(
+        &self,
+        context: &Context,
+        source: EndpointId,
+        request: RequestId,
+        FlowPut { name, change, expected, request_id, is_sole_home }: FlowPut<String>,
+    ) -> Result<(Operation, Option<Refusal>), Refusal> {
+        check_name(&name)?;
+        let (change, local_refusal) = match &change {
+            FlowChange::Open(spec) => check_spec(context, source, spec)
+                .map(|(spec, refusal)| (FlowChange::Open(spec), refusal))?,
+            FlowChange::Replace(spec) => check_spec(context, source, spec)
+                .map(|(spec, refusal)| (FlowChange::Replace(spec), refusal))?,
+            FlowChange::Close(flow) => (FlowChange::Close(*flow), None),
+        };
+        // Otherwise an abandoned attempt may be valid at the other home. Only a planner cancels it.
+        if let Some(refusal) =
+            local_refusal.clone().filter(|_| expected == ExpectedRevision::default())
+        {
+            return Err(refusal);
+        }
+        // A client that sends no identifier repeats a close with the same `request`, at either home. Of
+        // its opens, only this relay's resubmissions are recognized.
+        let is_id_ambiguous = request_id.is_none() && change.get_spec().is_none();
+        let request_id = request_id.or(Some(match is_id_ambiguous {
+            true => FxBuildHasher.hash_one((source, &name, request.0, expected.revision)),
+            false => FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count)),
+        }));
+        let put = FlowPut { name, change, expected, request_id, is_sole_home };
+        Ok((Operation::Put { source, put, is_id_ambiguous }, local_refusal))
     }
 
     /// Answers a find that names a circuit, or an open that a circuit covers.
@@ -162,11 +143,13 @@ impl Operations {
         source: EndpointId,
         operation: &FlowOperation,
     ) -> Option<OperationReply> {
-        let (FlowOperation::Open { name, .. } | FlowOperation::Find { name }) = operation else {
-            return None;
+        let (name, spec) = match operation {
+            FlowOperation::Put(put) => (&put.name, Some(put.change.get_spec()?)),
+            FlowOperation::Find { name } => (name, None),
+            FlowOperation::List { .. } => return None,
         };
         let mut circuit = ingress.find_circuit(context, source, name)?;
-        if let FlowOperation::Open { spec, .. } = operation {
+        if let Some(spec) = spec {
             // The sender gets the contract that it requested, so it can follow any circuit that covers it.
             let is_covered =
                 |(spec, refusal): &(_, Option<_>)| refusal.is_none() && circuit.spec.covers(spec);
@@ -199,11 +182,15 @@ impl Operations {
         }
         let Some(pending) = self.pending.get_mut(&token) else { return };
         let local_refusal = pending.local_refusal.clone();
-        let reply = match (result, &pending.operation) {
-            (OperationResult::Granted(flow), _) => {
-                return self.send_grant(context, ingress, now_ns, token, flow);
+        let reply = match (result, get_open(&pending.operation)) {
+            (OperationResult::Granted(flow), open) => {
+                // After the reuse of an identifier, this relay may still hold the earlier flow.
+                let grant = ingress
+                    .get_grant(flow)
+                    .filter(|grant| open == Some((&grant.name, &grant.spec)));
+                grant.map_or(OperationReply::Pending, |grant| build_granted_reply(context, grant))
             }
-            (OperationResult::Closed { .. }, Operation::Open { .. }) => OperationReply::NotFound,
+            (OperationResult::Closed { .. }, Some(_)) => OperationReply::NotFound,
             // The abandoned attempt may have opened the flow, which a later network version shows.
             (OperationResult::Refused(Refusal::Conflict), _) if local_refusal.is_some() => {
                 OperationReply::Pending
@@ -211,10 +198,9 @@ impl Operations {
             (OperationResult::Refused(refusal), _) => {
                 OperationReply::Refused(local_refusal.unwrap_or(refusal))
             }
-            (OperationResult::StaleGeneration { closed_flow }, _) => {
-                OperationReply::StaleGeneration { closed_flow }
+            (OperationResult::StaleRevision(revision), _) => {
+                OperationReply::StaleRevision(revision)
             }
-            (OperationResult::StaleEpoch { epoch }, _) => OperationReply::StaleEpoch { epoch },
             (OperationResult::Closed { was_open }, _) => OperationReply::Closed { was_open },
             (OperationResult::Listed { grants, has_more, sole_homes }, _) => {
                 let flows = Vec::from_iter(grants.iter().map(|grant| {
@@ -250,6 +236,7 @@ impl Operations {
         context: &mut Context,
         ingress: &Ingress,
         pending: PendingOperation,
+        has_other_home: bool,
     ) -> Result<(), Refusal> {
         let count = self.pending_counts.entry(pending.client.endpoint).or_default();
         if *count >= MAX_PENDING_OPERATION_COUNT {
@@ -264,7 +251,7 @@ impl Operations {
         let other_home = context.find_other_home(pending.client.endpoint);
         self.pending.insert(token, pending);
         // The other side of a partition may have the leader.
-        let prefers_other_home = matches!(operation, Operation::Open { is_sole_home: false, .. })
+        let prefers_other_home = has_other_home
             && other_home.is_some_and(|home| !context.can_reach_relay(home))
             && context.is_cut_off_from_majority();
         if context.can_reach_planner() && !prefers_other_home {
@@ -278,8 +265,10 @@ impl Operations {
     }
 }
 
-fn matches_open(grant: &Grant, operation: &Operation) -> bool {
-    matches!(operation, Operation::Open { name, spec, .. } if grant.name == *name && grant.spec == *spec)
+/// Returns the name and specification of an open or replace.
+fn get_open(operation: &Operation) -> Option<(&str, &FlowSpec)> {
+    let Operation::Put { put, .. } = operation else { return None };
+    Some((&put.name, put.change.get_spec()?))
 }
 
 fn build_granted_reply(context: &Context, grant: &Grant) -> OperationReply {

@@ -4,7 +4,7 @@
 //! offset between the clocks from round trips, and converts in the direction that is safe.
 
 use bytes::Bytes;
-use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowSpec, Refusal, RelayId};
+use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowPut, FlowSpec, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::Outcome;
@@ -337,60 +337,31 @@ pub enum Verdict {
 }
 
 /// An idempotent request about the attached endpoint's outgoing flows.
-///
-/// A client increments its request `epoch` when it abandons an attempt. The ledger ignores requests
-/// below the endpoint's highest epoch, so that attempt cannot take effect after a later one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum FlowOperation {
-    /// `closed_flow` is the latest closed generation of `name` that the client has seen.
-    /// `open_id` is random and the same in every attempt, so that only one of them takes effect.
-    /// With `is_sole_home`, the client does not reach its other home, and a flow without protection
-    /// starts at this one.
-    Open {
-        name: String,
-        spec: FlowSpec<String>,
-        closed_flow: Option<FlowId>,
-        epoch: u64,
-        open_id: Option<u64>,
-        is_sole_home: bool,
-    },
+    /// Opens, replaces or closes a flow.
+    Put(FlowPut<String>),
     /// Looks `name` up among the flows installed on the relay, without a planner.
     Find { name: String },
-    /// Closes generation `flow`, or whichever is open. `close_id` is random and the same in every
-    /// attempt, so that a retry learns that an earlier attempt closed the flow.
-    /// With `confirms_generation`, an open generation other than `flow` gives `StaleGeneration`.
-    Close {
-        name: String,
-        flow: Option<FlowId>,
-        epoch: u64,
-        close_id: Option<u64>,
-        confirms_generation: bool,
-    },
-    /// Lists one page of flows with identifiers past `after`.
-    List { after: Option<FlowId> },
-    /// Closes `flow` only if the open `open_id` created it, no other request has seen it, and it is not
-    /// protected. The answer is `Closed`, and `was_open` is false if the flow stays.
-    Withdraw { name: String, flow: FlowId, epoch: u64, open_id: u64 },
+    /// Lists one page of flows with identifiers past `after`. With `has_other_home`, the client can
+    /// repeat the request there.
+    List { after: Option<FlowId>, has_other_home: bool },
 }
 
 /// The answer to a [`FlowOperation`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum OperationReply {
-    /// Answers `Open` and `Find`.
+    /// Answers an open, a replace and `Find`.
     Granted(Box<FlowInfo>),
-    /// Like `Granted`, for an open that may have created the flow, so that `Withdraw` may apply.
-    Withdrawable(Box<FlowInfo>),
     /// The operation changed nothing.
     Refused(Refusal),
-    /// The client repeats `Open` with this `closed_flow`, or `Close` with it as `flow`.
-    StaleGeneration { closed_flow: FlowId },
-    /// The client repeats `Open` or `Close` with at least this `epoch`.
-    StaleEpoch { epoch: u64 },
-    /// Answers `Find` for a name that is not installed, and an `Open` whose flow was closed since.
+    /// The client repeats `Put` with this revision.
+    StaleRevision(u64),
+    /// Answers `Find` for a name that is not installed, and a put whose new flow was closed since.
     NotFound,
-    /// Answers `Close`.
+    /// Answers a close.
     Closed { was_open: bool },
     /// Answers `List` with one page.
     Listed { flows: Vec<FlowInfo>, has_more: bool },

@@ -236,7 +236,6 @@ pub fn start_planner(
         known_version: known_version.clone(),
         node_config,
         reachability,
-        recent_results: Default::default(),
         recorder: recorder.clone(),
         replica: replica.clone(),
         rpc: rpc.clone(),

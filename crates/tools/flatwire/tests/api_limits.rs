@@ -248,7 +248,7 @@ async fn admitted_burst_above_16_mib_does_not_detach_its_receiver() {
     // The receiver has read nothing so far. A stall of the host can only fail messages early.
     let unconfirmed = Ok(vec![flatwire_client::Outcome::Unconfirmed]);
     let unconfirmed_count = results.iter().filter(|result| **result == unconfirmed).count();
-    let operation = FlowOperation::List { after: None };
+    let operation = FlowOperation::List { after: None, has_other_home: false };
     let request = ClientRequest::Operation { request: RequestId(0), operation };
     client.requests.send_item(request, Priority::Normal).unwrap();
     let mut events = Vec::new();

@@ -48,7 +48,7 @@ async fn operation_before_a_half_close_gets_its_reply() {
         client_ns: 0,
         confirms_pauses: false,
     };
-    let operation = FlowOperation::List { after: None };
+    let operation = FlowOperation::List { after: None, has_other_home: false };
     for request in [attach, ClientRequest::Operation { request: RequestId(1), operation }] {
         requests.send_item(request, Priority::Normal).unwrap();
     }

@@ -11,6 +11,7 @@ use super::proto::event::{
     Accepted, Attached, ClaimForwarded, Claimed, Outranked, Pong, Receipt, Rejected, Replaced,
 };
 use super::proto::{self, Empty, event, ingress_status, reply};
+use super::request::REVISION_SHIFT;
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
 
 impl From<RelayEvent> for proto::Event {
@@ -33,12 +34,7 @@ impl From<RelayEvent> for proto::Event {
                 Kind::Pong(Pong { client_ns, relay_ns, has_receiver, has_other_client })
             }
             RelayEvent::Reply { request, reply } => {
-                let is_withdrawable = matches!(reply, OperationReply::Withdrawable(_));
-                Kind::Reply(proto::Reply {
-                    request: request.0,
-                    kind: Some(reply.into()),
-                    is_withdrawable,
-                })
+                Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
             }
             RelayEvent::Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns } => {
                 Kind::Claimed(Claimed {
@@ -122,12 +118,7 @@ impl TryFrom<proto::Event> for RelayEvent {
             }
             Kind::Reply(reply) => Self::Reply {
                 request: RequestId(reply.request),
-                reply: match require_field(reply.kind, "Reply.kind")?.try_into()? {
-                    OperationReply::Granted(info) if reply.is_withdrawable => {
-                        OperationReply::Withdrawable(info)
-                    }
-                    reply => reply,
-                },
+                reply: require_field(reply.kind, "Reply.kind")?.try_into()?,
             },
             Kind::Claimed(Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns }) => {
                 Self::Claimed {
@@ -195,12 +186,9 @@ impl TryFrom<proto::Event> for RelayEvent {
 impl From<OperationReply> for reply::Kind {
     fn from(reply: OperationReply) -> Self {
         match reply {
-            OperationReply::Granted(info) | OperationReply::Withdrawable(info) => {
-                Self::Granted(Box::new((*info).into()))
-            }
+            OperationReply::Granted(info) => Self::Granted(Box::new((*info).into())),
             OperationReply::Refused(refusal) => Self::Refused(refusal.into()),
-            OperationReply::StaleEpoch { epoch } => Self::StaleEpoch(epoch),
-            OperationReply::StaleGeneration { closed_flow } => Self::StaleGeneration(closed_flow.0),
+            OperationReply::StaleRevision(revision) => Self::StaleEpoch(revision << REVISION_SHIFT),
             OperationReply::NotFound => Self::NotFound(Empty {}),
             OperationReply::Closed { was_open } => Self::Closed(was_open),
             OperationReply::Listed { flows, has_more } => {
@@ -219,8 +207,7 @@ impl TryFrom<reply::Kind> for OperationReply {
         Ok(match kind {
             Kind::Granted(info) => Self::Granted(Box::new((*info).try_into()?)),
             Kind::Refused(refusal) => Self::Refused(refusal.try_into()?),
-            Kind::StaleEpoch(epoch) => Self::StaleEpoch { epoch },
-            Kind::StaleGeneration(flow) => Self::StaleGeneration { closed_flow: FlowId(flow) },
+            Kind::StaleEpoch(epoch) => Self::StaleRevision(epoch >> REVISION_SHIFT),
             Kind::NotFound(_) => Self::NotFound,
             Kind::Closed(was_open) => Self::Closed { was_open },
             Kind::Listed(page) => {

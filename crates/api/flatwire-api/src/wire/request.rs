@@ -5,7 +5,7 @@ use flatwire_flow::api::{
     Acknowledgement, ClientRequest, FlowOperation, OutcomeReport, RequestId, SessionKind,
     SessionRank,
 };
-use flatwire_model::FlowId;
+use flatwire_model::{ExpectedRevision, FlowChange, FlowId, FlowPut};
 
 use super::flow::decode_spec;
 use super::proto::operation::{Close, List, Open};
@@ -207,33 +207,38 @@ impl From<proto::Rank> for SessionRank {
     }
 }
 
+/// The field `epoch` has the revision above this many bits. A client that has abandoned puts counts them below.
+pub(super) const REVISION_SHIFT: u32 = 10;
+
+fn decode_epoch(epoch: u64) -> ExpectedRevision {
+    let cancels_puts = !epoch.is_multiple_of(1 << REVISION_SHIFT);
+    ExpectedRevision { revision: epoch >> REVISION_SHIFT, cancels_puts }
+}
+
+impl From<FlowPut<String>> for operation::Kind {
+    fn from(FlowPut { name, change, expected, request_id, is_sole_home }: FlowPut<String>) -> Self {
+        let epoch = expected.revision << REVISION_SHIFT | u64::from(expected.cancels_puts);
+        let replaces_flow = matches!(change, FlowChange::Replace(_));
+        match change {
+            FlowChange::Open(spec) | FlowChange::Replace(spec) => {
+                let (spec, open_id) = (Some(spec.into()), request_id);
+                Self::Open(Open { name, spec, epoch, open_id, is_sole_home, replaces_flow })
+            }
+            FlowChange::Close(flow) => {
+                let (flow, has_other_home) = (flow.map(|flow| flow.0), !is_sole_home);
+                Self::Close(Close { name, flow, epoch, close_id: request_id, has_other_home })
+            }
+        }
+    }
+}
+
 impl From<FlowOperation> for operation::Kind {
     fn from(operation: FlowOperation) -> Self {
-        let encode_id = |flow: Option<FlowId>| flow.map(|flow| flow.0);
         match operation {
-            FlowOperation::Open { name, spec, closed_flow, epoch, open_id, is_sole_home } => {
-                Self::Open(Open {
-                    name,
-                    spec: Some(spec.into()),
-                    closed_flow: encode_id(closed_flow),
-                    epoch,
-                    open_id,
-                    is_sole_home,
-                })
-            }
+            FlowOperation::Put(put) => put.into(),
             FlowOperation::Find { name } => Self::Find(name),
-            FlowOperation::Close { name, flow, epoch, close_id, confirms_generation } => {
-                Self::Close(Close {
-                    name,
-                    flow: encode_id(flow),
-                    epoch,
-                    close_id,
-                    confirms_generation,
-                })
-            }
-            FlowOperation::List { after } => Self::List(List { after: encode_id(after) }),
-            FlowOperation::Withdraw { name, flow, epoch, open_id } => {
-                Self::Withdraw(operation::Withdraw { name, flow: flow.0, epoch, open_id })
+            FlowOperation::List { after, has_other_home } => {
+                Self::List(List { after: after.map(|flow| flow.0), has_other_home })
             }
         }
     }
@@ -245,23 +250,24 @@ impl TryFrom<operation::Kind> for FlowOperation {
     fn try_from(kind: operation::Kind) -> Result<Self, DecodeError> {
         use operation::Kind;
         Ok(match kind {
-            Kind::Open(Open { name, spec, closed_flow, epoch, open_id, is_sole_home }) => {
-                Self::Open {
+            Kind::Open(Open { name, spec, epoch, open_id, is_sole_home, replaces_flow }) => {
+                let create_change =
+                    if replaces_flow { FlowChange::Replace } else { FlowChange::Open };
+                let (change, expected) = (create_change(decode_spec(spec)?), decode_epoch(epoch));
+                Self::Put(FlowPut { name, change, expected, request_id: open_id, is_sole_home })
+            }
+            Kind::Close(Close { name, flow, epoch, close_id, has_other_home }) => {
+                Self::Put(FlowPut {
                     name,
-                    spec: decode_spec(spec)?,
-                    closed_flow: closed_flow.map(FlowId),
-                    epoch,
-                    open_id,
-                    is_sole_home,
-                }
+                    change: FlowChange::Close(flow.map(FlowId)),
+                    expected: decode_epoch(epoch),
+                    request_id: close_id,
+                    is_sole_home: !has_other_home,
+                })
             }
             Kind::Find(name) => Self::Find { name },
-            Kind::Close(Close { name, flow, epoch, close_id, confirms_generation }) => {
-                Self::Close { name, flow: flow.map(FlowId), epoch, close_id, confirms_generation }
-            }
-            Kind::List(List { after }) => Self::List { after: after.map(FlowId) },
-            Kind::Withdraw(operation::Withdraw { name, flow, epoch, open_id }) => {
-                Self::Withdraw { name, flow: FlowId(flow), epoch, open_id }
+            Kind::List(List { after, has_other_home }) => {
+                Self::List { after: after.map(FlowId), has_other_home }
             }
         })
     }

@@ -119,8 +119,12 @@ class Client:
         burst_messages: int = 3,
         peak_messages_per_second: float = 10.0,
         protection: Literal["full", "relay", "none"] = "full",
+        replace: bool = False,
     ) -> Flow:
-        """Open the flow `name` unless it is open, and become its sender."""
+        """Open the flow `name` unless it is open, and become its sender.
+
+        With `replace`, an open flow with other parameters closes if the new one is admitted beside it.
+        """
     def attach_flow(self, name: str) -> Flow:
         """Become the sender of the open flow `name`. Needs no planner."""
     def close_flow(self, name: str) -> bool:

@@ -165,7 +165,9 @@ impl RelayControl {
 
     /// Forwards `operation` to the leader, with retries. `token` must be unique within this boot.
     pub fn submit_operation(&mut self, now_ns: u64, token: OperationToken, operation: Operation) {
-        if let Operation::Open { spec, .. } = &operation {
+        if let Operation::Put { put, .. } = &operation
+            && let Some(spec) = put.change.get_spec()
+        {
             // The handshakes with the possible egresses overlap with admission.
             let endpoints =
                 spec.destinations.iter().filter_map(|id| self.network.endpoints.get(id.to_index()));

@@ -39,8 +39,6 @@ pub(super) struct IngressFlow {
     pub summary: Arc<GrantSummary>,
     pub claim_key: ClaimKey,
     pub is_enabled: bool,
-    /// The time of the first instruction for the flow, unless this relay read it at its start.
-    pub installed_ns: Option<u64>,
     /// The flow's state at the latest change of its grant, the network or the link state.
     pub state: FlowState,
     /// Set once the flow is removed: the time until which it is kept for its outcomes.
@@ -69,7 +67,7 @@ pub(super) struct IngressFlow {
 }
 
 impl IngressFlow {
-    pub(crate) fn new(context: &Context, now_ns: u64, grant: Arc<Grant>) -> Self {
+    pub(crate) fn new(context: &Context, grant: Arc<Grant>) -> Self {
         let interval_ns = compute_policed_interval_ns(grant.spec.message_interval_ns);
         let refill_ns = interval_ns.saturating_mul(grant.spec.burst_messages.into());
         let max_wait_ns = if grant.flow.is_circuit() { MAX_REFILL_WAIT_NS } else { 0 };
@@ -83,7 +81,6 @@ impl IngressFlow {
             |delay_ns| if context.is_registered { 0 } else { context.boot_ns + delay_ns };
         Self {
             is_enabled: false,
-            installed_ns: context.is_registered.then_some(now_ns),
             state: FlowState::Protected,
             deletion_ns: None,
             drained_ns: add_boot_time(restart_delay_ns),

@@ -93,7 +93,7 @@ impl Ingress {
         let flow = self
             .flows
             .entry(id)
-            .or_insert_with(|| Box::new(IngressFlow::new(context, now_ns, grant.clone())));
+            .or_insert_with(|| Box::new(IngressFlow::new(context, grant.clone())));
         if is_enabled || !flow.is_open() {
             flow.install_grant(context, grant);
             flow.is_enabled = is_enabled;
@@ -129,11 +129,6 @@ impl Ingress {
         flows.iter().for_each(|flow| flow.prefetch_routes());
         let claims = flows.iter().filter_map(|flow| self.claims.get(&flow.claim_key));
         prefetch_entries(claims.map(Box::as_ref)).into_iter().for_each(Claim::prefetch_messages);
-    }
-
-    /// Returns whether this relay first got flow `id`, by an instruction, at or after `time_ns`.
-    pub(crate) fn is_installed_since(&self, id: FlowId, time_ns: u64) -> bool {
-        self.flows.get(&id).is_some_and(|flow| flow.installed_ns >= Some(time_ns))
     }
 
     pub(crate) fn get_grant(&self, id: FlowId) -> Option<&Grant> {

@@ -109,12 +109,6 @@ impl Ingress {
         Ok(())
     }
 
-    /// Returns whether a connection other than that of `client` has claimed `flow`.
-    pub(crate) fn has_other_sender(&self, client: Client, flow: FlowId) -> bool {
-        let claim = self.claims.get(&(flow, client.endpoint));
-        claim.and_then(|claim| claim.connection).is_some_and(|other| other != client.connection)
-    }
-
     /// Ends status reports. Receipts still reach the connection.
     pub(crate) fn handle_release(&mut self, client: Client, flow: FlowId) {
         if let Some(claim) = self.claims.get_mut(&(flow, client.endpoint))

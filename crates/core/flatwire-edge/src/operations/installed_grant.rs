@@ -9,7 +9,7 @@ use flatwire_control::messages::{Operation, OperationToken};
 use flatwire_flow::api::OperationReply;
 use flatwire_model::{FlowId, Grant, NS_PER_MS, RelayId};
 
-use super::{Operations, build_granted_reply};
+use super::{Operations, build_granted_reply, get_open};
 use crate::context::{Context, MAX_STEP_ITEM_COUNT};
 use crate::ingress::Ingress;
 use crate::peer::PeerMessage;
@@ -22,7 +22,7 @@ const CHECK_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 const CATCH_UP_NS: u64 = 5_000 * NS_PER_MS;
 
 fn find_installed_grant<'a>(ingress: &'a Ingress, operation: &Operation) -> Option<&'a Grant> {
-    let Operation::Open { name, spec, .. } = operation else { return None };
+    let (name, spec) = get_open(operation)?;
     ingress.find_matching_grant(name, spec)
 }
 
@@ -84,9 +84,7 @@ impl Operations {
             self.finish_attach(context, ingress, token, None);
             let Some(pending) = self.pending.get(&token) else { continue };
             let oldest_ns = self.pending.values().next().map_or(now_ns, |first| first.submitted_ns);
-            if let Some(flow) = pending.granted_flow {
-                self.send_grant(context, ingress, now_ns, token, flow);
-            } else if pending.has_expired {
+            if pending.has_expired {
                 self.send_reply(context, token, OperationReply::Pending);
             } else if oldest_ns.max(self.last_result_ns) + PLANNER_TIMEOUT_NS <= now_ns {
                 self.answer_without_planner(context, ingress, now_ns, token);
@@ -109,7 +107,6 @@ impl Operations {
         operation: &Operation,
     ) {
         if find_installed_grant(ingress, operation).is_some() {
-            self.pending.entry(token).and_modify(|pending| pending.was_installed = true);
             self.timeouts.insert((now_ns + CHECK_INTERVAL_NS, token));
         }
     }

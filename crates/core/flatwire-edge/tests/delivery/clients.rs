@@ -5,7 +5,7 @@ use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_flow::Outcome::*;
 use flatwire_flow::api::Rejection;
 use flatwire_flow::{EndpointEvent, OperationError};
-use flatwire_model::{FlowId, FlowState, NS_PER_MS, Protection, RelayId};
+use flatwire_model::{FlowChange, FlowId, FlowPut, FlowState, NS_PER_MS, Protection, RelayId};
 
 use crate::harness::*;
 
@@ -180,7 +180,10 @@ fn open_avoids_a_home_that_is_cut_off_from_the_planners() {
     harness.operations.clear();
     let sender = harness.start_sender();
     wait_until_open(&mut harness, sender);
-    assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]));
+    assert!(matches!(
+        harness.operations[..],
+        [(1, Operation::Put { put: FlowPut { change: FlowChange::Open(_), .. }, .. })]
+    ));
 }
 
 #[test]
@@ -330,15 +333,14 @@ fn open_is_retried_at_the_other_home_and_with_the_closed_generation() {
     for (delay_ms, instruction) in [(0, Instruction::Remove(FLOW)), (20, install)] {
         harness.queue_input(0, delay_ms, RelayInput::Control(EdgeInput::Instruction(instruction)));
     }
-    harness.scripted_results =
-        vec![OperationResult::StaleGeneration { closed_flow: FlowId(3) }, OperationResult::Pending];
+    harness.scripted_results = vec![OperationResult::StaleRevision(3), OperationResult::Pending];
     let sender = harness.start_sender();
     wait_until_open(&mut harness, sender);
     let attempts = harness.operations.iter().map(|(relay, operation)| match operation {
-        Operation::Open { closed_flow, .. } => (*relay, *closed_flow),
+        Operation::Put { put, .. } => (*relay, put.expected.revision),
         other => panic!("unexpected operation {other:?}"),
     });
-    assert_eq!(attempts.collect::<Vec<_>>(), [(0, None), (1, None), (1, Some(FlowId(3)))]);
+    assert_eq!(attempts.collect::<Vec<_>>(), [(0, 0), (1, 0), (1, 3)]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use flatwire_control::messages::Operation;
 use flatwire_edge::ConnectionId;
 use flatwire_flow::api::*;
-use flatwire_model::NS_PER_MS;
+use flatwire_model::{FlowChange, FlowPut, NS_PER_MS};
 
 use crate::harness::*;
 
@@ -139,24 +139,26 @@ fn unknown_or_foreign_endpoint_is_detached_with_the_cause() {
 fn close_without_an_identifier_is_recognizable_after_a_restart_of_the_relay() {
     let mut harness = Harness::start(build_single_homed_grant());
     let name = harness.grant.name.clone();
-    let operation = FlowOperation::Close {
+    let (change, expected) = (FlowChange::Close(Some(FLOW)), Default::default());
+    let operation = FlowOperation::Put(FlowPut {
         name,
-        flow: Some(FLOW),
-        epoch: 0,
-        close_id: None,
-        confirms_generation: false,
-    };
+        change,
+        expected,
+        request_id: None,
+        is_sole_home: true,
+    });
+    let mut request_ids = Vec::new();
     for _ in 0..2 {
         let request =
             ClientRequest::Operation { request: RequestId(0), operation: operation.clone() };
         exchange_requests(&mut harness, "source", [request]);
-        let (_, submitted) = harness.operations.pop().unwrap();
-        assert!(
-            matches!(submitted, Operation::Close { close_id, .. } if close_id == FLOW.0),
-            "{submitted:?}"
-        );
+        let Some((_, Operation::Put { put, .. })) = harness.operations.pop() else {
+            panic!("no put")
+        };
+        request_ids.push(put.request_id.unwrap());
         harness.restart_relay(0);
     }
+    assert_eq!(request_ids[0], request_ids[1]);
 }
 
 /// Starts a sender session that sends one message, and returns the answer to that.

@@ -7,7 +7,9 @@ use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_edge::{Edge, describe_grant};
 use flatwire_flow::api::{OperationReply, Rejection, RelayEvent, RequestId};
 use flatwire_flow::{EndpointCore, EndpointEvent, OperationError};
-use flatwire_model::{FlowId, Grant, NS_PER_MS, Protection, Refusal, RelayId};
+use flatwire_model::{
+    ExpectedRevision, FlowChange, FlowId, FlowPut, Grant, NS_PER_MS, Refusal, RelayId,
+};
 
 use crate::harness::*;
 
@@ -81,7 +83,10 @@ fn close_reaches_a_later_generation_than_that_of_the_session() {
         [true, false].map(|was_open| OperationResult::Closed { was_open }).into();
     let request = harness.clients[SENDER].core.close_flow(0, "trip".into());
     harness.run_ms(50);
-    assert!(matches!(harness.operations.last(), Some((_, Operation::Close { flow: None, .. }))));
+    assert!(matches!(
+        harness.operations.last(),
+        Some((_, Operation::Put { put: FlowPut { change: FlowChange::Close(None), .. }, .. }))
+    ));
     let expected = EndpointEvent::Closed { request, result: Ok(true) };
     assert!(harness.iter_events(SENDER).any(|event| *event == expected));
 }
@@ -168,14 +173,18 @@ fn cancelled_request_is_not_repeated_after_the_opposite_request() {
             true => OperationResult::Granted(FLOW),
             false => OperationResult::Closed { was_open: true },
         };
-        harness.scripted_results = vec![result, OperationResult::StaleEpoch { epoch: 2 }];
+        harness.scripted_results = vec![result, OperationResult::StaleRevision(2)];
         harness.run_ms(200);
         let attempts = harness.operations.iter().map(|(_, operation)| match operation {
-            Operation::Open { epoch, .. } => (false, *epoch),
-            Operation::Close { epoch, .. } => (true, *epoch),
+            Operation::Put { put, .. } => (put.change.get_spec().is_none(), put.expected),
             other => panic!("unexpected operation {other:?}"),
         });
-        assert_eq!(Vec::from_iter(attempts), [(is_close_cancelled, 1), (!is_close_cancelled, 2)]);
+        // The first attempt at the cancelled request is already on its way.
+        let expected = [
+            (is_close_cancelled, ExpectedRevision { revision: FLOW.0, cancels_puts: false }),
+            (!is_close_cancelled, ExpectedRevision { revision: FLOW.0, cancels_puts: true }),
+        ];
+        assert_eq!(Vec::from_iter(attempts), expected);
     }
 }
 
@@ -281,7 +290,10 @@ fn open_new_flow(harness: &mut Harness, inject_fault: fn(&mut Harness)) -> usize
     harness.broadcast_control(REMOVAL);
     harness.operations.clear();
     let sender = harness.start_sender();
-    while !matches!(harness.operations.last(), Some((_, Operation::Open { .. }))) {
+    while !matches!(
+        harness.operations.last(),
+        Some((_, Operation::Put { put: FlowPut { change: FlowChange::Open(_), .. }, .. }))
+    ) {
         harness.run_ms(1);
     }
     install_grant(harness, harness.grant.clone());
@@ -295,17 +307,20 @@ fn install_grant(harness: &mut Harness, grant: Arc<Grant>) {
 }
 
 #[test]
-fn new_flow_whose_route_fails_before_the_answer_is_granted_after_its_repair() {
-    let mut harness = Harness::start(build_single_homed_grant());
-    let sender = open_new_flow(&mut harness, |harness| harness.set_down_links(&[(0, 2)]));
-    harness.run_ms(500);
-    assert_eq!(harness.send(sender, "trip"), Err(Rejection::NotOpen));
-    let mut grant = Grant { version: 2, ..build_single_homed_grant() };
-    grant.legs[0].routes[0] = build_route(&[&[0, 3, 2]]);
-    install_grant(&mut harness, grant.into());
-    harness.run_ms(100);
-    assert!(harness.send(sender, "trip").is_ok());
-    assert_eq!(harness.get_states(sender), []);
+fn failure_after_the_commit_of_a_new_flow_is_a_state_event() {
+    let crash_other_home = |harness: &mut Harness| {
+        harness.crash_relay(1 - harness.operations.last().unwrap().0);
+    };
+    for inject_fault in
+        [crash_other_home, |harness: &mut Harness| harness.set_down_links(&[(0, 2)])]
+    {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        let sender = open_new_flow(&mut harness, inject_fault);
+        harness.run_ms(5_000);
+        assert!(harness.send(sender, "trip").is_ok());
+        assert_eq!(harness.get_states(sender), [flatwire_model::FlowState::Degraded]);
+        assert_eq!(harness.operations.len(), 1);
+    }
 }
 
 #[test]
@@ -317,54 +332,8 @@ fn restarted_sender_regains_a_degraded_flow_without_a_repair() {
     assert!(harness.send(sender, "trip").is_ok());
 }
 
-/// Crashes a home before the answer to an open. The leader then gives `results`, the last one first.
-fn open_during_crash(results: Vec<OperationResult>) -> (Harness, usize) {
-    let mut harness = Harness::start(build_dual_homed_grant());
-    let sender = open_new_flow(&mut harness, |harness| {
-        let other_home = 1 - harness.operations.last().unwrap().0;
-        harness.crash_relay(other_home);
-    });
-    harness.scripted_results = results;
-    harness.run_ms(5_000);
-    (harness, sender)
-}
-
 #[test]
-fn open_is_refused_if_a_home_crashes_before_the_answer() {
-    let refusal = Refusal::HomeUnavailable { relay: "r1".into(), protection: Protection::Full };
-    let withdrawn = OperationResult::Closed { was_open: true };
-    let (mut harness, sender) =
-        open_during_crash(vec![OperationResult::Refused(refusal.clone()), withdrawn]);
-    assert_eq!(find_open_error(&harness, sender), Some(OperationError::Refused(refusal)));
-    assert_eq!(harness.send(sender, "trip"), Err(Rejection::NotOpen));
-    let [
-        (_, Operation::Open { open_id: Some(first_id), .. }),
-        (_, Operation::Withdraw { flow: FLOW, open_id, .. }),
-        (_, Operation::Open { open_id: Some(second_id), .. }),
-    ] = harness.operations[..]
-    else {
-        panic!("unexpected operations {:?}", harness.operations)
-    };
-    assert!(first_id == open_id && second_id != open_id);
-}
-
-#[test]
-fn open_gets_its_flow_if_the_leader_declines_the_withdrawal() {
-    let (mut harness, sender) =
-        open_during_crash(vec![OperationResult::Closed { was_open: false }]);
-    assert!(harness.send(sender, "trip").is_ok());
-    assert_eq!(harness.operations.len(), 2);
-}
-
-#[test]
-fn open_is_pending_if_its_withdrawal_gets_no_answer() {
-    let (mut harness, sender) = open_during_crash(vec![OperationResult::Pending; 1_000]);
-    harness.run_ms(11_000);
-    assert_eq!(find_open_error(&harness, sender), Some(OperationError::Pending));
-}
-
-#[test]
-fn open_of_a_client_that_reaches_one_home_is_not_withdrawn() {
+fn client_that_reaches_one_home_opens_a_flow_with_one_request() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.crash_relay(1);
     let sender = open_new_flow(&mut harness, |_| ());
@@ -432,7 +401,7 @@ fn close_that_waits_for_a_message_delays_no_close_of_another_flow() {
     }
     harness.run_ms(2);
     let names = harness.operations.iter().map(|(_, operation)| match operation {
-        Operation::Close { name, .. } => name,
+        Operation::Put { put: FlowPut { name, change: FlowChange::Close(_), .. }, .. } => name,
         other => panic!("unexpected operation {other:?}"),
     });
     assert_eq!(Vec::from_iter(names), ["other"]);
@@ -506,30 +475,18 @@ fn sender_of_a_flow_is_present_for_the_circuit_with_its_name() {
     }
 }
 
-/// Attaches another process to a new flow `attach_delay_ms` after the failure of a route during its open.
-/// Returns whether a withdrawal is submitted.
-fn withdraws_attached_flow(attach_delay_ms: u64) -> bool {
-    let mut harness = Harness::start(build_dual_homed_grant());
-    open_new_flow(&mut harness, |harness| harness.set_down_links(&[(0, 2)]));
-    harness.is_planner_silent = true;
-    harness.run_ms(attach_delay_ms);
-    let attacher = harness.start_client(harness.grant.spec.source, false);
-    harness.clients[attacher].core.attach_flow(0, "trip".into());
-    harness.run_ms(1_000);
-    assert!(harness.send(attacher, "trip").is_ok());
-    harness.run_ms(3_000);
-    harness.operations.iter().any(|(_, operation)| matches!(operation, Operation::Withdraw { .. }))
-}
-
 #[test]
-fn open_does_not_withdraw_a_flow_to_which_another_process_has_attached() {
-    assert!(!withdraws_attached_flow(100));
-}
-
-#[test]
-#[should_panic(expected = "known issue TS3")]
-fn process_that_attaches_after_the_answer_to_an_open_keeps_its_flow() {
-    assert!(!withdraws_attached_flow(3_200), "known issue TS3");
+fn process_that_attaches_to_a_new_flow_keeps_it_although_a_route_fails_during_the_open() {
+    for attach_delay_ms in [100, 3_200] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        open_new_flow(&mut harness, |harness| harness.set_down_links(&[(0, 2)]));
+        harness.run_ms(attach_delay_ms);
+        let attacher = harness.start_client(harness.grant.spec.source, false);
+        harness.clients[attacher].core.attach_flow(0, "trip".into());
+        harness.run_ms(4_000);
+        assert!(harness.send(attacher, "trip").is_ok());
+        assert_eq!(harness.operations.len(), 1, "only the open may reach the planners");
+    }
 }
 
 /// A restore reopens an earlier generation of a name, and removes the later one.

@@ -6,7 +6,9 @@ use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation};
 use flatwire_flow::Outcome::Confirmed;
 use flatwire_flow::api::Rejection;
-use flatwire_model::{AdminState, FlowId, FlowState, Grant, NS_PER_S, Protection, RelayId};
+use flatwire_model::{
+    AdminState, FlowChange, FlowId, FlowPut, FlowState, Grant, NS_PER_S, Protection, RelayId,
+};
 
 use crate::harness::*;
 
@@ -114,7 +116,10 @@ fn close_waits_for_a_message_on_its_way_to_the_other_home() {
         harness.run_ms(expected_hold_ms - 1);
         assert_eq!(harness.operations, []);
         harness.run_ms(2);
-        assert!(matches!(harness.operations[..], [(1, Operation::Close { .. })]));
+        assert!(matches!(
+            harness.operations[..],
+            [(1, Operation::Put { put: FlowPut { change: FlowChange::Close(_), .. }, .. })]
+        ));
     }
 }
 
@@ -217,7 +222,10 @@ fn open_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
     let mut harness = start_with_minority_home();
     harness.start_sender();
     harness.run_ms(100);
-    assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]));
+    assert!(matches!(
+        harness.operations[..],
+        [(1, Operation::Put { put: FlowPut { change: FlowChange::Open(_), .. }, .. })]
+    ));
 }
 
 #[test]
@@ -236,20 +244,27 @@ fn open_is_submitted_unless_a_majority_of_the_present_planners_is_out_of_reach()
         harness.operations.clear();
         harness.start_sender();
         harness.run_ms(100);
-        assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]), "{state:?}");
+        assert!(
+            matches!(
+                harness.operations[..],
+                [(1, Operation::Put { put: FlowPut { change: FlowChange::Open(_), .. }, .. })]
+            ),
+            "{state:?}"
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue TM2")]
-fn close_leaves_a_home_that_is_cut_off_with_a_minority_of_planners() {
-    let mut harness = start_with_minority_home();
-    harness.is_planner_silent = true;
-    let client = harness.start_client(harness.grant.spec.source, false);
-    harness.clients[client].core.close_flow(0, "trip".into());
-    harness.run_ms(1_000);
-    assert!(matches!(harness.operations.last(), Some((_, Operation::Close { .. }))));
-    assert!(harness.operations.iter().any(|(relay, _)| *relay == 1), "known issue TM2");
+fn close_and_list_leave_a_home_that_is_cut_off_with_a_minority_of_planners() {
+    for is_close in [true, false] {
+        let mut harness = start_with_minority_home();
+        harness.is_planner_silent = true;
+        let client = harness.start_client(harness.grant.spec.source, false);
+        let core = &mut harness.clients[client].core;
+        let _ = if is_close { core.close_flow(0, "trip".into()) } else { core.list_flows(0) };
+        harness.run_ms(100);
+        assert!(matches!(harness.operations[..], [(1, _)]), "{:?}", harness.operations);
+    }
 }
 
 #[test]

@@ -135,7 +135,6 @@ impl EndpointCore {
         self.operations.handle_timeout(&mut self.context, now_ns);
         self.finish_closes(now_ns);
         self.sender.handle_timeout(&mut self.context, now_ns);
-        self.start_withdrawals();
         if let Some(receiver) = &mut self.receiver {
             receiver.handle_timeout(now_ns);
         }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use event::*;
-use flatwire_model::{FlowHealth, FlowId, FlowSpec, FlowState, NS_PER_MS};
+use flatwire_model::{FlowChange, FlowHealth, FlowId, FlowPut, FlowSpec, FlowState, NS_PER_MS};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -74,31 +74,40 @@ impl EndpointCore {
 
     /// Opens a flow, idempotently, and starts a sender session on it.
     pub fn open_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        self.submit_open(now_ns, name, spec, true)
+        self.submit_put(now_ns, name, FlowChange::Open(spec), true)
     }
 
     /// Opens a flow without starting a sender session, so a running sender is not fenced.
     pub fn reserve_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        self.submit_open(now_ns, name, spec, false)
+        self.submit_put(now_ns, name, FlowChange::Open(spec), false)
     }
 
-    fn submit_open(
+    /// Like `open_flow`, but a flow of `name` with another specification closes in the commit that admits
+    /// the new one. After a refusal, it stays open.
+    pub fn replace_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
+        self.submit_put(now_ns, name, FlowChange::Replace(spec), true)
+    }
+
+    fn submit_put(
         &mut self,
         now_ns: u64,
         name: String,
-        spec: FlowSpec<String>,
+        change: FlowChange<String>,
         starts_session: bool,
     ) -> RequestId {
-        let open_id = Some(self.rng.next_u64());
-        let open = FlowOperation::Open {
-            name,
-            spec,
-            closed_flow: None,
-            epoch: 0,
-            open_id,
-            is_sole_home: false,
-        };
-        self.submit_operation(now_ns, open, starts_session)
+        self.operations.abandon_cancelled_operations(&mut self.context, &name);
+        self.finish_closes(now_ns);
+        let closed_flow =
+            self.sender.find_flow(&name).filter(|_| !matches!(change, FlowChange::Open(_)));
+        let (expected, request_id) = (Default::default(), Some(self.rng.next_u64()));
+        let put = FlowPut { name, change, expected, request_id, is_sole_home: false };
+        let request = self.submit_operation(now_ns, FlowOperation::Put(put), starts_session);
+        if let Some(flow) = closed_flow {
+            self.sender.start_close(request, flow);
+        }
+        self.release_closes(now_ns);
+        self.finish_closes(now_ns);
+        request
     }
 
     /// Starts a sender session on a flow that is already open. Needs no planner.
@@ -117,34 +126,22 @@ impl EndpointCore {
     /// Reports that nobody awaits `request`. It starts no sender session, unless it has started one,
     /// and the next open or close of its name ends it as `Pending`.
     pub fn cancel_operation(&mut self, request: RequestId) {
-        self.start_withdrawals();
-        self.sender.cancel_withdrawal(request);
         self.operations.cancel_operation(request);
     }
 
     /// Closes a flow and frees its reservation. Its sender session ends once the flow is closed.
     pub fn close_flow(&mut self, now_ns: u64, name: String) -> RequestId {
         let flow = self.sender.find_flow(&name);
-        let close_id = Some(self.rng.next_u64());
-        let close = FlowOperation::Close {
-            name,
-            flow,
-            epoch: 0,
-            close_id,
-            confirms_generation: flow.is_none(),
-        };
-        let request = self.submit_operation(now_ns, close, false);
-        if let Some(flow) = flow {
-            self.sender.start_close(request, flow);
-        }
-        self.release_closes(now_ns);
-        self.finish_closes(now_ns);
-        request
+        self.submit_put(now_ns, name, FlowChange::Close(flow), false)
     }
 
     /// Lists the endpoint's outgoing flows.
     pub fn list_flows(&mut self, now_ns: u64) -> RequestId {
-        self.submit_operation(now_ns, FlowOperation::List { after: None }, false)
+        self.submit_operation(
+            now_ns,
+            FlowOperation::List { after: None, has_other_home: false },
+            false,
+        )
     }
 
     /// Sends a message whose age is zero at `now_ns`, and returns its sequence number. No event
@@ -273,12 +270,6 @@ impl EndpointCore {
         self.operations.release_closes(&mut self.context, now_ns, find_hold_ns);
     }
 
-    fn start_withdrawals(&mut self) {
-        for (_, open, info) in self.sender.unprotected_opens.drain(..) {
-            self.operations.start_withdrawal(&mut self.context, open, info);
-        }
-    }
-
     fn finish_closes(&mut self, now_ns: u64) {
         for (request, is_closed) in self.operations.finished_closes.drain(..) {
             self.sender.finish_close(&mut self.context, now_ns, request, is_closed);
@@ -302,10 +293,6 @@ impl EndpointCore {
     ) -> RequestId {
         let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
         self.context.expect_replies(now_ns);
-        if let FlowOperation::Open { name, .. } | FlowOperation::Close { name, .. } = &operation {
-            self.operations.abandon_cancelled_operations(&mut self.context, name);
-            self.finish_closes(now_ns);
-        }
         self.operations.submit(&mut self.context, deadline_ns, operation, starts_session)
     }
 }

@@ -1,15 +1,13 @@
 //! Retries of idempotent flow operations across home relays, one attempt at a time.
 
-mod withdrawal;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_model::{
-    FlowId, FlowState, MAX_DESTINATION_COUNT, MAX_NAME_BYTES, NS_PER_MS, Refusal,
+    ExpectedRevision, FlowChange, FlowId, FlowPut, FlowState, MAX_DESTINATION_COUNT,
+    MAX_NAME_BYTES, NS_PER_MS, Refusal,
 };
 
-pub(super) use self::withdrawal::NewOpen;
 use super::home::Context;
 use super::{EndpointEvent, OperationError};
 use crate::api::{ClientRequest, FlowInfo, FlowOperation, OperationReply, RequestId};
@@ -38,65 +36,53 @@ struct Operation {
     /// The homes that answered `NotFound`.
     not_found_mask: u8,
     listed_flows: Vec<FlowInfo>,
-    /// Whether every home was responsive at the first attempt.
-    had_all_homes: Option<bool>,
-    /// While `operation` is a withdrawal: the open, and its grant.
-    withdrawn_open: Option<Box<(FlowOperation, Arc<FlowInfo>)>>,
 }
 
 /// A granted flow whose `request` needs a sender session to complete.
 pub(super) struct SessionStart {
     pub request: RequestId,
     pub info: Arc<FlowInfo>,
-    pub new_open: Option<NewOpen>,
 }
 
 impl Operation {
     /// Returns whether `info` describes the flow that the operation names.
     fn matches_grant(&self, info: &FlowInfo) -> bool {
         match &self.operation {
-            FlowOperation::Open { name, spec, .. } => info.name == *name && info.spec == *spec,
+            FlowOperation::Put(put) => {
+                info.name == put.name && put.change.get_spec() == Some(&info.spec)
+            }
             FlowOperation::Find { name } => info.name == *name,
-            FlowOperation::Close { .. }
-            | FlowOperation::List { .. }
-            | FlowOperation::Withdraw { .. } => false,
+            FlowOperation::List { .. } => false,
         }
     }
 
-    /// Returns the name that the operation opens or closes.
-    fn get_modified_name(&self) -> Option<&str> {
+    fn get_put(&self) -> Option<&FlowPut<String>> {
         match &self.operation {
-            FlowOperation::Open { name, .. }
-            | FlowOperation::Close { name, .. }
-            | FlowOperation::Withdraw { name, .. } => Some(name),
+            FlowOperation::Put(put) => Some(put),
             FlowOperation::Find { .. } | FlowOperation::List { .. } => None,
         }
     }
 
-    fn get_epoch_mut(&mut self) -> Option<&mut u64> {
-        match &mut self.operation {
-            FlowOperation::Open { epoch, .. }
-            | FlowOperation::Close { epoch, .. }
-            | FlowOperation::Withdraw { epoch, .. } => Some(epoch),
-            FlowOperation::Find { .. } | FlowOperation::List { .. } => None,
-        }
-    }
-
-    /// Raises `next_epoch` above the epoch of the latest attempt, which may still reach a planner.
-    fn abandon_attempt(&mut self, next_epoch: &mut u64) {
-        if let Some(epoch) = self.get_epoch_mut() {
-            *next_epoch = epoch.saturating_add(1).max(*next_epoch);
-            self.has_abandoned_attempt = true;
-        }
+    /// Returns whether an earlier attempt may still take effect after `refusal`, which a relay can give
+    /// without the planners. It refuses no put for its destinations that asks for a cancellation.
+    fn may_outlive_refusal(&self, refusal: &Refusal) -> bool {
+        self.has_abandoned_attempt
+            && self.get_put().is_some_and(|put| match refusal {
+                Refusal::Overloaded => true,
+                Refusal::InvalidRequest(_) => put.expected == ExpectedRevision::default(),
+                _ => false,
+            })
     }
 }
 
 /// Refuses names that could exceed the size limit of a request, which would end the connection.
 fn check_names(operation: &FlowOperation) -> Result<(), Refusal> {
     let (name, destinations) = match operation {
-        FlowOperation::Open { name, spec, .. } => (name, &spec.destinations[..]),
-        FlowOperation::Find { name } | FlowOperation::Close { name, .. } => (name, &[][..]),
-        FlowOperation::List { .. } | FlowOperation::Withdraw { .. } => return Ok(()),
+        FlowOperation::Put(put) => {
+            (&put.name, put.change.get_spec().map_or(&[][..], |spec| &spec.destinations))
+        }
+        FlowOperation::Find { name } => (name, &[][..]),
+        FlowOperation::List { .. } => return Ok(()),
     };
     let cause = if destinations.len() > MAX_DESTINATION_COUNT {
         format!("a flow must have 1 to {MAX_DESTINATION_COUNT} destinations")
@@ -116,15 +102,13 @@ pub(super) struct Operations {
     /// The operations whose results the application no longer awaits.
     cancelled_requests: BTreeSet<RequestId>,
     request_count: u64,
-    /// The request epoch of the next attempt.
-    epoch: u64,
-    /// The request epoch of the latest attempt.
-    sent_epoch: u64,
+    /// The condition of the next put.
+    expected: ExpectedRevision,
     /// The initial `preferred_home_index` of the next operation.
     preferred_home_index: usize,
-    /// The closes that have just ended, and whether the planners have confirmed each.
+    /// The closes and replaces that have just ended, and whether each has closed its name.
     pub finished_closes: Vec<(RequestId, bool)>,
-    /// The closes that have not been sent, because messages of their flows await an answer.
+    /// The closes and replaces that have not been sent, because messages of their flows await an answer.
     held_closes: BTreeSet<RequestId>,
     /// The time from which the next call of `release_closes` checks all of `held_closes`.
     close_scan_ns: u64,
@@ -145,7 +129,8 @@ impl Operations {
         let request = RequestId(self.request_count);
         self.request_count += 1;
         let verdict = check_names(&operation);
-        if matches!(operation, FlowOperation::Close { flow: Some(_), .. }) {
+        if matches!(&operation, FlowOperation::Put(put) if matches!(put.change, FlowChange::Close(Some(_)) | FlowChange::Replace(_)))
+        {
             self.held_closes.insert(request);
         }
         let operation = Operation {
@@ -160,8 +145,6 @@ impl Operations {
             has_abandoned_attempt: false,
             not_found_mask: 0,
             listed_flows: Vec::new(),
-            had_all_homes: None,
-            withdrawn_open: None,
         };
         self.operations.insert(request, Box::new(operation));
         self.timeouts.insert((deadline_ns, request));
@@ -205,8 +188,8 @@ impl Operations {
         flows: &mut BTreeSet<FlowId>,
     ) {
         if self.flow_check.is_none() && !flows.is_empty() {
-            let request =
-                self.submit(context, deadline_ns, FlowOperation::List { after: None }, false);
+            let list = FlowOperation::List { after: None, has_other_home: false };
+            let request = self.submit(context, deadline_ns, list, false);
             self.flow_check = Some((request, std::mem::take(flows)));
         }
     }
@@ -222,7 +205,7 @@ impl Operations {
     pub(crate) fn handle_connection_change(&mut self, context: &mut Context, home_index: usize) {
         for operation in self.operations.values_mut() {
             if operation.home_index.take_if(|index| *index == home_index).is_some() {
-                operation.abandon_attempt(&mut self.epoch);
+                operation.has_abandoned_attempt = true;
             }
         }
         for request in self.operations.keys().copied().collect::<Vec<_>>() {
@@ -257,9 +240,7 @@ impl Operations {
             (reply, _) => reply,
         };
         match reply {
-            OperationReply::Granted(info) | OperationReply::Withdrawable(info)
-                if !operation.matches_grant(&info) =>
-            {
+            OperationReply::Granted(info) if !operation.matches_grant(&info) => {
                 self.fail(context, request, OperationError::Refused(Refusal::Conflict))
             }
             OperationReply::Granted(info)
@@ -274,44 +255,25 @@ impl Operations {
                 self.retry_at_other_home(now_ns, home_index, request);
             }
             OperationReply::Granted(info) => {
-                return self.finish_open(context, request, info.into(), false);
+                let info = Arc::<FlowInfo>::from(info);
+                self.expected.observe_grant(info.flow);
+                if self.remove(request)?.starts_session {
+                    return Some(SessionStart { request, info });
+                }
+                context.events.push_back(EndpointEvent::Opened { request, result: Ok(info) });
             }
-            OperationReply::Withdrawable(info) => {
-                return self.finish_open(context, request, info.into(), true);
-            }
-            OperationReply::Closed { was_open } if operation.withdrawn_open.is_some() => {
-                return self.finish_withdrawal(context, request, was_open);
-            }
-            // A relay gives this refusal without the ledger, so it does not cancel an earlier attempt.
-            OperationReply::Refused(Refusal::Overloaded)
-                if operation.has_abandoned_attempt || operation.withdrawn_open.is_some() =>
-            {
+            OperationReply::Refused(refusal) if operation.may_outlive_refusal(&refusal) => {
+                self.expected.cancels_puts |= refusal != Refusal::Overloaded;
                 self.retry_at_other_home(now_ns, home_index, request)
-            }
-            // The flow may still be open.
-            OperationReply::Refused(_) if operation.withdrawn_open.is_some() => {
-                self.abandon_operation(context, request)
             }
             OperationReply::Refused(refusal) => {
                 self.fail(context, request, OperationError::Refused(refusal))
             }
-            OperationReply::StaleGeneration { closed_flow: latest } => {
-                if let FlowOperation::Open { closed_flow: flow, .. }
-                | FlowOperation::Close { flow, .. } = &mut operation.operation
-                {
-                    *flow = Some(latest);
-                }
+            OperationReply::StaleRevision(revision) => {
+                self.expected.observe_stale_attempt(operation.get_put()?.expected, revision);
                 self.send_attempt(context, request);
             }
-            OperationReply::StaleEpoch { epoch } => {
-                // An increment that no request has carried yet must still reach the planners.
-                let increment = u64::from(self.epoch > self.sent_epoch);
-                self.epoch = self.epoch.max(epoch.saturating_add(increment));
-                self.send_attempt(context, request);
-            }
-            OperationReply::NotFound
-                if matches!(operation.operation, FlowOperation::Open { .. }) =>
-            {
+            OperationReply::NotFound if operation.get_put().is_some() => {
                 self.fail(context, request, OperationError::NotFound)
             }
             OperationReply::NotFound => {
@@ -326,12 +288,11 @@ impl Operations {
             }
             OperationReply::Closed { was_open } => {
                 // The session's generation was closed earlier, and the name may be open again.
-                if let FlowOperation::Close { flow, confirms_generation, .. } =
+                if let FlowOperation::Put(FlowPut { change: FlowChange::Close(flow), .. }) =
                     &mut operation.operation
                     && !was_open
-                    && !*confirms_generation
+                    && flow.take().is_some()
                 {
-                    (*flow, *confirms_generation) = (None, true);
                     self.send_attempt(context, request);
                     return None;
                 }
@@ -340,8 +301,8 @@ impl Operations {
                 context.events.push_back(EndpointEvent::Closed { request, result: Ok(was_open) });
             }
             OperationReply::Listed { flows, has_more } => {
-                operation.operation =
-                    FlowOperation::List { after: flows.last().map(|info| info.flow) };
+                let after = flows.last().map(|info| info.flow);
+                operation.operation = FlowOperation::List { after, has_other_home: false };
                 operation.listed_flows.extend(flows);
                 if has_more {
                     self.send_attempt(context, request);
@@ -351,7 +312,7 @@ impl Operations {
                 }
             }
             OperationReply::Pending => {
-                operation.abandon_attempt(&mut self.epoch);
+                operation.has_abandoned_attempt = true;
                 self.retry_at_other_home(now_ns, home_index, request);
             }
         }
@@ -376,24 +337,23 @@ impl Operations {
         self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns)
     }
 
-    /// Ends the cancelled opens and closes of `name`, whose retries could overtake a later request.
+    /// Ends the cancelled puts of `name`, whose retries could overtake a later request.
     pub(crate) fn abandon_cancelled_operations(&mut self, context: &mut Context, name: &str) {
-        let has_name =
-            |request: &RequestId| self.operations[request].get_modified_name() == Some(name);
+        let has_name = |request: &RequestId| {
+            self.operations[request].get_put().is_some_and(|put| put.name == name)
+        };
         for request in Vec::from_iter(self.cancelled_requests.iter().copied().filter(has_name)) {
             self.abandon_operation(context, request);
         }
     }
 
-    /// Ends `request` as `Pending`. The next open or close cancels an attempt that is still in progress.
+    /// Ends `request` as `Pending`. The next put cancels an attempt that is still in progress.
     fn abandon_operation(&mut self, context: &mut Context, request: RequestId) {
         let operation = &self.operations[&request];
         if let Some(home_index) = operation.home_index {
             self.preferred_home_index = 1 - home_index;
         }
-        if operation.get_modified_name().is_some() {
-            self.epoch = self.epoch.max(self.sent_epoch.saturating_add(1));
-        }
+        self.expected.cancels_puts |= operation.get_put().is_some();
         self.fail(context, request, OperationError::Pending)
     }
 
@@ -417,14 +377,13 @@ impl Operations {
         {
             operation.home_index = Some(home_index);
             operation.was_sent = true;
-            operation.had_all_homes.get_or_insert_with(|| {
-                (0..context.homes.len()).all(|index| context.is_responsive(index))
-            });
-            if let Some(epoch) = operation.get_epoch_mut() {
-                (*epoch, self.sent_epoch) = (self.epoch, self.epoch);
-            }
-            if let FlowOperation::Open { is_sole_home, .. } = &mut operation.operation {
-                *is_sole_home = context.is_sole_home(home_index);
+            let is_sole_home = context.is_sole_home(home_index);
+            match &mut operation.operation {
+                FlowOperation::Put(put) => {
+                    (put.expected, put.is_sole_home) = (self.expected, is_sole_home)
+                }
+                FlowOperation::List { has_other_home, .. } => *has_other_home = !is_sole_home,
+                FlowOperation::Find { .. } => {}
             }
             operation.attempt = operation.attempt.wrapping_add(1);
             let request = RequestId(request.0 | u64::from(operation.attempt) << ATTEMPT_SHIFT);
@@ -436,14 +395,12 @@ impl Operations {
     fn fail(&mut self, context: &mut Context, request: RequestId, error: OperationError) {
         let Some(operation) = self.remove(request) else { return };
         context.events.push_back(match operation.operation {
-            FlowOperation::Open { .. }
-            | FlowOperation::Find { .. }
-            | FlowOperation::Withdraw { .. } => {
-                EndpointEvent::Opened { request, result: Err(error) }
-            }
-            FlowOperation::Close { .. } => {
+            FlowOperation::Put(FlowPut { change: FlowChange::Close(_), .. }) => {
                 self.finished_closes.push((request, false));
                 EndpointEvent::Closed { request, result: Err(error) }
+            }
+            FlowOperation::Put(_) | FlowOperation::Find { .. } => {
+                EndpointEvent::Opened { request, result: Err(error) }
             }
             FlowOperation::List { .. } => return self.finish_list(context, request, Err(error)),
         });
@@ -470,6 +427,9 @@ impl Operations {
         self.timeouts.remove(&(operation.deadline_ns, request));
         self.cancelled_requests.remove(&request);
         self.held_closes.remove(&request);
+        if operation.get_put().is_some_and(|put| matches!(put.change, FlowChange::Replace(_))) {
+            self.finished_closes.push((request, false));
+        }
         Some(operation)
     }
 }

@@ -10,7 +10,7 @@ use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowState, NS_PER_S, NS_PER_US};
 
 use super::home::{Context, Home};
-use super::operation::{NewOpen, SessionStart};
+use super::operation::SessionStart;
 use super::outcome::{MessageKey, Outcomes};
 use super::rank::{FenceResponse, LocalRank};
 use super::session::{Phase, Session};
@@ -47,8 +47,6 @@ pub(super) struct Sender {
     retries: BTreeSet<(u64, FlowId)>,
     /// The circuits that one home has removed. Only the planners know whether they are closed.
     pub removed_circuits: BTreeSet<FlowId>,
-    /// The opens that are to be withdrawn, each with the time at which its session ended and its grant.
-    pub unprotected_opens: Vec<(u64, NewOpen, Arc<FlowInfo>)>,
     pub outcomes: Outcomes,
 }
 
@@ -58,7 +56,7 @@ impl Sender {
         &mut self,
         context: &mut Context,
         now_ns: u64,
-        SessionStart { request, info, new_open }: SessionStart,
+        SessionStart { request, info }: SessionStart,
         rank: LocalRank,
     ) {
         let (handle, flow) = (info.flow, self.resolve_handle(info.flow));
@@ -87,10 +85,7 @@ impl Sender {
             session.handles.push(handle);
         }
         match &mut session.phase {
-            Phase::Starting { requests, .. } => {
-                session.new_open = new_open.filter(|_| requests.is_empty());
-                requests.push(request)
-            }
+            Phase::Starting { requests, .. } => requests.push(request),
             _ => context.events.push_back(EndpointEvent::Opened { request, result: Ok(info) }),
         }
         self.update_session(context, now_ns, flow);
@@ -114,15 +109,6 @@ impl Sender {
                     session.info.spec.class,
                     ClientRequest::Release { flow },
                 );
-            }
-        }
-    }
-
-    /// Lets the session that `request` has started complete in any state.
-    pub(crate) fn cancel_withdrawal(&mut self, request: RequestId) {
-        for (_, flow) in &self.timeouts {
-            if let Some(session) = self.sessions.get_mut(flow) {
-                session.new_open.take_if(|open| open.request == request);
             }
         }
     }
@@ -436,11 +422,7 @@ impl Sender {
         let start_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
         let update_ns = self.next_update.map(|(time_ns, _)| time_ns);
         let retry_ns = self.retries.first().map(|(retry_ns, _)| *retry_ns);
-        let withdrawal_ns = self.unprotected_opens.first().map(|(time_ns, ..)| *time_ns);
-        [start_ns, retry_ns, update_ns, withdrawal_ns, self.outcomes.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [start_ns, retry_ns, update_ns, self.outcomes.poll_timeout()].into_iter().flatten().min()
     }
 
     fn update_sessions_from(&mut self, context: &mut Context, now_ns: u64, first_flow: FlowId) {
@@ -481,14 +463,7 @@ impl Sender {
         self.retries.extend(session.next_retry_ns.map(|retry_ns| (retry_ns, flow)));
         let is_starting = matches!(session.phase, Phase::Starting { .. });
         let start_ns = if is_starting { session.compute_start_ns(context, now_ns) } else { 0 };
-        let is_due = is_starting && start_ns <= now_ns;
-        let unprotected_open = is_due.then(|| session.take_unprotected_open(context)).flatten();
         match &mut session.phase {
-            Phase::Starting { requests, .. } if let Some(open) = unprotected_open => {
-                requests.clear();
-                self.unprotected_opens.push((now_ns, open, session.info.clone()));
-                self.release_session(context, flow);
-            }
             Phase::Starting { timeout_ns, .. } if start_ns > now_ns => {
                 self.timeouts.remove(&(std::mem::replace(timeout_ns, start_ns), flow));
                 self.timeouts.insert((start_ns, flow));

@@ -7,7 +7,6 @@ use flatwire_model::{FlowHealth, FlowId, FlowState, NS_PER_MS, NS_PER_S, Protect
 use smallvec::SmallVec;
 
 use super::home::Context;
-use super::operation::NewOpen;
 use super::rank::LocalRank;
 use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
 use crate::api::{
@@ -20,8 +19,6 @@ use crate::clock::ClockOffset;
 const LINK_STATE_TIMEOUT_NS: u64 = 25 * NS_PER_MS;
 /// The same for a flow that would otherwise start `Down`.
 const DOWN_START_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
-/// How long a new flow that has lost a home during its open waits for that, or for the leader's link state.
-const LOST_HOME_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
 /// How long the start of a session waits for a second home once the flow has a usable route.
 const PARTIAL_START_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
 /// How long it waits for one home to pass its claim on to the other.
@@ -89,8 +86,6 @@ pub(super) struct Session {
     pub last_origin_ns: u64,
     /// When the starting session first had a route to each destination.
     routed_ns: Option<u64>,
-    /// Set while the only request that awaits the starting session may be withdrawn.
-    pub new_open: Option<NewOpen>,
 }
 
 /// Returns the policer's interval. The application may pace itself by another clock than this one.
@@ -163,7 +158,6 @@ impl Session {
             resuming_request: None,
             last_origin_ns: 0,
             routed_ns: None,
-            new_open: None,
         }
     }
 
@@ -248,8 +242,6 @@ impl Session {
             _ if is_settled => 0,
             _ => PARTIAL_START_TIMEOUT_NS,
         };
-        let awaits_home = state != FlowState::Protected && self.has_lost_home(context);
-        let wait_ns = if awaits_home { wait_ns.max(LOST_HOME_TIMEOUT_NS) } else { wait_ns };
         let start_ns = self.drained_ns.max(self.started_ns + wait_ns);
         // A home that has not answered may have just sent an earlier session's message.
         let own_bound_ns = if self.has_sole_ingress(context) { 0 } else { self.info.bound_ns };
@@ -260,22 +252,6 @@ impl Session {
         let drained_ns = self.started_ns.max(self.fenced_ns) + bound_ns + SESSION_MARGIN_NS;
         let forwarding_ns = if self.awaits_forwarding { FORWARDING_TIMEOUT_NS } else { 0 };
         start_ns.max(drained_ns).max(self.started_ns + forwarding_ns)
-    }
-
-    fn has_lost_home(&self, context: &Context) -> bool {
-        self.new_open.as_ref().is_some_and(NewOpen::had_all_homes) && self.lacks_home(context)
-    }
-
-    /// Takes `new_open`, and returns it if a home or a route of its flow has failed since the grant.
-    pub(crate) fn take_unprotected_open(&mut self, context: &Context) -> Option<NewOpen> {
-        let has_failed_route = |health: &RouteHealth| {
-            health.flow_health.state != FlowState::Protected
-                && (health.version > 1 || count_routes(health) < self.info.routes.len())
-        };
-        let mut views = (0..MAX_HOME_COUNT).filter_map(|index| self.get_health(context, index));
-        let is_unprotected = (self.has_lost_home(context) || views.any(has_failed_route))
-            && self.compute_health(context).state != FlowState::Protected;
-        self.new_open.take().filter(|_| is_unprotected && !self.is_closing)
     }
 
     /// Returns whether a home has reported a later grant version since the last call.

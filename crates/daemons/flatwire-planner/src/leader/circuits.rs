@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{ClientHomes, find_standing_legs};
-use flatwire_control::messages::Operation;
-use flatwire_model::{FlowId, Leg, NS_PER_S, Refusal};
+use flatwire_model::{FlowChange, FlowId, Leg, NS_PER_S, Refusal};
 
 use super::presence::{ANSWER_POLL_INTERVAL_NS, SOLE_HOME_POLL_INTERVAL_NS};
-use super::{Context, Leader, Submission};
-use crate::ledger::{Command, FlowKey, FlowRecord, Reservation};
+use super::{Context, Leader, PutRequest};
+use crate::ledger::{Command, FlowRecord, Reservation};
 
 /// How long a circuit's own routes must be in service before it returns to them.
 const RETURN_DELAY_NS: u64 = 2 * NS_PER_S;
@@ -95,31 +94,27 @@ impl Leader {
         self.repairs.returning.schedule_return(flow, context.now_ns + delay_ns);
     }
 
-    /// Answers `submission` if `key` names a circuit, and otherwise returns it. An ordinary flow with
-    /// the same name, which preceded the circuit, takes the requests that do not match the circuit.
-    pub(super) fn dispatch_to_circuit(
-        &mut self,
-        context: &Context,
-        submission: Submission,
-        key: &FlowKey,
-    ) -> Option<Submission> {
-        let Some(circuit) = context.state.find_circuit_flow(key) else { return Some(submission) };
-        let (requester, predecessor) = (submission.requester, context.state.find_open_flow(key));
-        match &submission.operation {
-            Operation::Open { spec, .. } if *spec == circuit.grant.spec => {
-                self.installer.add_waiter(circuit.grant.flow, requester, &mut self.outbox);
+    /// Returns whether `request` names a circuit, and then answers it. An ordinary flow with the same
+    /// name, which preceded the circuit, takes the puts that do not match the circuit.
+    pub(super) fn dispatch_to_circuit(&mut self, context: &Context, request: &PutRequest) -> bool {
+        let PutRequest { requester, key, put, .. } = request;
+        let Some(circuit) = context.state.find_circuit_flow(key) else { return false };
+        let has_predecessor = context.state.find_open_flow(key).is_some();
+        match &put.change {
+            change if change.get_spec() == Some(&circuit.grant.spec) => {
+                self.installer.add_waiter(circuit.grant.flow, *requester, &mut self.outbox);
             }
-            Operation::Close { flow, .. }
-                if flow.map_or(predecessor.is_none(), |flow| flow == circuit.grant.flow) =>
+            FlowChange::Close(flow)
+                if flow.map_or(!has_predecessor, |flow| flow == circuit.grant.flow) =>
             {
                 let cause = "the flow is a standing circuit, which only a network version removes";
-                self.send_refusal(context, requester, Refusal::Policy(cause.into()));
+                self.send_refusal(*requester, Refusal::Policy(cause.into()));
             }
-            Operation::Open { .. } if predecessor.is_none() => {
-                self.send_refusal(context, requester, Refusal::Conflict);
+            FlowChange::Open(_) | FlowChange::Replace(_) if !has_predecessor => {
+                self.send_refusal(*requester, Refusal::Conflict);
             }
-            _ => return Some(submission),
+            _ => return false,
         }
-        None
+        true
     }
 }

@@ -67,29 +67,27 @@ impl Installer {
         }
     }
 
-    /// Sends `result` of a close of `flow` once the source's homes in service have removed that.
-    pub(crate) fn add_close_result(
+    /// Reports to `requester` that `flow` is closed, once the source's homes in service have removed it.
+    pub(crate) fn add_close_waiter(
         &mut self,
         flow: FlowId,
         requester: Requester,
-        result: OperationResult,
         outbox: &mut Outbox,
     ) {
         let Some(progress) = self.flows.get_mut(&flow) else {
-            return outbox.queue_result(requester, result, Some(flow));
+            return outbox.queue_result(
+                requester,
+                OperationResult::Closed { was_open: true },
+                Some(flow),
+            );
         };
-        progress.close_results.push((requester, result));
+        progress.close_waiters.push(requester);
         self.changed.push(flow);
     }
 
     /// See [`Progress::is_undecided`].
     pub(crate) fn is_undecided(&self, flow: FlowId) -> bool {
         self.flows.get(&flow).is_some_and(Progress::is_undecided)
-    }
-
-    /// See [`Progress::set_cancelled`].
-    pub(crate) fn set_cancelled(&mut self, flow: FlowId, is_cancelled: bool) {
-        self.flows.entry(flow).and_modify(|progress| progress.set_cancelled(is_cancelled));
     }
 
     pub(crate) fn is_cancelled(&self, flow: FlowId) -> bool {

@@ -2,7 +2,6 @@
 //! done from the ledger.
 
 mod backlog;
-mod cancellations;
 mod circuits;
 mod home_moves;
 mod installer;
@@ -13,7 +12,6 @@ mod predecessors;
 mod presence;
 mod progress;
 mod proposals;
-mod recent_results;
 mod registration;
 mod release;
 mod repair;
@@ -25,7 +23,6 @@ mod sequencer;
 mod settling;
 mod trip_priority;
 mod verification;
-mod withdrawals;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -33,31 +30,28 @@ use std::sync::Arc;
 use flatwire_admission::Outages;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{
-    ClientKey, Instruction, InstructionBatch, LedgerVersion, OperationResult, PlannerReply,
+    ClientKey, Instruction, InstructionBatch, LedgerVersion, PlannerReply,
 };
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
-use cancellations::Cancellations;
 use home_moves::{HomeReports, UnplacedOpens};
 use installer::Installer;
 pub(crate) use job::{SearchJob, SearchOutput};
-use operations::PendingChange;
 pub(crate) use operations::Submission;
+use operations::{PendingWrite, PutRequest};
 use outbox::Outbox;
 pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
 use predecessors::Predecessors;
 pub(crate) use presence::{CLIENT_QUERY_TIMEOUT_NS, MAX_QUERY_CLIENT_COUNT};
 use proposals::{Continuation, Proposals};
-pub(crate) use recent_results::RecentResults;
 pub(crate) use registration::PageRequest;
 use repair::RepairQueue;
 use search::{SearchResult, SearchTask};
 use sequencer::Sequencer;
-use withdrawals::WithdrawableFlows;
 
 use crate::ledger::{
     AppliedBatch, Batch, Command, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation,
-    collect_relays, iter_source_relays,
+    collect_relays, create_flow_key, iter_source_relays,
 };
 use crate::raft::VersionKeys;
 
@@ -81,6 +75,10 @@ impl Context<'_> {
     ) -> InstructionBatch {
         let version_proof = self.version_keys.create_proof(self.version);
         InstructionBatch { version: self.version, version_proof, network_version, instructions }
+    }
+
+    fn get_epoch(&self) -> u32 {
+        crate::epoch::from_term(self.version.term)
     }
 
     /// Names a home relay of a destination of `spec` that has none in service.
@@ -127,15 +125,10 @@ pub(crate) enum Output {
 
 pub(crate) struct Leader {
     proposals: Proposals,
-    /// The names with an open or close in progress. No result depends on the map's order.
-    pending_changes: HashMap<crate::ledger::FlowKey, PendingChange>,
+    /// The names with a write in progress. No result depends on the map's order.
+    pending_writes: HashMap<crate::ledger::FlowKey, PendingWrite>,
     /// The opens that wait until a new flow with their name is granted or aborted.
-    conflicting_opens: BTreeMap<FlowId, Vec<Submission>>,
-    cancellations: Cancellations,
-    withdrawable_flows: WithdrawableFlows,
-    /// Withdrawn flows whose close may not be applied yet. No list shows them.
-    withdrawn_flows: Vec<FlowId>,
-    recent_results: RecentResults,
+    conflicting_opens: BTreeMap<FlowId, Vec<PutRequest>>,
     unplaced_opens: UnplacedOpens,
     pub home_reports: HomeReports,
     sequencer: Sequencer,
@@ -154,23 +147,14 @@ pub(crate) struct Leader {
 impl Leader {
     /// Takes over a ledger that holds every entry of earlier leaders. Batches are numbered from
     /// `first_sequence`, and no new flow has an identifier below `first_flow`.
-    pub(crate) fn new(
-        context: &Context,
-        first_sequence: u64,
-        first_flow: u64,
-        recent_results: RecentResults,
-    ) -> Self {
+    pub(crate) fn new(context: &Context, first_sequence: u64, first_flow: u64) -> Self {
         let mut leader = Self {
             proposals: Proposals::new(context, first_sequence),
-            pending_changes: HashMap::new(),
+            pending_writes: HashMap::new(),
             conflicting_opens: BTreeMap::new(),
-            cancellations: Cancellations::default(),
-            withdrawable_flows: WithdrawableFlows::default(),
-            withdrawn_flows: Vec::new(),
-            recent_results,
             unplaced_opens: UnplacedOpens::default(),
             home_reports: HomeReports::default(),
-            sequencer: Sequencer::new(context.state, first_flow),
+            sequencer: Sequencer::new(context, first_flow),
             repairs: RepairQueue::default(),
             predecessors: Predecessors::default(),
             installer: Installer::default(),
@@ -196,7 +180,7 @@ impl Leader {
         leader
     }
 
-    /// Proposes the activation of a flow whose booking precedes it in the log. The ingresses are
+    /// Proposes the activation of a flow that an earlier format's log has only booked. The ingresses are
     /// enabled once the egresses have answered, with no further commit.
     fn activate_flow(&mut self, flow: FlowId) {
         self.outbox.new_flows.insert(flow);
@@ -224,19 +208,16 @@ impl Leader {
         }
         for continuation in continuations {
             match continuation {
-                Continuation::Dispatch(submission) => {
-                    self.dispatch_submission(context, submission, true)
+                Continuation::Put(request) => self.dispatch_put(context, request),
+                Continuation::Refuse { key, refusal } => {
+                    self.finish_refusal(context, &key, refusal)
                 }
-                Continuation::AssignEpoch { requester, source } => {
-                    self.send_stale_epoch(context, requester, source)
+                Continuation::Reject { requester, refusal } => {
+                    self.send_refusal(requester, refusal)
                 }
-                Continuation::Refuse { key, spec, refusal } => {
-                    self.finish_refusal(context, &key, &spec, refusal);
+                Continuation::List { requester, source, after } => {
+                    self.send_list(context, requester, source, after)
                 }
-                Continuation::Regrant { requester, source, flow } => {
-                    self.finish_regrant(context, requester, source, flow)
-                }
-                Continuation::Close { key, flow } => self.finish_close(context, &key, flow),
                 Continuation::Page(request) => self.send_page(context, request),
                 Continuation::Verify { relay, position } => {
                     self.finish_verification(context, relay, position)
@@ -257,9 +238,7 @@ impl Leader {
         result: Result<(), Rejection>,
     ) {
         let flow = match (command, result) {
-            (Command::BookRequest { grant, .. }, result) => {
-                return self.finish_booking(context, grant, result);
-            }
+            (Command::PutFlow(write), result) => return self.finish_write(context, write, result),
             (Command::Reroute { flow, .. }, result) => {
                 let added = self.repairs.finish_reroute(*flow);
                 self.sequencer.release_reservations(added.filter(|_| result.is_err()));
@@ -270,16 +249,7 @@ impl Leader {
                 self.finish_abort(context, *flow, *relay);
                 *flow
             }
-            (Command::Close { flow, .. }, Ok(())) => {
-                for requester in self.installer.take_waiters(*flow) {
-                    let result = OperationResult::Closed { was_open: true };
-                    self.outbox.queue_result(requester, result, None);
-                }
-                *flow
-            }
-            (Command::Close { flow, close_id: Some(_) }, Err(_)) => {
-                return self.handle_obsolete_close(context, *flow);
-            }
+            (Command::Close { flow, .. }, Ok(())) => return self.finish_close(context, *flow),
             (Command::Confirm { flow, revision, .. }, Ok(())) => {
                 if context.state.get_flow(*flow).is_some_and(|record| record.revision > *revision) {
                     // The confirmation has retired revoked routes.
@@ -310,9 +280,9 @@ impl Leader {
         for result in output.results {
             match result {
                 SearchResult::Placed(open, placement) => {
-                    let flow = self.sequencer.allocate_flow(context);
-                    let grant = placement.into_grant(flow, open.name, open.spec);
-                    self.start_booking(context, Arc::new(grant));
+                    let revision = self.sequencer.allocate_revision(context);
+                    let grant = placement.into_grant(FlowId(revision), open.name, open.spec);
+                    self.propose_write(create_flow_key(&grant), revision, Some(Arc::new(grant)));
                 }
                 SearchResult::Refused(open, mut refusal) => {
                     if matches!(refusal, Refusal::NoRoute { .. }) {
@@ -321,11 +291,11 @@ impl Leader {
                     if let Some(open) = self.sequencer.postpone_open(context, open, &refusal)
                         && let Some(open) = self.sequencer.request_moves(context, open, &refusal)
                     {
-                        self.start_refusal(open.name, open.spec, refusal);
+                        self.start_refusal(context, (open.spec.source, open.name), refusal);
                     }
                 }
                 SearchResult::Unmovable(open, refusal) => {
-                    self.start_refusal(open.name, open.spec, refusal)
+                    self.start_refusal(context, (open.spec.source, open.name), refusal)
                 }
                 SearchResult::Repaired(grant, repair) => {
                     let (flow, version) = (grant.flow, grant.version);

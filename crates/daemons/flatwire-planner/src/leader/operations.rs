@@ -1,20 +1,22 @@
-//! Opens, closes and lists. Operations on one flow name are handled one at a time.
+//! Serves puts and lists. Each name has at most one write in progress, and its other puts wait.
 
 use std::sync::Arc;
 
 use flatwire_admission::SoleHome;
 use flatwire_control::messages::{MAX_PAGE_FLOW_COUNT, Operation, OperationResult};
-use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant, Refusal, RelayId, validate_name};
+use flatwire_model::{
+    EndpointId, FlowChange, FlowId, FlowPut, FlowSpec, Grant, Refusal, RelayId, validate_name,
+};
 
-use super::cancellations::{is_initial_epoch, is_known_source};
 use super::proposals::Continuation;
 use super::search::QueuedOpen;
 use super::{Context, Leader, Requester};
+use crate::ledger::decision::{Answer, Decision, PutKind, decide_put};
 use crate::ledger::{
-    Command, FlowKey, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation, create_flow_key,
+    Command, FlowKey, FlowPhase, FlowWrite, LedgerState, Rejection, Reservation, create_flow_key,
 };
 
-/// Further operations on a busy name are dropped, and their relays report them as pending.
+/// Further puts of a busy name are dropped, and their relays report them as pending.
 const MAX_DEFERRED_COUNT: usize = 64;
 
 /// An operation and the relay that awaits its result.
@@ -23,189 +25,126 @@ pub(crate) struct Submission {
     pub operation: Operation,
 }
 
-/// An open or close in progress, and the operations on the same name that wait for it.
-pub(super) struct PendingChange {
-    requester: Requester,
-    open_id: Option<u64>,
-    /// Whether a client of the source has abandoned an attempt since this change started.
-    pub is_cancelled: bool,
-    /// Whether an earlier command, such as an abort, has ended the flow that this change closes.
-    is_obsolete: bool,
-    deferred: Vec<Submission>,
+/// A put from a home relay of `key.0`.
+pub(super) struct PutRequest {
+    pub requester: Requester,
+    pub key: FlowKey,
+    pub put: FlowPut,
+    /// See [`Operation::Put`].
+    is_id_ambiguous: bool,
+    /// Whether a write for this put has raised the name's revision. A second one could make a concurrent
+    /// put of the name stale again and again.
+    is_touched: bool,
 }
 
-impl PendingChange {
-    fn new(requester: Requester, open_id: Option<u64>) -> Self {
-        Self { requester, open_id, is_cancelled: false, is_obsolete: false, deferred: Vec::new() }
-    }
+/// A write that is being searched or committed, and the puts of the same name that wait for it.
+pub(super) struct PendingWrite {
+    request: PutRequest,
+    closed_flow: Option<FlowId>,
+    deferred: Vec<PutRequest>,
+}
+
+fn defer_put(deferred: &mut Vec<PutRequest>, request: PutRequest) {
+    deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(request));
 }
 
 impl Leader {
     pub(crate) fn handle_submission(&mut self, context: &Context, submission: Submission) {
-        self.dispatch_submission(context, submission, false);
+        let requester = submission.requester;
+        match submission.operation {
+            Operation::Put { source, put, is_id_ambiguous } => {
+                if let Err(refusal) = check_home_relay(context.state, requester.relay, source) {
+                    return self
+                        .proposals
+                        .push_continuation(Continuation::Reject { requester, refusal });
+                }
+                let key = (source, put.name.clone());
+                self.start_put(
+                    context,
+                    PutRequest { requester, key, put, is_id_ambiguous, is_touched: false },
+                );
+            }
+            Operation::List { source, after } => {
+                self.proposals.push_continuation(Continuation::List { requester, source, after })
+            }
+            Operation::MoveFlow { flow, endpoint, home: relay } => {
+                self.move_flow(context, requester, flow, SoleHome { endpoint, relay })
+            }
+        }
     }
 
-    /// Starts or answers `submission`. An answer read from the ledger needs `is_confirmed`: that an
-    /// entry was committed since the submission arrived.
-    pub(super) fn dispatch_submission(
-        &mut self,
-        context: &Context,
-        submission: Submission,
-        is_confirmed: bool,
-    ) {
-        let requester = submission.requester;
-        if let Some(result) = self.recent_results.get(context, requester) {
-            return self.outbox.queue_result(requester, result, None);
-        }
-        let (key, epoch) = match &submission.operation {
-            Operation::Open { name, spec, epoch, .. } => ((spec.source, name.clone()), *epoch),
-            Operation::Close { source, name, epoch, .. }
-            | Operation::Withdraw { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
-            &Operation::MoveFlow { flow, endpoint, home: relay } => {
-                let home = SoleHome { endpoint, relay };
-                return self.move_flow(context, requester, flow, home);
-            }
-            &Operation::List { source, after } if is_confirmed => {
-                let is_hidden = |flow| {
-                    self.outbox.new_flows.contains(&flow) || self.withdrawn_flows.contains(&flow)
-                };
-                let mut result = list_flows(context.state, is_hidden, source, after);
-                if let OperationResult::Listed { grants, sole_homes, .. } = &mut result {
-                    *sole_homes = self.home_reports.select_sole_homes(context.now_ns, grants);
-                    for grant in grants {
-                        self.outbox.inherited_flows.remove(&grant.flow);
-                        self.withdrawable_flows.remove_flow(grant.flow);
-                    }
-                }
-                return self.outbox.queue_result(requester, result, None);
-            }
-            Operation::List { .. } => {
-                return self.proposals.push_continuation(Continuation::Dispatch(submission));
-            }
-        };
-        // Even a refused request can cancel others, so this precedes the check of its epoch.
-        if let Err(refusal) = check_home_relay(context.state, requester.relay, key.0) {
-            return match is_confirmed {
-                true => self.send_refusal(context, requester, refusal),
-                false => self.proposals.push_continuation(Continuation::Dispatch(submission)),
-            };
-        }
-        let Some(submission) = self.dispatch_to_circuit(context, submission, &key) else { return };
-        // A new epoch would change this identifier, so the check precedes that of the epoch.
-        if let Operation::Close { close_id, flow: None, .. } = submission.operation
-            && let flow @ Some(_) = context.state.find_retried_close(&key, close_id)
+    /// Cancels the abandoned puts of the client of `request`, if it asks for that, and then dispatches it.
+    fn start_put(&mut self, context: &Context, request: PutRequest) {
+        let (source, expected) = (request.key.0, request.put.expected);
+        if !self.sequencer.skip_revision(expected.revision) {
+            self.send_stale_revision(context, request.requester);
+        } else if expected.cancels_puts
+            && context.state.get_revision_floor(source, context.get_epoch()) <= expected.revision
         {
-            let result = OperationResult::Closed { was_open: true };
-            return self.send_result(context, requester, result, flow);
+            let revision = self.sequencer.allocate_revision(context);
+            let expected_revision = expected.revision;
+            self.proposals.push_command(Command::CancelPuts {
+                source,
+                expected_revision,
+                revision,
+            });
+            self.proposals.push_continuation(Continuation::Put(request));
+        } else {
+            self.dispatch_put(context, request);
         }
-        let Some(submission) = self.check_epoch(context, submission, &key, epoch) else { return };
-        if let Operation::Withdraw { flow, open_id, .. } = submission.operation {
-            return self.withdraw_open(context, requester, key, (flow, open_id));
+    }
+
+    /// Starts or answers `request`.
+    pub(super) fn dispatch_put(&mut self, context: &Context, request: PutRequest) {
+        if let Some(write) = self.pending_writes.get_mut(&request.key) {
+            return defer_put(&mut write.deferred, request);
         }
-        if let Operation::Close { close_id, flow, .. } = submission.operation
-            && let flow @ Some(_) = context.state.find_close_request(&key, close_id).or_else(|| {
-                // A client with epoch 0 has never repeated a request.
-                context.state.find_unknown_close(&key, flow).filter(|_| epoch > 0)
-            })
-        {
-            let result = OperationResult::Closed { was_open: true };
-            return self.send_result(context, requester, result, flow);
+        let PutRequest { key, put, .. } = &request;
+        let mut name = context.state.read_name(key, put, context.get_epoch());
+        name.written_flow.take_if(|_| request.is_id_ambiguous && name.open_flow.is_some());
+        if name.written_flow.is_none() && self.dispatch_to_circuit(context, &request) {
+            return;
         }
-        let created_flow = match submission.operation {
-            Operation::Open { open_id: Some(open_id), .. } => {
-                context.state.find_open_request(open_id)
+        let kind = match put.change {
+            FlowChange::Close(_) => PutKind::Close,
+            // Only a network version replaces a circuit.
+            FlowChange::Replace(_) if context.state.find_circuit_flow(key).is_none() => {
+                PutKind::Replace
             }
-            _ => None,
+            _ => PutKind::Open,
         };
-        if created_flow.is_some_and(|flow| !is_open(context.state, flow)) {
-            let result = OperationResult::Closed { was_open: true };
-            return self.send_result(context, requester, result, created_flow);
+        match decide_put(name, kind, put.expected.revision) {
+            Decision::Stale => self.send_stale_revision(context, request.requester),
+            Decision::Write { closed_flow } => self
+                .start_write(context, PendingWrite { request, closed_flow, deferred: Vec::new() }),
+            Decision::Keep(answer) if request.is_touched => self.send_answer(request, answer),
+            Decision::Keep(_) => {
+                self.touch_name(context, key);
+                self.proposals.push_continuation(Continuation::Put(PutRequest {
+                    is_touched: true,
+                    ..request
+                }));
+            }
         }
-        let is_new_client = is_initial_epoch(epoch) && is_known_source(context, &key);
-        let record = select_open_flow(context.state, &key, &submission.operation);
-        if let Some(record) = record.filter(|record| created_flow != Some(record.grant.flow)) {
-            self.withdrawable_flows.remove_flow(record.grant.flow);
-        }
-        match (submission.operation, record) {
-            (
-                Operation::Open { spec, closed_flow: known_flow, open_id, is_sole_home, .. },
-                None,
-            ) => {
-                let closed_flow = context.state.find_closed_flow(&key);
-                if let Some(closed_flow) = closed_flow.filter(|_| closed_flow > known_flow) {
-                    let result = OperationResult::StaleGeneration { closed_flow };
-                    return self.outbox.queue_result(requester, result, None);
-                }
-                if is_new_client {
-                    self.cancel_requests(context, &key);
-                }
-                self.start_open(
-                    context,
-                    PendingChange::new(requester, open_id),
-                    key,
-                    spec,
-                    is_sole_home,
-                );
+    }
+
+    fn touch_name(&mut self, context: &Context, key: &FlowKey) {
+        let revision = self.sequencer.allocate_revision(context);
+        self.proposals.push_command(Command::TouchName { key: key.clone(), revision });
+    }
+
+    fn send_answer(&mut self, request: PutRequest, answer: Answer) {
+        let (requester, outbox) = (request.requester, &mut self.outbox);
+        match answer {
+            Answer::Granted(flow) => self.installer.add_waiter(flow, requester, outbox),
+            Answer::Closed(flow) => self.installer.add_close_waiter(flow, requester, outbox),
+            Answer::NotOpen => {
+                outbox.queue_result(requester, OperationResult::Closed { was_open: false }, None)
             }
-            (Operation::Open { spec, .. }, Some(record))
-                if spec == record.grant.spec && created_flow != Some(record.grant.flow) =>
-            {
-                // No close that another process has left behind may end the flow after this grant.
-                self.cancel_requests(context, &key);
-                let (source, flow) = (key.0, record.grant.flow);
-                self.proposals.push_continuation(Continuation::Regrant { requester, source, flow });
+            Answer::Conflict(flow) if self.may_abort_flow(flow) => {
+                defer_put(self.conflicting_opens.entry(flow).or_default(), request)
             }
-            (Operation::Close { flow, confirms_generation: true, .. }, Some(record))
-                if flow != Some(record.grant.flow) =>
-            {
-                let result = OperationResult::StaleGeneration { closed_flow: record.grant.flow };
-                self.outbox.queue_result(requester, result, None);
-            }
-            (Operation::Close { flow, close_id, .. }, Some(record))
-                if flow.is_none_or(|flow| flow == record.grant.flow) =>
-            {
-                if is_new_client {
-                    self.cancel_requests(context, &key);
-                }
-                self.proposals.push_command(Command::Close {
-                    flow: record.grant.flow,
-                    close_id: Some(close_id),
-                });
-                self.start_close(requester, key, Some(record.grant.flow));
-            }
-            (
-                Operation::Close { flow: None, .. }
-                | Operation::Close { confirms_generation: true, .. },
-                None,
-            ) if is_known_source(context, &key) => {
-                self.cancel_requests(context, &key);
-                self.start_close(requester, key, None);
-            }
-            _ if is_new_client => self.assign_epoch(context, requester, &key),
-            (Operation::Open { spec, .. }, Some(record))
-                if spec == record.grant.spec
-                    && (is_confirmed || self.outbox.new_flows.contains(&record.grant.flow)) =>
-            {
-                self.join_flow(record.grant.flow, requester);
-            }
-            (operation, _) if !is_confirmed => {
-                self.proposals
-                    .push_continuation(Continuation::Dispatch(Submission { requester, operation }));
-            }
-            (Operation::Close { flow, .. }, _) => {
-                self.send_result(
-                    context,
-                    requester,
-                    OperationResult::Closed { was_open: false },
-                    flow,
-                );
-            }
-            (operation, Some(record)) if self.may_abort_flow(record.grant.flow) => {
-                let opens = self.conflicting_opens.entry(record.grant.flow).or_default();
-                let submission = Submission { requester, operation };
-                opens.extend((opens.len() < MAX_DEFERRED_COUNT).then_some(submission));
-            }
-            _ => self.send_refusal(context, requester, Refusal::Conflict),
+            Answer::Conflict(_) => self.send_refusal(requester, Refusal::Conflict),
         }
     }
 
@@ -226,152 +165,122 @@ impl Leader {
         }
     }
 
-    /// Queues `submission` behind the change of `key` that is in progress, or else returns it.
-    pub(super) fn defer_submission(
-        &mut self,
-        key: &FlowKey,
-        submission: Submission,
-    ) -> Option<Submission> {
-        let Some(PendingChange { deferred, .. }) = self.pending_changes.get_mut(key) else {
-            return Some(submission);
+    /// Proposes a close, or queues the route search of a new flow.
+    fn start_write(&mut self, context: &Context, write: PendingWrite) {
+        let PutRequest { requester, key, put, .. } = &write.request;
+        let (requester, key, closed_flow) = (*requester, key.clone(), write.closed_flow);
+        let (spec, is_sole_home) = (put.change.get_spec().cloned(), put.is_sole_home);
+        if put.change == FlowChange::Close(None) {
+            // Network versions can have left several predecessors of a circuit.
+            for flow in context.state.iter_open_flows(&key).skip(1).map(|record| record.grant.flow)
+            {
+                self.proposals.push_command(Command::Close { flow, close_id: None });
+            }
+        }
+        self.pending_writes.insert(key.clone(), write);
+        let Some(spec) = spec else {
+            let revision = self.sequencer.allocate_revision(context);
+            return self.propose_write(key, revision, None);
         };
-        deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(submission));
-        None
-    }
-
-    fn start_open(
-        &mut self,
-        context: &Context,
-        change: PendingChange,
-        key: FlowKey,
-        spec: FlowSpec,
-        is_sole_home: bool,
-    ) {
-        let (name, requester) = (key.1.clone(), change.requester);
-        let home = SoleHome { endpoint: spec.source, relay: requester.relay };
-        self.pending_changes.insert(key, change);
-        let verdict = check_request(context.state, &name, &spec)
+        let verdict = check_request(context.state, &key.1, &spec, closed_flow)
             .and_then(|()| self.sequencer.check_queue_length(spec.class))
             .and_then(|()| self.check_congestion(context, &spec))
             .and_then(|()| self.outbox.backlog.add_open(context.now_ns, requester, spec.class));
-        match verdict {
-            Ok(()) => self.queue_open(
-                context,
-                QueuedOpen {
-                    name,
-                    spec,
-                    sole_homes: Vec::from_iter(is_sole_home.then_some(home)),
-                    arrival_ns: context.now_ns,
-                    has_moved_flows: false,
-                },
-            ),
-            Err(refusal) => self.start_refusal(name, spec, refusal),
+        if let Err(refusal) = verdict {
+            return self.start_refusal(context, key, refusal);
         }
+        let home = SoleHome { endpoint: key.0, relay: requester.relay };
+        let sole_homes = Vec::from_iter(is_sole_home.then_some(home));
+        let (name, arrival_ns) = (key.1, context.now_ns);
+        self.queue_open(
+            context,
+            QueuedOpen { name, spec, sole_homes, arrival_ns, has_moved_flows: false },
+        );
     }
 
-    pub(super) fn start_close(&mut self, requester: Requester, key: FlowKey, flow: Option<FlowId>) {
-        self.pending_changes.insert(key.clone(), PendingChange::new(requester, None));
-        self.proposals.push_continuation(Continuation::Close { key, flow });
+    /// Proposes the pending write of `key`.
+    pub(super) fn propose_write(&mut self, key: FlowKey, revision: u64, grant: Option<Arc<Grant>>) {
+        let PendingWrite { request: PutRequest { put, .. }, closed_flow, .. } =
+            &self.pending_writes[&key];
+        // A replacement is never aborted, since that would leave the name without a flow.
+        let new_flow = grant.as_ref().filter(|_| closed_flow.is_none());
+        self.outbox.new_flows.extend(new_flow.map(|grant| grant.flow));
+        self.proposals.push_command(Command::PutFlow(Box::new(FlowWrite {
+            key,
+            expected_revision: put.expected.revision,
+            revision,
+            request_id: put.request_id.unwrap_or(revision),
+            closed_flow: *closed_flow,
+            grant,
+        })));
     }
 
-    pub(super) fn start_refusal(&mut self, name: String, spec: FlowSpec, refusal: Refusal) {
-        let key = (spec.source, name);
-        self.proposals.push_continuation(Continuation::Refuse { key, spec, refusal });
-    }
-
-    /// Answers an open of the existing `flow` once that is usable.
-    fn join_flow(&mut self, flow: FlowId, requester: Requester) {
-        self.installer.set_cancelled(flow, false);
-        self.installer.add_waiter(flow, requester, &mut self.outbox);
-    }
-
-    pub(super) fn finish_regrant(
+    pub(super) fn finish_write(
         &mut self,
         context: &Context,
-        requester: Requester,
-        source: EndpointId,
-        flow: FlowId,
-    ) {
-        if is_open(context.state, flow) {
-            self.join_flow(flow, requester);
-        } else {
-            self.send_stale_epoch(context, requester, source);
-        }
-    }
-
-    /// Proposes `grant`, unless its open is cancelled and no later attempt waits for it.
-    pub(super) fn start_booking(&mut self, context: &Context, grant: Arc<Grant>) {
-        let (key, flow) = (create_flow_key(&grant), grant.flow);
-        let mut change = self.pending_changes.remove(&key).expect("a placed open is pending");
-        for submission in &change.deferred {
-            if let Operation::Open { spec, epoch, open_id, .. } = &submission.operation
-                && change.is_cancelled
-                && *spec == grant.spec
-                && !self.cancellations.is_abandoned(key.0, *epoch)
-            {
-                (change.open_id, change.is_cancelled) = (*open_id, false);
-            }
-        }
-        if change.is_cancelled {
-            let routes = grant.iter_routes().cloned().collect();
-            self.sequencer.release_reservations([Reservation { grant, routes }]);
-            self.send_stale_epoch(context, change.requester, key.0);
-            return self.dispatch_deferred(context, change.deferred);
-        }
-        self.proposals.push_command(Command::BookRequest { grant, open_id: change.open_id });
-        self.pending_changes.insert(key, change);
-        self.withdrawable_flows.insert_flow(context.now_ns, flow);
-        self.activate_flow(flow);
-    }
-
-    pub(super) fn finish_booking(
-        &mut self,
-        context: &Context,
-        grant: &Arc<Grant>,
+        write: &FlowWrite,
         result: Result<(), Rejection>,
     ) {
-        let key = create_flow_key(grant);
-        if let Err(rejection) = result {
+        if let (Some(grant), Err(_)) = (&write.grant, &result) {
             self.outbox.new_flows.remove(&grant.flow);
             let routes = grant.iter_routes().cloned().collect();
             self.sequencer.release_reservations([Reservation { grant: grant.clone(), routes }]);
-            let refusal = match rejection {
-                Rejection::Refused(refusal) => refusal,
-                Rejection::Obsolete => Refusal::Conflict,
-            };
-            return self.finish_refusal(context, &key, &grant.spec, refusal);
         }
-        self.track_flow(context, grant.flow);
-        if let Err(refusal) = context.state.get_links().check_supply(grant.iter_routes())
-            && let Some(route) = grant.iter_routes().next()
-        {
-            // The applied ledger contradicts the speculative one. No ingress has the flow yet.
-            self.installer.abort_flow(grant.flow, route.egress, &mut self.proposals);
-            return self.start_refusal(grant.name.clone(), grant.spec.clone(), refusal);
+        let requester = self.pending_writes[&write.key].request.requester;
+        match (result, write.closed_flow, &write.grant) {
+            (Err(Rejection::Refused(refusal)), ..) => {
+                return self.finish_refusal(context, &write.key, refusal);
+            }
+            (Err(Rejection::Obsolete), ..) => self.send_stale_revision(context, requester),
+            (Ok(()), closed_flow, None) => {
+                let flow = closed_flow.expect("a write without a grant closes a flow");
+                self.finish_close(context, flow);
+                self.installer.add_close_waiter(flow, requester, &mut self.outbox);
+            }
+            (Ok(()), closed_flow, Some(grant)) => {
+                closed_flow.into_iter().for_each(|flow| self.finish_close(context, flow));
+                self.track_flow(context, grant.flow);
+                if let Err(refusal) = context.state.get_links().check_supply(grant.iter_routes())
+                    && let Some(route) = grant.iter_routes().next()
+                    && closed_flow.is_none()
+                {
+                    // The applied ledger contradicts the speculative one. No ingress has the flow yet.
+                    self.installer.abort_flow(grant.flow, route.egress, &mut self.proposals);
+                    return self.start_refusal(context, create_flow_key(grant), refusal);
+                }
+                self.installer.add_waiter(grant.flow, requester, &mut self.outbox);
+            }
         }
-        if let Some(change) = self.pending_changes.remove(&key) {
-            self.installer.set_cancelled(grant.flow, change.is_cancelled);
-            self.installer.add_waiter(grant.flow, change.requester, &mut self.outbox);
-            self.dispatch_deferred(context, change.deferred);
-        }
+        let deferred = self.pending_writes.remove(&write.key).map(|write| write.deferred);
+        self.dispatch_deferred(context, deferred.unwrap_or_default());
     }
 
-    /// Sends `refusal`, also to the deferred opens with the same `spec`, such as the one that a
-    /// dual-homed endpoint sent through its other relay.
-    pub(super) fn finish_refusal(
-        &mut self,
-        context: &Context,
-        key: &FlowKey,
-        spec: &FlowSpec,
-        refusal: Refusal,
-    ) {
-        let Some(mut change) = self.pending_changes.remove(key) else { return };
-        let is_duplicate = |submission: &mut Submission| matches!(&submission.operation, Operation::Open { spec: other, .. } if other == spec);
-        for duplicate in change.deferred.extract_if(.., is_duplicate) {
-            self.send_refusal(context, duplicate.requester, refusal.clone());
+    /// Starts the removal of the closed `flow`, and answers the opens that awaited its installation.
+    pub(super) fn finish_close(&mut self, context: &Context, flow: FlowId) {
+        for requester in self.installer.take_waiters(flow) {
+            self.outbox.queue_result(requester, OperationResult::Closed { was_open: true }, None);
         }
-        self.send_refusal(context, change.requester, refusal);
-        self.dispatch_deferred(context, change.deferred);
+        self.track_flow(context, flow);
+    }
+
+    /// Refuses the pending write of `key`, once a commit has made its other attempts stale.
+    pub(super) fn start_refusal(&mut self, context: &Context, key: FlowKey, refusal: Refusal) {
+        self.touch_name(context, &key);
+        self.proposals.push_continuation(Continuation::Refuse { key, refusal });
+    }
+
+    /// Sends `refusal`, also to the deferred puts with the same change, such as the one that a
+    /// dual-homed endpoint sent through its other relay.
+    pub(super) fn finish_refusal(&mut self, context: &Context, key: &FlowKey, refusal: Refusal) {
+        let Some(PendingWrite { request, mut deferred, .. }) = self.pending_writes.remove(key)
+        else {
+            return;
+        };
+        for duplicate in deferred.extract_if(.., |other| other.put.change == request.put.change) {
+            self.send_refusal(duplicate.requester, refusal.clone());
+        }
+        self.send_refusal(request.requester, refusal);
+        self.dispatch_deferred(context, deferred);
     }
 
     /// Has the opens repeated if they were cancelled, or if the egress `relay` has failed, since the
@@ -379,92 +288,65 @@ impl Leader {
     pub(super) fn finish_abort(&mut self, context: &Context, flow: FlowId, relay: RelayId) {
         let is_repeated =
             context.outages.relays.contains(&relay) || self.installer.is_cancelled(flow);
-        let record = context.state.get_flow(flow).filter(|_| is_repeated);
         for requester in self.installer.take_waiters(flow) {
-            if let Some(record) = record {
-                self.send_stale_epoch(context, requester, record.grant.spec.source);
+            if is_repeated {
+                self.send_stale_revision(context, requester);
             } else {
                 let relay = context.state.get_network().get_relay(relay).name.clone();
-                self.send_refusal(context, requester, Refusal::Installation { relay });
+                self.send_refusal(requester, Refusal::Installation { relay });
             }
         }
     }
 
-    /// Has the close of `flow` repeated. The open of an aborted flow may be repeated too, and would undo it.
-    pub(super) fn handle_obsolete_close(&mut self, context: &Context, flow: FlowId) {
-        if let Some(record) = context.state.get_flow(flow)
-            && let Some(change) = self.pending_changes.get_mut(&create_flow_key(&record.grant))
-        {
-            change.is_obsolete = true;
-        }
+    pub(super) fn send_refusal(&mut self, requester: Requester, refusal: Refusal) {
+        self.outbox.queue_result(requester, OperationResult::Refused(refusal), None);
     }
 
-    pub(super) fn finish_close(&mut self, context: &Context, key: &FlowKey, flow: Option<FlowId>) {
-        if let Some(change) = self.pending_changes.remove(key) {
-            if change.is_obsolete {
-                self.send_stale_epoch(context, change.requester, key.0);
-            } else {
-                let result = OperationResult::Closed { was_open: flow.is_some() };
-                self.send_result(context, change.requester, result, flow);
-            }
-            self.dispatch_deferred(context, change.deferred);
-        }
+    fn send_stale_revision(&mut self, context: &Context, requester: Requester) {
+        let revision = context.state.get_last_revision(context.get_epoch());
+        self.outbox.queue_result(requester, OperationResult::StaleRevision(revision), None);
     }
 
-    pub(super) fn send_refusal(
+    fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<PutRequest>) {
+        deferred.into_iter().for_each(|request| self.dispatch_put(context, request));
+    }
+
+    /// Sends one page of the flows that this leader can no longer abort.
+    pub(super) fn send_list(
         &mut self,
         context: &Context,
         requester: Requester,
-        refusal: Refusal,
+        source: Option<EndpointId>,
+        after: Option<FlowId>,
     ) {
-        self.send_result(context, requester, OperationResult::Refused(refusal), None);
-    }
-
-    /// Sends `result` with the instruction for `flow`, and stores it for duplicate submissions.
-    pub(super) fn send_result(
-        &mut self,
-        context: &Context,
-        requester: Requester,
-        result: OperationResult,
-        flow: Option<FlowId>,
-    ) {
-        self.recent_results.insert(context, requester, result.clone());
-        match flow.filter(|&flow| !is_open(context.state, flow)) {
-            Some(flow) => {
-                self.installer.add_close_result(flow, requester, result, &mut self.outbox)
-            }
-            None => self.outbox.queue_result(requester, result, flow),
+        let records: &mut dyn Iterator<Item = _> = match source {
+            Some(source) => &mut context.state.iter_source_flows(source, after),
+            None => &mut context.state.iter_flows_after(after),
+        };
+        let mut visible = records
+            .filter(|record| record.phase == FlowPhase::Active)
+            .filter(|record| !self.outbox.new_flows.contains(&record.grant.flow))
+            .map(|record| record.grant.clone());
+        let grants = Vec::from_iter(visible.by_ref().take(MAX_PAGE_FLOW_COUNT));
+        let has_more = visible.next().is_some();
+        for grant in &grants {
+            self.outbox.inherited_flows.remove(&grant.flow);
         }
+        let sole_homes = self.home_reports.select_sole_homes(context.now_ns, &grants);
+        let result = OperationResult::Listed { grants, has_more, sole_homes };
+        self.outbox.queue_result(requester, result, None);
     }
-
-    fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<Submission>) {
-        deferred.into_iter().for_each(|submission| self.handle_submission(context, submission));
-    }
-}
-
-/// Returns the open flow of `key` that `operation` names, or else any.
-fn select_open_flow<'a>(
-    state: &'a LedgerState,
-    key: &FlowKey,
-    operation: &Operation,
-) -> Option<&'a FlowRecord> {
-    // Of equal flows, the oldest has the sender, since opening a later circuit would have closed it.
-    let named = state.iter_open_flows(key).filter(|record| match operation {
-        Operation::Open { spec, .. } => *spec == record.grant.spec,
-        Operation::Close { flow, .. } => *flow == Some(record.grant.flow),
-        _ => false,
-    });
-    named.last().or_else(|| state.find_open_flow(key))
-}
-
-fn is_open(state: &LedgerState, flow: FlowId) -> bool {
-    state.get_flow(flow).is_some_and(|record| record.phase != FlowPhase::Stopping)
 }
 
 /// Applies the checks that need no route search.
-fn check_request(state: &LedgerState, name: &str, spec: &FlowSpec) -> Result<(), Refusal> {
+fn check_request(
+    state: &LedgerState,
+    name: &str,
+    spec: &FlowSpec,
+    replaced_flow: Option<FlowId>,
+) -> Result<(), Refusal> {
     validate_name("flow", name).map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
-    state.check_policy(spec)
+    state.check_policy(spec, replaced_flow)
 }
 
 /// An unknown `source` passes: it has no flow to close, and the policy refuses its opens.
@@ -479,26 +361,5 @@ fn check_home_relay(
             source.name
         ))),
         _ => Ok(()),
-    }
-}
-
-fn list_flows(
-    state: &LedgerState,
-    is_hidden: impl Fn(FlowId) -> bool,
-    source: Option<EndpointId>,
-    after: Option<FlowId>,
-) -> OperationResult {
-    let records: &mut dyn Iterator<Item = _> = match source {
-        Some(source) => &mut state.iter_source_flows(source, after),
-        None => &mut state.iter_flows_after(after),
-    };
-    let mut grants = records
-        .filter(|record| record.phase == FlowPhase::Active && !is_hidden(record.grant.flow))
-        .map(|record| record.grant.clone());
-    let page = grants.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
-    OperationResult::Listed {
-        grants: page,
-        has_more: grants.next().is_some(),
-        sole_homes: Default::default(),
     }
 }

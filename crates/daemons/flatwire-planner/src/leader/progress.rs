@@ -59,8 +59,9 @@ pub(super) struct Progress {
     retired_routes: RetiredRoutes,
     /// The opens that are answered once the flow is usable.
     pub waiters: Vec<Requester>,
-    /// The results that are sent once the source's homes have removed the stopping flow.
-    pub close_results: Vec<(Requester, OperationResult)>,
+    /// The puts that are answered once the source's homes have removed the stopping flow.
+    pub close_waiters: Vec<Requester>,
+    /// Whether the abort of the new flow has its open repeated.
     pub is_cancelled: bool,
     pub timer_ns: Option<u64>,
 }
@@ -77,7 +78,7 @@ impl Progress {
             revision: record.revision,
             stage_start_ns: context.now_ns,
             waiters: previous.waiters,
-            close_results: previous.close_results,
+            close_waiters: previous.close_waiters,
             is_cancelled: previous.is_cancelled,
             timer_ns: previous.timer_ns,
             retired_routes: previous.retired_routes.start_revision(record),
@@ -123,13 +124,6 @@ impl Progress {
     pub(crate) fn abort_flow(&mut self, flow: FlowId, relay: RelayId, proposals: &mut Proposals) {
         self.admission = Admission::Aborting;
         proposals.push_command(Command::Abort { flow, relay });
-    }
-
-    /// A new flow that `is_cancelled` when its egresses have answered is aborted.
-    pub(crate) fn set_cancelled(&mut self, is_cancelled: bool) {
-        if self.admission == Admission::Installing {
-            self.is_cancelled = is_cancelled;
-        }
     }
 
     pub(crate) fn is_installing(&self) -> bool {
@@ -269,7 +263,9 @@ impl Progress {
                 return;
             }
         }
-        if (self.is_cancelled || health.state != FlowState::Protected)
+        // A client of the source has cancelled its puts since the booking.
+        let floor = context.state.get_revision_floor(record.grant.spec.source, context.get_epoch());
+        if (flow.0 < floor || health.state != FlowState::Protected)
             && outbox.new_flows.contains(&flow)
             && let Some(relay) = iter_egresses(&record.grant).next()
         {
@@ -397,13 +393,14 @@ impl Progress {
     /// A close therefore waits for such a home. Its own relay receives the removal with the result.
     fn answer_closes(&mut self, context: &Context, record: &FlowRecord, outbox: &mut Outbox) {
         let homes = &context.state.get_network().get_endpoint(record.grant.spec.source).home_relays;
-        for (requester, result) in std::mem::take(&mut self.close_results) {
+        for requester in std::mem::take(&mut self.close_waiters) {
             let is_other_home = |relay| relay != requester.relay && homes.contains(&relay);
             if self.iter_stragglers(context).any(is_other_home) {
                 // A change of the outages advances only the flows that have a timer.
                 self.check_deadline(context, context.now_ns + SILENCE_TIMEOUT_NS);
-                self.close_results.push((requester, result));
+                self.close_waiters.push(requester);
             } else {
+                let result = OperationResult::Closed { was_open: true };
                 outbox.queue_result(requester, result, Some(record.grant.flow));
             }
         }

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use flatwire_control::messages::RelayPosition;
 use flatwire_model::{
-    EndpointId, FlowClass, FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId, TokenBucket,
+    EndpointId, FlowClass, FlowId, NS_PER_MS, NS_PER_US, Refusal, RelayId, TokenBucket,
 };
 
-use super::{Context, PageRequest, Requester, Submission};
+use super::{Context, PageRequest, PutRequest, Requester};
 use crate::ledger::{Batch, Command, FlowKey};
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1_024;
@@ -26,13 +26,27 @@ const MAX_DEFERRAL_NS: u64 = 25 * NS_PER_MS;
 /// Work that waits for a commit. The commit proves that no other leader had taken over when the
 /// work was queued, which makes the reads and refusals that follow linearizable.
 pub(super) enum Continuation {
-    Dispatch(Submission),
-    AssignEpoch { requester: Requester, source: EndpointId },
-    Refuse { key: FlowKey, spec: FlowSpec, refusal: Refusal },
-    Regrant { requester: Requester, source: EndpointId, flow: FlowId },
-    Close { key: FlowKey, flow: Option<FlowId> },
+    Put(PutRequest),
+    /// Refuses the pending write of `key`.
+    Refuse {
+        key: FlowKey,
+        refusal: Refusal,
+    },
+    /// Refuses a put that may not touch its name.
+    Reject {
+        requester: Requester,
+        refusal: Refusal,
+    },
+    List {
+        requester: Requester,
+        source: Option<EndpointId>,
+        after: Option<FlowId>,
+    },
     Page(PageRequest),
-    Verify { relay: RelayId, position: RelayPosition },
+    Verify {
+        relay: RelayId,
+        position: RelayPosition,
+    },
 }
 
 pub(super) struct Proposals {
@@ -69,7 +83,9 @@ impl Proposals {
     pub(crate) fn push_command(&mut self, command: Command) {
         // Lost protection and new trips get an entry of their own.
         let is_urgent = match &command {
-            Command::BookRequest { grant, .. } => grant.spec.class == FlowClass::Trip,
+            Command::PutFlow(write) => {
+                write.grant.iter().any(|grant| grant.spec.class == FlowClass::Trip)
+            }
             command => matches!(command, Command::Reroute { .. }),
         };
         self.commands.push_back(command);

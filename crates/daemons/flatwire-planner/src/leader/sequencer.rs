@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_admission::{Ledger, MoveCandidates, Outages};
-use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S, Refusal};
+use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_S, Refusal};
 
 use super::Context;
 use super::job::SearchJob;
 use super::repair::RepairQueue;
 use super::search::{MoveTask, QueuedOpen, SearchTask};
 use crate::epoch;
-use crate::ledger::{LedgerState, Reservation};
+use crate::ledger::Reservation;
 
 const MAX_JOB_OPEN_COUNT: usize = 512;
 /// The number of queued opens at which further trips and alarms are refused.
@@ -31,6 +31,8 @@ const MOVE_INTERVAL_NS: u64 = 50 * NS_PER_MS;
 const ALARM_MOVE_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 /// Further trips are refused without a search for moves.
 const MAX_MOVE_REQUEST_COUNT: usize = 4;
+/// Exceeds the lead of the revisions that several restores in a row can lose.
+const MAX_SKIPPED_REVISION_COUNT: u64 = 1 << 38;
 
 pub(super) struct Sequencer {
     /// `None` while a job has the ledger.
@@ -46,11 +48,14 @@ pub(super) struct Sequencer {
     next_move_ns: u64,
     next_alarm_move_ns: u64,
     move_timer_ns: Option<u64>,
-    next_flow: u64,
+    next_revision: u64,
+    max_skipped_revision: u64,
 }
 
 impl Sequencer {
-    pub(crate) fn new(state: &LedgerState, first_flow: u64) -> Self {
+    pub(crate) fn new(context: &Context, first_flow: u64) -> Self {
+        let state = context.state;
+        let next_revision = first_flow.max(state.get_last_revision(context.get_epoch()) + 1);
         Self {
             ledger: Some(state.get_links().clone()),
             released: Vec::new(),
@@ -61,7 +66,8 @@ impl Sequencer {
             next_move_ns: 0,
             next_alarm_move_ns: 0,
             move_timer_ns: None,
-            next_flow: state.get_next_flow().0.max(first_flow),
+            next_revision,
+            max_skipped_revision: next_revision + MAX_SKIPPED_REVISION_COUNT,
         }
     }
 
@@ -180,10 +186,20 @@ impl Sequencer {
         self.postponed.keys().next().copied().into_iter().chain(self.move_timer_ns).min()
     }
 
-    pub(crate) fn allocate_flow(&mut self, context: &Context) -> FlowId {
-        let flow = self.next_flow.max(epoch::to_first_flow(epoch::from_term(context.version.term)));
-        self.next_flow = flow + 1;
-        FlowId(flow)
+    /// Returns the next revision, which is also the identifier of a flow that its write opens.
+    pub(crate) fn allocate_revision(&mut self, context: &Context) -> u64 {
+        let revision = self.next_revision.max(epoch::to_first_flow(context.get_epoch()));
+        self.next_revision = revision + 1;
+        revision
+    }
+
+    /// Allocates only revisions above a client's `revision`, which may come from lost entries. Returns
+    /// false if it is too high for that.
+    pub(crate) fn skip_revision(&mut self, revision: u64) -> bool {
+        if revision <= self.max_skipped_revision {
+            self.next_revision = self.next_revision.max(revision + 1);
+        }
+        revision < self.next_revision
     }
 
     pub(crate) fn release_reservations(

@@ -7,8 +7,8 @@ use flatwire_admission::Purpose;
 use flatwire_model::{FlowId, Grant, Leg, Refusal, RelayId, Route};
 
 use super::divergence::compute_route_digest;
+use super::names::NameWrite;
 use super::record::{collect_relays, subtract_multiset};
-use super::tombstones::Tombstone;
 use super::{
     Batch, Command, FlowPhase, FlowRecord, LedgerState, QuotaScope, Registration, Reservation,
     Standing, create_flow_key, iter_egresses, iter_source_relays,
@@ -41,13 +41,29 @@ impl LedgerState {
     /// Applies `batch`, which a leader of `epoch` proposed.
     pub(crate) fn apply_batch(&mut self, batch: Arc<Batch>, epoch: u32) -> AppliedBatch {
         self.clock_ms = self.clock_ms.max(batch.clock_ms);
-        self.tombstones.remove_expired(self.clock_ms, |flow| self.open_requests.remove(flow));
+        self.names.remove_expired(self.clock_ms);
         let mut released = Vec::new();
         let apply_command = |command: &Command| match command {
             Command::Book(_) | Command::BookRequest { .. } | Command::Reroute { .. }
                 if batch.network_version < self.network_update.version =>
             {
                 Err(Rejection::Obsolete)
+            }
+            Command::PutFlow(write)
+                if write.grant.is_some() && batch.network_version < self.network_update.version =>
+            {
+                Err(Rejection::Obsolete)
+            }
+            Command::PutFlow(write) => self.apply_write(write, epoch, &mut released),
+            Command::TouchName { key, revision } => {
+                self.touch_name(key.clone(), *revision);
+                Ok(())
+            }
+            Command::CancelPuts { source, expected_revision, revision } => {
+                if self.get_revision_floor(*source, epoch) <= *expected_revision {
+                    self.names.raise_floor(*source, *revision);
+                }
+                Ok(())
             }
             Command::UploadNetwork { offset, bytes } => self.append_upload(*offset, bytes),
             Command::StageNetwork { is_forced, .. } => {
@@ -69,7 +85,7 @@ impl LedgerState {
                 self.adoption.record_publication(epoch);
                 Ok(())
             }
-            Command::CountFlow(_) => Ok(()),
+            Command::AdvanceRequestEpoch { .. } | Command::CountFlow(_) => Ok(()),
             Command::AdoptCommittedNetwork { rank } | Command::AdoptNetworkWithQuotas { rank } => {
                 self.adopt_committed_network(*rank, &mut released)
             }
@@ -103,17 +119,13 @@ impl LedgerState {
             Command::ReleaseRoutes { flow, revision, routes } => {
                 self.release_retired_routes(*flow, *revision, routes, &mut released)
             }
-            Command::AdvanceRequestEpoch { source, epoch } => {
-                self.request_epochs.insert(*source, self.get_request_epoch(*source).max(*epoch));
-                Ok(())
-            }
-            Command::Book(grant) => self.book_flow(grant),
+            Command::Book(grant) => self.book_flow(grant, None),
             Command::BookRequest { grant, open_id } => {
-                self.book_flow(grant)?;
-                self.open_requests.insert(grant.flow, *open_id);
+                self.book_flow(grant, None)?;
+                open_id.iter().for_each(|&id| self.names.insert_open_id(grant.flow, id));
                 Ok(())
             }
-            Command::Activate(flow) => self.activate_flow(*flow),
+            Command::Activate(flow) => self.activate_flow(*flow, false),
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
             Command::Close { flow, close_id } => self.close_flow(*flow, *close_id, &mut released),
             Command::Reroute { flow, version, legs } => {
@@ -149,12 +161,18 @@ impl LedgerState {
         AppliedBatch { batch, results, released }
     }
 
-    fn book_flow(&mut self, grant: &Arc<Grant>) -> Result<(), Rejection> {
-        if grant.flow < self.next_flow || self.find_open_flow(&create_flow_key(grant)).is_some() {
+    /// Books `grant`. Its name must have no open flow, unless the caller then closes `replaced_flow`.
+    pub(super) fn book_flow(
+        &mut self,
+        grant: &Arc<Grant>,
+        replaced_flow: Option<FlowId>,
+    ) -> Result<(), Rejection> {
+        let is_open = self.find_open_flow(&create_flow_key(grant)).is_some();
+        if grant.flow < self.next_flow || is_open && replaced_flow.is_none() {
             return Err(Rejection::Obsolete);
         }
         self.next_flow = FlowId(grant.flow.0 + 1);
-        self.check_policy(&grant.spec)?;
+        self.check_policy(&grant.spec, replaced_flow)?;
         self.book_committed_routes(grant, grant.iter_routes().collect())?;
         self.insert_record(FlowRecord {
             grant: grant.clone(),
@@ -211,13 +229,21 @@ impl LedgerState {
         }
     }
 
-    fn activate_flow(&mut self, flow: FlowId) -> Result<(), Rejection> {
+    /// A leader may abort a flow in its first revision, so one that `is_replacement` starts with the second.
+    pub(super) fn activate_flow(
+        &mut self,
+        flow: FlowId,
+        is_replacement: bool,
+    ) -> Result<(), Rejection> {
         let record = self.flows.get_mut(flow.0).filter(|record| record.phase == FlowPhase::Booked);
         let record = record.ok_or(Rejection::Obsolete)?;
         let grant = record.grant.clone();
         record.phase = FlowPhase::Active;
         record.unconfirmed_relays.clear();
         record.start_revision(iter_source_relays(self.links.network(), &grant));
+        if is_replacement {
+            record.start_revision(iter_egresses(&grant));
+        }
         Ok(())
     }
 
@@ -228,23 +254,37 @@ impl LedgerState {
     ) -> Result<(), Rejection> {
         let record =
             self.flows.get_mut(flow.0).filter(|record| record.phase != FlowPhase::Stopping);
-        record.ok_or(Rejection::Obsolete)?.phase = FlowPhase::Booked;
+        let record = record.ok_or(Rejection::Obsolete)?;
+        record.phase = FlowPhase::Booked;
+        let key = create_flow_key(&record.grant);
+        self.touch_name(key, flow.0);
+        self.names.remove_open_id(flow);
         self.stop_flow(flow, released)
     }
 
+    /// Closes `flow` without a put, so its name keeps its revision.
     pub(super) fn close_flow(
         &mut self,
         flow: FlowId,
         close_id: Option<u64>,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
-        let open_id = self.open_requests.get_open_id(flow);
+        let revision = if flow.is_circuit() { 0 } else { flow.0 };
+        self.close_at_revision(flow, revision, close_id, released)
+    }
+
+    pub(super) fn close_at_revision(
+        &mut self,
+        flow: FlowId,
+        revision: u64,
+        close_id: Option<u64>,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
         self.stop_flow(flow, released)?;
-        // The entry lasts as long as the tombstone.
-        self.open_requests.insert(flow, open_id);
         let key =
             create_flow_key(&self.get_flow(flow).expect("a stopping flow has a record").grant);
-        self.tombstones.insert(Tombstone { key, flow, clock_ms: self.clock_ms, close_id });
+        let (clock_ms, closed_flow) = (self.clock_ms, Some(flow));
+        self.names.insert_write(NameWrite { key, revision, clock_ms, closed_flow, close_id });
         Ok(())
     }
 
@@ -271,7 +311,6 @@ impl LedgerState {
         }
         record.start_revision(relays);
         self.unindex_open_flow(&grant);
-        self.open_requests.remove(flow);
         Ok(())
     }
 

@@ -8,17 +8,18 @@ use flatwire_model::{EndpointId, FlowId, Grant, Leg, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 use super::divergence::LedgerSummary;
+use super::{FlowKey, FlowWrite};
 
 /// One change to the ledger. Every replica checks its preconditions when it applies it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Reserves the capacity of a new flow.
+    /// Reserves the capacity of a new flow, before format version 7.
     Book(Arc<Grant>),
     /// Permits the ingresses of a booked flow to send.
     Activate(FlowId),
     /// Withdraws a flow that `relay` did not install. The leader has enabled none of its ingresses.
     Abort { flow: FlowId, relay: RelayId },
-    /// `close_id` identifies the client's request, if the leader that proposed it recorded one.
+    /// Closes a flow without a put. Before format version 7, `close_id` identified a client's request.
     Close { flow: FlowId, close_id: Option<u64> },
     /// Replaces the routes of the grant with version `version`.
     Reroute { flow: FlowId, version: u32, legs: Vec<Leg> },
@@ -33,7 +34,7 @@ pub(crate) enum Command {
     StageNetwork { version: u64, operator: String, is_forced: bool },
     /// Format version 3's form of `CompleteTransition`, in which added homes get no circuit.
     CompleteNetwork { version: u64 },
-    /// Raises the request epoch below which the opens and closes of `source` are ignored.
+    /// Written before format version 7. It has no effect.
     AdvanceRequestEpoch { source: EndpointId, epoch: u64 },
     /// Format version 2's form of `AdoptCommittedNetwork`. It closes the flows that do not fit,
     /// unless `keeps_bookings` records that an earlier release has checked them.
@@ -55,7 +56,7 @@ pub(crate) enum Command {
     /// Frees retired routes whose ingress has left them in a revision before `revision`, and whose
     /// hold time has elapsed since.
     ReleaseRoutes { flow: FlowId, revision: u32, routes: Vec<Route> },
-    /// Like `Book`, and records the client's request, so that no retry of it reopens the name.
+    /// Like `Book`, with the client's request.
     BookRequest { grant: Arc<Grant>, open_id: Option<u64> },
     /// Like `Confirm`, for silent `relays` at which no booked route of the stopping flow starts. They
     /// must read their flows again.
@@ -74,6 +75,12 @@ pub(crate) enum Command {
     AdoptNetworkWithQuotas { rank: u64 },
     /// Written by format versions 5 and 6. It has no effect.
     CountFlow(FlowId),
+    /// Opens, replaces or closes a flow, if its name has no later revision than the client expects.
+    PutFlow(Box<FlowWrite>),
+    /// Raises the revision of a name, for a put that changes no flow.
+    TouchName { key: FlowKey, revision: u64 },
+    /// Raises every name of `source` to `revision`, unless all are already above `expected_revision`.
+    CancelPuts { source: EndpointId, expected_revision: u64, revision: u64 },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.
@@ -92,6 +99,14 @@ pub(crate) struct Batch {
     pub is_migrated: bool,
     /// The log index that the leader had applied when it proposed the batch, and its ledger there.
     pub leader_state: Option<(u64, LedgerSummary)>,
+}
+
+impl Batch {
+    /// Counts the commands. One with a new flow counts twice, for its size and its cost of replay.
+    pub(crate) fn compute_weight(&self) -> usize {
+        let has_grant = |command: &&Command| matches!(command, Command::PutFlow(write) if write.grant.is_some());
+        self.commands.len() + self.commands.iter().filter(has_grant).count()
+    }
 }
 
 impl fmt::Display for Batch {

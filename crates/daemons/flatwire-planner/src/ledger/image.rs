@@ -7,7 +7,7 @@ use flatwire_model::{FlowId, Network, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
 use super::adoption::AdoptionState;
-use super::tombstones::Tombstone;
+use super::names::{Names, NamesImage};
 use super::{FlowPhase, FlowRecord, LedgerState, NetworkUpdate, Registration};
 
 /// A [`LedgerState`] without the indices and link demand, which are derived from the rest.
@@ -17,11 +17,11 @@ pub(crate) struct LedgerImage {
     pub(super) next_flow: FlowId,
     pub(super) clock_ms: u64,
     pub(super) registrations: BTreeMap<RelayId, Registration>,
-    /// An entry with an empty name, which no flow has, stores its endpoint's request epoch in `flow`.
-    pub(super) tombstones: Vec<Tombstone>,
+    pub(super) names: NamesImage,
     pub(super) flows: Vec<FlowRecord>,
     pub(super) network_update: NetworkUpdate,
-    pub(super) extension: ImageExtension,
+    pub(super) adoption: AdoptionState,
+    pub(super) reread_sequences: BTreeMap<RelayId, u64>,
     pub(super) unverified_relays: BTreeMap<RelayId, u64>,
     pub(super) version_effects: VersionEffects,
 }
@@ -31,14 +31,6 @@ pub(crate) struct LedgerImage {
 pub(super) struct VersionEffects {
     closed_flows: Vec<String>,
     new_stub_relays: Vec<RelayId>,
-}
-
-/// The fields that format version 3 adds. A migrated image has their default values.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct ImageExtension {
-    pub(super) adoption: AdoptionState,
-    pub(super) open_requests: Vec<(FlowId, u64)>,
-    pub(super) reread_sequences: BTreeMap<RelayId, u64>,
 }
 
 impl LedgerImage {
@@ -59,36 +51,25 @@ impl LedgerState {
     /// Returns a function that builds the image of the current state. Only that function copies the
     /// flows, so the caller can release its lock first.
     pub(crate) fn capture_image(&self) -> impl FnOnce() -> LedgerImage + use<> {
-        let request_epochs = self.request_epochs.iter().map(|(&source, &epoch)| Tombstone {
-            close_id: None,
-            key: (source, String::new()),
-            flow: FlowId(epoch),
-            clock_ms: 0,
-        });
         let mut image = LedgerImage {
             network: self.get_network().clone(),
             next_flow: self.next_flow,
             clock_ms: self.clock_ms,
             registrations: self.registrations.clone(),
-            tombstones: request_epochs.collect(),
+            names: NamesImage::default(),
             flows: Vec::new(),
             network_update: self.network_update.clone(),
-            extension: ImageExtension {
-                adoption: self.adoption.clone(),
-                open_requests: Vec::new(),
-                reread_sequences: self.reread_sequences.clone(),
-            },
+            adoption: self.adoption.clone(),
+            reread_sequences: self.reread_sequences.clone(),
             unverified_relays: self.unverified_relays.clone(),
             version_effects: VersionEffects {
                 closed_flows: self.network_update.closed_flows.clone(),
                 new_stub_relays: self.network_update.new_stub_relays.clone(),
             },
         };
-        let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
-        let open_requests = self.open_requests.entries.clone();
+        let (build_names, flows) = (self.names.capture_image(), self.flows.clone());
         move || {
-            image.extension.open_requests.extend(open_requests.iter_from(0));
-            image.tombstones.extend(tombstones.iter_from(0).cloned());
+            image.names = build_names();
             image.flows.extend(flows.iter_from(0).cloned());
             image
         }
@@ -101,23 +82,13 @@ impl LedgerState {
             next_flow: image.next_flow,
             clock_ms: image.clock_ms,
             registrations: image.registrations,
+            names: Names::from_image(image.names),
             network_update: NetworkUpdate { closed_flows, new_stub_relays, ..image.network_update },
-            adoption: image.extension.adoption,
-            reread_sequences: image.extension.reread_sequences,
+            adoption: image.adoption,
+            reread_sequences: image.reread_sequences,
             unverified_relays: image.unverified_relays,
             ..Self::new(image.network)
         };
-        for (flow, open_id) in image.extension.open_requests {
-            state.open_requests.insert(flow, Some(open_id));
-        }
-        for tombstone in image.tombstones {
-            let (source, name) = &tombstone.key;
-            if name.is_empty() {
-                state.request_epochs.insert(*source, tombstone.flow.0);
-            } else {
-                state.tombstones.insert(tombstone);
-            }
-        }
         let is_stopping = |record: &&FlowRecord| record.phase == FlowPhase::Stopping;
         for record in image.flows.iter().filter(|record| !is_stopping(record)) {
             state.book_committed_routes(&record.grant, record.iter_booked_routes().collect())?;

@@ -4,17 +4,18 @@ mod adoption;
 mod apply;
 mod circuits;
 mod command;
+pub(crate) mod decision;
 pub(crate) mod divergence;
 mod image;
+mod names;
 pub(crate) mod network_update;
-mod open_requests;
 mod paged_map;
+mod puts;
 mod quotas;
 mod record;
 mod standing;
 #[cfg(test)]
 mod tests;
-mod tombstones;
 pub(crate) mod version_1;
 pub(crate) mod version_2;
 pub(crate) mod version_6;
@@ -33,8 +34,10 @@ pub(crate) use command::{Batch, Command};
 
 use divergence::compute_route_digest;
 pub(crate) use image::LedgerImage;
+use names::Names;
 use network_update::NetworkUpdate;
 use paged_map::PagedMap;
+pub(crate) use puts::FlowWrite;
 pub(crate) use quotas::QuotaScope;
 pub(crate) use record::{
     FlowKey, Reservation, collect_relays, create_flow_key, has_same_links, iter_egresses,
@@ -42,7 +45,6 @@ pub(crate) use record::{
 };
 pub use record::{FlowPhase, FlowRecord};
 pub(crate) use standing::Standing;
-use tombstones::Tombstones;
 
 pub(crate) const FIRST_FLOW: FlowId = FlowId(1);
 
@@ -66,9 +68,7 @@ pub struct LedgerState {
     /// The relays that have not answered since a restart of all planners, each with a log index that
     /// it can have applied only if that restart lost entries.
     pub(crate) unverified_relays: BTreeMap<RelayId, u64>,
-    tombstones: Tombstones,
-    open_requests: open_requests::OpenRequests,
-    request_epochs: BTreeMap<EndpointId, u64>,
+    names: Names,
     network_update: NetworkUpdate,
     pub(crate) adoption: adoption::AdoptionState,
     /// The booked and active flows, apart from circuits.
@@ -96,9 +96,7 @@ impl LedgerState {
             registrations: BTreeMap::new(),
             reread_sequences: BTreeMap::new(),
             unverified_relays: BTreeMap::new(),
-            tombstones: Tombstones::default(),
-            open_requests: Default::default(),
-            request_epochs: BTreeMap::new(),
+            names: Names::default(),
             network_update: NetworkUpdate::default(),
             adoption: Default::default(),
             open_flows: HashMap::new(),
@@ -203,42 +201,6 @@ impl LedgerState {
         replaced.chain(self.open_flows.get(key)).filter_map(|&flow| self.get_flow(flow))
     }
 
-    /// Returns the latest generation of `key` that was closed recently.
-    pub(crate) fn find_closed_flow(&self, key: &FlowKey) -> Option<FlowId> {
-        self.tombstones.get(key)
-    }
-
-    /// Returns the generation of the closed name `key` that an earlier attempt of `close_id` closed,
-    /// for a client whose attempts have different identifiers.
-    pub(crate) fn find_retried_close(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
-        self.tombstones
-            .find_retried_request(key, close_id)
-            .filter(|_| self.find_open_flow(key).is_none())
-    }
-
-    /// Returns the open or recently closed flow that the request `open_id` created.
-    pub(crate) fn find_open_request(&self, open_id: u64) -> Option<FlowId> {
-        self.open_requests.find_flow(open_id)
-    }
-
-    /// Returns the generation of `key` that the request `close_id` closed recently.
-    pub(crate) fn find_close_request(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
-        self.tombstones.find_request(key, close_id)
-    }
-
-    /// Returns the generation of `key` that a close of `flow`, or of any, may have closed in an earlier
-    /// attempt whose identifier the ledger lacks.
-    pub(crate) fn find_unknown_close(&self, key: &FlowKey, flow: Option<FlowId>) -> Option<FlowId> {
-        self.tombstones.find_unknown_request(key).filter(|&closed| {
-            flow.map_or_else(|| self.find_open_flow(key).is_none(), |flow| flow == closed)
-        })
-    }
-
-    /// Returns the highest request epoch that a client of `source` has used.
-    pub(crate) fn get_request_epoch(&self, source: EndpointId) -> u64 {
-        self.request_epochs.get(&source).copied().unwrap_or(0)
-    }
-
     /// Returns the incarnation of `relay` if `boot_id` is its latest registered boot.
     pub(crate) fn find_incarnation(&self, relay: RelayId, boot_id: u64) -> Option<u64> {
         let registration = self.registrations.get(&relay)?;
@@ -276,10 +238,16 @@ impl LedgerState {
         self.clock_ms
     }
 
-    /// Checks `spec` against the network's policy, with the source's current number of flows.
-    pub(crate) fn check_policy(&self, spec: &FlowSpec) -> Result<(), Refusal> {
-        let open_flow_count = self.open_flow_counts.get(&(spec.source, spec.class));
-        self.get_network().check_policy(spec, open_flow_count.copied().unwrap_or(0))
+    /// Checks `spec` against the network's policy, with the source's current flows other than `replaced_flow`.
+    pub(crate) fn check_policy(
+        &self,
+        spec: &FlowSpec,
+        replaced_flow: Option<FlowId>,
+    ) -> Result<(), Refusal> {
+        let open_flow_count = self.open_flow_counts.get(&(spec.source, spec.class)).unwrap_or(&0);
+        let replaced = replaced_flow.and_then(|flow| self.get_flow(flow));
+        let is_counted = replaced.is_some_and(|record| record.grant.spec.class == spec.class);
+        self.get_network().check_policy(spec, open_flow_count - usize::from(is_counted))
     }
 
     /// Stores and indexes a record whose capacity is already booked.

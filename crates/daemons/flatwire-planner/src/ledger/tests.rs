@@ -2,7 +2,7 @@
 //! for a release with stricter rules.
 
 use flatwire_admission::{Outages, Purpose, find_placement};
-use flatwire_model::{Link, NS_PER_MS, Policy, Protection, Schedule, Site};
+use flatwire_model::{FlowChange, FlowPut, Link, NS_PER_MS, Policy, Protection, Schedule, Site};
 
 use super::*;
 
@@ -70,14 +70,23 @@ fn stricter_admission_test_keeps_committed_flows_and_admits_no_more() {
 }
 
 #[test]
-fn request_epoch_survives_a_snapshot_and_never_decreases_or_expires() {
-    let source = EndpointId(0);
+fn revision_survives_a_snapshot_and_its_expiry_and_never_decreases() {
+    let key = (EndpointId(0), "a".to_owned());
+    let put = FlowPut {
+        name: key.1.clone(),
+        change: FlowChange::Close(None),
+        expected: Default::default(),
+        request_id: None,
+        is_sole_home: false,
+    };
     let mut state = LedgerState::new(create_network(1, Policy::allow_all()));
-    let commands = [7, 3].map(|epoch| Command::AdvanceRequestEpoch { source, epoch }).into();
-    state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
-    let mut state = LedgerState::from_image(state.to_image()).unwrap();
-    state.apply_batch(Arc::new(Batch { clock_ms: 1 << 40, ..Batch::default() }), 0);
-    assert_eq!(state.get_request_epoch(source), 7);
+    let touches = [7, 3].map(|revision| Command::TouchName { key: key.clone(), revision });
+    for (clock_ms, commands) in [(0, touches.into()), (1 << 40, Vec::new())] {
+        state.apply_batch(Arc::new(Batch { clock_ms, commands, ..Batch::default() }), 0);
+        state = LedgerState::from_image(state.to_image()).unwrap();
+        assert_eq!((state.read_name(&key, &put, 0).revision, state.get_last_revision(0)), (7, 7));
+    }
+    assert!(state.to_image().names.writes.is_empty());
 }
 
 /// A scan of `flows` would also return the flow that is removed from the index.

@@ -11,7 +11,7 @@ use flatwire_model::version_1::{
 };
 use serde::Deserialize;
 
-use super::tombstones::UNKNOWN_CLOSE_ID;
+use super::version_6;
 
 #[derive(Deserialize)]
 enum Command {
@@ -34,7 +34,7 @@ impl From<Command> for super::Command {
             Command::Book(grant) => Self::Book(Arc::new(grant.into())),
             Command::Activate(flow) => Self::Activate(flow),
             Command::Abort { flow, relay } => Self::Abort { flow, relay },
-            Command::Close(flow) => Self::Close { flow, close_id: Some(UNKNOWN_CLOSE_ID) },
+            Command::Close(flow) => Self::Close { flow, close_id: None },
             Command::Reroute { flow, version, legs } => {
                 Self::Reroute { flow, version, legs: convert_all(legs) }
             }
@@ -123,9 +123,9 @@ struct Tombstone {
     clock_ms: u64,
 }
 
-impl From<Tombstone> for super::tombstones::Tombstone {
+impl From<Tombstone> for version_6::Tombstone {
     fn from(Tombstone { key, flow, clock_ms }: Tombstone) -> Self {
-        Self { key, flow, clock_ms, close_id: Some(UNKNOWN_CLOSE_ID) }
+        Self { key, flow, clock_ms, close_id: None }
     }
 }
 
@@ -175,10 +175,11 @@ impl TryFrom<LedgerImage> for super::LedgerImage {
             unverified_relays: BTreeMap::new(),
             clock_ms: old.clock_ms,
             registrations: registrations.map(|(relay, old)| (relay, old.into())).collect(),
-            tombstones: convert_all(old.tombstones),
+            names: version_6::convert_names(convert_all(old.tombstones), Vec::new()),
             flows: convert_all(old.flows),
             network_update: old.network_update.try_into()?,
-            extension: Default::default(),
+            adoption: Default::default(),
+            reread_sequences: BTreeMap::new(),
         })
     }
 }

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use flatwire_control::messages::{decode, encode};
 use flatwire_model::version_2::Network;
 use flatwire_model::{FlowId, RelayId};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use super::image::{ImageExtension, VersionEffects};
-use super::tombstones::Tombstone;
-use super::{FlowRecord, Registration};
+use super::adoption::AdoptionState;
+use super::image::VersionEffects;
+use super::names::{NameWrite, NamesImage};
+use super::{FlowKey, FlowRecord, Registration};
 
 #[derive(Deserialize)]
 struct NetworkUpdate {
@@ -27,6 +28,36 @@ impl From<NetworkUpdate> for super::NetworkUpdate {
         let target = target.map(|target| Arc::new(target.into()));
         Self { upload, version, archive, target, ..Self::default() }
     }
+}
+
+/// A closed flow. With an empty name, `flow` is a request epoch of the endpoint.
+#[derive(Deserialize)]
+pub(super) struct Tombstone {
+    pub key: FlowKey,
+    pub flow: FlowId,
+    pub clock_ms: u64,
+    pub close_id: Option<u64>,
+}
+
+/// Drops the request epochs. They cancelled requests that were held by relays, which an upgrade restarts.
+pub(super) fn convert_names(
+    tombstones: Vec<Tombstone>,
+    open_ids: Vec<(FlowId, u64)>,
+) -> NamesImage {
+    let closes = tombstones.into_iter().filter(|tombstone| !tombstone.key.1.is_empty());
+    let writes = closes.map(|Tombstone { key, flow, clock_ms, close_id }| {
+        let revision = if flow.is_circuit() { 0 } else { flow.0 };
+        NameWrite { key, revision, clock_ms, closed_flow: Some(flow), close_id }
+    });
+    NamesImage { floors: BTreeMap::new(), writes: writes.collect(), open_ids }
+}
+
+/// The fields that format version 3 adds.
+#[derive(Default, Serialize, Deserialize)]
+struct ImageExtension {
+    adoption: AdoptionState,
+    open_requests: Vec<(FlowId, u64)>,
+    reread_sequences: BTreeMap<RelayId, u64>,
 }
 
 #[derive(Deserialize)]
@@ -52,10 +83,11 @@ impl From<LedgerImage> for super::LedgerImage {
             next_flow: old.next_flow,
             clock_ms: old.clock_ms,
             registrations: old.registrations,
-            tombstones: old.tombstones,
+            names: convert_names(old.tombstones, old.extension.open_requests),
             flows: old.flows,
             network_update: old.network_update.into(),
-            extension: old.extension,
+            adoption: old.extension.adoption,
+            reread_sequences: old.extension.reread_sequences,
             unverified_relays: old.unverified_relays,
             version_effects: old.version_effects,
         }

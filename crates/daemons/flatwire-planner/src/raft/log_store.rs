@@ -76,7 +76,7 @@ impl RaftLogReader<Types> for LogStore {
         entries.retain(|entry| {
             let has_capacity = command_count < MAX_REQUEST_COMMAND_COUNT;
             if let EntryPayload::Normal(batch) = &entry.payload {
-                command_count += batch.commands.len();
+                command_count += batch.compute_weight();
             }
             has_capacity
         });

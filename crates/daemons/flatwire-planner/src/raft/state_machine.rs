@@ -89,7 +89,7 @@ impl Replica {
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
-                self.log_weight += batch.commands.len();
+                self.log_weight += batch.compute_weight();
                 let applied = self.state.apply_batch(batch, epoch::from_term(leader.term));
                 self.applied_batches.push((leader, applied));
             }

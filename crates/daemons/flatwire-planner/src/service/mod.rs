@@ -37,7 +37,7 @@ use crate::boot::BootGate;
 use crate::clock::Clock;
 use crate::epoch::FirstFlow;
 use crate::executor::Executor;
-use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
+use crate::leader::{Context, PageRequest, Requester, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
 use crate::raft::{HintKind, LeaderId, Reachability, Replica, SharedReplica};
@@ -71,7 +71,6 @@ pub(crate) struct Resources {
     pub known_version: SharedKnownVersion,
     pub node_config: Option<NodeConfig>,
     pub reachability: Arc<Mutex<Reachability>>,
-    pub recent_results: RecentResults,
     pub recorder: ActivityRecorder,
     pub replica: SharedReplica,
     pub rpc: RpcClient,

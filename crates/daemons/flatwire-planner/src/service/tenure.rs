@@ -24,9 +24,7 @@ use super::{DecodedRequest, Resources};
 use crate::activity::ActivityRecorder;
 use crate::epoch::FirstFlow;
 use crate::executor::Executor;
-use crate::leader::{
-    Context, Delivery, Leader, OutgoingRequest, Output, RecentResults, SearchJob, SearchOutput,
-};
+use crate::leader::{Context, Delivery, Leader, OutgoingRequest, Output, SearchJob, SearchOutput};
 use crate::ledger::network_update::format_flow;
 use crate::ledger::{AppliedBatch, Batch, Command};
 use crate::raft::{LeaderId, Raft, Types};
@@ -99,7 +97,6 @@ pub(super) struct Tenure {
     rpc: RpcClient,
     executor: Executor,
     recorder: ActivityRecorder,
-    recent_results: RecentResults,
     first_flow: FirstFlow,
 }
 
@@ -148,7 +145,6 @@ impl Tenure {
             rpc: resources.rpc.clone(),
             executor: resources.executor.clone(),
             recorder: resources.recorder.clone(),
-            recent_results: resources.recent_results.clone(),
             first_flow: resources.first_flow.clone(),
         }
     }
@@ -221,8 +217,7 @@ impl Tenure {
         }
         let first_flow =
             self.first_flow.get_or_select(context.state.get_next_flow(), context.unix_time_ms);
-        let leader =
-            Leader::new(context, self.next_sequence, first_flow, self.recent_results.clone());
+        let leader = Leader::new(context, self.next_sequence, first_flow);
         let restart_index = self
             .first_index_after_boot
             .filter(|_| !self.rpc.is_restart_recorded.load(Ordering::Relaxed));

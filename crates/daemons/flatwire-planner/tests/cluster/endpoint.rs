@@ -107,6 +107,16 @@ impl TestEndpoint {
         }
     }
 
+    /// Makes the client expect a later revision than that of any name other than `unused`.
+    pub(crate) async fn learn_revision(&mut self) {
+        assert_eq!(self.close_flow("unused").await, Ok(false));
+        // The quota may refuse the open, but only after its first attempt was stale.
+        if self.open_flow("unused").await.is_ok() {
+            assert_eq!(self.close_flow("unused").await, Ok(true));
+            self.advance_time(1_000).await;
+        }
+    }
+
     /// Lets both homes process their buffered requests.
     pub(crate) async fn resume_homes(&mut self) {
         self.homes.iter_mut().for_each(|home| home.is_paused = false);

@@ -34,25 +34,13 @@ async fn delayed_open_does_not_reopen_a_closed_flow() {
     let closed_flow = cluster.open_flow("a").await;
     let result = cluster.run_operation(INGRESS, create_close("a")).await;
     assert_eq!(result, OperationResult::Closed { was_open: true });
-    let delayed_copy = cluster.submit_attempt(INGRESS, create_open("a"));
-    assert!(matches!(
-        cluster.wait_for_result(delayed_copy).await,
-        OperationResult::StaleEpoch { .. }
-    ));
-    let result = cluster.run_operation(INGRESS, create_open("a")).await;
-    assert_eq!(result, OperationResult::StaleGeneration { closed_flow });
+    let open = edit_put(create_open("a"), |put| put.expected.observe_grant(closed_flow));
+    let delayed_copy = cluster.submit_attempt(INGRESS, open);
+    let result = cluster.wait_for_result(delayed_copy).await;
+    assert!(matches!(result, OperationResult::StaleRevision(_)), "{result:?}");
     let result = cluster.run_operation(INGRESS, create_close("a")).await;
     assert_eq!(result, OperationResult::Closed { was_open: false });
-    let spec = create_spec(FlowClass::Trip);
-    let reopen = Operation::Open {
-        name: "a".into(),
-        spec,
-        closed_flow: Some(closed_flow),
-        epoch: 0,
-        open_id: None,
-        is_sole_home: false,
-    };
-    let flow = expect_grant(cluster.run_operation(INGRESS, reopen).await);
+    let flow = cluster.open_flow("a").await;
     assert!(flow > closed_flow);
     cluster.assert_converged([flow]).await;
 }

@@ -195,7 +195,7 @@ impl Cluster {
         leaders.max_by_key(|(_, planner)| planner.handle.get_status().version).map(|(id, _)| *id)
     }
 
-    /// Submits `operation`, and repeats it after `StaleEpoch` as a client does.
+    /// Submits `operation`, and repeats it after `StaleRevision` as a client does.
     pub(crate) fn submit_operation(
         &mut self,
         relay: RelayId,
@@ -348,13 +348,11 @@ impl Cluster {
                 }
                 ControlOutput::PlannerReply { result, .. } => relay.planner_reply = result.ok(),
                 ControlOutput::Edge(EdgeInput::OperationResult { token, result }) => {
-                    if let OperationResult::StaleEpoch { epoch: current_epoch } = result
+                    if let OperationResult::StaleRevision(revision) = result
                         && let Some(operation) = self.operations.get_mut(&token)
-                        && let Operation::Open { epoch, .. }
-                        | Operation::Close { epoch, .. }
-                        | Operation::Withdraw { epoch, .. } = operation
+                        && let Operation::Put { put, .. } = operation
                     {
-                        *epoch = current_epoch;
+                        put.expected.observe_stale_attempt(put.expected, revision);
                         relay.control.submit_operation(now_ns, token, operation.clone());
                     } else {
                         assert_eq!(self.results.insert(token, result), None);

@@ -1,9 +1,7 @@
 //! The time between a flow's commit and its installation at the egress.
 
 use flatwire_control::messages::{Operation, OperationResult, OperationToken};
-use flatwire_model::{
-    EndpointId, FlowClass, FlowId, FlowSpec, NodeId, Protection, Refusal, RelayId,
-};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, NodeId, Protection, Refusal, RelayId};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -263,96 +261,4 @@ async fn close_is_confirmed_only_after_the_other_home_in_service_has_removed_the
     cluster.partitioned.clear();
     assert_eq!(cluster.wait_for_result(token).await, OperationResult::Closed { was_open: true });
     assert!(!cluster.relays[&second_home].flows.contains_key(&flow));
-}
-
-const SECOND_HOME: RelayId = RelayId(3);
-const OPEN_ID: u64 = 7;
-
-/// Opens a flow with [`OPEN_ID`] from a source with two homes.
-async fn open_dual_homed_flow() -> (Cluster, FlowId) {
-    let mut network = create_network(3, 64);
-    network.endpoints[INGRESS.to_index()].home_relays.push(SECOND_HOME);
-    let (mut cluster, mut open) = (Cluster::start(network, 4).await, create_open("a"));
-    if let Operation::Open { open_id, .. } = &mut open {
-        *open_id = Some(OPEN_ID);
-    }
-    let flow = expect_grant(cluster.run_operation(INGRESS, open).await);
-    (cluster, flow)
-}
-
-async fn crash_second_home(cluster: &mut Cluster) {
-    cluster.crash_relay(SECOND_HOME);
-    cluster.advance_time(300).await;
-}
-
-/// Returns whether the leader has closed `flow`.
-async fn withdraw_open(cluster: &mut Cluster, flow: FlowId, open_id: u64) -> bool {
-    let source = EndpointId(INGRESS.0.into());
-    let withdrawal = Operation::Withdraw { source, name: "a".into(), flow, epoch: 0, open_id };
-    let result = cluster.run_operation(INGRESS, withdrawal).await;
-    let is_closed = !cluster.relays[&INGRESS].flows.contains_key(&flow);
-    assert_eq!(result, OperationResult::Closed { was_open: is_closed });
-    is_closed
-}
-
-#[tokio::test(start_paused = true)]
-async fn open_whose_flow_has_lost_its_protection_is_withdrawn() {
-    let (mut cluster, flow) = open_dual_homed_flow().await;
-    crash_second_home(&mut cluster).await;
-    assert!(!withdraw_open(&mut cluster, flow, OPEN_ID + 1).await);
-    // A retry gets the same answer.
-    for _ in 0..2 {
-        assert!(withdraw_open(&mut cluster, flow, OPEN_ID).await);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn withdrawal_closes_no_flow_that_an_answer_has_shown() {
-    let other_spec = create_open_with_spec("a", create_spec(FlowClass::Alarm));
-    let list = Operation::List { source: None, after: None };
-    for operation in [Some(create_open("a")), Some(other_spec), Some(list), None] {
-        let (mut cluster, flow) = open_dual_homed_flow().await;
-        match operation {
-            Some(operation) => _ = cluster.run_operation(INGRESS, operation).await,
-            None => assert!(!withdraw_open(&mut cluster, flow, OPEN_ID).await),
-        }
-        crash_second_home(&mut cluster).await;
-        assert!(!withdraw_open(&mut cluster, flow, OPEN_ID).await);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K9")]
-async fn open_is_withdrawn_by_the_next_leader() {
-    let (mut cluster, flow) = open_dual_homed_flow().await;
-    cluster.crash_planner(cluster.find_leader().unwrap());
-    crash_second_home(&mut cluster).await;
-    assert!(withdraw_open(&mut cluster, flow, OPEN_ID).await, "known issue K9");
-}
-
-#[tokio::test(start_paused = true)]
-async fn concurrent_list_shows_no_flow_that_is_withdrawn() {
-    let mut withdrawal_count = 0;
-    for (list_ms, withdrawal_ms) in (0..30).map(|list_ms| (list_ms, 15)) {
-        let (mut cluster, flow) = open_dual_homed_flow().await;
-        crash_second_home(&mut cluster).await;
-        let (source, name) = (EndpointId(INGRESS.0.into()), "a".into());
-        let mut operations = [
-            (list_ms, Operation::List { source: None, after: None }),
-            (withdrawal_ms, Operation::Withdraw { source, name, flow, epoch: 0, open_id: OPEN_ID }),
-        ];
-        operations.sort_by_key(|(time_ms, _)| *time_ms);
-        let [(first_ms, first), (second_ms, second)] = operations;
-        let first = cluster.submit_operation(INGRESS, first);
-        cluster.advance_time(second_ms - first_ms).await;
-        let second = cluster.submit_operation(INGRESS, second);
-        let results = [cluster.wait_for_result(first).await, cluster.wait_for_result(second).await];
-        let is_withdrawn = results.contains(&OperationResult::Closed { was_open: true });
-        let is_listed = results.iter().any(
-            |result| matches!(result, OperationResult::Listed { grants, .. } if !grants.is_empty()),
-        );
-        assert_ne!(is_listed, is_withdrawn, "list_ms = {list_ms}");
-        withdrawal_count += u32::from(is_withdrawn);
-    }
-    assert!(withdrawal_count > 0);
 }

@@ -21,6 +21,7 @@ mod overload;
 mod quotas;
 mod raft_library;
 mod releases;
+mod replacements;
 mod replicas;
 mod request_order;
 mod reroutes;

@@ -3,26 +3,28 @@
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_flow::OperationError;
 use flatwire_flow::api::{ClientRequest, FlowOperation, RequestId};
-use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS, NodeId, Protection, RelayId};
+use flatwire_model::{
+    ExpectedRevision, FlowChange, FlowClass, FlowPut, FlowSpec, NS_PER_MS, NodeId, Protection,
+    RelayId,
+};
 
 use crate::endpoint::TestEndpoint;
 use crate::harness::Cluster;
+use crate::network::start_signed_cluster;
+use crate::restores::{create_backup, restore_backup};
 use crate::workload::*;
 
-fn set_epoch(mut operation: Operation, value: u64) -> Operation {
-    if let Operation::Open { epoch, .. } | Operation::Close { epoch, .. } = &mut operation {
-        *epoch = value;
-    }
-    operation
+fn set_revision(operation: Operation, revision: u64) -> Operation {
+    edit_put(operation, |put| put.expected.revision = revision)
 }
 
-/// Returns the request epoch that a running process has learned.
-async fn learn_epoch(cluster: &mut Cluster) -> u64 {
-    loop {
-        let token = cluster.submit_attempt(INGRESS, create_close("unused"));
-        if let OperationResult::StaleEpoch { epoch } = cluster.wait_for_result(token).await {
-            return epoch;
-        }
+/// Returns the ledger's latest revision, as a running process has learned it.
+async fn learn_revision(cluster: &mut Cluster) -> u64 {
+    cluster.run_operation(INGRESS, create_close("unused")).await;
+    let token = cluster.submit_attempt(INGRESS, create_open("unused"));
+    match cluster.wait_for_result(token).await {
+        OperationResult::StaleRevision(revision) => revision,
+        result => panic!("expected a stale revision, got {result:?}"),
     }
 }
 
@@ -51,7 +53,7 @@ async fn abandoned_open_takes_no_effect_after_the_next_answer() {
     // After the longer delay, the open waits for a route, and not for its egress.
     for (is_crashed, delay_ms) in [(false, 50), (true, 200)] {
         let mut cluster = start_cluster(2).await;
-        let epoch = learn_epoch(&mut cluster).await;
+        let revision = learn_revision(&mut cluster).await;
         let egress = NodeId::Relay(EGRESS);
         if is_crashed {
             cluster.crash_relay(EGRESS);
@@ -59,9 +61,12 @@ async fn abandoned_open_takes_no_effect_after_the_next_answer() {
         } else {
             cluster.partitioned.insert(egress);
         }
-        cluster.submit_attempt(INGRESS, set_epoch(create_open("abandoned"), epoch));
+        cluster.submit_attempt(INGRESS, set_revision(create_open("abandoned"), revision));
         cluster.advance_time(delay_ms).await;
-        cluster.run_operation(INGRESS, set_epoch(create_close("next"), epoch + 1)).await;
+        let expected = ExpectedRevision { revision, cancels_puts: true };
+        cluster
+            .run_operation(INGRESS, edit_put(create_close("next"), |put| put.expected = expected))
+            .await;
         if is_crashed {
             cluster.start_relay(EGRESS);
         } else {
@@ -79,27 +84,22 @@ async fn grant_to_a_running_process_cancels_the_pending_close_of_another() {
         if is_open {
             endpoint.open_flow("a").await.unwrap();
         }
-        for _ in 0..2 {
-            assert_eq!(endpoint.close_flow("unused").await, Ok(false));
-        }
+        endpoint.learn_revision().await;
         endpoint.homes.iter_mut().for_each(|home| home.is_paused = true);
         assert_eq!(endpoint.close_flow("a").await, Err(OperationError::Pending));
-        let epoch =
-            endpoint.homes.iter().flat_map(|home| &home.requests).find_map(
-                |request| match request {
-                    ClientRequest::Operation {
-                        operation: FlowOperation::Close { epoch, .. },
-                        ..
-                    } => Some(*epoch),
-                    _ => None,
-                },
-            );
+        let mut requests = endpoint.homes.iter().flat_map(|home| &home.requests);
+        let revision = requests.find_map(|request| match request {
+            ClientRequest::Operation { operation: FlowOperation::Put(put), .. } => {
+                Some(put.expected.revision)
+            }
+            _ => None,
+        });
         let spec = FlowSpec {
             deadline_ns: 200 * NS_PER_MS,
             max_message_bytes: 64,
             ..create_spec(FlowClass::Trip)
         };
-        let open = set_epoch(create_open_with_spec("a", spec), epoch.unwrap());
+        let open = set_revision(create_open_with_spec("a", spec), revision.unwrap());
         let flow = expect_grant(endpoint.cluster.run_operation(INGRESS, open).await);
         endpoint.resume_homes().await;
         endpoint.cluster.assert_converged([flow]).await;
@@ -110,19 +110,20 @@ async fn grant_to_a_running_process_cancels_the_pending_close_of_another() {
 async fn close_without_an_identifier_that_is_retried_at_the_other_home_reports_the_flow_as_open() {
     let mut endpoint = TestEndpoint::start(4).await;
     endpoint.open_flow("a").await.unwrap();
-    let epoch = learn_epoch(&mut endpoint.cluster).await;
+    let revision = learn_revision(&mut endpoint.cluster).await;
     // The attempt, its retry, and the close of another request.
-    for (home_index, request, epoch, was_open) in
-        [(0, 7, epoch, true), (1, 7, epoch + 1, true), (1, 8, epoch + 1, false)]
+    for (home_index, request, cancels_puts, was_open) in
+        [(0, 7, false, true), (1, 7, true, true), (1, 8, true, false)]
     {
-        let (name, request) = ("a".into(), RequestId(request));
-        let operation = FlowOperation::Close {
+        let (request, expected) = (RequestId(request), ExpectedRevision { revision, cancels_puts });
+        let (name, change) = ("a".into(), FlowChange::Close(None));
+        let operation = FlowOperation::Put(FlowPut {
             name,
-            flow: None,
-            epoch,
-            close_id: None,
-            confirms_generation: false,
-        };
+            change,
+            expected,
+            request_id: None,
+            is_sole_home: false,
+        });
         endpoint.homes[home_index].requests.push(ClientRequest::Operation { request, operation });
         endpoint.advance_time(200).await;
         let result = endpoint.cluster.results.values().last();
@@ -139,17 +140,17 @@ async fn close_that_races_an_abort_reports_no_flow_that_the_open_never_got() {
         let mut cluster = Cluster::start(network, 1).await;
         cluster.planner_delays_ms =
             cluster.list_followers().into_iter().map(|id| (id, 20)).collect();
-        let epoch = learn_epoch(&mut cluster).await;
+        let revision = learn_revision(&mut cluster).await;
         cluster.partitioned = [RelayId(3), EGRESS].map(NodeId::Relay).into();
         let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
-        let open =
-            cluster.submit_operation(INGRESS, set_epoch(create_open_with_spec("a", spec), epoch));
+        let open = cluster
+            .submit_operation(INGRESS, set_revision(create_open_with_spec("a", spec), revision));
         cluster.advance_time(1_000).await;
         let egress = cluster.read_leader_records()[0].grant.legs[0].routes[0].egress;
         cluster.crash_relay(egress);
         cluster.partitioned.clear();
         cluster.advance_time(delay_ms).await;
-        let close = cluster.run_operation(INGRESS, set_epoch(create_close("a"), epoch)).await;
+        let close = cluster.run_operation(INGRESS, set_revision(create_close("a"), revision)).await;
         cluster.wait_for_result(open).await;
         cluster.advance_time(1_000).await;
         if close == (OperationResult::Closed { was_open: true }) {
@@ -162,40 +163,42 @@ async fn close_that_races_an_abort_reports_no_flow_that_the_open_never_got() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn request_with_the_highest_epoch_does_not_disable_cancellation() {
-    let mut cluster = Cluster::start(create_network(3, 16), 1).await;
-    let token = cluster.submit_attempt(INGRESS, set_epoch(create_close("other"), u64::MAX));
-    cluster.wait_for_result(token).await;
-    let epoch = learn_epoch(&mut cluster).await;
-    cluster.run_operation(INGRESS, create_close("a")).await;
-    let open = create_open_with_spec("a", create_spec(FlowClass::Trip));
-    let token = cluster.submit_attempt(INGRESS, set_epoch(open, epoch));
-    let result = cluster.wait_for_result(token).await;
-    assert!(matches!(result, OperationResult::StaleEpoch { .. }), "{result:?}");
+async fn revision_ahead_of_the_ledger_does_not_disable_cancellation() {
+    for revision in [1_000, 1 << 37, u64::MAX] {
+        let mut cluster = Cluster::start(create_network(3, 16), 1).await;
+        // The answer to the close cancels the open of the same client.
+        for operation in [create_close("a"), create_open("a")] {
+            let token = cluster.submit_attempt(INGRESS, set_revision(operation, revision));
+            cluster.wait_for_result(token).await;
+        }
+        cluster.assert_converged([]).await;
+        let flow = cluster.open_flow("a").await;
+        assert!(!flow.is_circuit());
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn cancellations_of_a_nearer_process_starve_no_open() {
+async fn requests_of_a_nearer_process_for_other_names_starve_no_open() {
     let mut cluster = start_cluster(5).await;
-    let mut epochs = [learn_epoch(&mut cluster).await; 2];
-    for _ in 0..4 {
-        // The open is under way for as long as the other process takes for these requests.
-        for _ in 0..10 {
-            let token =
-                cluster.submit_attempt(INGRESS, set_epoch(create_close("unused"), epochs[0]));
-            if let OperationResult::StaleEpoch { epoch } = cluster.wait_for_result(token).await {
-                epochs[0] = epoch;
-            }
-        }
-        let token = cluster.submit_attempt(INGRESS, set_epoch(create_open("a"), epochs[1]));
-        match cluster.wait_for_result(token).await {
-            OperationResult::StaleEpoch { epoch } => epochs[1] = epoch,
-            result => {
-                let flow = expect_grant(result);
-                cluster.run_operation(INGRESS, create_close("unused")).await;
-                return cluster.assert_converged([flow]).await;
-            }
-        }
+    let revision = learn_revision(&mut cluster).await;
+    // The open is under way for as long as the other process takes for these requests.
+    for _ in 0..10 {
+        cluster.run_operation(INGRESS, create_close("unused")).await;
     }
-    panic!("each attempt of the open was stale");
+    let token = cluster.submit_attempt(INGRESS, set_revision(create_open("a"), revision));
+    let flow = expect_grant(cluster.wait_for_result(token).await);
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_open_takes_no_effect_after_a_restore_has_lost_its_cancellation() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let backup = create_backup(&cluster);
+    let open = set_revision(create_open("a"), learn_revision(&mut cluster).await);
+    cluster.run_operation(INGRESS, create_close("a")).await;
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(5_000).await;
+    let token = cluster.submit_attempt(INGRESS, open);
+    assert!(matches!(cluster.wait_for_result(token).await, OperationResult::StaleRevision(_)));
+    cluster.assert_converged([]).await;
 }

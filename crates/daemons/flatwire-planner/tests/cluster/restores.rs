@@ -1,11 +1,10 @@
 //! Restores and old disks, under relays that keep running.
 
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
-use flatwire_control::messages::Operation;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
-    AdminState, EndpointId, FlowClass, FlowId, FlowSpec, Leg, NS_PER_S, Network, NodeId, PlannerId,
-    Protection, RelayId,
+    AdminState, EndpointId, FlowChange, FlowClass, FlowId, FlowSpec, Leg, NS_PER_S, Network,
+    NodeId, PlannerId, Protection, RelayId,
 };
 use flatwire_planner::{Backup, PlannerError, Storage};
 use futures_util::FutureExt;
@@ -355,14 +354,7 @@ async fn create_outdated_backup(
     cluster.advance_time(1_000).await;
     let backup = create_backup(cluster);
     let link = read_legs(cluster, ingress, flow)[0].routes[0].paths[0].hops[0].direction.to_link();
-    let close = Operation::Close {
-        source,
-        name: "a".into(),
-        flow: None,
-        epoch: 0,
-        close_id: 0,
-        confirms_generation: false,
-    };
+    let close = create_put(source, "a", FlowChange::Close(None));
     cluster.run_operation(ingress, close).await;
     cluster.advance_time(1_000).await;
     publish_change(cluster, key, |network| {

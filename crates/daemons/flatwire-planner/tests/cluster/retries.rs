@@ -164,14 +164,14 @@ async fn open_leaves_a_silent_home_within_half_a_second() {
     assert!(latency_ms < 500, "latency_ms is {latency_ms}");
 }
 
-/// Whether the first process has learned an epoch, and whether the leader changes at the end.
+/// Whether the first process has learned a revision, and whether the leader changes at the end.
 const SUCCESSOR_CASES: [(bool, bool); 4] =
     [(false, false), (false, true), (true, false), (true, true)];
 
-async fn start_predecessor(has_epoch: bool) -> TestEndpoint {
+async fn start_predecessor(has_revision: bool) -> TestEndpoint {
     let mut endpoint = TestEndpoint::start(10).await;
-    for _ in 0..2 * u8::from(has_epoch) {
-        assert_eq!(endpoint.close_flow("unused").await, Ok(false));
+    if has_revision {
+        endpoint.learn_revision().await;
     }
     endpoint
 }
@@ -193,8 +193,8 @@ async fn resume_home(endpoint: &mut TestEndpoint, home: Home, is_leader_replaced
 
 #[tokio::test(start_paused = true)]
 async fn pending_close_does_not_close_a_flow_granted_to_the_next_process() {
-    for (has_epoch, is_leader_replaced) in SUCCESSOR_CASES {
-        let mut endpoint = start_predecessor(has_epoch).await;
+    for (has_revision, is_leader_replaced) in SUCCESSOR_CASES {
+        let mut endpoint = start_predecessor(has_revision).await;
         endpoint.open_flow("a").await.unwrap();
         endpoint.homes.iter_mut().for_each(|home| home.is_paused = true);
         assert_eq!(endpoint.close_flow("a").await, Err(OperationError::Pending));
@@ -207,8 +207,8 @@ async fn pending_close_does_not_close_a_flow_granted_to_the_next_process() {
 
 #[tokio::test(start_paused = true)]
 async fn pending_open_is_not_granted_after_a_refusal_to_the_next_process() {
-    for (has_epoch, is_leader_replaced) in SUCCESSOR_CASES {
-        let mut endpoint = start_predecessor(has_epoch).await;
+    for (has_revision, is_leader_replaced) in SUCCESSOR_CASES {
+        let mut endpoint = start_predecessor(has_revision).await;
         endpoint.open_flow("first").await.unwrap();
         let (mut endpoint, home) = abandon_open(endpoint).await;
         assert!(matches!(endpoint.open_flow("a").await, Err(OperationError::Refused(_))));

@@ -3,9 +3,9 @@
 
 use std::path::PathBuf;
 
-use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_control::messages::OperationResult;
 use flatwire_control::operator::decompress_network as decompress;
-use flatwire_model::{EndpointId, FlowId, RelayId};
+use flatwire_model::{FlowId, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -65,32 +65,6 @@ async fn planners_start_from_a_version_1_database() {
         cluster.start_planner(id);
     }
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn close_that_a_version_1_database_has_committed_is_recognized_when_repeated() {
-    let cases = [
-        ("b", None, 1, true),
-        ("b", Some(FlowId(2)), 1, true),
-        ("b", None, 0, false),
-        ("b", Some(FlowId(9)), 1, false),
-        ("never opened", None, 1, false),
-    ];
-    for (name, flow, epoch, was_open) in cases {
-        let mut cluster = start_cluster(2).await;
-        restart_from_fixture(&mut cluster, DATABASE_FIXTURE);
-        let source = EndpointId(INGRESS.0.into());
-        let close = Operation::Close {
-            source,
-            name: name.into(),
-            flow,
-            epoch,
-            close_id: 7,
-            confirms_generation: false,
-        };
-        let result = cluster.run_operation(INGRESS, close).await;
-        assert_eq!(result, OperationResult::Closed { was_open }, "{name}, {flow:?}, {epoch}");
-    }
 }
 
 /// Both fixtures hold one flow and a staged network version 2, which was signed in format version 1
@@ -168,6 +142,23 @@ async fn planners_start_from_a_database_of_format_6_and_read_its_backup() {
     restart_from_fixture(&mut cluster, "release-0.8.0.redb.deflate");
     cluster.assert_converged([FlowId(1), FlowId(7_160_758_154)]).await;
     assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [7]));
+    // The requests that the earlier release has committed keep their outcomes.
+    let closed = OperationResult::Closed { was_open: true };
+    for (operation, request_id, expected) in [
+        (create_open("a"), 11, OperationResult::Granted(FlowId(1))),
+        (create_open("b"), 12, closed.clone()),
+        (create_close("b"), 13, closed.clone()),
+        (create_open("d"), 15, closed.clone()),
+        (create_close("d"), 16, closed),
+        (create_close("d"), 17, OperationResult::Closed { was_open: false }),
+    ] {
+        let retry = edit_put(operation, |put| put.request_id = Some(request_id));
+        assert_eq!(
+            cluster.run_operation(INGRESS, retry).await,
+            expected,
+            "request_id {request_id}"
+        );
+    }
     let backup = Backup::from_bytes(&read_fixture("release-0.8.0.backup")).unwrap();
     assert_eq!(Backup::from_bytes(&backup.to_bytes()).unwrap().count_open_flows(), 2);
 }

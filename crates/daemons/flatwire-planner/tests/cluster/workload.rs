@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_model::{
-    EndpointId, FlowClass, FlowId, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, NodeId, PlannerId,
-    Policy, Protection, RelayId, Schedule, Site,
+    EndpointId, FlowChange, FlowClass, FlowId, FlowPut, FlowSpec, Link, NS_PER_MS, NS_PER_S,
+    Network, NodeId, PlannerId, Policy, Protection, RelayId, Schedule, Site,
 };
 use flatwire_planner::{FlowPhase, FlowRecord};
 
 use crate::harness::{Cluster, derive_key};
 
-static NEXT_CLOSE_ID: AtomicU64 = AtomicU64::new(0);
+static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(1 << 62);
 const RELAY_COUNT: u16 = 8;
 /// The home relay of the source of [`create_spec`].
 pub(crate) const INGRESS: RelayId = RelayId(1);
@@ -69,15 +69,27 @@ pub(crate) fn create_spec(class: FlowClass) -> FlowSpec {
     }
 }
 
-pub(crate) fn create_open_with_spec(name: &str, spec: FlowSpec) -> Operation {
-    Operation::Open {
+/// Creates the first attempt of a new process's request.
+pub(crate) fn create_put(source: EndpointId, name: &str, change: FlowChange) -> Operation {
+    let request_id = Some(NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed));
+    let put = FlowPut {
         name: name.into(),
-        spec,
-        closed_flow: None,
-        epoch: 0,
-        open_id: None,
+        change,
+        expected: Default::default(),
+        request_id,
         is_sole_home: false,
-    }
+    };
+    Operation::Put { source, put, is_id_ambiguous: false }
+}
+
+pub(crate) fn edit_put(mut operation: Operation, edit: impl FnOnce(&mut FlowPut)) -> Operation {
+    let Operation::Put { put, .. } = &mut operation else { panic!("{operation:?} is no put") };
+    edit(put);
+    operation
+}
+
+pub(crate) fn create_open_with_spec(name: &str, spec: FlowSpec) -> Operation {
+    create_put(spec.source, name, FlowChange::Open(spec))
 }
 
 pub(crate) fn create_open(name: &str) -> Operation {
@@ -85,14 +97,7 @@ pub(crate) fn create_open(name: &str) -> Operation {
 }
 
 pub(crate) fn create_close(name: &str) -> Operation {
-    Operation::Close {
-        source: EndpointId(INGRESS.0.into()),
-        name: name.into(),
-        flow: None,
-        epoch: 0,
-        close_id: NEXT_CLOSE_ID.fetch_add(1, Ordering::Relaxed),
-        confirms_generation: false,
-    }
+    create_put(EndpointId(INGRESS.0.into()), name, FlowChange::Close(None))
 }
 
 #[track_caller]

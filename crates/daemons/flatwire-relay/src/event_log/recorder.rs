@@ -153,10 +153,10 @@ impl Recorder {
                 self.clients.extend(client.map(|client| (connection, client)));
             }
             (
-                ClientRequest::Operation { request, operation: FlowOperation::Open { name, .. } },
+                ClientRequest::Operation { request, operation: FlowOperation::Put(put) },
                 Some(client),
-            ) => {
-                client.opens.insert(*request, truncate_text(name, MAX_NAME_BYTES));
+            ) if put.change.get_spec().is_some() => {
+                client.opens.insert(*request, truncate_text(&put.name, MAX_NAME_BYTES));
             }
             (ClientRequest::Send(message), Some(&mut Client { endpoint, .. })) => {
                 if let Some(grant) = self.find_outgoing_grant(endpoint, message.flow) {

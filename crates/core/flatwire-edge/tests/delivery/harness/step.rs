@@ -144,8 +144,9 @@ impl Harness {
             }
             EdgeOutput::Operation { token, operation } => {
                 let result = self.scripted_results.pop().unwrap_or(match operation {
-                    Operation::Open { .. } => OperationResult::Granted(FLOW),
-                    Operation::Withdraw { .. } => OperationResult::Closed { was_open: false },
+                    Operation::Put { ref put, .. } if put.change.get_spec().is_some() => {
+                        OperationResult::Granted(FLOW)
+                    }
                     _ => OperationResult::Pending,
                 });
                 self.operations.push((index, operation));
