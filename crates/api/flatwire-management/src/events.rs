@@ -60,6 +60,20 @@ pub enum EventKind {
     Gap,
 }
 
+/// How the row of a trip's failure counts toward the console's failed trips.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureKind {
+    /// The trip with the row's sequence number failed.
+    Failed,
+    /// The sender rejected the trip before it had a sequence number.
+    Unsent,
+    /// The trip failed at this ingress, and the source's other home relay may have delivered it.
+    Unknown,
+    /// Another row counts the trip, or this one is no evidence of a failure.
+    Nothing,
+}
+
 /// One stored event.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventRow {
@@ -92,6 +106,8 @@ pub struct EventRow {
     pub st_num: Option<u32>,
     /// Its `sqNum`.
     pub sq_num: Option<u32>,
+    /// Set in a `Rejected`, `NotDelivered` or `Unconfirmed` row of one trip, from release 0.9.0.
+    pub counted_as: Option<FailureKind>,
 }
 
 /// A position in a stream. The default value precedes every row.

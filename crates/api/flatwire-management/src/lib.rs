@@ -3,12 +3,15 @@
 mod client;
 mod events;
 mod logs;
+mod ranges;
 mod report;
 mod request;
 mod update;
 
 pub use client::{ManagementClient, compute_upload_timeout};
-pub use events::{EventCursor, EventKind, EventPage, EventQuery, EventRow, EventStream};
+pub use events::{
+    EventCursor, EventKind, EventPage, EventQuery, EventRow, EventStream, FailureKind,
+};
 pub use flatwire_edge::FlowLatency;
 pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};
 pub use logs::{LogCursor, LogPage};

@@ -26,6 +26,8 @@ pub struct RelayReport {
     pub failed_flows: Vec<FailedFlow>,
     /// Whether further flows have failed trips.
     pub omits_failed_flows: bool,
+    /// Whether failures from before the relay's start may be missing from `failed_flows`.
+    pub has_event_log_gap: bool,
 }
 
 /// The trips of one flow that failed within [`RECENT_FAILURE_WINDOW_NS`], as one relay recorded them.
@@ -37,7 +39,9 @@ pub struct FailedFlow {
     pub name: String,
     /// Trips that failed, each counted once.
     pub failed_count: u32,
-    /// The sequence numbers of the latest of them, by which reports of several relays are merged.
+    /// Their sequence numbers in ascending order, by which reports of several relays are merged.
+    /// The number of ranges is limited, so it may list fewer than `failed_count`.
+    #[serde(with = "crate::ranges")]
     pub failed_sequences: Vec<RangeInclusive<u64>>,
     /// Further trips, which the sender rejected before it gave them a sequence number.
     pub unsent_count: u32,

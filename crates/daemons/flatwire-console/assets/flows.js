@@ -3,17 +3,36 @@
 import {
   createBadge, createBar, createCaption, createElement, createFlowLink, createLink, createNote, createProperties,
   createRelayLink, createTable, createTitle, createValue, fetchJson, formatCount, formatDuration, formatMilliseconds, formatQuery,
+  normalizeText,
 } from "./elements.js";
+import { formatFailureCount } from "./lists.js";
 
 /** These queries cross the overlay under a rate limit. */
 const QUERY_TIMEOUT_MS = 20000;
 
+const findFlow = (flows, { source, name }) => flows.find((flow) => flow.source === source && flow.name === name);
+
 /** A flow's state describes its routes, so its failed trips are shown beside it. */
-function renderFailedTrips({ failed_flows: failedFlows }, { source, name }) {
-  const failures = failedFlows.find((entry) => entry.source === source && entry.name === name);
+function renderFailedTrips(overview, flow) {
+  const failures = findFlow(overview.failed_flows, flow);
   if (!failures) return false;
-  const text = failures.trip_count ? `failed trips: ${formatCount(failures.trip_count)}` : "trips with an unknown outcome";
+  const text = failures.trip_count ? `failed trips: ${formatFailureCount(failures)}` : "trips with an unknown outcome";
   return createCaption(createElement("span", { class: `badge ${failures.trip_count ? "down" : "unknown"}` }, text));
+}
+
+/** Returns whether the filter in `parameters` certainly selects a trip flow with this `source` and `name`. */
+function isSelected({ source, name }, parameters) {
+  const { text = "", relay, link, site, is_impaired: isImpaired } = parameters;
+  return !(relay || link || site || isImpaired) && (parameters.class || "trip") === "trip"
+    && (parameters.source ?? source) === source && (parameters.name ?? name) === name
+    && [name, source].some((entry) => normalizeText(entry).includes(normalizeText(text)));
+}
+
+/** The leader orders `rows` by their routes alone. The first page starts with the flows that have failed trips. */
+function orderByFailures(rows, { failed_flows: failedFlows }, parameters) {
+  const failedRows = failedFlows.map((flow) => findFlow(rows, flow)
+    ?? (!parameters.offset && isSelected(flow, parameters) && { source: flow.source, name: flow.name, class: "trip" }));
+  return [...failedRows.filter(Boolean), ...rows.filter((row) => !failedRows.includes(row))];
 }
 
 export async function renderFlows({ overview }, parameters) {
@@ -22,10 +41,10 @@ export async function renderFlows({ overview }, parameters) {
   const nextPage = last && { ...parameters, offset, after_state: last.state, after_class: last.class, after_flow: last.flow };
   const content = [
     createNote(`${formatCount(matchCount)} found, worst first`),
-    createTable(["Flow", "Class", "State"], rows.map((row) => [
-      [createFlowLink(row), createCaption(`${row.source} → ${row.destinations.join(", ")}`)],
+    createTable(["Flow", "Class", "State"], orderByFailures(rows, overview, parameters).map((row) => [
+      [createFlowLink(row), createCaption(row.destinations ? `${row.source} → ${row.destinations.join(", ")}` : `from ${row.source}`)],
       createValue(row.class),
-      [createBadge(row.state), row.state === "partly_protected" && createCaption(`survives ${row.survives}`),
+      [Boolean(row.state) && createBadge(row.state), row.state === "partly_protected" && createCaption(`survives ${row.survives}`),
         renderFailedTrips(overview, row)],
     ])),
     nextPage && offset < matchCount && createNote(createLink(nextPage, "Next page")),

@@ -96,12 +96,14 @@ export function renderPlanners({ topology, overview }, parameters) {
   ]);
 }
 
+export const formatFailureCount = (flow) => `${flow.is_lower_limit ? "≥ " : ""}${formatCount(flow.trip_count)}`;
+
 export function renderFailures({ topology, overview }, parameters) {
   const items = overview.failed_flows.map((flow) => ({ ...flow, names: [flow.name, flow.source], load: flow.trip_count }));
   const headings = ["Flow", `Failed in ${formatDuration(overview.failure_window_s)}`, "Last", "Event log"];
   const { content } = renderPage(items, parameters, headings, (flow) => [
     [createFlowLink(flow), createCaption(`from ${flow.source}`)],
-    [formatCount(flow.trip_count), flow.unknown_count > 0 && createCaption(`${formatCount(flow.unknown_count)} unknown`)],
+    [formatFailureCount(flow), flow.unknown_count > 0 && createCaption(`${formatCount(flow.unknown_count)} unknown`)],
     createValue(`${formatDuration(flow.idle_s)} ago`),
     flow.relays.map((relay) => createCaption(createRelayLink(topology, relay))),
   ]);

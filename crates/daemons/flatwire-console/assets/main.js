@@ -59,11 +59,12 @@ function invalidateOverview(overview) {
   };
 }
 
-/** Returns a value that changes with everything that a flow's state depends on, except its routes. */
+/** Returns a value that changes with everything that the flow list depends on, except the routes. */
 function describeConnectivity() {
   const overview = model?.overview;
   const hasLeader = overview?.planners.some((planner) => planner.state === "leader");
-  return JSON.stringify([overview?.network_version, overview?.link_states, hasLeader]);
+  const failedFlows = overview?.failed_flows.map((flow) => [flow.source, flow.name]).sort();
+  return JSON.stringify([overview?.network_version, overview?.link_states, hasLeader, failedFlows]);
 }
 
 async function refreshOverview() {

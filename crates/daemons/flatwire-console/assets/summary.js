@@ -3,7 +3,7 @@
 import {
   classifyLoad, createCaption, createElement, formatCount, formatDuration, formatPercent, formatQuery, formatRate, formatState,
 } from "./elements.js";
-import { PROBLEM_STATES, getLinkLoad } from "./lists.js";
+import { PROBLEM_STATES, formatFailureCount, getLinkLoad } from "./lists.js";
 
 /** Flows in these states have what they requested, but some single failure cuts them. */
 const LIMITED_STATES = ["partly_protected", "unprotected"];
@@ -65,21 +65,24 @@ function summarizeTripFlows({ flow_counts: flowCounts, failed_flows: failedFlows
   };
 }
 
-/** A relay without a report may have further failures, so a count of zero is then not healthy. */
-function summarizeFailures({ is_connected: isConnected, failed_flows: flows, omits_failed_flows: omitsFlows, relay_states: states }) {
-  if (!isConnected) return NO_DATA;
-  const silentCount = states.filter((state) => ["unknown", "stale", "unreachable"].includes(state)).length;
+/** A lower limit says so, and is never healthy. */
+function summarizeFailures(overview) {
+  if (!overview.is_connected) return NO_DATA;
+  const { failed_flows: flows, omits_failed_flows: omitsFlows, event_log_gap_count: gapCount } = overview;
+  const silentCount = overview.relay_states.filter((state) => ["unknown", "stale", "unreachable"].includes(state)).length;
   const [failedCount, unknownCount] = ["trip_count", "unknown_count"].map((key) => flows.reduce((sum, flow) => sum + flow[key], 0));
+  const isLowerLimit = Boolean(omitsFlows || gapCount || silentCount) || flows.some((flow) => flow.is_lower_limit);
   const details = [
     flows.length && `on ${formatQuantity(flows.length, "flow")}, last ${formatDuration(flows[0].idle_s)} ago`,
     unknownCount && `${formatCount(unknownCount)} more with an unknown outcome`,
     omitsFlows && "further flows are not counted",
+    gapCount && `a gap in the event log of ${formatQuantity(gapCount, "relay")}`,
     silentCount && `no report from ${formatQuantity(silentCount, "relay")}`,
   ];
   return {
-    value: `${omitsFlows || unknownCount ? "≥ " : ""}${formatCount(failedCount)}`,
+    value: formatFailureCount({ trip_count: failedCount, is_lower_limit: isLowerLimit }),
     detail: details.filter(Boolean).join("; ") || "every relay reports",
-    tone: (failedCount && "down") || (unknownCount + silentCount && "unknown") || "up",
+    tone: (failedCount && "down") || (isLowerLimit && "unknown") || "up",
   };
 }
 

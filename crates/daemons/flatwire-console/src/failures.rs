@@ -15,6 +15,8 @@ pub(crate) struct FlowFailures<'a> {
     pub source: &'a str,
     pub name: &'a str,
     pub trip_count: u32,
+    /// Whether more trips than `trip_count` may have failed.
+    pub is_lower_limit: bool,
     /// Further trips that failed at one of two home relays, and whose sender reported no outcome.
     pub unknown_count: u32,
     /// The time since the last failure.
@@ -55,17 +57,42 @@ impl Store {
         let find_max = |get_count: fn(&FailedFlow) -> u32| {
             reports.iter().map(|(_, flow)| get_count(flow)).max().unwrap_or(0)
         };
-        // Both are lower limits, since a report lists only the latest sequence numbers.
         let failed_count = find_max(|flow| flow.failed_count)
             .max(count_sequences(reports.iter().flat_map(|(_, flow)| &flow.failed_sequences)));
+        // Without sequence numbers, two relays' counts may be of the same trips or of different ones.
+        let count_reports = |is_match: fn(&FailedFlow) -> bool| {
+            reports.iter().filter(|(_, flow)| is_match(flow)).count()
+        };
+        let has_unlisted_trips =
+            count_reports(|flow| flow.failed_count > count_sequences(flow.failed_sequences.iter()))
+                > 0;
+        let is_lower_limit = count_reports(|flow| flow.unsent_count > 0) > 1
+            || (has_unlisted_trips && count_reports(|flow| flow.failed_count > 0) > 1)
+            || count_reports(|flow| flow.local_failure_count > 0) > 0
+            || source.home_relays.iter().any(|&home| {
+                self.get_report(home).is_none_or(|report| {
+                    let is_omitted = reports.iter().all(|&(relay, _)| relay != home);
+                    report.has_event_log_gap || (report.omits_failed_flows && is_omitted)
+                })
+            });
         Some(FlowFailures {
             source: &source.name,
             name,
             trip_count: failed_count + find_max(|flow| flow.unsent_count),
+            is_lower_limit,
             unknown_count: find_max(|flow| flow.local_failure_count),
             idle_s: idle_ns / NS_PER_S,
             relays: reports.iter().map(|&(relay, _)| relay).collect(),
         })
+    }
+
+    /// Counts the relays that have restarted and lack some of their recent failures.
+    pub(crate) fn count_event_log_gaps(&self) -> usize {
+        let relays = (0..self.relays.len()).map(RelayId::from_index);
+        relays
+            .filter_map(|relay| self.get_report(relay))
+            .filter(|report| report.has_event_log_gap)
+            .count()
     }
 
     /// Returns whether a relay has more flows with failed trips than it reports.

@@ -1,5 +1,7 @@
 //! The states that both the metrics and the web console show. Only fresh data yields a healthy one.
 
+use std::time::Duration;
+
 use flatwire_control::admission_state::{AdmissionStop, Isolation, PlannerGroup};
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{FlowCounts, LinkReservation};
@@ -8,6 +10,11 @@ use flatwire_model::{AdminState, DirectedLinkId, FlowClass, LinkId, PlannerId, R
 use serde::Serialize;
 
 use crate::store::{Sample, Store};
+
+/// The time after a reconnection in which links and sessions come up, and planners elect a leader.
+const RECONNECTION_SETTLING_TIME: Duration = Duration::from_secs(5);
+/// One failed query may have started before the console had a path to the planner.
+const UNREACHABLE_FAILURE_COUNT: u32 = 2;
 
 /// The classes in the order of [`FlowCounts`].
 pub(crate) const FLOW_CLASSES: [FlowClass; 5] =
@@ -40,12 +47,14 @@ impl Store {
         Isolation::find(&self.network, observer, |id| self.relays[id.to_index()].is_reachable)
     }
 
-    /// Returns `None` until every planner was queried, and while the console is cut off: the
-    /// planners that it cannot reach may then be admitting flows, and the remedy would be wrong.
+    /// Returns `None` until every planner was queried, and while the console is cut off or has just
+    /// reconnected: the planners that it cannot reach may then be admitting flows, and the remedy would be wrong.
     pub(crate) fn diagnose_admission_stop(&self) -> Option<AdmissionStop> {
         let mut planners = (0..self.planners.len()).map(PlannerId::from_index);
         let is_known = self.is_connected()
-            && self.find_isolation().is_none()
+            && self
+                .reconnection_time
+                .is_none_or(|time| time.elapsed() >= RECONNECTION_SETTLING_TIME)
             && planners.all(|planner| self.get_planner_health(planner) != Health::Unknown);
         self.get_planner_group().diagnose_stop().filter(|_| is_known)
     }
@@ -119,7 +128,7 @@ impl Store {
 
     pub(crate) fn get_planner_health(&self, planner: PlannerId) -> Health {
         let has_failed = self.is_connected()
-            && (self.planners[planner.to_index()].error.is_some()
+            && (self.planners[planner.to_index()].failure_count >= UNREACHABLE_FAILURE_COUNT
                 || !self.is_planner_reachable(planner));
         match (self.network.planners[planner.to_index()].state, self.get_planner_status(planner)) {
             (AdminState::Removed, _) => Health::Removed,

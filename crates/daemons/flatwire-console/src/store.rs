@@ -22,11 +22,13 @@ pub(crate) struct Sample<T> {
     success_time: Option<Instant>,
     /// The cause, if the last query failed.
     pub error: Option<String>,
+    /// The number of consecutive queries that have failed.
+    pub failure_count: u32,
 }
 
 impl<T> Default for Sample<T> {
     fn default() -> Self {
-        Self { value: None, success_time: None, error: None }
+        Self { value: None, success_time: None, error: None, failure_count: 0 }
     }
 }
 
@@ -34,6 +36,7 @@ impl<T> Sample<T> {
     pub(crate) fn record_result(&mut self, result: anyhow::Result<T>, max_age: Duration) {
         let now = Instant::now();
         self.error = result.as_ref().err().map(|error| format!("{error:#}"));
+        self.failure_count = if result.is_ok() { 0 } else { self.failure_count.saturating_add(1) };
         self.success_time = result.is_ok().then_some(now).or(self.success_time);
         self.value = result.ok().map(|value| (value, now + max_age));
     }
@@ -67,6 +70,8 @@ pub(crate) struct Store {
     pub local_relay: Option<RelayId>,
     /// The flooded link state, as the local relay has it.
     pub down_links: Sample<BTreeSet<LinkId>>,
+    /// The last poll at which the console had just reconnected, or was cut off.
+    pub reconnection_time: Option<Instant>,
     pub relays: Vec<RelayEntry>,
     pub planners: Vec<Sample<PlannerStatus>>,
     pub flow_counts: Sample<FlowCounts>,
@@ -89,6 +94,7 @@ impl Store {
         down_links: BTreeSet<LinkId>,
         max_age: Duration,
     ) {
+        let was_connected = self.is_connected();
         let previous = self.down_links.get_fresh().unwrap_or(&down_links);
         let changes = previous.symmetric_difference(&down_links);
         for link in changes.filter_map(|link| self.network.links.get(link.to_index())) {
@@ -97,6 +103,12 @@ impl Store {
             }
         }
         let connectivity = Connectivity::new(&self.network, local_relay, down_links);
+        for (planner, sample) in self.network.planners.iter().zip(&mut self.planners) {
+            // A query that had no path is no evidence about the planner.
+            if !was_connected || !self.relays[planner.relay.to_index()].is_reachable {
+                sample.failure_count = 0;
+            }
+        }
         for (index, entry) in self.relays.iter_mut().enumerate() {
             entry.is_reachable = connectivity.is_reachable(RelayId::from_index(index));
             if !entry.is_reachable {
@@ -106,5 +118,8 @@ impl Store {
         }
         self.local_relay = Some(local_relay);
         self.down_links.record_result(Ok(connectivity.down_links), max_age);
+        if !was_connected || self.find_isolation().is_some() {
+            self.reconnection_time = Some(Instant::now());
+        }
     }
 }

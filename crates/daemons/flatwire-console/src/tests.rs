@@ -233,3 +233,58 @@ async fn console_that_is_cut_off_suggests_no_planner_restore() {
     assert_eq!(store.find_isolation().map(|isolation| isolation.reachable_count), Some(1));
     assert!(store.diagnose_admission_stop().is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn reconnect_shows_no_healthy_planner_as_failed() {
+    for outage_ms in (300..12_000).step_by(700) {
+        let context = create_context(40, 10);
+        let collector = start_collector(&context);
+        sleep(Duration::from_millis(11_900)).await;
+        context.overlay.state.lock().is_disconnected = true;
+        sleep(Duration::from_millis(outage_ms)).await;
+        context.overlay.state.lock().is_disconnected = false;
+        for _ in 0..100 {
+            sleep(Duration::from_millis(100)).await;
+            let store = context.store.read();
+            assert!(store.diagnose_admission_stop().is_none(), "outage of {outage_ms} ms");
+            assert_ne!(store.get_planner_health(PlannerId(0)), Health::Unreachable);
+        }
+        assert_eq!(context.store.read().get_planner_health(PlannerId(0)), Health::Leader);
+        collector.abort();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn count_that_two_homes_cannot_merge_is_marked_as_a_lower_limit() {
+    let context = create_context(40, 10);
+    let network = context.overlay.network.clone();
+    let index = network.endpoints.iter().position(|endpoint| endpoint.home_relays.len() == 2);
+    let source = EndpointId::from_index(index.unwrap());
+    start_collector(&context);
+    // Each home's `failed_count` and `unsent_count`. The homes list 10 different sequence numbers each.
+    for (counts, expected) in [
+        ([(10, 0), (10, 0)], (20, false)),
+        ([(10, 4), (10, 0)], (24, false)),
+        ([(10, 4), (10, 3)], (24, true)),
+        ([(12, 0), (10, 0)], (20, true)),
+    ] {
+        for (index, &home) in network.get_endpoint(source).home_relays.iter().enumerate() {
+            let sequences = (index as u64..20).step_by(2);
+            let flow = FailedFlow {
+                source,
+                name: "trip".into(),
+                failed_count: counts[index].0,
+                failed_sequences: sequences.map(|sequence| sequence..=sequence).collect(),
+                unsent_count: counts[index].1,
+                local_failure_count: 0,
+                idle_ns: 0,
+            };
+            let name = network.get_relay(home).name.clone();
+            context.overlay.state.lock().failed_flows.insert(name, vec![flow]);
+        }
+        advance_seconds(20).await;
+        let store = context.store.read();
+        let flow = &store.list_flow_failures()[0];
+        assert_eq!((flow.trip_count, flow.is_lower_limit), expected, "{counts:?}");
+    }
+}

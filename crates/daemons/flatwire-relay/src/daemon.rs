@@ -118,7 +118,8 @@ fn start_driver(
     let access = AccessTable::new(&config.api.unix_users, &network, relay);
     let pacer = Pacer::start(config, &network, relay, &clock)?;
     // Threads that start after the pacer inherit `pacer.other_cores`.
-    let (entries, event_writer) = start_writer(&config.node.state_directory, &network)?;
+    let (entries, event_writer) =
+        start_writer(clock.now_ns(), &config.node.state_directory, &network)?;
     let recorder = Recorder::new(entries, relay, network.clone());
     let alternate_keys =
         config.node.read_alternate_keys(&network, flatwire_model::NodeId::Relay(relay));

@@ -30,6 +30,7 @@ pub(crate) struct OverlayState {
     /// The names of the relays and planners whose queries fail although their links are up.
     pub silent_nodes: BTreeSet<String>,
     /// What each relay, by name, reports as failed.
+    pub is_disconnected: bool,
     pub failed_flows: BTreeMap<String, Vec<FailedFlow>>,
     pub host_faults: BTreeMap<RelayId, Vec<HostFault>>,
     /// The encoded size of all replies that would cross a link.
@@ -109,7 +110,10 @@ impl SyntheticOverlay {
 
     fn send_reply<T: Serialize>(&self, node: &str, reply: T) -> Result<T> {
         let mut state = self.state.lock();
-        ensure!(!state.silent_nodes.contains(node), "{node} does not answer");
+        ensure!(
+            !state.is_disconnected && !state.silent_nodes.contains(node),
+            "{node} does not answer"
+        );
         state.reply_bytes += encode(&reply).len();
         Ok(reply)
     }
@@ -117,6 +121,7 @@ impl SyntheticOverlay {
 
 impl Overlay for SyntheticOverlay {
     async fn fetch_local_status(&self) -> Result<RelayStatus> {
+        ensure!(!self.state.lock().is_disconnected, "the local relay does not answer");
         self.create_status(RelayId(0))
     }
 
@@ -134,6 +139,7 @@ impl Overlay for SyntheticOverlay {
                 trips: Default::default(),
                 failed_flows,
                 omits_failed_flows: false,
+                has_event_log_gap: false,
             },
         )
     }

@@ -81,6 +81,7 @@ pub(crate) async fn get_overview(State(store): State<SharedStore>) -> Json<Value
         "flow_counts": flow_counts,
         "failed_flows": store.list_flow_failures(),
         "omits_failed_flows": store.omits_flow_failures(),
+        "event_log_gap_count": store.count_event_log_gaps(),
         "failure_window_s": RECENT_FAILURE_WINDOW_NS / NS_PER_S,
         "host_fault_counts": Vec::from_iter(fault_counts),
         "isolation": store.find_isolation(),

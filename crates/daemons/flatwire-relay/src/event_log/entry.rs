@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use flatwire_edge::describe_grant;
 use flatwire_flow::api::FlowInfo;
+use flatwire_management::FailureKind;
 pub use flatwire_management::{EventKind, EventRow, EventStream};
 use flatwire_model::{EndpointId, Grant, LinkId, NS_PER_US, Network, Route};
 use jiff::Timestamp;
@@ -29,6 +30,7 @@ pub(super) struct Fields {
     pub age_ns: Option<u64>,
     pub trip: Option<Arc<Trip>>,
     pub cause: Option<FailureCause>,
+    pub counted_as: Option<FailureKind>,
     /// The links that were out of service when a trip's outcome timed out.
     pub down_links: Option<Arc<[LinkId]>>,
     pub detail: String,
@@ -63,6 +65,7 @@ impl Entry {
             control_block: frame.map(|frame| frame.control_block.clone()),
             st_num: frame.map(|frame| frame.state_number),
             sq_num: frame.map(|frame| frame.sequence_number),
+            counted_as: fields.counted_as,
             sequence: fields.sequence,
             age_us: fields.age_ns.map(|age_ns| age_ns.div_ceil(NS_PER_US)),
             bound_us: grant.map(|grant| grant.bound_ns.div_ceil(NS_PER_US)),

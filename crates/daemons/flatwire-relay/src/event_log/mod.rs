@@ -9,6 +9,7 @@ mod recorded_legs;
 mod recorder;
 mod run_marker;
 mod segments;
+mod stored_failures;
 mod trip;
 mod writer;
 

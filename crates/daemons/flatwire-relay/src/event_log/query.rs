@@ -6,12 +6,23 @@ use anyhow::{Context, ensure};
 pub use flatwire_management::{EventCursor, EventPage, EventQuery};
 use jiff::Timestamp;
 
-use super::entry::{EventKind, EventRow};
+use super::entry::{EventKind, EventRow, EventStream};
 use super::lines::{HEADER_LINE, has_supported_version, parse_row, split_lines};
 use super::segments::{SEGMENT_BYTES, get_stream_directory, list_segments, read_segment};
 
 fn read_write_time(path: &Path) -> Option<Timestamp> {
     path.metadata().and_then(|metadata| metadata.modified()).ok()?.try_into().ok()
+}
+
+/// Returns the start of the first segment that was written to at or after `since`, if there is one.
+pub(super) fn find_start_cursor(
+    state_directory: &Path,
+    stream: EventStream,
+    since: Timestamp,
+) -> std::io::Result<Option<EventCursor>> {
+    let mut segments = list_segments(&get_stream_directory(state_directory, stream))?.into_iter();
+    let first = segments.find(|(_, path)| read_write_time(path).is_none_or(|time| time >= since));
+    Ok(first.map(|(segment_index, _)| EventCursor { segment_index, offset_bytes: 0 }))
 }
 
 /// Returns a gap with `detail` for rows that were lost after the row `previous` and until `latest`,

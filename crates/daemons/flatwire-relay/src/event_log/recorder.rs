@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use flatwire_control::messages::Instruction;
 use flatwire_flow::api::{ClientRequest, FlowOperation, OperationReply, RelayEvent, RequestId};
-use flatwire_management::{FailedFlow, TripCounters};
+use flatwire_management::{FailedFlow, FailureKind, RECENT_FAILURE_WINDOW_NS, TripCounters};
 use flatwire_model::{
     EndpointId, FlowClass, FlowId, Grant, LinkId, MAX_NAME_BYTES, NS_PER_S, Network, RelayId,
 };
@@ -21,7 +21,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::ingress::SentTrip;
 use super::early_acknowledgements::EarlyAcknowledgements;
 use super::entry::{Entry, EventKind, EventStream, Fields};
-use super::recent_failures::{Failure, RecentFailures};
+use super::recent_failures::RecentFailures;
 use super::recorded_legs::{RecordedLegs, SentKey};
 use super::trip::{FailureCause, Trip};
 use super::writer::EntryQueue;
@@ -74,6 +74,8 @@ pub(crate) struct Recorder {
     /// The trips that the core has not answered yet, with their sequence numbers.
     submitted_trips: BTreeMap<(FlowId, u64), Arc<Trip>>,
     recent_failures: RecentFailures,
+    /// Whether `recent_failures` includes those of earlier runs.
+    has_stored_failures: bool,
     /// The times of the latest [`TIMEOUT_TICK_COUNT`] ticks.
     tick_times_ns: VecDeque<u64>,
 }
@@ -101,6 +103,7 @@ impl Recorder {
             rejection_counts: FxHashMap::default(),
             submitted_trips: BTreeMap::new(),
             recent_failures: RecentFailures::default(),
+            has_stored_failures: false,
             tick_times_ns: VecDeque::new(),
         };
         recorder.record_change(EventKind::NetworkApplied, "relay started");
@@ -172,7 +175,7 @@ impl Recorder {
                     let trip = Trip::new(now_ns, grant, *origin_ns, payload);
                     let cause = FailureCause::RejectedBySender(*rejection);
                     let fields = Fields { cause: Some(cause), ..describe_trip(trip, None) };
-                    self.record_rejection(now_ns, fields, Failure::Unsent);
+                    self.record_rejection(now_ns, fields, FailureKind::Unsent);
                 }
             }
             (ClientRequest::ReportOutcome(report), Some(&mut Client { endpoint, .. })) => {
@@ -232,6 +235,10 @@ impl Recorder {
             self.tick_times_ns.pop_front();
         }
         self.tick_times_ns.push_back(now_ns);
+        if let Some(failures) = self.queue.take_stored_failures() {
+            self.recent_failures.prepend(failures);
+            self.has_stored_failures = true;
+        }
     }
 
     /// Records the trips whose outcome is overdue, and the rejections that were only counted.
@@ -249,6 +256,7 @@ impl Recorder {
         // These count as no failure, since the receiver may have answered only its other home.
         for (key, pending) in Vec::from_iter(self.received_trips.extract_if(.., is_overdue)) {
             let fields = describe_failure(key, pending.trip, pending.timeout_cause);
+            let fields = self.count_failure(now_ns, fields, FailureKind::Nothing);
             self.push_entry(EventStream::Trips, EventKind::Unconfirmed, fields);
         }
         self.submitted_trips.retain(|_, trip| !has_timed_out(trip));
@@ -293,6 +301,12 @@ impl Recorder {
         self.recent_failures.omits_flows()
     }
 
+    /// Returns whether [`Self::list_failed_flows`] may lack failures. Only a home relay has any.
+    pub(crate) fn has_failure_gap(&self, now_ns: u64) -> bool {
+        (!self.has_stored_failures || self.recent_failures.has_gap(now_ns))
+            && self.network.endpoints.iter().any(|entry| entry.home_relays.contains(&self.relay))
+    }
+
     fn handle_reply(
         &mut self,
         connection: ConnectionId,
@@ -317,15 +331,24 @@ impl Recorder {
     }
 
     fn record_failure(&mut self, now_ns: u64, key: TripKey, trip: Arc<Trip>, cause: FailureCause) {
-        self.count_failure(now_ns, &trip, Failure::Certain(key.2));
-        self.record_outcome(EventKind::NotDelivered, describe_failure(key, trip, cause));
+        let fields = describe_failure(key, trip, cause);
+        let fields = self.count_failure(now_ns, fields, FailureKind::Failed);
+        self.record_outcome(EventKind::NotDelivered, fields);
     }
 
-    fn count_failure(&mut self, now_ns: u64, trip: &Trip, failure: Failure) {
-        if !trip.has_failed.swap(true, Ordering::Relaxed) {
-            let flow = (trip.grant.spec.source, trip.grant.name.clone());
-            self.recent_failures.count_failure(now_ns, flow, failure);
+    /// Counts the trip in `fields` as `kind`, unless another of its destinations has failed. Returns
+    /// the fields for its row, from which a later run counts it in the same way.
+    fn count_failure(&mut self, now_ns: u64, fields: Fields, kind: FailureKind) -> Fields {
+        let is_counted = kind != FailureKind::Nothing
+            && fields
+                .trip
+                .as_ref()
+                .is_none_or(|trip| !trip.has_failed.swap(true, Ordering::Relaxed));
+        if is_counted && let Some(flow) = fields.find_flow() {
+            let expiry_ns = now_ns + RECENT_FAILURE_WINDOW_NS;
+            self.recent_failures.count_failure(expiry_ns, flow, kind, fields.sequence);
         }
+        Fields { counted_as: Some(if is_counted { kind } else { FailureKind::Nothing }), ..fields }
     }
 
     fn record_outcome(&mut self, event: EventKind, fields: Fields) {

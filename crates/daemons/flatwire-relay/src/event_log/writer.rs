@@ -7,13 +7,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use flatwire_management::RECENT_FAILURE_WINDOW_NS;
 use flatwire_model::Network;
 use jiff::Timestamp;
 use strum::VariantArray;
 
 use super::entry::{Entry, EventKind, EventStream, Fields};
+use super::recent_failures::RecentFailures;
 use super::run_marker::RunMarker;
 use super::segments::SegmentWriter;
+use super::stored_failures::{StartTime, read_stored_failures};
 use crate::faults::set_fault;
 
 /// The thread wakes at this interval whatever the load. A crash loses at most the last one.
@@ -52,6 +55,8 @@ pub(crate) struct EntryQueue {
     batches: Arc<[Mutex<Batch>; EventStream::VARIANTS.len()]>,
     /// The calls of `check_progress` since the writer last finished a round.
     unanswered_check_count: Arc<AtomicU32>,
+    /// The failed trips of earlier runs, once the writer has read them.
+    stored_failures: Arc<Mutex<Option<RecentFailures>>>,
 }
 
 impl EntryQueue {
@@ -63,6 +68,10 @@ impl EntryQueue {
             let cause = format!("a write has not returned for {MAX_UNANSWERED_CHECK_COUNT} s");
             set_fault(FAULT_RESOURCE, Some(cause));
         }
+    }
+
+    pub(super) fn take_stored_failures(&self) -> Option<RecentFailures> {
+        self.stored_failures.lock().expect("no thread panics while it holds the failures").take()
     }
 
     pub(super) fn push_entry(&self, stream: EventStream, entry: Entry) {
@@ -96,14 +105,17 @@ impl Drop for WriterGuard {
     }
 }
 
-/// Starts the thread that moves entries from the returned queue to `state_directory`.
+/// Starts the thread that moves entries from the returned queue to `state_directory`. It first reads
+/// the failed trips that are stored there. `now_ns` is on the clock of the [`super::Recorder`].
 pub(crate) fn start_writer(
+    now_ns: u64,
     state_directory: &Path,
     network: &Arc<Network>,
 ) -> std::io::Result<(EntryQueue, WriterGuard)> {
     let queue = EntryQueue::default();
     let marker = RunMarker::new(state_directory);
-    if marker.is_set() {
+    let has_lost_events = marker.is_set();
+    if has_lost_events {
         for &stream in EventStream::VARIANTS {
             let detail = "events may be missing: the relay stopped before it had stored them all";
             queue.push_entry(stream, create_gap(network, detail.to_owned()));
@@ -118,9 +130,19 @@ pub(crate) fn start_writer(
     };
     let mut writers: Vec<_> = EventStream::VARIANTS.iter().map(create_writer).collect();
     let directory = state_directory.display().to_string();
+    let start = StartTime { wall_time: Timestamp::now(), monotonic_ns: now_ns };
+    let (state_directory, network) = (state_directory.to_owned(), network.clone());
+    let stored_failures = queue.stored_failures.clone();
     let (stop, stop_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("event-log".to_owned()).spawn(move || {
         let (mut is_running, mut marker_result) = (true, marker.set());
+        let report_progress = || unanswered_check_count.store(0, Ordering::Relaxed);
+        let mut failures = read_stored_failures(&state_directory, &network, start, report_progress);
+        if has_lost_events {
+            failures.add_gap(now_ns + RECENT_FAILURE_WINDOW_NS);
+        }
+        *stored_failures.lock().expect("no thread panics while it holds the failures") =
+            Some(failures);
         while is_running {
             is_running =
                 stop_receiver.recv_timeout(SYNC_INTERVAL) == Err(RecvTimeoutError::Timeout);
@@ -128,7 +150,7 @@ pub(crate) fn start_writer(
             let describe_error =
                 |error: &std::io::Error| format!("cannot write to {directory}: {error}");
             let causes: Vec<_> = errors.map(|error| describe_error(&error)).collect();
-            unanswered_check_count.store(0, Ordering::Relaxed);
+            report_progress();
             marker_result = match is_running || !causes.is_empty() {
                 // An operator may have moved or deleted the directory.
                 true if marker_result.is_ok() && marker.is_set() => Ok(()),

@@ -114,6 +114,7 @@ async fn answer_peer_request(
                 trips: driver.recorder.trip_counters,
                 failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),
                 omits_failed_flows: driver.recorder.omits_failed_flows(),
+                has_event_log_gap: driver.recorder.has_failure_gap(driver.clock.now_ns()),
             })
         }
         Some(PeerRequest::FlowLatency(flow)) => {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use flatwire_flow::Outcome;
 use flatwire_flow::api::{OutcomeReport, Rejection, RelayEvent, Verdict};
+use flatwire_management::FailureKind;
 use flatwire_model::{EndpointId, FlowId, Grant, LinkId, MAX_NAME_BYTES, Network, RelayId};
 use flatwire_node::ConnectionId;
 
@@ -15,7 +16,6 @@ use super::{
     truncate_text,
 };
 use crate::event_log::entry::{EventKind, EventStream, Fields};
-use crate::event_log::recent_failures::Failure;
 use crate::event_log::recorded_legs::SentKey;
 use crate::event_log::trip::{FailureCause, Trip};
 
@@ -80,10 +80,10 @@ impl Recorder {
     }
 
     /// Counts a rejected trip. `fields` must have a `grant` or a `request`.
-    pub(super) fn record_rejection(&mut self, now_ns: u64, fields: Fields, failure: Failure) {
+    pub(super) fn record_rejection(&mut self, now_ns: u64, fields: Fields, kind: FailureKind) {
         let Some(flow) = fields.find_flow() else { return };
         self.trip_counters.count_event(EventKind::Rejected);
-        self.recent_failures.count_failure(now_ns, flow.clone(), failure);
+        let fields = self.count_failure(now_ns, fields, kind);
         let count = self.rejection_counts.entry(flow).or_default();
         *count += 1;
         if *count <= MAX_REJECTION_COUNT {
@@ -130,11 +130,7 @@ impl Recorder {
                     None => describe_report(source, report),
                 };
                 let cause = Some(FailureCause::RejectedByIngress(rejection));
-                self.record_rejection(
-                    now_ns,
-                    Fields { cause, ..fields },
-                    Failure::Certain(sequence),
-                );
+                self.record_rejection(now_ns, Fields { cause, ..fields }, FailureKind::Failed);
             }
             (Ok(Outcome::Confirmed), None) => {}
             (Ok(Outcome::NotDelivered), None) => {
@@ -171,11 +167,9 @@ impl Recorder {
             cause: Some(FailureCause::UnknownToIngress),
             ..describe_report(source, report)
         };
-        if !self.recorded_legs.has_failed_leg(flow, sequence)
-            && let Some(flow_key) = fields.find_flow()
-        {
-            self.recent_failures.count_failure(now_ns, flow_key, Failure::Certain(sequence));
-        }
+        let is_counted = self.recorded_legs.has_failed_leg(flow, sequence);
+        let kind = if is_counted { FailureKind::Nothing } else { FailureKind::Failed };
+        let fields = self.count_failure(now_ns, fields, kind);
         self.recorded_legs.insert_leg((flow, sequence, leg_index), true);
         self.record_outcome(event, fields);
     }
@@ -194,15 +188,15 @@ impl Recorder {
         self.recorded_legs.insert_leg(key, true);
         let (_, sequence, leg_index) = key;
         let is_certain = sent.is_unconfirmed || !sent.has_other_home;
-        let failure = if is_certain { Failure::Certain(sequence) } else { Failure::Local };
+        let kind = if is_certain { FailureKind::Failed } else { FailureKind::Unknown };
         if !sent.is_rejected() || sent.is_unconfirmed {
-            self.count_failure(now_ns, &sent.trip, failure);
             let fields = describe_failure(sent.create_trip_key(key), sent.trip, sent.cause);
             let fields = Fields { down_links: Some(down_links.clone()), ..fields };
+            let fields = self.count_failure(now_ns, fields, kind);
             self.record_outcome(EventKind::Unconfirmed, fields);
         } else if leg_index == 0 {
             let fields = describe_trip(sent.trip, Some(sequence));
-            self.record_rejection(now_ns, Fields { cause: Some(sent.cause), ..fields }, failure);
+            self.record_rejection(now_ns, Fields { cause: Some(sent.cause), ..fields }, kind);
         }
     }
 

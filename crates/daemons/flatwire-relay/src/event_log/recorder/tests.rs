@@ -1,3 +1,5 @@
+use std::path::Path;
+
 use flatwire_flow::Outcome;
 use flatwire_flow::api::{
     Acknowledgement, Message, OutcomeReport, PROTOCOL_VERSION, Rejection, Verdict,
@@ -6,6 +8,8 @@ use flatwire_management::RECENT_FAILURE_WINDOW_NS;
 use flatwire_model::{FlowSpec, Leg, NS_PER_MS, Protection, Route, Site};
 
 use super::*;
+use crate::event_log::run_marker::RunMarker;
+use crate::event_log::{WriterGuard, start_writer};
 
 const FLOW: FlowId = FlowId(1);
 const RECEIVER: ConnectionId = ConnectionId(0);
@@ -273,4 +277,59 @@ fn reported_failure_counts_once_whether_or_not_the_relay_saw_the_trip() {
             }
         }
     }
+}
+
+/// Runs a recorder that stores its rows in `state_directory`, until it has read the earlier ones.
+fn start_stored_recorder(state_directory: &Path) -> (Recorder, WriterGuard) {
+    let mut recorder = create_recorder();
+    let (queue, guard) = start_writer(0, state_directory, &recorder.network).unwrap();
+    recorder.queue = queue;
+    assert!(recorder.has_failure_gap(0));
+    while !recorder.has_stored_failures {
+        std::thread::sleep(Duration::from_millis(1));
+        recorder.handle_tick(0);
+    }
+    (recorder, guard)
+}
+
+#[test]
+fn restarted_relay_counts_the_failures_in_its_event_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let report_unsent = |recorder: &mut Recorder| {
+        let (flow, payload, rejection) = (FLOW, Default::default(), Rejection::Expired);
+        let report = ClientRequest::ReportRejection { flow, origin_ns: 0, payload, rejection };
+        recorder.handle_request(0, SENDER, &report);
+    };
+    let (mut recorder, guard) = start_stored_recorder(directory.path());
+    for sequence in (0..40).step_by(2) {
+        report_result(&mut recorder, sequence, Ok(Outcome::NotDelivered));
+    }
+    report_unsent(&mut recorder);
+    drop(guard);
+
+    let (mut recorder, guard) = start_stored_recorder(directory.path());
+    // A library repeats its latest reports after a reconnect.
+    report_result(&mut recorder, 38, Ok(Outcome::NotDelivered));
+    let flow = &recorder.list_failed_flows(0)[0];
+    assert_eq!((flow.failed_count, flow.failed_sequences.len(), flow.unsent_count), (20, 20, 1));
+    assert!(!recorder.has_failure_gap(0));
+    (0..=MAX_REJECTION_COUNT).for_each(|_| report_unsent(&mut recorder));
+    recorder.record_stop();
+    drop(guard);
+
+    let (mut recorder, _guard) = start_stored_recorder(directory.path());
+    assert!(recorder.has_failure_gap(0), "one rejection has no row of its own");
+    let end_ns = RECENT_FAILURE_WINDOW_NS;
+    recorder.expire_trips(end_ns, &Arc::default());
+    assert_eq!(
+        (recorder.list_failed_flows(end_ns), recorder.has_failure_gap(end_ns)),
+        (vec![], false)
+    );
+}
+
+#[test]
+fn count_after_a_crash_is_a_lower_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    RunMarker::new(directory.path()).set().unwrap();
+    assert!(start_stored_recorder(directory.path()).0.has_failure_gap(0));
 }

@@ -19,7 +19,7 @@ fn read_events(directory: &TempDir, since: Option<Timestamp>) -> Vec<EventKind> 
 
 /// Starts a writer, gives it one entry, and stops it.
 fn run_writer(directory: &TempDir) {
-    let (queue, _guard) = start_writer(directory.path(), &Arc::default()).unwrap();
+    let (queue, _guard) = start_writer(0, directory.path(), &Arc::default()).unwrap();
     queue.push_entry(EventStream::Trips, create_entry(Timestamp::now()));
 }
 
@@ -47,7 +47,7 @@ fn unstored_rows_leave_a_gap_and_a_hung_write_is_a_fault() {
     run_writer(&directory);
     assert_eq!(read_events(&directory, None), [Accepted, Accepted, Gap, Accepted]);
 
-    let (_, guard) = start_writer(directory.path(), &Arc::default()).unwrap();
+    let (_, guard) = start_writer(0, directory.path(), &Arc::default()).unwrap();
     wait_for_marker(&directory);
     fs::rename(directory.path().join("events"), &moved_path).unwrap();
     wait_for_marker(&directory);
