@@ -8,7 +8,7 @@ A model tester found these in a browser.
 | 20 failures through two homes showed as exactly 16 | A report had 8 ranges of sequence numbers | It has 128, sent as differences (2 bytes each in place of 18). Past that, the merged count is marked `≥` |
 | 7 rejections showed as exactly 4 | A trip that its sender rejects has no sequence number, so the console took the larger of the two homes' counts | It still does, and marks it `≥` |
 | After a reconnect, healthy planners "did not answer", with advice to restore | The queries had failed during the console's own outage | A planner fails by two consecutive queries that had a path, and there is no advice for 5 s after a reconnect |
-| The first screen did not move a flow with failed trips up | The leader orders the list, and knows no failures | The page puts them first, also those of later pages |
+| The first screen did not move a flow with failed trips up | The leader orders the list, and knows no failures | The page puts them right after the flows that are down, also those of later pages |
 
 **Rejected.** Deriving the kind from the existing columns: an `unconfirmed` row at an ingress can be certain or not, and one at an egress is no failure. An identifier for rejected trips would make their count exact,
 but changes the client protocol, which is being redesigned.

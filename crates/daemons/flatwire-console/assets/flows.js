@@ -28,11 +28,11 @@ function isSelected({ source, name }, parameters) {
     && [name, source].some((entry) => normalizeText(entry).includes(normalizeText(text)));
 }
 
-/** The leader orders `rows` by their routes alone. The first page starts with the flows that have failed trips. */
+/** The leader orders `rows` by their routes alone. Flows with failed trips move up to follow those that are down. */
 function orderByFailures(rows, { failed_flows: failedFlows }, parameters) {
   const failedRows = failedFlows.map((flow) => findFlow(rows, flow)
     ?? (!parameters.offset && isSelected(flow, parameters) && { source: flow.source, name: flow.name, class: "trip" }));
-  return [...failedRows.filter(Boolean), ...rows.filter((row) => !failedRows.includes(row))];
+  return [...new Set([...rows.filter((row) => row.state === "down"), ...failedRows.filter(Boolean), ...rows])];
 }
 
 export async function renderFlows({ overview }, parameters) {

@@ -70,6 +70,21 @@ class Cluster:
     def crash_node(self, kind: str, name: str) -> None:
         os.kill(self.summary[kind][name]["pid"], signal.SIGKILL)
 
+    def restart_relay(self, stack: contextlib.ExitStack, name: str) -> None:
+        """Stops the relay cleanly, and starts it again."""
+        relay = self.summary["relays"][name]
+        command_file = Path(f"/proc/{relay['pid']}/cmdline")
+        command = command_file.read_text().split("\0")[:-1]
+        os.kill(relay["pid"], signal.SIGTERM)
+
+        def has_exited() -> bool:
+            with contextlib.suppress(OSError):
+                return not command_file.read_text()
+            return True
+
+        wait_until(has_exited)
+        relay["pid"] = stack.enter_context(start_process(*command)).pid
+
 
 class Prometheus:
     """A server with the shipped configuration, at intervals of one second."""

@@ -293,6 +293,31 @@ def test_real_cluster_through_crashes(
         wait_for_alert(prometheus, "ConsoleDisconnected", "severity", "critical")
 
 
+def test_failed_trips_outlast_a_restart_and_lead_the_list(
+    stack: contextlib.ExitStack, tmp_path: Path
+) -> None:
+    cluster = Cluster(stack, tmp_path / "cluster")
+    relay_option = f"--relay={cluster.summary['relays']['north-1']['socket']}"
+    options = ["--deadline-ms=200", "--to=recorder", "--class=trip"]
+    cluster.run_until_success("protection", "flow", "open", "line-9", *options)
+    # No receiver is attached.
+    command = [FLATWIRE, "send", "line-9", "OPEN", "OPEN"]
+    command += cluster.get_endpoint_options("protection")
+    wait_until(lambda: subprocess.run(command, check=False).returncode == 1)
+    for home in ["west-1", "west-2"]:
+        cluster.restart_relay(stack, home)
+
+    console = start_process(FLATWIRE, "console", "--listen=127.0.0.1:0", relay_option)
+    with open_page(read_url(stack.enter_context(console))) as page:
+        expect(get_tile(page, FAILURE_TILE)).to_have_class("card down")
+        expect(get_rows(page)).to_have_text(
+            [re.compile("line-9.*failed trips: "), re.compile("line-7")]
+        )
+        save_screenshot(page, "cluster-failed-trips-after-restart")
+        cluster.crash_node("relays", "west-2")
+        expect(get_tile(page, FAILURE_TILE).locator("strong")).to_contain_text("≥")
+
+
 def test_grid_of_1000_relays(stack: contextlib.ExitStack) -> None:
     console = stack.enter_context(
         start_process(REPOSITORY / "target/debug/examples/synthetic_grid")
