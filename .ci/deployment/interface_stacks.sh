@@ -69,6 +69,14 @@ check_interface_stacks() {
     run_ip_commands 'link delete bridge0' 'address add 10.1.0.2/30 dev wan0'
     expect_recovery
 
+    echo "--- The interface's MTU is below the cells, and two links share its port"
+    run_ip_commands 'link set wan0 mtu 500'
+    expect_fault 'link to center-1, mtu: wan0 has MTU 500'
+    run_ip_commands 'link set wan0 mtu 1500' 'link set wan1 down' 'link set wan1 name eth1' 'link add wan1 link wan0 up type macvlan'
+    wait_until status_matches north-1 '^fault: link to east-1, risk group: it shares the port wan0'
+    run_ip_commands 'link delete wan1' 'link set eth1 name wan1 up'
+    expect_recovery
+
     echo "--- Frames bypass the firewall"
     run_on north-1 sh -c 'tc qdisc add dev guest0 clsact &&
         tc filter add dev guest0 egress u32 match u32 0 0 action mirred egress redirect dev wan0'

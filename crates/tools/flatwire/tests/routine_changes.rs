@@ -365,3 +365,21 @@ async fn status_names_a_planner_or_neighbor_of_another_release() {
     ];
     wait_for_status(&ring, 0, &expected).await;
 }
+
+#[tokio::test]
+async fn publish_fails_and_names_a_changed_link_that_stays_down() {
+    let ring = Ring::start().await;
+    // r2 cannot bind its new address, so the link between r1 and r2 cannot return.
+    let occupant = std::net::UdpSocket::bind(create_loopback_address()).unwrap();
+    let file = write_next_version(&ring, |network| {
+        network.links[1].addresses.as_mut().unwrap()[1] = occupant.local_addr().unwrap();
+    })
+    .await;
+    let result = retry_until_ok(async || {
+        let result = run_with_file(&ring, 2, "publish --wait-s 4", &file).await;
+        // After a host stall, the version is refused while another link is out of service.
+        if result.exit_code == 2 { Err(result) } else { Ok(result) }
+    })
+    .await;
+    assert!(result.exit_code == 1 && result.stdout.contains("the cause:\n  r1>r2\n"), "{result:?}");
+}

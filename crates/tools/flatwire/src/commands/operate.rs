@@ -2,6 +2,7 @@
 
 mod changes;
 mod fetch;
+mod link_check;
 mod logs;
 mod update;
 

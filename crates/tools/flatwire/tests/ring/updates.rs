@@ -36,7 +36,12 @@ pub(crate) async fn try_change(
     run_with_file(ring, 2, command, &write_next_version(ring, apply_change).await).await
 }
 
-async fn run_with_file(ring: &Ring, relay: usize, arguments: &str, file: &Path) -> CommandResult {
+pub(crate) async fn run_with_file(
+    ring: &Ring,
+    relay: usize,
+    arguments: &str,
+    file: &Path,
+) -> CommandResult {
     let mut command = ring.create_client_command(relay, arguments);
     command.arg(file);
     run_in_background(command).await

@@ -14,6 +14,7 @@ use flatwire_setup::{clear_refusal, read_accepted_version, record_refusal};
 use indicatif::ProgressBar;
 
 use super::changes::{describe_changes, list_cut_off_endpoints};
+use super::link_check::LinkCheck;
 use crate::commands::endpoint::connection::RelayArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -23,7 +24,7 @@ struct UpdateArguments {
     /// Print the changes and the endpoints that they cut off, and have the leader check the version without committing it
     #[arg(long)]
     dry_run: bool,
-    /// Seconds to wait for the version to reach every relay and for flows to leave draining relays
+    /// Seconds to wait for the version to reach every relay, for changed links to work, and for flows to leave draining relays
     #[arg(long, default_value_t = 60)]
     wait_s: u32,
     #[command(flatten)]
@@ -62,12 +63,14 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
     let next = SignedNetwork::read(&arguments.network_file)?;
     let client = arguments.update.relay.to_management_client()?;
     let current = client.get_network().await?;
+    let mut link_check = LinkCheck::default();
     let submit_network = async {
         review_changes(&client, &current, &next).await?;
-        match arguments.update.dry_run {
-            true => Ok(client.check_network(&next, arguments.force).await?),
-            false => commit_version(&client, &next, arguments.force).await,
+        if arguments.update.dry_run {
+            return Ok(client.check_network(&next, arguments.force).await?);
         }
+        link_check = LinkCheck::new(&client, &current, next.get_network()).await;
+        commit_version(&client, &next, arguments.force).await
     };
     if let Err(error) = submit_network.await {
         discard_version(&client, &arguments.network_file, &next).await;
@@ -91,7 +94,7 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
     let version = next.get_network().version;
     let completion = async {
         clear_refusal(&arguments.network_file)?;
-        wait_for_completion(&client, version, arguments.update.wait_s).await
+        wait_for_completion(&client, version, link_check, arguments.update.wait_s).await
     };
     Ok(report_completion(version, completion.await))
 }
@@ -179,7 +182,7 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
     let completion = async {
         next.write(&network_file)?;
         clear_refusal(&network_file)?;
-        wait_for_completion(&client, version, update.wait_s).await
+        wait_for_completion(&client, version, LinkCheck::default(), update.wait_s).await
     };
     Ok(report_completion(version, completion.await))
 }
@@ -218,6 +221,7 @@ async fn review_changes(
 async fn wait_for_completion(
     client: &ManagementClient,
     version: u64,
+    mut link_check: LinkCheck,
     wait_s: u32,
 ) -> anyhow::Result<ExitCode> {
     writeln!(io::stdout(), "version {version} is committed")?;
@@ -225,9 +229,13 @@ async fn wait_for_completion(
     let spinner = ProgressBar::new_spinner();
     let progress = loop {
         let progress = client.get_update_progress().await;
-        if Instant::now() >= deadline
-            || progress.as_ref().is_ok_and(|progress| is_complete(progress, version))
-        {
+        if let Ok(status) = client.get_status().await {
+            let unreachable_relays =
+                progress.as_ref().map_or(&[][..], |progress| &progress.unreachable_relays);
+            link_check.record_down_links(&status.control.down_links, unreachable_relays);
+        }
+        let is_complete = progress.as_ref().is_ok_and(|progress| is_complete(progress, version));
+        if link_check.poll_completion(is_complete) || Instant::now() >= deadline {
             break progress;
         }
         if let Ok(UpdateProgress { outdated_relays, undrained_flow_count, .. }) = progress {
@@ -239,6 +247,10 @@ async fn wait_for_completion(
         tokio::time::sleep(POLL_INTERVAL).await;
     };
     spinner.finish_and_clear();
+    let down_links = link_check.list_down_links();
+    let heading =
+        "changed links that are out of service; `flatwire status` at each end gives the cause";
+    print_list(heading, &down_links)?;
     let progress = progress?;
     print_list(
         "unreachable relays, which update when they reconnect",
@@ -251,7 +263,7 @@ async fn wait_for_completion(
     let heading =
         format!("{} flows still use draining relays or links", progress.undrained_flow_count);
     print_list(&heading, &progress.undrained_flows)?;
-    if is_complete(&progress, version) {
+    if is_complete(&progress, version) && down_links.is_empty() {
         writeln!(io::stdout(), "version {version} is in effect")?;
         return Ok(ExitCode::SUCCESS);
     }

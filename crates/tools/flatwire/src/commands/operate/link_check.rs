@@ -1,0 +1,98 @@
+//! Whether the links that a version changes work afterwards.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use flatwire_model::{AdminState, Link, LinkId, Network};
+use flatwire_relay::ManagementClient;
+
+/// Exceeds the time that a relay takes to detect silence, loss or latency, and to report it.
+const STABLE_DURATION: Duration = Duration::from_millis(1_500);
+
+struct ChangedLink {
+    relay_names: [String; 2],
+    is_down: bool,
+}
+
+/// Follows the changed links while a version takes effect.
+#[derive(Default)]
+pub(crate) struct LinkCheck {
+    links: BTreeMap<LinkId, ChangedLink>,
+    /// The relays that did not answer before the version, or that it adds.
+    absent_relays: Vec<String>,
+    /// Since when the version has been complete with all those links in service.
+    stable_start: Option<Instant>,
+}
+
+impl LinkCheck {
+    /// Must be called before `next` is committed.
+    pub(crate) async fn new(client: &ManagementClient, current: &Network, next: &Network) -> Self {
+        let links = BTreeMap::from_iter(iter_changed_links(current, next).map(|(id, link)| {
+            let relay_names = link.relays.map(|relay| next.get_relay(relay).name.clone());
+            (id, ChangedLink { relay_names, is_down: false })
+        }));
+        if links.is_empty() {
+            return Self::default();
+        }
+        let progress = client.get_update_progress().await;
+        let mut absent_relays =
+            progress.map(|progress| progress.unreachable_relays).unwrap_or_default();
+        let added = next.relays.iter().enumerate().filter(|&(index, _)| {
+            current.relays.get(index).is_none_or(|old| old.state == AdminState::Removed)
+        });
+        absent_relays.extend(added.map(|(_, relay)| relay.name.clone()));
+        Self { links, absent_relays, stable_start: None }
+    }
+
+    /// Notes the `down_links`, except those of a relay that was absent before and is among the
+    /// `unreachable_relays`.
+    pub(crate) fn record_down_links(
+        &mut self,
+        down_links: &[LinkId],
+        unreachable_relays: &[String],
+    ) {
+        let is_absent =
+            |name: &String| self.absent_relays.contains(name) && unreachable_relays.contains(name);
+        for (id, link) in &mut self.links {
+            link.is_down = down_links.contains(id) && !link.relay_names.iter().any(is_absent);
+        }
+    }
+
+    /// Returns whether the version `is_complete`, and has been so for long enough with its links in service.
+    pub(crate) fn poll_completion(&mut self, is_complete: bool) -> bool {
+        let is_healthy = is_complete && self.list_down_links().is_empty();
+        self.stable_start = is_healthy.then(|| self.stable_start.unwrap_or_else(Instant::now));
+        self.stable_start
+            .is_some_and(|start| self.links.is_empty() || start.elapsed() >= STABLE_DURATION)
+    }
+
+    /// Names the changed links that are out of service.
+    pub(crate) fn list_down_links(&self) -> Vec<String> {
+        self.links
+            .values()
+            .filter(|link| link.is_down)
+            .map(|link| link.relay_names.join(">"))
+            .collect()
+    }
+}
+
+/// Iterates over the active links of `next` that are new, or whose cells or limits differ in `current`.
+fn iter_changed_links<'a>(
+    current: &Network,
+    next: &'a Network,
+) -> impl Iterator<Item = (LinkId, &'a Link)> {
+    let describe_line = |link: &Link| {
+        let latencies_ns = (link.min_latency_ns, link.floor_latency_ns, link.latency_ns);
+        (link.state == AdminState::Removed, link.addresses, link.schedules, latencies_ns)
+    };
+    let is_changed = move |&(index, link): &(usize, &Link)| {
+        link.state == AdminState::Active
+            && link.relays.iter().all(|&relay| next.get_relay(relay).state != AdminState::Removed)
+            && current.links.get(index).map(describe_line) != Some(describe_line(link))
+    };
+    next.links
+        .iter()
+        .enumerate()
+        .filter(is_changed)
+        .map(|(index, link)| (LinkId::from_index(index), link))
+}
