@@ -15,6 +15,7 @@ the same cells. The test is `inventory_or_the_opposite_file_shows_a_silent_sende
 A model tester found that the first version ignored an address without a port (TQ5); the audit now shares the inventory's parser.
 
 **Limit.** With a single file and no address anywhere, the input is byte for byte that of a correct capture of a link whose addresses are swapped, so no check can separate them. Refusing both would refuse
-every one-way capture that follows the manual of 0.7.0. A direction bit in `cell_index` would change the link protocol, and would not help existing captures. `silent_sender_fails_without_a_sender_address` is the expected failure.
+every one-way capture that follows the manual of 0.7.0. A direction bit in `cell_index` would change the link protocol, and would not help existing captures.
+Release 0.9.0 refuses both after all, since a wrong pass costs more than one export of the schedule. The lab lists its senders in `captures/senders.csv`. The test is `single_direction_without_a_sender_address_is_refused`.
 
 Another model tester then passed the capture of a different link (TH3). A source that contradicts the stated addresses is now refused; the first test covers that.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use etherparse::PacketBuilder;
 use flatwire_model::{DirectedLinkId, Network};
+use flatwire_report::captures::write_senders;
 use pcap_file::pcap::{PcapHeader, PcapPacket, PcapTsResolution, PcapWriter};
 use socket2::Socket;
 
@@ -66,11 +67,15 @@ impl Captures {
         snapshot_bytes: u16,
         cores: &[usize],
     ) -> anyhow::Result<Self> {
-        let mut threads = ThreadGroup::new();
+        let (mut threads, mut senders) = (ThreadGroup::new(), Vec::new());
         for (direction, source) in sources {
             let name = network.format_direction(direction);
             ensure!(!name.contains('/'), "cannot capture {name}: a file name cannot contain '/'");
-            let path = directory.join(name.replace('>', "__") + ".pcap");
+            let name = name.replace('>', "__");
+            let path = directory.join(format!("{name}.pcap"));
+            senders.extend(
+                network.get_link(direction).addresses.map(|ends| (name, ends[direction.to_side()])),
+            );
             let (writer, cores) = (create_writer(&path, snapshot_bytes)?, cores.to_vec());
             let line = LineSpacer::new(network.get_link(direction).capacity_bps);
             threads.spawn_thread("capture", move |stop_flag| {
@@ -79,6 +84,7 @@ impl Captures {
                     .with_context(|| path.display().to_string())
             })?;
         }
+        write_senders(directory, &senders)?;
         Ok(Self { threads })
     }
 

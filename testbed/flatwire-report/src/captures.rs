@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -18,8 +19,34 @@ use flatwire_scenario::table::{parse_table, read_table, read_text, write_table};
 use flatwire_scenario::{FileError, LinkAddress};
 use rayon::prelude::*;
 
-/// Reads `schedule.csv` and any `line_rates.csv` and `links.csv` beside it, keyed by the capture
-/// name `A__B`.
+/// The table in a lab's capture directory that gives the sender's address of each capture.
+const SENDERS_FILE_NAME: &str = "senders.csv";
+const SENDER_COLUMNS: [&str; 2] = ["capture", "sender_address"];
+
+/// Returns the sender's address of each capture `A__B` in `directory`, if it lists them.
+pub fn read_senders(directory: &Path) -> Result<Vec<(String, SocketAddr)>, FileError> {
+    let path = directory.join(SENDERS_FILE_NAME);
+    if !path.exists() {
+        return Ok(Vec::new());
+    }
+    read_table(&path, &SENDER_COLUMNS, |row| {
+        let address = row.get_text("sender_address")?.parse();
+        let address =
+            address.map_err(|_| row.create_error("sender_address is not ADDRESS:PORT"))?;
+        Ok((row.get_text("capture")?.to_owned(), address))
+    })
+}
+
+/// Writes what [`read_senders`] reads, unless `senders` is empty.
+pub fn write_senders(directory: &Path, senders: &[(String, SocketAddr)]) -> Result<(), FileError> {
+    if senders.is_empty() {
+        return Ok(());
+    }
+    write_table(&directory.join(SENDERS_FILE_NAME), &SENDER_COLUMNS, senders)
+}
+
+/// Reads `schedule.csv` and any `line_rates.csv`, `links.csv` and `captures/senders.csv` beside it,
+/// keyed by the capture name `A__B`.
 pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileError> {
     let rows = read_table(path, &["a", "b", "cell_bytes", "period_us", "cells_per_slot"], |row| {
         let get_positive = |column| row.get_integer(column, 1..=u32::MAX.into());
@@ -55,6 +82,9 @@ pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileErr
     let links_path = path.with_file_name("links.csv");
     if links_path.exists() {
         read_inventory_addresses(&links_path, &mut schedules)?;
+    }
+    for (name, address) in read_senders(&path.with_file_name("captures"))? {
+        schedules.entry(name).and_modify(|schedule| schedule.inventory_address = Some(address));
     }
     Ok(schedules)
 }
@@ -232,11 +262,26 @@ pub fn audit_capture_files_with_outages(
             if let Some(line_rate_bps) = line_rate_bps {
                 serialize_cells(&mut capture.cells, compute_cell_ns(schedule, line_rate_bps));
             }
-            (report, Trace::new(name.to_owned(), *schedule, capture.cells))
+            let is_identified = capture.reverse_span_ns.is_some()
+                || [schedule.sender_address, schedule.inventory_address].contains(&capture.source);
+            let source = capture.source.map(|address| (address, is_identified));
+            (report, Trace::new(name.to_owned(), *schedule, capture.cells), source)
         },
     )?;
+    // Such a file is the same whether the named sender or only its neighbor was sending.
+    for (name, (.., source)) in &links {
+        if let Some((address, false)) = source
+            && find_reverse_row(&links, name).is_none_or(|(_, (.., source))| source.is_none())
+        {
+            let path = paths.iter().find(|path| get_capture_name(path) == *name);
+            let cause = format!(
+                "the file holds only cells from {address}, and no sender_address says whose they are; use the output of `flatwire schedule --csv` as schedule.csv, or capture both directions"
+            );
+            return Err(FileError::new(path.unwrap_or(&paths[0]), cause));
+        }
+    }
     let (captures, traces): (_, Vec<Trace>) =
-        links.into_iter().map(|(name, (report, trace))| ((name, report), trace)).unzip();
+        links.into_iter().map(|(name, (report, trace, _))| ((name, report), trace)).unzip();
     let mut leak_test = run_leak_test(&traces, windows);
     if measures_sensitivity && leak_test.verdict == LeakVerdict::NoLeakFound {
         leak_test.smallest_detected_shift_ns = find_smallest_detected_shift_ns(&traces, windows);
@@ -282,7 +327,7 @@ fn read_directions<'a>(
         && !is_reversed
     {
         let cause = format!(
-            "the cells come from {source}, but the sender_address is {expected}; behind address translation, omit that column"
+            "the cells come from {source}, but the sender_address is {expected}; behind address translation, enter the address as captured"
         );
         return Err(FileError::new(path, cause));
     }

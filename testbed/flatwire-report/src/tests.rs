@@ -384,28 +384,27 @@ fn inventory_or_the_opposite_file_shows_a_silent_sender() {
             .map(|audit| audit.has_passed())
     };
     assert!(audit_files(&paths).unwrap_err().to_string().contains("only cells from 10.0.0.2:7460"));
-    // The last row's addresses are translated before the capture point.
+    // The last row's addresses are translated before the capture point, so both files are refused.
     for (addresses, expected) in [
-        ("10.0.0.1:7460,10.0.0.2:7460", [false, true]),
-        ("10.0.0.1,10.0.0.2", [false, true]),
-        ("10.1.0.1:7,10.1.0.2:7", [true; 2]),
+        ("10.0.0.1:7460,10.0.0.2:7460", [Some(false), Some(true)]),
+        ("10.0.0.1,10.0.0.2", [Some(false), Some(true)]),
+        ("10.1.0.1:7,10.1.0.2:7", [None; 2]),
     ] {
         let rows = format!("a,b,a_address,b_address\na,b,{addresses}\n");
         std::fs::write(directory.path().join("links.csv"), rows).unwrap();
-        assert_eq!([0, 1].map(|index| audit_files(&paths[index..=index]).unwrap()), expected);
+        assert_eq!([0, 1].map(|index| audit_files(&paths[index..=index]).ok()), expected);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue TD4")]
-fn silent_sender_fails_without_a_sender_address() {
+fn single_direction_without_a_sender_address_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let paths = [directory.path().join("a__b.pcap")];
     std::fs::write(&paths[0], create_pcap()).unwrap();
     let schedules = ["a__b", "b__a"].map(|name| (name.to_owned(), SCHEDULE)).into();
     let options = LeakTestOptions { measures_sensitivity: false, line_rate_bps: None };
-    let audit = audit_capture_files(&paths, &schedules, &[], options).unwrap();
-    assert!(!audit.has_passed(), "known issue TD4");
+    let error = audit_capture_files(&paths, &schedules, &[], options).unwrap_err();
+    assert!(error.cause.contains("only cells from 10.0.0.2:7, and no sender_address"), "{error}");
 }
 
 #[test]

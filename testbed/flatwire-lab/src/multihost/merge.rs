@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use flatwire_model::NS_PER_MS;
-use flatwire_report::captures::list_captures;
+use flatwire_report::captures::{list_captures, read_senders, write_senders};
 use flatwire_report::{CoreProbe, RelayTiming, Report, RunInfo};
 use flatwire_scenario::FileError;
 use flatwire_scenario::table::write_table;
@@ -129,8 +129,10 @@ fn merge_run_info(bundle: &Bundle, incarnations: &[Incarnation], reference: usiz
 /// between its packets stay as they were measured.
 fn merge_captures(incarnations: &[Incarnation], directory: &Path) -> anyhow::Result<()> {
     let mut parts: BTreeMap<PathBuf, Vec<(PathBuf, &Incarnation)>> = BTreeMap::new();
+    let mut senders = BTreeMap::new();
     for incarnation in incarnations {
         let source = incarnation.directory.join("captures");
+        senders.extend(read_senders(&source)?);
         for path in if source.is_dir() { list_captures(&source)? } else { Vec::new() } {
             parts
                 .entry(directory.join(path.strip_prefix(&source)?))
@@ -167,5 +169,5 @@ fn merge_captures(incarnations: &[Incarnation], directory: &Path) -> anyhow::Res
         }
         writer.flush()?;
     }
-    Ok(())
+    Ok(write_senders(directory, &Vec::from_iter(senders))?)
 }

@@ -68,6 +68,12 @@ fn check_run(network: &str) {
             "{name}: {capture}"
         );
     }
+    let audit = std::process::Command::new(env!("CARGO_BIN_EXE_flatwire"))
+        .args(["audit", "capture"])
+        .arg(&output_directory)
+        .output()
+        .unwrap();
+    assert!(audit.stderr.is_empty(), "the audit refuses the lab's captures: {audit:?}");
     assert_eq!(report["leak_test"]["untested_links"].as_array().unwrap().len(), 14);
     assert_eq!(report["run"]["processes"].as_array().unwrap().len(), 9);
     assert!(report["run"]["timer_probe"]["tick_count"].as_u64().unwrap() > 0);
