@@ -39,6 +39,9 @@ pub struct Configuration {
     pub is_changed: bool,
     /// What is allowed but probably not intended.
     pub warnings: Vec<String>,
+    /// The standing trips that do not get the circuit that their row states, except new rows that
+    /// only faster or further links would admit.
+    pub refused_trips: Vec<String>,
 }
 
 /// Writes `network.toml` and `hosts/RELAY/` into `output_directory`. A `network.toml` that is
@@ -59,7 +62,9 @@ pub fn configure_network(
     inventory.keep_drains(&previous);
     inventory.keep_group_spellings(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
-    warnings.extend(plan_version(&mut network, &previous, &inventory, &options.plan)?);
+    let shortfalls = plan_version(&mut network, &previous, &inventory, &options.plan)?;
+    let refused_trips = shortfalls.list_refused_trips(&network, &inventory);
+    warnings.extend(shortfalls.warnings);
     // This is no error here, because revoking one relay may have to cut off another.
     warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
     warnings.extend(list_cell_rate_excesses(&previous, &network));
@@ -87,7 +92,7 @@ pub fn configure_network(
             &[options.authority_key.to_public_key()],
         )?;
     }
-    Ok(Configuration { network, network_file, is_changed, warnings })
+    Ok(Configuration { network, network_file, is_changed, warnings, refused_trips })
 }
 
 /// Uses a hard link, since a copy for each host grows with the square of the grid's size.

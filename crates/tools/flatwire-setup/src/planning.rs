@@ -1,13 +1,16 @@
 //! Plans the next version's circuits and missing schedules for `flows.csv`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Context;
 use flatwire_admission::{
     PlanOptions, ScheduleOrigin, check_joint_supply, choose_schedules, keeps_circuit_bound,
 };
 use flatwire_inventory::{Flow, create_forecast, resolve_protection};
-use flatwire_model::{AdminState, Circuit, EndpointId, Network, Protection, Relay};
+use flatwire_model::{
+    AdminState, Circuit, EndpointId, FlowClass, FlowSpec, FlowState, Network, Protection, Refusal,
+    Relay, assess_leg,
+};
 
 use crate::DeploymentInventory;
 use crate::merge::find_same_direction;
@@ -16,12 +19,46 @@ use crate::quota::apply_flow_quotas;
 /// The previous version's circuits, by source and name.
 type Circuits = HashMap<(EndpointId, String), Circuit>;
 
+fn index_circuits(network: &Network) -> Circuits {
+    let circuits = network.circuits.iter_circuits();
+    circuits.map(|circuit| ((circuit.spec.source, circuit.name.clone()), circuit)).collect()
+}
+
 fn find_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> {
     circuits.get(&(flow.spec.source, flow.name.clone())).filter(|_| flow.is_standing)
 }
 
-/// Completes `network`, which is `previous` merged with `inventory`. Returns a warning for each flow
-/// that does not get what its row states.
+/// What the rows of `flows.csv` did not get.
+pub(crate) struct Shortfalls {
+    /// One for each flow that does not get what its row states.
+    pub warnings: Vec<String>,
+    /// The new rows that only faster or further links would admit, by source and name.
+    waiting_rows: HashSet<(EndpointId, String)>,
+}
+
+impl Shortfalls {
+    /// Names the standing trips of `inventory` whose circuit in `network` is missing or differs from
+    /// the row, except those that wait for links.
+    pub(crate) fn list_refused_trips(
+        &self,
+        network: &Network,
+        inventory: &DeploymentInventory,
+    ) -> Vec<String> {
+        let circuits = index_circuits(network);
+        let is_refused = |flow: &Flow| match find_circuit(&circuits, flow) {
+            Some(Circuit { spec, .. }) if flow.has_explicit_protection => *spec != flow.spec,
+            Some(Circuit { spec, .. }) => {
+                *spec != FlowSpec { protection: spec.protection, ..flow.spec.clone() }
+            }
+            None => !self.waiting_rows.contains(&(flow.spec.source, flow.name.clone())),
+        };
+        let flows = translate_flows(network, inventory).into_iter();
+        let trips = flows.filter(|flow| flow.is_standing && flow.spec.class == FlowClass::Trip);
+        trips.filter(is_refused).map(|flow| flow.name).collect()
+    }
+}
+
+/// Completes `network`, which is `previous` merged with `inventory`.
 ///
 /// A plan that builds on another may admit more, and would then change an unedited network. Planning
 /// therefore repeats until a round admits no further row.
@@ -30,24 +67,24 @@ pub(crate) fn plan_version(
     previous: &Network,
     inventory: &DeploymentInventory,
     options: &PlanOptions,
-) -> anyhow::Result<Vec<String>> {
-    let mut warnings = plan_network(network, previous, inventory, options)?;
+) -> anyhow::Result<Shortfalls> {
+    let mut shortfalls = plan_network(network, previous, inventory, options)?;
     while network != previous {
         let mut next = network.clone();
-        let next_warnings = plan_network(&mut next, network, inventory, options)?;
+        let next_shortfalls = plan_network(&mut next, network, inventory, options)?;
         if next == *network {
             break;
         }
         // That round has not left capacity for the routes that this version vacates.
         let mut entries = previous.circuits.get_entries().iter();
         if entries.any(|entry| network.circuits.find_entry(entry.flow) != Some(entry)) {
-            warnings.push("flows.csv: a refused row fits in the next version, once this one has vacated routes; publish this version, and run configure again".to_owned());
+            shortfalls.warnings.push("flows.csv: a refused row fits in the next version, once this one has vacated routes; publish this version, and run configure again".to_owned());
             break;
         }
-        (*network, warnings) = (next, next_warnings);
+        (*network, shortfalls) = (next, next_shortfalls);
     }
-    warnings.extend(list_transition_warnings(network, previous));
-    Ok(warnings)
+    shortfalls.warnings.extend(list_transition_warnings(network, previous));
+    Ok(shortfalls)
 }
 
 /// Lists the reasons for which a leader would refuse the switch from the circuits of `previous`.
@@ -84,10 +121,8 @@ fn plan_network(
     previous: &Network,
     inventory: &DeploymentInventory,
     options: &PlanOptions,
-) -> anyhow::Result<Vec<String>> {
-    let circuits = previous.circuits.iter_circuits();
-    let circuits: Circuits =
-        circuits.map(|circuit| ((circuit.spec.source, circuit.name.clone()), circuit)).collect();
+) -> anyhow::Result<Shortfalls> {
+    let (circuits, mut waiting_rows) = (index_circuits(previous), HashSet::new());
     let (flows, mut warnings) = list_flows(network, inventory, &circuits);
     let has_standing_flows = flows.iter().any(|flow| flow.is_standing);
     let schedule_origins = list_schedule_origins(network, previous, inventory, has_standing_flows);
@@ -103,14 +138,15 @@ fn plan_network(
     } else {
         // Removing circuits needs no plan, so the others stay as they are.
         let kept = flows.iter().filter(|flow| flow.is_standing).map(|flow| {
-            find_circuit(&circuits, flow).filter(|circuit| circuit.spec == flow.spec).cloned()
+            let circuit = find_circuit(&circuits, flow).filter(|circuit| circuit.spec == flow.spec);
+            circuit.filter(|circuit| has_protection(network, circuit)).cloned()
         });
         let kept: Option<Vec<_>> = kept.collect();
         if let Some(kept) =
             kept.filter(|kept| kept.is_empty() || has_same_topology(network, previous))
         {
             network.circuits.set_circuits(kept);
-            return Ok(warnings);
+            return Ok(Shortfalls { warnings, waiting_rows });
         }
     }
 
@@ -124,18 +160,42 @@ fn plan_network(
         let result = if kept.is_some() { "keeps its previous circuit" } else { "would be refused" };
         warnings.push(format!("flows.csv: flow {:?} {result}: {refusal}", flow.name));
         planned.extend(kept.cloned());
+        if matches!(refusal, Refusal::Capacity { .. } | Refusal::NoRoute { .. }) {
+            waiting_rows.insert((flow.spec.source, flow.name.clone()));
+        }
     }
     // A plan that admits no further row is no reason to change schedules or routes.
     let unchanged = planned.iter().map(|circuit| {
         let old = circuits.get(&(circuit.spec.source, circuit.name.clone()));
-        old.filter(|old| old.spec == circuit.spec).cloned()
+        old.filter(|old| {
+            old.spec == circuit.spec && (*old == circuit || has_protection(network, old))
+        })
+        .cloned()
     });
     match unchanged.collect::<Option<Vec<_>>>().filter(|_| has_same_topology(network, previous)) {
         Some(unchanged) if new_direction.is_none() => planned = unchanged,
         _ => network.links = plan.network.links,
     }
     network.circuits.set_circuits(planned);
-    Ok(warnings)
+    Ok(Shortfalls { warnings, waiting_rows })
+}
+
+/// An earlier release may have planned both routes through one port.
+fn has_protection(network: &Network, Circuit { spec, legs, .. }: &Circuit) -> bool {
+    let assess = |leg| assess_leg(network, spec.source, spec.protection, leg, |_| true).state;
+    legs.iter().all(|leg| assess(leg) == FlowState::Protected)
+}
+
+/// Returns the forecast with the identifiers of `network`.
+fn translate_flows(network: &Network, inventory: &DeploymentInventory) -> Vec<Flow> {
+    let mut flows = inventory.flows.clone().unwrap_or_default();
+    for flow in &mut flows {
+        for id in flow.spec.destinations.iter_mut().chain([&mut flow.spec.source]) {
+            let name = &inventory.network.get_endpoint(*id).name;
+            *id = network.find_endpoint(name).expect("the merged network has every endpoint");
+        }
+    }
+    flows
 }
 
 fn is_permitted(network: &Network, circuit: &Circuit) -> bool {
@@ -151,13 +211,9 @@ fn list_flows(
     inventory: &DeploymentInventory,
     circuits: &Circuits,
 ) -> (Vec<Flow>, Vec<String>) {
-    let mut flows = inventory.flows.clone().unwrap_or_default();
+    let mut flows = translate_flows(network, inventory);
     let mut warnings = Vec::new();
     for flow in &mut flows {
-        for id in flow.spec.destinations.iter_mut().chain([&mut flow.spec.source]) {
-            let name = &inventory.network.get_endpoint(*id).name;
-            *id = network.find_endpoint(name).expect("the merged network has every endpoint");
-        }
         if let Err(refusal) = network.check_policy(&flow.spec, 0) {
             match find_circuit(circuits, flow).filter(|circuit| is_permitted(network, circuit)) {
                 Some(Circuit { name, spec, .. }) => {

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use flatwire_admission::{Ledger, Purpose, keeps_circuit_bound};
 use flatwire_config::{KeyKind, RelayConfig, SecretKey};
-use flatwire_model::AdminState;
+use flatwire_model::{AdminState, Protection};
 use flatwire_setup::{
     Configuration, ConfigureOptions, check_path, configure_network, create_certificate,
 };
@@ -414,4 +414,101 @@ fn added_row_keeps_running_bounds_without_another_route() {
 #[should_panic(expected = "known issue O6")]
 fn added_row_keeps_running_bounds_without_a_shorter_period() {
     assert_eq!(count_delaying_versions(2_000), 0, "known issue O6");
+}
+
+impl Workspace {
+    /// Configures one standing trip from north to center, with these further fields.
+    fn configure_trip(&self, deadline_ms: u32, burst_messages: u32) -> Configuration {
+        let row = format!(
+            "trip,north-gateway,center-gateway,trip,{deadline_ms},256,{burst_messages},10,yes"
+        );
+        self.edit_table("flows", |_| format!("{FLOW_COLUMNS}\n{row}\n"));
+        self.configure_network().unwrap()
+    }
+
+    fn set_mtu(&self, mtu: &str) {
+        self.edit_table("links", |text| {
+            let values = std::iter::once("mtu").chain(std::iter::repeat(mtu));
+            let rows = text.lines().zip(values).map(|(row, value)| {
+                format!("{},{value}\n", Vec::from_iter(row.split(',').take(12)).join(","))
+            });
+            rows.collect()
+        });
+    }
+}
+
+#[test]
+fn standing_trip_is_reported_if_its_deadline_the_policy_or_an_edit_is_refused() {
+    let workspace = Workspace::create();
+    workspace.set_quotas(9, 1_000);
+    assert_eq!(workspace.configure_trip(1, 1).refused_trips, ["trip"]);
+    assert_eq!(workspace.configure_trip(40, 1_001).refused_trips, ["trip"]);
+    assert_eq!(workspace.configure_trip(40, 1).refused_trips, [""; 0]);
+    for (deadline_ms, burst_messages) in [(1, 1), (40, 1_000), (40, 1_001)] {
+        assert_eq!(workspace.configure_trip(deadline_ms, burst_messages).refused_trips, ["trip"]);
+    }
+    assert_eq!(workspace.configure_trip(40, 1).refused_trips, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 10.5")]
+fn new_standing_trip_is_reported_if_it_lacks_capacity() {
+    let workspace = Workspace::create();
+    workspace.set_quotas(9, 1_000);
+    let configuration = workspace.configure_trip(40, 300);
+    assert!(configuration.warnings.iter().any(|text| text.contains("unreserved capacity")));
+    assert_eq!(configuration.refused_trips, ["trip"], "known issue 10.5");
+}
+
+#[test]
+fn links_on_one_port_offer_no_full_protection() {
+    // Each edit applies to the second link of center-1.
+    for (end, expected) in [
+        ("10.2.0.1,wan1", Protection::Full),
+        ("10.1.0.1:7461,wan1", Protection::Full),
+        ("10.2.0.1,wan0", Protection::Relay),
+        ("10.2.0.1,wan0.20", Protection::Relay),
+    ] {
+        let workspace = Workspace::create();
+        workspace.edit_table("links", |text| text.replace("10.2.0.1,wan1", end));
+        let configuration = workspace.configure_circuits(&[("a", 1)]);
+        let circuit = configuration.network.get_network().circuits.iter_circuits().next().unwrap();
+        assert_eq!(circuit.spec.protection, expected, "{end}");
+        workspace.edit_table("links", reverse_rows);
+        assert!(!workspace.configure_network().unwrap().is_changed);
+    }
+}
+
+#[test]
+fn cells_fit_the_mtu_when_planned_grown_or_kept() {
+    let find_largest_cell = |configuration: &Configuration| {
+        let links = configuration.network.get_network().links.iter();
+        links.flat_map(|link| link.schedules).map(|schedule| schedule.cell_bytes).max().unwrap()
+    };
+    let workspace = Workspace::create();
+    workspace.edit_table("links", |text| text.replace(",10000000,", ",100000000,"));
+    workspace.set_mtu("576");
+    for flows in [&[("a", 1)][..], &[("a", 1), ("b", 12), ("c", 12), ("d", 12)]] {
+        let configuration = workspace.configure_circuits(flows);
+        assert_eq!(list_circuits(&configuration).len(), flows.len());
+        assert!(find_largest_cell(&configuration) <= 548);
+    }
+
+    let schedule_file = workspace.directory.path().join("schedule.csv");
+    fs::write(
+        &schedule_file,
+        "a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,1472,1000,2\n",
+    )
+    .unwrap();
+    let message = workspace.configure_network().err().unwrap().to_string();
+    assert!(message.contains("line 2") && message.contains("mtu of 576"), "{message}");
+    workspace.set_mtu("9000");
+    assert_eq!(find_largest_cell(&workspace.configure_network().unwrap()), 1_472);
+    fs::remove_file(schedule_file).unwrap();
+    workspace.set_mtu("1300");
+    let configuration = workspace.configure_network().unwrap();
+    assert_eq!(configuration.network.get_network().links[0].schedules[0].cells_per_slot, 3);
+
+    workspace.edit_table("links", |text| text.replace("mtu", "MTU (bytes)"));
+    assert!(workspace.configure_network().err().unwrap().to_string().contains("lacks column mtu"));
 }

@@ -123,8 +123,8 @@ fn unchanged_inventory_keeps_the_version_and_names_every_refusal() {
         (0..30).map(|index| format!("urgent-{index},center-ied0,sub0-ied0,trip,1,64,1,1,true\n"));
     workspace
         .write_file("flows.csv", &(workspace.read_file("flows.csv") + &String::from_iter(trips)));
-    workspace.run_flatwire(CONFIGURE, 0);
-    let output = workspace.run_flatwire(CONFIGURE, 0);
+    workspace.run_flatwire(CONFIGURE, 1);
+    let output = workspace.run_flatwire(CONFIGURE, 1);
     assert!(output.contains("version 1 (unchanged)"), "{output}");
     let refusals = output.lines().filter(|line| line.contains("would be refused"));
     assert_eq!(refusals.filter(|line| line.contains("urgent-")).count(), 30, "{output}");

@@ -105,7 +105,7 @@ struct ScheduleRow<'a> {
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Key(command) => writeln!(stdout(), "{}", run_key_command(command)?)?,
-        Command::Configure(arguments) => write_configuration(arguments)?,
+        Command::Configure(arguments) => return write_configuration(arguments),
         Command::Check { path } => {
             let report = check_path(&path)?;
             print_warnings(&report.warnings);
@@ -132,7 +132,7 @@ fn run_key_command(command: KeyCommand) -> anyhow::Result<String> {
     })
 }
 
-fn write_configuration(arguments: ConfigureArguments) -> anyhow::Result<()> {
+fn write_configuration(arguments: ConfigureArguments) -> anyhow::Result<ExitCode> {
     let mut options = ConfigureOptions {
         authority_key: SecretKey::read(&arguments.authority_key, KeyKind::Authority)?,
         added_authorities: arguments.added_authorities,
@@ -149,7 +149,15 @@ fn write_configuration(arguments: ConfigureArguments) -> anyhow::Result<()> {
     let note = if result.is_changed { "" } else { " (unchanged)" };
     writeln!(stdout(), "network version {version}{note}: {}", result.network_file.display())?;
     let hosts = arguments.output_directory.join("hosts");
-    Ok(writeln!(stdout(), "files for /etc/flatwire on each host: {}", hosts.display())?)
+    writeln!(stdout(), "files for /etc/flatwire on each host: {}", hosts.display())?;
+    if result.refused_trips.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    eprintln!(
+        "error: version {version} is written, but lacks the circuits that these standing trips state: {}",
+        result.refused_trips.join(", ")
+    );
+    Ok(ExitCode::FAILURE)
 }
 
 fn print_warnings(warnings: &[String]) {
