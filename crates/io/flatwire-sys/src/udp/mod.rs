@@ -125,6 +125,7 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
+    use crate::clock::read_wall_time_ns;
 
     const CELL_BYTES: usize = 200;
 
@@ -133,6 +134,8 @@ mod tests {
         let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
         let receiver = CellSocket::bind(any_port, any_port).unwrap();
         let mut sender = CellSocket::bind(any_port, receiver.local_address().unwrap()).unwrap();
+        // Its receive timestamps then come in two forms, which must leave room for the segment size.
+        receiver.enable_transmit_timestamps().unwrap();
         configure_sender(&sender);
         let cells: Vec<Vec<u8>> = (0..70).map(|index| vec![index; CELL_BYTES]).collect();
         sender.send_cells(&cells.concat(), CELL_BYTES).unwrap();
@@ -152,6 +155,17 @@ mod tests {
     #[test]
     fn cells_keep_their_boundaries() {
         check_transfer(|_| {});
+    }
+
+    #[test]
+    fn transmit_timestamps_need_no_receive_timestamps() {
+        let start_ns = read_wall_time_ns();
+        let sender = check_transfer(|sender| {
+            sender.set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 0).unwrap();
+            sender.enable_transmit_timestamps().unwrap();
+        });
+        let time_ns = sender.read_transmit_time_ns(&mut ReceiveBatch::default()).unwrap();
+        assert!((start_ns..=read_wall_time_ns()).contains(&time_ns), "time_ns = {time_ns}");
     }
 
     #[test]

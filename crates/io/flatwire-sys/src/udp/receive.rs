@@ -11,8 +11,8 @@ use super::{CellSocket, create_header};
 /// to the same cache sets.
 const BUFFER_BYTES: usize = 65_536 + 576;
 
-/// Aligned space for a timestamp and a segment size.
-type ControlBuffer = [u64; 8];
+/// Aligned space for both forms of a timestamp, and the segment size that follows them.
+type ControlBuffer = [u64; 16];
 /// Only the entries that a call can use are initialized.
 type BatchVec<T> = ArrayVec<T, { ReceiveBatch::CAPACITY }>;
 
@@ -92,7 +92,10 @@ impl CellSocket {
     /// Makes the kernel note when the device driver gets the first cell of each send call. The
     /// timestamps occupy the receive buffer until [`Self::read_transmit_time_ns`] removes them.
     pub fn enable_transmit_timestamps(&self) -> io::Result<()> {
-        let flags = libc::SOF_TIMESTAMPING_TX_SOFTWARE | libc::SOF_TIMESTAMPING_OPT_TSONLY;
+        // The first flag makes the kernel take the timestamps, and the second report them.
+        let flags = libc::SOF_TIMESTAMPING_TX_SOFTWARE
+            | libc::SOF_TIMESTAMPING_SOFTWARE
+            | libc::SOF_TIMESTAMPING_OPT_TSONLY;
         self.set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPING, flags as libc::c_int)
     }
 
@@ -142,8 +145,8 @@ impl CellSocket {
 unsafe fn read_metadata(header: &libc::mmsghdr) -> Metadata {
     let length = header.msg_len as usize;
     let mut metadata = Metadata { length, cell_bytes: length, wall_time_ns: None };
-    // SAFETY: the `CMSG_*` functions stay within the control data, which has space for the two
-    // messages read here, and each holds the type that its level and type fields name.
+    // SAFETY: the `CMSG_*` functions stay within the control data, which has space for the three
+    // messages read here, and each begins with the type that its level and type fields name.
     unsafe {
         let mut message = libc::CMSG_FIRSTHDR(&header.msg_hdr);
         while !message.is_null() {
@@ -152,7 +155,7 @@ unsafe fn read_metadata(header: &libc::mmsghdr) -> Metadata {
                 (libc::SOL_UDP, libc::UDP_GRO) => {
                     metadata.cell_bytes = data.cast::<libc::c_int>().read_unaligned() as usize;
                 }
-                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS | libc::SCM_TIMESTAMPING) => {
                     let time = data.cast::<libc::timespec>().read_unaligned();
                     metadata.wall_time_ns =
                         Some(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64);
