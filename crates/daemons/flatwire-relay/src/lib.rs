@@ -17,6 +17,7 @@ mod logging;
 mod management;
 mod operations;
 mod pacer;
+mod placement;
 mod planner_socket;
 mod proxy;
 mod recent_log;

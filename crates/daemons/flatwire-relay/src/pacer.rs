@@ -10,6 +10,7 @@ use flatwire_proto::{Forwarder, ForwarderCommand, RecordFeeder};
 
 use crate::interfaces::{InterfaceMonitor, MonitorHandle};
 use crate::link_sockets::{LinkSockets, LocalLink, list_local_links};
+use crate::placement::ThreadPlacement;
 
 /// Most commands that wait for space in the ring. Further records are dropped, like lost cells.
 const MAX_BACKLOG_COUNT: usize = 65_536;
@@ -21,6 +22,7 @@ pub(crate) struct Pacer {
     clock: RelayClock,
     backlog: VecDeque<ForwarderCommand>,
     sockets: LinkSockets,
+    pub placement: ThreadPlacement,
     pub interface_monitor: MonitorHandle,
 }
 
@@ -58,6 +60,7 @@ impl Pacer {
         }
         let other_cpus = flatwire_sys::thread::get_affinity()?;
         flatwire_sys::thread::move_threads(&earlier_thread_ids, &other_cpus);
+        let placement = ThreadPlacement::record(handle.status(), &earlier_thread_ids)?;
         let interface_monitor = monitor.start_thread()?;
         Ok(Self {
             handle,
@@ -65,6 +68,7 @@ impl Pacer {
             clock: clock.clone(),
             backlog: VecDeque::new(),
             sockets,
+            placement,
             interface_monitor,
         })
     }

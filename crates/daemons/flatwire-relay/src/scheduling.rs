@@ -19,7 +19,7 @@ pub fn compute_core_share(pacer: &PacerHandle) -> f64 {
     if is_shared { 1.0 - pacer.load().get_busy_fraction() } else { 1.0 }
 }
 
-/// Keeps the calling thread at its priority as the schedules change.
+/// Keeps the calling thread at its priority as the schedules change, and all threads on their cores.
 ///
 /// Every trip passes through the event loop, so it preempts the host's ordinary threads. Only a
 /// flood makes it drop to normal priority; an alarm burst lasts a fraction of [`CHECK_INTERVAL`].
@@ -39,6 +39,7 @@ pub(crate) async fn schedule_event_loop(driver: SharedDriver) -> anyhow::Result<
         let wait_for_change = async {
             while read_core_share() == core_share {
                 sleep(4 * CHECK_INTERVAL).await;
+                driver.lock().pacer.placement.restore_threads();
             }
         };
         tokio::select! {

@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use nix::fcntl::{FcntlArg, fcntl};
 
-use crate::thread::{get_affinity, list_thread_ids, move_threads};
+use crate::thread::{get_affinity, get_thread_affinity, list_thread_ids, move_threads};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The byte that stands for the right to take a whole core. No CPU has this number.
@@ -58,24 +58,23 @@ fn select_unclaimed_cpus(file: &File, cpus: &[usize]) -> Vec<usize> {
 pub fn avoid_claimed_cpus() -> io::Result<()> {
     let (file, allowed_cpus) = (File::open("/")?, get_affinity()?);
     let mut previous_cpus = allowed_cpus.clone();
-    let mut is_settled = true;
     thread::Builder::new().name("cpu-claims".to_owned()).spawn(move || {
         loop {
             let cpus = select_unclaimed_cpus(&file, &allowed_cpus);
-            // The second pass moves a thread that was created during the first.
-            if cpus != previous_cpus || !is_settled {
-                move_all_threads(&cpus);
+            let mut thread_ids = list_thread_ids();
+            if cpus == previous_cpus {
+                // A thread may have been created during the last move, or reset by another program.
+                let is_claimed = |cpu: &usize| allowed_cpus.contains(cpu) && !cpus.contains(cpu);
+                thread_ids.retain(|&thread_id| {
+                    get_thread_affinity(thread_id).is_ok_and(|cpus| cpus.iter().any(is_claimed))
+                });
             }
-            is_settled = cpus == previous_cpus;
+            move_threads(&thread_ids, &cpus);
             previous_cpus = cpus;
             thread::sleep(CHECK_INTERVAL);
         }
     })?;
     Ok(())
-}
-
-fn move_all_threads(cpus: &[usize]) {
-    move_threads(&list_thread_ids(), cpus);
 }
 
 #[cfg(test)]

@@ -28,10 +28,13 @@ pub async fn maintain_priority<F: Future>(
 ) -> io::Error {
     const RESUME_CHECK_INTERVAL: Duration = Duration::from_millis(250);
     loop {
+        // Each interval sets the priority again, because another program can reset it.
         if let Err(error) = set_realtime_priority(policy.realtime_priority) {
             return error;
         }
-        while measure_utilization(sleep(policy.check_interval)).await < policy.max_utilization {}
+        if measure_utilization(sleep(policy.check_interval)).await < policy.max_utilization {
+            continue;
+        }
         set_normal_priority().expect("a thread may lower its own priority");
         while measure_utilization(sleep(RESUME_CHECK_INTERVAL)).await > policy.resume_utilization {}
     }
