@@ -2,16 +2,19 @@
 
 use std::{io, thread};
 
+use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_sys::cpu_claim::CpuClaim;
 use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::memory::retain_freed_memory;
 use flatwire_sys::thread::{
-    disable_timer_slack, get_affinity, set_affinity, set_realtime_priority,
+    disable_timer_slack, get_affinity, set_affinity, set_realtime_priority, set_time_slice,
 };
 
 use crate::WholeCorePolicy;
 
 const REALTIME_PRIORITY: i32 = 50;
+/// Without real-time priority: long enough for a window, and shorter than the default on two CPUs.
+const TIME_SLICE_NS: u64 = SEND_JITTER_NS;
 
 /// Settings for [`start_pacer`](crate::start_pacer).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +43,9 @@ pub(crate) fn configure_thread(
     options: PacerOptions,
 ) -> io::Result<(PacerStatus, Option<CpuClaim>)> {
     let has_priority = set_realtime_priority(REALTIME_PRIORITY).is_ok();
+    if !has_priority {
+        let _ = set_time_slice(TIME_SLICE_NS);
+    }
     let (claimed_cpu, claim) = match options.cpu {
         Some(cpu) => (Some(cpu), CpuClaim::acquire(cpu)?),
         // At normal priority, a pinned thread could not escape a busy neighbor.
