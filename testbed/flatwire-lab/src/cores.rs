@@ -32,19 +32,22 @@ pub(crate) enum ThreadRole {
     KeepAwake,
 }
 
-/// Applies what the process is permitted to; an unprivileged lab runs at normal priority.
-pub(crate) fn configure_thread(role: ThreadRole, cores: &[usize]) {
+/// Applies what the process is permitted to, and returns whether that includes the role's priority.
+pub(crate) fn configure_thread(role: ThreadRole, cores: &[usize]) -> bool {
+    /// The kernel's minimum. With it, a probe of normal priority still preempts a pacer.
+    const PROBE_SLICE_NS: u64 = 100_000;
     thread::set_affinity(cores).ok();
     nix::sys::prctl::set_timerslack(1).ok();
     match role {
-        ThreadRole::Probe => thread::set_realtime_priority(99),
+        ThreadRole::Probe => thread::set_realtime_priority(99)
+            .inspect_err(|_| drop(thread::set_time_slice(PROBE_SLICE_NS))),
         ThreadRole::Emulator => thread::set_realtime_priority(98),
         ThreadRole::TripDevices => thread::set_realtime_priority(20),
         ThreadRole::OtherDevices => thread::set_realtime_priority(5),
         ThreadRole::Ordinary => Ok(()),
         ThreadRole::KeepAwake => thread::set_idle_priority(),
     }
-    .ok();
+    .is_ok()
 }
 
 /// The cores on which the parts of a cluster run, out of those that the lab's own affinity allows.
@@ -61,8 +64,8 @@ pub struct CorePlan {
     pub process_cores: Vec<usize>,
     /// The cores of everything else. They include `pacer_cores` unless the host has many.
     pub shared_cores: Vec<usize>,
-    /// For the other threads of each relay: one of `shared_cores`, its pacer's core, or none if there
-    /// are too few. A real-time thread that is not pinned migrates whenever it is preempted.
+    /// For the other threads of each relay: one of `shared_cores`, or none if there are too few.
+    /// A real-time thread that is not pinned migrates whenever it is preempted.
     pub event_loop_cores: Vec<usize>,
     /// Whether the cells alone may take every core.
     pub is_overloaded: bool,
@@ -82,7 +85,7 @@ fn is_overloaded(network: &Network, relays: &[RelayId], core_count: usize) -> bo
 }
 
 /// Estimates the microseconds a second that `relay` runs on a host whose caches it finds cold.
-fn estimate_load(network: &Network, relay: RelayId) -> u64 {
+pub(crate) fn estimate_load(network: &Network, relay: RelayId) -> u64 {
     const PROCESS_US: u64 = 24_000;
     const ENDPOINT_US: u64 = 140;
     const SLOT_US: u64 = 30;
@@ -146,15 +149,15 @@ impl CorePlan {
         }
     }
 
-    /// Gives the emulator up to a quarter of the cores. Each relay gets two cores or one to itself
-    /// if enough remain for the load driver and the planners.
+    /// Gives the emulator up to a quarter of the cores. Each pacer, and then each event loop, gets a
+    /// core to itself if enough remain for the other threads.
     pub(crate) fn divide_cores(
         all_cores: Vec<usize>,
         relay_count: usize,
         emulator_thread_count: usize,
     ) -> Self {
         const MIN_LOAD_DRIVER_CORE_COUNT: usize = 4;
-        const MIN_CORE_COUNT_BESIDE_WHOLE_RELAYS: usize = 8;
+        const MIN_CORE_COUNT_BESIDE_PACERS: usize = 8;
         let mut plan = Self::share_cores(all_cores);
         let shared_cores = &mut plan.shared_cores;
         if 4 * emulator_thread_count <= shared_cores.len() {
@@ -165,10 +168,8 @@ impl CorePlan {
             plan.pacer_cores = shared_cores[remaining_count..].to_vec();
             if remaining_count >= relay_count + MIN_LOAD_DRIVER_CORE_COUNT {
                 plan.event_loop_cores = shared_cores[..relay_count].to_vec();
-            } else if remaining_count >= MIN_CORE_COUNT_BESIDE_WHOLE_RELAYS {
-                plan.event_loop_cores = plan.pacer_cores.clone();
             }
-            if remaining_count >= relay_count.clamp(3, MIN_CORE_COUNT_BESIDE_WHOLE_RELAYS) {
+            if remaining_count >= relay_count.clamp(3, MIN_CORE_COUNT_BESIDE_PACERS) {
                 shared_cores.truncate(remaining_count);
             }
         }

@@ -49,7 +49,7 @@ pub use cores::CorePlan;
 pub use emulator::EmulatorStatistics;
 pub use ladder::create_ladder_scenario;
 pub use options::{ClusterOptions, ConfigEditor, NetworkMode};
-pub use probe::TimerProbe;
+pub use probe::{ProbeTarget, TimerProbe};
 pub use run::*;
 pub use threads::{StopFlag, ThreadGroup};
 pub use wiring::Namespace;

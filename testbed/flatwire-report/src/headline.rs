@@ -1,18 +1,66 @@
-//! The two sentences with which a report opens.
+//! The sentences with which a report opens.
 
 use flatwire_audit::history::{ClassReport, ViolationKind};
-use flatwire_leak::{LeakVerdict, MIN_BLOCK_COUNT};
+use flatwire_leak::{LeakReport, LeakVerdict, MIN_BLOCK_COUNT};
 
 use crate::report::Report;
-use crate::verdict::Verdict;
+use crate::verdict::{LinkReport, Verdict};
 
 /// A sentence, and the verdict whose color it has.
 pub(crate) type Sentence = (Verdict, String);
 
 impl Report {
-    /// States whether trips were missed, and whether an observer could see the storm.
+    /// States whether trips were missed, and whether an observer could see the storm. Neither
+    /// sentence is green in a run that has failed.
     pub(crate) fn create_headline(&self) -> [Sentence; 2] {
-        [self.describe_misses(), self.describe_visibility()]
+        [self.describe_misses(), self.describe_visibility()].map(|(verdict, text)| {
+            let is_outweighed = verdict == Verdict::Held && !self.has_passed();
+            (if is_outweighed { Verdict::NotChecked } else { verdict }, text)
+        })
+    }
+
+    /// Explains why the run has failed, and what its late cells mean, if it has any.
+    pub(crate) fn explain_verdicts(&self) -> Vec<Sentence> {
+        let verdicts = self.list_verdicts().into_iter();
+        let violated = verdicts.filter(|(_, verdict)| *verdict == Verdict::Violated);
+        let names = Vec::from_iter(violated.map(|(name, _)| format!("\"{name}\"")));
+        let failure = (!names.is_empty()).then(|| {
+            (Verdict::Violated, format!("The run failed: it violated {}.", names.join(" and ")))
+        });
+        failure.into_iter().chain(self.explain_late_cells()).collect()
+    }
+
+    fn explain_late_cells(&self) -> Option<Sentence> {
+        let sum_links = |get_count: fn(&LinkReport) -> u64| -> u64 {
+            self.captures.values().map(get_count).sum()
+        };
+        let late_count = sum_links(|link| {
+            link.capture.total.off_schedule_count + link.stalls.skipped_slot_count
+        });
+        let unexplained_count = sum_links(|link| link.stalls.unexplained_cell_count);
+        let (verdict, cause) = if unexplained_count > 0 {
+            let cause = format!("No stall of the host accounts for {unexplained_count} of them.");
+            (Verdict::Violated, cause)
+        } else if self.captures.values().any(|link| link.needs_run_queue_waits) {
+            let cause = "Without real-time priority the senders waited for a core, at times perhaps for their own threads, so their schedule was not checked.";
+            (Verdict::NotChecked, cause.to_owned())
+        } else {
+            let cause = "Each time, the host had kept the sender from running for long enough.";
+            (Verdict::HostLimited, cause.to_owned())
+        };
+        let cell_count = sum_links(|link| link.capture.total.cell_count);
+        let text = format!(
+            "{late_count} of {cell_count} captured cells were over 1 ms off schedule or skipped. {cause}"
+        );
+        (late_count + unexplained_count > 0).then_some((verdict, text))
+    }
+
+    /// Returns how many of the replay's first seconds the leak test has a verdict on.
+    pub(crate) fn count_tested_blocks(&self) -> usize {
+        let has_verdict = |test: &&LeakReport| {
+            test.has_leak() || (test.verdict == LeakVerdict::NoLeakFound && !self.shares_cores)
+        };
+        self.leak_test.as_ref().filter(has_verdict).map_or(0, |_| self.leak_blocks.len())
     }
 
     /// Describes the trips, and then each other class that has a miss, which also prevents green.
@@ -96,8 +144,9 @@ impl Report {
             Some(test) if test.verdict == LeakVerdict::NoLeakFound => (
                 Verdict::Held,
                 format!(
-                    "No test could tell the storm from calm on {link_count} captured links, in {} blocks of one second.",
-                    test.results.iter().map(|result| result.block_count).max().unwrap_or(0)
+                    "No test could tell storm from calm on {link_count} captured links in the first {} seconds, of which {} were storms. The test covered no later storm.",
+                    self.leak_blocks.len(),
+                    self.leak_blocks.iter().filter(|&&is_storm| is_storm).count(),
                 ),
             ),
             _ => describe_untested(&format!(

@@ -61,12 +61,20 @@ fn render_plots(scenario: &Scenario, report: &Report) -> Result<Markup, PlotErro
         let title = format!("Missed trips per {} ms", history.bin_ns / 1_000_000);
         plots.push((title, misses, None, Vec::new()));
     }
+    let tested_count = report.count_tested_blocks();
     Ok(html! {
+        p.legend {
+            @if tested_count > 0 {
+                span.tested-storm { "Storm in the leak test" }
+                span.tested-calm { "Calm in the leak test" }
+            }
+            span.untested-storm { "Storm that no leak test covered" }
+            span.fault { "Fault" }
+        }
         @for (title, points, limit, miss_times_s) in plots {
             h2 { (title) }
-            (PreEscaped(render_series(scenario, points, limit, &miss_times_s)?))
+            (PreEscaped(render_series(scenario, tested_count, points, limit, &miss_times_s)?))
         }
-        p { "The storm is shaded. Each vertical red line is a fault." }
     })
 }
 
@@ -84,6 +92,9 @@ pub(crate) fn render_page(scenario: &Scenario, report: &Report) -> Result<String
                 @for (verdict, sentence) in report.create_headline() {
                     p class={ "headline " (verdict) } { (sentence) }
                 }
+                @for (verdict, sentence) in report.explain_verdicts() {
+                    p class={ "explanation " (verdict) } { (sentence) }
+                }
                 h1 { "flatwire: " (report.format_title()) }
                 // Misses that no promise covers violate none, but the run is no success.
                 ul.verdicts.missed-trips[report.history.classes.values().any(|class| class.missed_count > 0)] {
@@ -91,8 +102,8 @@ pub(crate) fn render_page(scenario: &Scenario, report: &Report) -> Result<String
                         li class=(verdict) { b { (verdict) } (promise) }
                     }
                 }
-                (render_plots(scenario, report)?)
                 @for failure in report.list_failures() { p.violated { (failure) } }
+                (render_plots(scenario, report)?)
                 h2 { "Figures" }
                 table { @for (label, value) in report.list_figures() { tr { th { (label) } td { (value) } } } }
                 @if !report.run.relay_timings.is_empty() {

@@ -1,20 +1,44 @@
-//! Time series as SVG, with the storm shaded and faults marked.
+//! Time series as SVG, with storms and the leak test's blocks shaded, and faults marked.
 
-use flatwire_scenario::Scenario;
+use std::ops::Range;
+
+use flatwire_scenario::{Manifest, Scenario};
 use plotters::prelude::*;
 
 const SIZE_PIXELS: (u32, u32) = (960, 190);
 const LINE_COLOR: RGBColor = RGBColor(23, 92, 168);
-const STORM_COLOR: RGBColor = RGBColor(255, 240, 205);
+// The legend in `report.css` has the same colors.
+const TESTED_STORM_COLOR: RGBColor = RGBColor(255, 221, 150);
+const TESTED_CALM_COLOR: RGBColor = RGBColor(226, 238, 252);
+const UNTESTED_STORM_COLOR: RGBColor = RGBColor(224, 224, 224);
 const MARKER_COLOR: RGBColor = RGBColor(196, 43, 43);
 const GRID_COLOR: RGBAColor = RGBAColor(0, 0, 0, 0.08);
 
 pub(crate) type PlotError = DrawingAreaErrorKind<std::io::Error>;
 
+/// Returns each shaded interval in replay seconds, with its color.
+fn list_shades(
+    manifest: &Manifest,
+    tested_count: usize,
+) -> impl Iterator<Item = (Range<f64>, RGBColor)> {
+    let blocks = manifest.leak_blocks.iter().enumerate().filter_map(move |(index, is_storm)| {
+        let color = match (index < tested_count, is_storm) {
+            (true, true) => TESTED_STORM_COLOR,
+            (true, false) => TESTED_CALM_COLOR,
+            (false, true) => UNTESTED_STORM_COLOR,
+            (false, false) => return None,
+        };
+        Some((index as f64..(index + 1) as f64, color))
+    });
+    blocks.chain([(manifest.storm_start_s..manifest.storm_end_s, UNTESTED_STORM_COLOR)])
+}
+
 /// Plots `points` of (replay seconds, value), with a horizontal line at `limit`. Each of
-/// `miss_times_s` gets a cross above all values, since a missed message may have no latency.
+/// `miss_times_s` gets a cross above all values, since a missed message may have no latency. The
+/// leak test has covered the first `tested_count` blocks.
 pub(crate) fn render_series(
     scenario: &Scenario,
+    tested_count: usize,
     points: Vec<(f64, f64)>,
     limit: Option<f64>,
     miss_times_s: &[f64],
@@ -33,10 +57,9 @@ pub(crate) fn render_series(
             .x_label_area_size(24)
             .y_label_area_size(64)
             .build_cartesian_2d(0.0..end_s, 0.0..top)?;
-        chart.draw_series([Rectangle::new(
-            [(manifest.storm_start_s, 0.0), (manifest.storm_end_s, top)],
-            STORM_COLOR.filled(),
-        )])?;
+        chart.draw_series(list_shades(manifest, tested_count).map(|(time_s, color)| {
+            Rectangle::new([(time_s.start, 0.0), (time_s.end, top)], color.filled())
+        }))?;
         chart
             .configure_mesh()
             .max_light_lines(0)

@@ -36,6 +36,8 @@ pub struct Report {
     /// Present if the scenario has `leak_blocks`. A leak violates P1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leak_test: Option<LeakReport>,
+    /// Whether each second that `leak_test` was given is a storm. They are the replay's first.
+    pub leak_blocks: Vec<bool>,
     /// Whether a captured relay shared cores with another. The report then cannot rule out a leak.
     pub shares_cores: bool,
     /// The conditions of the run.
@@ -118,6 +120,7 @@ pub fn write_report(
         history,
         captures,
         leak_test,
+        leak_blocks: scenario.manifest.leak_blocks.clone(),
         shares_cores,
         run,
     };

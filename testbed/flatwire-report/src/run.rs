@@ -18,7 +18,7 @@ pub struct ProbeResult {
     pub late_release_count: u64,
     /// The largest lateness of a tick.
     pub max_lateness_ns: u64,
-    /// From the due time to the wake-up of each late tick, in capture time.
+    /// When the core was unavailable, in capture time.
     pub stalls: Vec<Range<u64>>,
 }
 
@@ -54,6 +54,8 @@ pub struct RunQueueWait {
     pub interval_ns: Range<u64>,
     /// The length of the wait, as the kernel counted it.
     pub duration_ns: u64,
+    /// The CPU time of the relay's other threads in `interval_ns`, which may have caused the wait.
+    pub own_cpu_ns: u64,
 }
 
 /// Where one relay's pacer ran, and how it kept its schedules during the replay.

@@ -6,6 +6,9 @@ use flatwire_audit::capture::{Liveness, MAX_SCHEDULE_ERROR_NS, Schedule, Segment
 
 use crate::run::{RunInfo, RunQueueWait};
 
+/// A cell that is later than this can delay the next one.
+const MIN_BACKLOG_NS: f64 = MAX_SCHEDULE_ERROR_NS as f64 / 2.0;
+
 /// The times at which the host kept one relay's pacer from running.
 pub(crate) struct SenderStalls<'a> {
     /// For each core of the pacer, the stalls of its probe, ordered and disjoint.
@@ -13,17 +16,38 @@ pub(crate) struct SenderStalls<'a> {
     run_queue_waits: &'a [RunQueueWait],
     /// The length of the longest `interval_ns` in `run_queue_waits`.
     max_wait_interval_ns: u64,
+    /// Whether the waits count in full, and not only as far as other processes caused them.
+    counts_own_waits: bool,
 }
 
 /// The departures of one link from its schedule that the capture checker does not count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct StallAudit {
     /// Slots of which no cell was captured, outside the outages of the sender.
     pub skipped_slot_count: u64,
     /// Off-schedule cells and runs of skipped slots that no stall of the sender accounts for.
     pub unexplained_cell_count: u64,
+    /// The capture times of the first of those cells.
+    pub unexplained_times_ns: Vec<u64>,
     /// Silences that no stall of the sender accounts for.
     pub unexplained_silence_count: u64,
+    /// The largest delay of a late cell that remains after the stalls are subtracted.
+    pub max_remaining_delay_ns: u64,
+}
+
+impl StallAudit {
+    fn add_unexplained_cell(&mut self, time_ns: u64) {
+        const MAX_TIME_COUNT: usize = 1_000;
+        self.unexplained_cell_count += 1;
+        if self.unexplained_times_ns.len() < MAX_TIME_COUNT {
+            self.unexplained_times_ns.push(time_ns);
+        }
+    }
+
+    /// Returns whether stalls account for every late cell, skipped slot and silence.
+    pub(crate) fn is_explained(&self) -> bool {
+        self.unexplained_cell_count + self.unexplained_silence_count == 0
+    }
 }
 
 /// Returns how much of `interval_ns` the ordered, disjoint `stalls` cover.
@@ -47,12 +71,13 @@ impl<'a> SenderStalls<'a> {
             core_stalls: probes.map(|probe| &probe.stalls[..]).collect(),
             run_queue_waits,
             max_wait_interval_ns: lengths_ns.max().unwrap_or(0),
+            counts_own_waits: true,
         }
     }
 
-    /// Keeps only the stalls of the cores.
-    pub(crate) fn without_waits(self) -> Self {
-        Self { run_queue_waits: &[], ..self }
+    /// Drops the part of each wait that the relay's other threads may have caused.
+    pub(crate) fn without_own_waits(self) -> Self {
+        Self { counts_own_waits: false, ..self }
     }
 
     /// Returns the longest time for which the pacer could not run in `interval_ns`. It runs on one
@@ -69,7 +94,9 @@ impl<'a> SenderStalls<'a> {
                 let start_ns = wait.interval_ns.start.max(interval_ns.start);
                 let end_ns = wait.interval_ns.end.min(interval_ns.end);
                 let length_ns = end_ns.checked_sub(start_ns)?;
-                Some(wait.duration_ns.min(length_ns - sum_overlap_ns(stalls, &(start_ns..end_ns))))
+                let own_ns = if self.counts_own_waits { 0 } else { wait.own_cpu_ns };
+                let max_ns = length_ns - sum_overlap_ns(stalls, &(start_ns..end_ns));
+                Some(wait.duration_ns.min(max_ns).saturating_sub(own_ns))
             });
             sum_overlap_ns(stalls, interval_ns) + waits_ns.sum::<u64>()
         };
@@ -109,8 +136,9 @@ impl<'a> SenderStalls<'a> {
         audit
     }
 
-    /// A cell is unexplained if it is over 1 ms early, or over 1 ms later than the sender has been
-    /// stalled since the link was last on schedule. Skipped slots count as lateness of the next cell.
+    /// A cell is unexplained if it is over 1 ms early, or over 1 ms later than the sender was stalled
+    /// after its due time. Skipped slots count as lateness of the next cell. A sender that is behind
+    /// delays its next cells, so the stalls count from the first of a run of delayed cells.
     fn audit_segment(
         &self,
         segment: &Segment<'_>,
@@ -119,35 +147,35 @@ impl<'a> SenderStalls<'a> {
         audit: &mut StallAudit,
     ) {
         let (limit_ns, period_ns) = (MAX_SCHEDULE_ERROR_NS as f64, schedule.period_ns as f64);
-        let first_cell = segment.cells[0];
-        let mut on_schedule_ns = first_cell.time_ns.saturating_sub(segment.residuals_ns[0] as u64);
-        let mut last_slot = first_cell.cell_index / schedule.cells_per_slot;
-        let mut was_late = false;
+        let mut last_slot = segment.cells[0].cell_index / schedule.cells_per_slot;
+        let mut behind_since_ns = None;
         for (cell, &residual_ns) in segment.cells.iter().zip(&segment.residuals_ns) {
             let slot = cell.cell_index / schedule.cells_per_slot;
             let skipped_count = slot.saturating_sub(last_slot).saturating_sub(1);
             last_slot = last_slot.max(slot);
             if !liveness.is_live(cell.time_ns) {
-                on_schedule_ns = cell.time_ns;
+                behind_since_ns = None;
                 continue;
             }
             audit.skipped_slot_count += skipped_count;
+            if residual_ns < -limit_ns {
+                audit.add_unexplained_cell(cell.time_ns);
+            }
+            let delay_ns = residual_ns + skipped_count as f64 * period_ns;
+            let start_ns = behind_since_ns.unwrap_or(cell.time_ns.saturating_sub(delay_ns as u64));
             let is_late = residual_ns > limit_ns;
             if is_late || skipped_count > 0 {
+                let stalled_ns = self.compute_overlap_ns(&(start_ns..cell.time_ns)) as f64;
                 // If this cell is on time, the stall lasted only until the last skipped slot.
-                let last_excess_ns = if is_late { residual_ns - limit_ns } else { -period_ns };
-                let excess_ns = skipped_count as f64 * period_ns + last_excess_ns;
-                // Between two cells that are on time, only a stall from the first skipped slot on counts.
-                let unaffected_ns = if is_late || was_late { 0 } else { schedule.period_ns };
-                let start_ns = (on_schedule_ns + unaffected_ns).min(cell.time_ns);
-                let stalled_ns = self.compute_overlap_ns(&(start_ns..cell.time_ns));
-                audit.unexplained_cell_count += u64::from(excess_ns >= stalled_ns as f64);
+                let skipped_ns = skipped_count.saturating_sub(1) as f64 * period_ns;
+                let excess_ns = if is_late { delay_ns - limit_ns } else { skipped_ns };
+                if excess_ns >= stalled_ns {
+                    audit.add_unexplained_cell(cell.time_ns);
+                }
+                let remaining_ns = if is_late { (delay_ns - stalled_ns) as u64 } else { 0 };
+                audit.max_remaining_delay_ns = audit.max_remaining_delay_ns.max(remaining_ns);
             }
-            was_late = is_late;
-            if !is_late {
-                on_schedule_ns = cell.time_ns;
-                audit.unexplained_cell_count += u64::from(residual_ns < -limit_ns);
-            }
+            behind_since_ns = (residual_ns > MIN_BACKLOG_NS).then_some(start_ns);
         }
     }
 }

@@ -62,7 +62,11 @@ impl Report {
             let violations = link.list_violations();
             (!violations.is_empty()).then(|| format!("P1 {name}: {}", violations.join("; ")))
         });
+        let leak = self.leak_test.as_ref().filter(|test| test.has_leak()).map(|test| {
+            format!("P1 leak test: {}; {}", test.format_summary(), test.late_cells.format_summary())
+        });
         links
+            .chain(leak)
             .chain(violations)
             .chain(failed_checks.map(|check| format!("{}: {}", check.name, check.detail)))
             .collect()
@@ -215,7 +219,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (_, sentence) in self.create_headline() {
+        for (_, sentence) in self.create_headline().into_iter().chain(self.explain_verdicts()) {
             writeln!(formatter, "{sentence}")?;
         }
         writeln!(formatter, "\n{}", self.format_title())?;

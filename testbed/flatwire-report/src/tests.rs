@@ -6,6 +6,7 @@ use flatwire_audit::capture::{Capture, Cell, Schedule, Window};
 use flatwire_audit::history::{
     ClassReport, HistoryReport, Occurrences, RelayOutage, TrafficBin, ViolationKind,
 };
+use flatwire_leak::{LeakReport, LeakVerdict, run_leak_test};
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 
 use crate::captures::{LeakTestOptions, audit_capture_files, list_captures, read_schedules};
@@ -100,6 +101,7 @@ fn run_queue_wait_excuses_only_its_own_duration_outside_the_stall_of_a_core() {
         let wait = RunQueueWait {
             interval_ns: wait_interval_ms.start * MS..wait_interval_ms.end * MS,
             duration_ns: wait_ms * MS,
+            own_cpu_ns: wait_ms * MS,
         };
         let stalls = [(0, 0, stall_ms.start, stall_ms.end)];
         let link = audit_link_with_waits(get_time_ms, &stalls, &[], vec![wait.clone()]);
@@ -108,11 +110,38 @@ fn run_queue_wait_excuses_only_its_own_duration_outside_the_stall_of_a_core() {
 }
 
 #[test]
+fn wait_is_the_hosts_only_beyond_the_cpu_time_of_the_relays_other_threads() {
+    let get_time_ms = |index| Some(if (100..105).contains(&index) { 105 } else { index });
+    for (own_cpu_ns, expected) in [(MS / 2, Verdict::HostLimited), (MS, Verdict::NotChecked)] {
+        let wait = RunQueueWait { interval_ns: 99 * MS..106 * MS, duration_ns: 5 * MS, own_cpu_ns };
+        let link = audit_link_with_waits(get_time_ms, &[], &[], vec![wait]);
+        assert_eq!(link.get_verdict(), expected, "own_cpu_ns = {own_cpu_ns}");
+    }
+}
+
+#[test]
+fn stall_before_the_due_time_counts_only_if_it_delayed_the_previous_cell() {
+    let delay_one = |index| Some(if (100..102).contains(&index) { 102 } else { index });
+    assert_eq!(audit_link(delay_one, &[(0, 0, 98, 100)], &[]).get_verdict(), Verdict::Violated);
+    let delay_two = |index| {
+        Some(if index == 98 {
+            99
+        } else if (99..101).contains(&index) {
+            101
+        } else {
+            index
+        })
+    };
+    assert_eq!(audit_link(delay_two, &[(0, 0, 97, 100)], &[]).get_verdict(), Verdict::HostLimited);
+}
+
+#[test]
 fn punctual_cells_are_not_early_if_waits_explain_the_late_majority() {
     let get_time_ms = |index: u64| Some(index.next_multiple_of(5));
     let create_wait = |index: u64| RunQueueWait {
         interval_ns: (5 * index + 1) * MS..(5 * index + 5) * MS,
         duration_ns: 4 * MS,
+        own_cpu_ns: 0,
     };
     for (wait_count, is_explained) in [(2_000, true), (1_999, false), (0, false)] {
         let waits = (0..wait_count).map(create_wait).collect();
@@ -298,6 +327,7 @@ fn create_report(missed_count: u64, shares_cores: bool) -> Report {
         history,
         captures,
         leak_test: None,
+        leak_blocks: Vec::new(),
         shares_cores,
         run: RunInfo::default(),
     }
@@ -320,6 +350,55 @@ fn missed_trips_open_the_report_and_appear_in_the_plot_although_no_promise_was_v
         plot.matches("#C42B2B").count()
     };
     assert!(count_latency_markers(&page) > count_latency_markers(&clean_page));
+}
+
+#[test]
+fn headline_is_not_green_above_a_violated_promise_and_explains_it() {
+    let options = GenerateOptions { relay_count: 6, duration_s: 1.0, ..Default::default() };
+    let scenario = generate_scenario(&options).unwrap();
+    let get_time_ms = |index| Some(if (100..105).contains(&index) { 105 } else { index });
+    for (stalls, is_green, expected) in [
+        (&[(0, 0, 100, 105)][..], true, "Each time, the host had kept the sender from running"),
+        (&[], false, "No stall of the host accounts for 4 of them."),
+    ] {
+        let mut report = create_report(0, false);
+        report.captures.insert("a__b".to_owned(), audit_link(get_time_ms, stalls, &[]));
+        report.verdicts = Verdicts::new(&report.history, &report.captures, false);
+        let page = render_page(&scenario, &report).unwrap();
+        let opening = page.split_once("<body>").unwrap().1.split_once("<h1>").unwrap().0;
+        assert_eq!(opening.contains("headline held"), is_green, "{opening}");
+        assert_eq!(opening.contains("The run failed: it violated &quot;P1"), !is_green);
+        assert!(opening.contains("4 of 10000 captured cells") && opening.contains(expected));
+        assert!(report.to_string().contains(expected));
+    }
+}
+
+#[test]
+fn only_the_blocks_of_a_leak_test_with_a_verdict_are_shaded_as_tested() {
+    let options = GenerateOptions {
+        relay_count: 6,
+        duration_s: 1.0,
+        leak_block_count: 6,
+        ..Default::default()
+    };
+    let scenario = generate_scenario(&options).unwrap();
+    for (verdict, shares_cores, expected) in [
+        (LeakVerdict::NoLeakFound, false, [3, 3, 1]),
+        (LeakVerdict::Leak, true, [3, 3, 1]),
+        (LeakVerdict::NoLeakFound, true, [0, 0, 4]),
+        (LeakVerdict::InsufficientData, false, [0, 0, 4]),
+    ] {
+        let report = Report {
+            leak_test: Some(LeakReport { verdict, ..run_leak_test(&[], &[]) }),
+            leak_blocks: scenario.manifest.leak_blocks.clone(),
+            ..create_report(0, shares_cores)
+        };
+        let page = render_page(&scenario, &report).unwrap();
+        let plot = page.split_once("<svg").unwrap().1.split_once("</svg>").unwrap().0;
+        let counts = ["#FFDD96", "#E2EEFC", "#E0E0E0"].map(|color| plot.matches(color).count());
+        assert_eq!(counts, expected, "{verdict:?}, shares_cores {shares_cores}");
+        assert_eq!(page.contains("Storm in the leak test"), expected[0] > 0);
+    }
 }
 
 #[test]

@@ -42,8 +42,8 @@ pub struct LinkReport {
     /// Which deviations the stalls of the host explain.
     #[serde(flatten)]
     pub stalls: StallAudit,
-    /// Whether only waits in the run queue explain some deviations. The relay's own threads can
-    /// cause those.
+    /// Whether some deviations are explained only by waits in the run queue that the relay's own
+    /// threads may have caused.
     pub needs_run_queue_waits: bool,
 }
 
@@ -63,8 +63,11 @@ impl LinkReport {
         let segments = fit_segments(&capture.cells, schedule);
         let sender = SenderStalls::new(run, name);
         let stalls = sender.audit_segments(&segments, schedule, &liveness);
-        let needs_run_queue_waits =
-            sender.without_waits().audit_segments(&segments, schedule, &liveness) != stalls;
+        let needs_run_queue_waits = stalls.is_explained()
+            && !sender
+                .without_own_waits()
+                .audit_segments(&segments, schedule, &liveness)
+                .is_explained();
         Self { capture: report, stalls, needs_run_queue_waits }
     }
 

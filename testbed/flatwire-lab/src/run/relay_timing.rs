@@ -3,16 +3,16 @@
 use flatwire_management::RelayStatus;
 use flatwire_model::{Network, NodeId, RelayId};
 use flatwire_report::RelayTiming;
-use nix::sched::{CpuSet, sched_getaffinity};
-use nix::unistd::Pid;
+use flatwire_sys::thread::get_thread_affinity;
 
 use super::run_queue_probe::WaitLog;
 use crate::cluster::Cluster;
+use crate::cores::estimate_load;
+use crate::probe::{COARSE_INTERVAL_NS, FINE_INTERVAL_NS, ProbeTarget};
 
 /// Returns the cores on which a thread may run, or none if it has exited.
 fn read_affinity(thread_id: u32) -> Vec<usize> {
-    let cpu_set = sched_getaffinity(Pid::from_raw(thread_id.cast_signed())).unwrap_or_default();
-    (0..CpuSet::count()).filter(|&core| cpu_set.is_set(core) == Ok(true)).collect()
+    get_thread_affinity(thread_id.cast_signed()).unwrap_or_default()
 }
 
 fn find_pacer_thread(pid: u32) -> Option<u32> {
@@ -56,7 +56,7 @@ pub(super) fn open_wait_logs(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<
     }
     let logs = timings.iter().enumerate().filter_map(|(index, timing)| {
         let pid = cluster.get_pid(NodeId::Relay(find_captured_relay(cluster, timing)?))?;
-        WaitLog::open(index, find_pacer_thread(pid)?)
+        WaitLog::open(index, pid, find_pacer_thread(pid)?)
     });
     logs.collect()
 }
@@ -69,23 +69,35 @@ fn find_period_ns(network: &Network, timings: &[RelayTiming], core: usize) -> Op
     directions.map(|&direction| network.get_schedule(direction).period_ns()).min()
 }
 
-/// Returns the cores to probe, with their slot periods. If not all can be probed, those of the
-/// captured relays come first.
-pub(super) fn choose_probe_cores(
-    cluster: &Cluster,
-    timings: &[RelayTiming],
-) -> Vec<(usize, Option<u64>)> {
-    let options = cluster.get_options();
-    let is_captured = |timing: &&RelayTiming| find_captured_relay(cluster, timing).is_some();
-    let captured = Vec::from_iter(timings.iter().filter(is_captured));
+/// Returns the cores to probe. If not all can be probed, those of the captured relays come first.
+pub(super) fn choose_probe_targets(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<ProbeTarget> {
+    /// On more cores, fine ticks would cost too much, and make a real-time pacer migrate.
+    const MAX_FINE_CORE_COUNT: usize = 2;
+    /// Fine ticks take a tenth of a virtual core, which a busier relay cannot spare.
+    const MAX_FINE_LOAD_US: u64 = 500_000;
+    let (network, options) = (cluster.get_network(), cluster.get_options());
+    let captured = Vec::from_iter(
+        timings.iter().filter_map(|timing| Some((find_captured_relay(cluster, timing)?, timing))),
+    );
+    let iter_users = |core| captured.iter().filter(move |(_, timing)| timing.cores.contains(&core));
     let mut cores = cluster.get_core_plan().all_cores.clone();
-    cores.sort_by_key(|core| !captured.iter().any(|timing| timing.cores.contains(core)));
+    cores.sort_by_key(|&core| iter_users(core).next().is_none());
     // Concurrent clusters would each put a real-time probe thread on every core.
     cores.truncate(if options.allows_realtime { options.max_probe_count } else { 1 });
-    cores
-        .into_iter()
-        .map(|core| (core, find_period_ns(cluster.get_network(), timings, core)))
-        .collect()
+    let create_target = |core| {
+        let is_fine = iter_users(core).any(|&(relay, timing)| {
+            timing.cores.len() <= MAX_FINE_CORE_COUNT
+                && estimate_load(network, relay) <= MAX_FINE_LOAD_US
+        });
+        // At its pacer's period, a core halts about as often as it does without the probe.
+        let period_ns = find_period_ns(network, timings, core).unwrap_or(COARSE_INTERVAL_NS);
+        let max_ns = if is_fine { FINE_INTERVAL_NS } else { COARSE_INTERVAL_NS };
+        let owner =
+            iter_users(core).find(|(_, timing)| timing.cores == [core] && !timing.shares_cores);
+        let relay_pid = owner.and_then(|&(relay, _)| cluster.get_pid(NodeId::Relay(relay)));
+        ProbeTarget { core, interval_ns: period_ns.clamp(FINE_INTERVAL_NS, max_ns), relay_pid }
+    };
+    cores.into_iter().map(create_target).collect()
 }
 
 /// Returns the slots of all links since the relay's start, and how many were late or skipped.

@@ -5,12 +5,13 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use flatwire_report::{RelayTiming, RunQueueWait};
+use nix::time::ClockId;
 
 use crate::clock::read_clock_ns;
+use crate::probe::scheduler::{find_process_clock, read_cpu_time_ns, read_schedstat_ns};
 use crate::threads::{StopFlag, ThreadGroup};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
@@ -20,43 +21,52 @@ pub(super) struct WaitLog {
     /// The index of the relay in the run's [`RelayTiming`] list.
     timing_index: usize,
     file: File,
+    process_clock: ClockId,
     /// The time just before the latest sample, and the thread's total wait in that sample.
     latest_sample: Option<(u64, u64)>,
+    /// The time just after each sample, and the CPU time of the relay's other threads in it.
+    own_samples: Vec<(u64, u64)>,
     waits: Vec<RunQueueWait>,
 }
 
 impl WaitLog {
     /// Returns `None` if the thread has exited or has real-time priority. Only the relays
     /// themselves and the lab's probes could preempt such a thread, which is no excuse.
-    pub(super) fn open(timing_index: usize, thread_id: u32) -> Option<Self> {
+    pub(super) fn open(timing_index: usize, pid: u32, thread_id: u32) -> Option<Self> {
         /// The index of `rt_priority` among the fields of `stat` that follow the thread's name.
         const PRIORITY_FIELD_INDEX: usize = 37;
         let directory = format!("/proc/{thread_id}/task/{thread_id}");
         let stat = std::fs::read_to_string(format!("{directory}/stat")).ok()?;
         let priority = stat.rsplit_once(") ")?.1.split(' ').nth(PRIORITY_FIELD_INDEX)?;
         let file = File::open(format!("{directory}/schedstat")).ok().filter(|_| priority == "0")?;
-        Some(Self { timing_index, file, latest_sample: None, waits: Vec::new() })
-    }
-
-    /// Returns `None` once the thread has exited.
-    fn read_total_wait_ns(&self) -> Option<u64> {
-        let mut buffer = [0; 64];
-        let length = self.file.read_at(&mut buffer, 0).ok()?;
-        str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+        Some(Self {
+            timing_index,
+            file,
+            process_clock: find_process_clock(pid)?,
+            latest_sample: None,
+            own_samples: Vec::new(),
+            waits: Vec::new(),
+        })
     }
 
     /// The kernel adds a wait to the total when it ends, so it may have begun before the last sample.
     fn take_sample(&mut self) {
         let time_ns = read_clock_ns();
-        let Some(total_ns) = self.read_total_wait_ns() else { return };
+        let Some([pacer_ns, total_ns]) = read_schedstat_ns(&self.file) else { return };
+        let Some(process_ns) = read_cpu_time_ns(self.process_clock) else { return };
+        let own_ns = process_ns.saturating_sub(pacer_ns);
+        let end_ns = read_clock_ns();
         if let Some((previous_ns, previous_total_ns)) =
             self.latest_sample.replace((time_ns, total_ns))
             && total_ns > previous_total_ns
         {
             let duration_ns = total_ns - previous_total_ns;
-            let interval_ns = previous_ns.saturating_sub(duration_ns)..read_clock_ns();
-            self.waits.push(RunQueueWait { interval_ns, duration_ns });
+            let interval_ns = previous_ns.saturating_sub(duration_ns)..end_ns;
+            let count = self.own_samples.partition_point(|sample| sample.0 <= interval_ns.start);
+            let own_cpu_ns = own_ns.saturating_sub(self.own_samples[count.saturating_sub(1)].1);
+            self.waits.push(RunQueueWait { interval_ns, duration_ns, own_cpu_ns });
         }
+        self.own_samples.push((end_ns, own_ns));
     }
 }
 

@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use flatwire_management::RelayStatus;
-use flatwire_model::{NS_PER_MS, NodeId};
+use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId};
 use flatwire_replay::{Observation, ReplayProgress, get_drain_timeout_ns};
 use flatwire_report::{Check, RunInfo};
 use indicatif::ProgressBar;
 
 use super::Recording;
-use super::relay_timing::{choose_probe_cores, open_wait_logs, read_relay_cores, set_slot_counts};
+use super::relay_timing::{
+    choose_probe_targets, open_wait_logs, read_relay_cores, set_slot_counts,
+};
 use super::run_queue_probe::RunQueueProbe;
 use crate::capture::CaptureSockets;
 use crate::clock::{read_clock_ns, sleep_until};
@@ -92,7 +94,7 @@ impl<'a> Session<'a> {
         cluster.watch_replay_start().get_or_init(|| start_ns);
         self.wait_until(start_ns, start_ns - PROBE_LEAD_NS).await;
         let mut relay_timings = read_relay_cores(cluster);
-        let probe = TimerProbe::start(&choose_probe_cores(cluster, &relay_timings))?;
+        let probe = TimerProbe::start(&choose_probe_targets(cluster, &relay_timings))?;
         let run_queue_probe = RunQueueProbe::start(open_wait_logs(cluster, &relay_timings))?;
         self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
         let captures = cluster.start_captures_with_sockets(
@@ -148,7 +150,9 @@ impl<'a> Session<'a> {
         self.progress.set_length(manifest.duration_ns());
         while read_clock_ns() < time_ns && !self.load.has_failed() {
             let offset_ns = read_clock_ns().saturating_sub(start_ns);
-            let phase = if manifest.storm_ns().contains(&offset_ns) { "storm" } else { "calm" };
+            let is_storm = manifest.storm_ns().contains(&offset_ns)
+                || manifest.leak_blocks.get((offset_ns / NS_PER_S) as usize) == Some(&true);
+            let phase = if is_storm { "storm" } else { "calm" };
             let delivered_count = self.sum_progress(|shard| shard.delivered_count);
             self.progress.set_position(offset_ns);
             self.progress.set_message(format!("{phase}, {delivered_count} messages delivered"));
