@@ -23,7 +23,7 @@ const REDUCED_RATE_DEADLINE_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Run a small real cluster through calm, a storm and a relay crash, and check each promise
+    /// Run a small real cluster through calm, a storm and two crashes, and check each promise
     Demo {
         /// Receives the scenario, history, captures and report
         #[arg(long, value_name = "DIR", default_value = "flatwire-demo")]
@@ -40,6 +40,7 @@ pub(crate) fn run_command(
     let options = GenerateOptions {
         relay_count: RELAY_COUNT,
         duration_s: DURATION_S,
+        crash_leader: true,
         leak_block_count: if core_count >= MIN_LEAK_TEST_CORE_COUNT { LEAK_BLOCK_COUNT } else { 0 },
         ..Default::default()
     };
@@ -85,7 +86,7 @@ fn print_introduction(scenario: &Scenario) {
         println!("The first {block_count} seconds are calm or storm at random, for the leak test.");
     }
     println!(
-        "From {} s to {} s a storm multiplies the traffic by 20, and the busiest relay is killed.\n",
+        "From {} s to {} s a storm multiplies the traffic by 20. In it, the planners' leader and the busiest relay are killed.\n",
         manifest.storm_start_s, manifest.storm_end_s,
     );
 }
