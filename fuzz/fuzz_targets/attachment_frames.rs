@@ -1,0 +1,13 @@
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let (multiplexer, mut streams) = (flatwire_attachment::Multiplexer::new(1_024), Vec::new());
+    for body in input.chunks(252) {
+        if multiplexer.handle_frame(body, |_, stream| streams.push(stream)).is_err() {
+            return;
+        }
+        // Ending a stream queues items, and leaves later chunks without a receiver.
+        streams.truncate(2);
+        multiplexer.fill_frame(&mut Vec::new(), 252);
+    }
+});
