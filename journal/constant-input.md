@@ -8,3 +8,6 @@ The runs are chosen in advance. Each uses grids of `benchmarks/grids.py leak` (1
 
 1. **Pilot,** 300 blocks, seed 71: release 0.8.0; the tick alone; the attachment with a padded window of 0, 100 and 200 µs. It selects the window.
 2. **Final,** 1,500 blocks, seed 72: two grids with the attachment, one with the attachment on one-core relays, and one with release 0.8.0.
+
+The pilot selected 200 µs, and found the leak of 0.8.0 at once. So, before the final run, its fourth grid was changed to four runs of 300 blocks (seed 71) on the same hosts, which compare trips without
+the differences between hosts: release 0.8.0, a window of 200 µs, clients on the relays' hosts, and no window. The one-core relays have no window, since they have no time for one.
