@@ -19,6 +19,8 @@ use crate::stream::MessageStream;
 
 /// Selects the attachment on a relay's TLS listener.
 pub const ALPN_PROTOCOL: &[u8] = b"flatwire-paced/1";
+/// Most attachments of one relay. Each takes about 30 µs of every tick on a virtual machine.
+pub const MAX_CONNECTION_COUNT: usize = 8;
 /// Most frames of missed ticks that one write makes up for.
 const MAX_WRITE_FRAME_COUNT: u64 = 8;
 /// The size of one read, so the backlog of a stall is cleared in a few ticks.

@@ -91,7 +91,8 @@ impl State {
 
     pub(crate) fn return_credit(&mut self, stream_id: u32, byte_count: usize) {
         if let Some(inbox) = self.inboxes.get_mut(&stream_id) {
-            inbox.used_bytes -= byte_count;
+            // The peer may have reused the identifier of a stream that still has unread messages.
+            inbox.used_bytes = inbox.used_bytes.saturating_sub(byte_count);
             let bytes = Bytes::copy_from_slice(&(byte_count as u32).to_be_bytes());
             self.push_item(stream_id, ItemKind::Credit, bytes, true);
         }
@@ -143,7 +144,7 @@ impl State {
             }
             (ItemKind::Credit, _, Some(window)) => {
                 let byte_count = bytes.try_get_u32().ok().map(|count| count as usize);
-                let is_valid = |count: &usize| *count <= WINDOW_BYTES - window.available_permits();
+                let is_valid = |count: &usize| count + window.available_permits() <= WINDOW_BYTES;
                 window.add_permits(
                     byte_count.filter(is_valid).ok_or(FrameError::Malformed("credit"))?,
                 );

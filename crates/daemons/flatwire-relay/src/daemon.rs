@@ -72,6 +72,8 @@ fn run_version(
             _ = interrupt.recv() => Ok(()),
         };
         driver.update(|driver| driver.recorder.record_stop());
+        // A TLS session may hold the driver through its certificate verifier.
+        driver.lock().paced_attachments = Default::default();
         result?;
         tracing::info!("relay stopped");
         Ok(())

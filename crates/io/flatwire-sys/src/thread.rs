@@ -69,6 +69,12 @@ pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
     set_policy(libc::SCHED_FIFO, priority)
 }
 
+/// Returns whether the thread's policy is `SCHED_FIFO`.
+pub fn has_realtime_priority() -> bool {
+    // SAFETY: the call has no pointer argument.
+    unsafe { libc::sched_getscheduler(0) == libc::SCHED_FIFO }
+}
+
 /// Selects `SCHED_OTHER`, the default policy.
 pub fn set_normal_priority() -> io::Result<()> {
     set_policy(libc::SCHED_OTHER, 0)

@@ -4,9 +4,11 @@ mod ring;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use flatwire_attachment::MAX_CONNECTION_COUNT;
 use flatwire_client::{
     Client, ConnectOptions, FlowClass, FlowOptions, FlowSender, Outcome, Protection, RelayChannel,
 };
@@ -59,16 +61,28 @@ impl Site {
 
     /// Starts a proxy with the certificate `name`, on the socket of that name.
     fn start_proxy(&self, name: &str, relay_address: SocketAddr, arguments: &[&str]) -> Process {
-        let [relay, client] = ["relay", name].map(|name| self.certificates.get_config(name));
+        Process(
+            self.create_proxy_command(name, relay_address, name).args(arguments).spawn().unwrap(),
+        )
+    }
+
+    fn create_proxy_command(
+        &self,
+        certificate_name: &str,
+        relay_address: SocketAddr,
+        name: &str,
+    ) -> Command {
+        let [relay, client] =
+            ["relay", certificate_name].map(|name| self.certificates.get_config(name));
         let mut command = create_command();
         flatwire_sys::supervision::deny_realtime_priority(&mut command);
-        command.args(["proxy", &format!("--relay=tls://{relay_address}")]).args(arguments);
+        command.args(["proxy", &format!("--relay=tls://{relay_address}")]);
         command.arg("--relay-certificate").arg(relay.certificate_file);
         command.arg("--certificate").arg(client.certificate_file);
         command.arg("--private-key").arg(client.private_key_file);
         command.arg("--socket").arg(self.get_socket(name));
         command.arg("--planner-socket").arg(self.get_socket(&format!("{name}-planner")));
-        Process(command.spawn().unwrap())
+        command
     }
 
     fn move_planner_behind_proxy(&mut self) {
@@ -278,6 +292,32 @@ async fn client_resumes_after_restarts_of_the_proxy_and_of_the_relay() {
     );
     assert!(delivered.is_sorted_by(|first, second| first < second));
     assert!(confirmed.iter().all(|sequence| delivered.contains(sequence)));
+}
+
+#[tokio::test]
+async fn proxy_past_the_limit_names_it_and_attaches_once_another_has_ended() {
+    let site = Site::start(Role::Observer).await;
+    let proxies = Vec::from_iter((0..MAX_CONNECTION_COUNT).map(|index| {
+        site.create_proxy_command("scada", site.get_relay_address(), &format!("proxy{index}"))
+            .spawn()
+            .map(Process)
+            .unwrap()
+    }));
+    let management = site.ring.create_management_client(0);
+    retry_until_ok(async || match management.get_status().await {
+        Ok(status) if status.input.paced_attachment_count == MAX_CONNECTION_COUNT => Ok(()),
+        result => Err(result),
+    })
+    .await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &[]);
+    expect_connect_error(
+        "scada",
+        RelayChannel::new(site.get_socket("scada")).unwrap(),
+        "8 paced attachments",
+    )
+    .await;
+    drop(proxies);
+    site.connect_through_proxy().await;
 }
 
 #[tokio::test]

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_api::wire::{MAX_REQUEST_BYTES, is_urgent_batch};
-use flatwire_attachment::{MessageStream, Multiplexer, PacedConnection, Service};
+use flatwire_attachment::{
+    MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection, Service,
+};
 use futures_util::{TryFutureExt, stream};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
@@ -19,8 +21,6 @@ use super::{open_api_stream, serve_management_call};
 use crate::driver::SharedDriver;
 use crate::planner_socket::serve_planner;
 
-/// Each attachment takes two system calls of every tick.
-const MAX_PACED_ATTACHMENT_COUNT: usize = 16;
 /// As long as an unpaced TLS client may be silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 const PLANNER_BUFFER_BYTES: usize = 64 << 10;
@@ -43,8 +43,8 @@ impl PacedAttachments {
         stream: TlsStream<GatedStream<TcpStream>>,
         identity: Identity,
     ) -> io::Result<()> {
-        if self.0.len() >= MAX_PACED_ATTACHMENT_COUNT {
-            let message = format!("the relay has {MAX_PACED_ATTACHMENT_COUNT} paced attachments");
+        if self.0.len() >= MAX_CONNECTION_COUNT {
+            let message = format!("the relay has {MAX_CONNECTION_COUNT} paced attachments");
             return Err(io::Error::other(message));
         }
         let (socket, tls) = stream.into_inner();

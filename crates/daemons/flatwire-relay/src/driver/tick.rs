@@ -7,12 +7,13 @@ use std::task::Poll;
 use flatwire_model::NS_PER_US;
 use flatwire_model::timing::TICK_NS;
 use flatwire_sys::clock::sleep_for;
+use flatwire_sys::thread::has_realtime_priority;
 
 use super::SharedDriver;
 
 /// With paced attachments, a tick's work is padded to this length, so its CPU time and the send time of
-/// its frames do not follow the load.
-const WINDOW_NS: u64 = 100 * NS_PER_US;
+/// its frames do not follow the load. On a two-core virtual machine, 2% of a heavy storm's ticks overrun it.
+const WINDOW_NS: u64 = 200 * NS_PER_US;
 /// A tick ends after this many passes over the runnable tasks in which the core had no input. An
 /// event reaches its socket in three.
 const QUIET_ROUND_COUNT: usize = 6;
@@ -20,8 +21,7 @@ const QUIET_ROUND_COUNT: usize = 6;
 /// Steps the core in every tick, and blocks the runtime's thread between two ticks.
 pub(crate) async fn run_ticks(driver: SharedDriver) -> anyhow::Result<()> {
     let clock = driver.lock().clock.clone();
-    // Without priority, spinning would only take time from the host's other work.
-    let may_spin = driver.lock().pacer.handle.status().has_priority;
+    let has_own_cpu = driver.lock().pacer.handle.status().has_own_cpu;
     let mut end_ns = clock.now_ns();
     loop {
         let previous_end_ns = end_ns;
@@ -32,7 +32,12 @@ pub(crate) async fn run_ticks(driver: SharedDriver) -> anyhow::Result<()> {
         let mut driver = driver.lock();
         driver.tick_counts.total_count += 1;
         driver.tick_counts.overrun_count += u64::from(clock.now_ns() > window_end_ns);
-        if may_spin && driver.paced_attachments.count_attachments() > 0 {
+        // The pacer's core has no time for the padding, and a loop that has lost its priority needs
+        // a low utilization to regain it.
+        if driver.paced_attachments.count_attachments() > 0
+            && has_own_cpu
+            && has_realtime_priority()
+        {
             while clock.now_ns() < window_end_ns {}
         }
         driver.paced_attachments.write_frames((end_ns - previous_end_ns).div_ceil(TICK_NS));

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use flatwire_api::{MAX_REPLY_BYTES, PacedConnector};
-use flatwire_attachment::{Multiplexer, PacedConnection};
+use flatwire_attachment::{MAX_CONNECTION_COUNT, Multiplexer, PacedConnection};
 use flatwire_model::timing::TICK_NS;
 use flatwire_sys::clock::{read_unslewed_time_ns, sleep_for};
 use flatwire_sys::thread::{disable_timer_slack, set_realtime_priority};
@@ -32,6 +32,16 @@ fn lock_connection(connection: &Mutex<PacedConnection>) -> MutexGuard<'_, PacedC
     connection.lock().expect("no thread panics while it holds the connection")
 }
 
+/// A relay at its limit closes the connection after the handshake, without a frame.
+fn explain_early_close(error: io::Error) -> io::Error {
+    if error.get_ref().is_some_and(|source| source.is::<tokio_rustls::rustls::Error>()) {
+        return error;
+    }
+    io::Error::other(format!(
+        "{error}; it may already have {MAX_CONNECTION_COUNT} paced attachments"
+    ))
+}
+
 impl ProxyAttachment {
     /// Returns after the relay's first frame, which shows that it has accepted the certificate.
     pub(super) async fn connect(connector: &PacedConnector, frame_bytes: u16) -> io::Result<Self> {
@@ -50,7 +60,7 @@ impl ProxyAttachment {
         std::thread::Builder::new().name("frame-writer".to_owned()).spawn(run_writer)?;
         let attachment =
             Self { multiplexer, connection, socket: TcpStream::from_std(socket)?, writer_error };
-        while attachment.read_frames().await? == 0 {}
+        while attachment.read_frames().await.map_err(explain_early_close)? == 0 {}
         Ok(attachment)
     }
 

@@ -28,6 +28,10 @@ struct HostsRun {
 
 impl HostsRun {
     fn start(fault_rows: &str) -> Self {
+        Self::start_with(fault_rows, &[])
+    }
+
+    fn start_with(fault_rows: &str, bundle_arguments: &[&str]) -> Self {
         let scenario = write_loaded_scenario(fault_rows);
         let [hosts_file, bundle, results, merged] =
             ["hosts.csv", "bundle", "results", "merged"].map(|name| scenario.path().join(name));
@@ -38,6 +42,7 @@ impl HostsRun {
         let output = create_lab_command("bundle", scenario.path(), &bundle)
             .arg("--hosts")
             .arg(hosts_file)
+            .args(bundle_arguments)
             .output()
             .unwrap();
         assert!(output.status.success(), "{output:?}");
@@ -141,6 +146,18 @@ fn nodes_of_a_host_without_a_journal_count_as_crashed() {
     );
     for detail in ["crash_relay a1", "crash_relay b1", "crash_planner s1"] {
         assert_eq!(history.matches(detail).count(), 1, "{detail}");
+    }
+}
+
+#[test]
+#[ignore = "waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
+fn load_host_runs_the_planners_and_endpoints_behind_proxies() {
+    let mut run = HostsRun::start_with("", &["--paced-attachments"]);
+    let (_, history) = run.wait_and_merge();
+    assert!(history.contains("delivered"));
+    for (host, planner) in (0..4).flat_map(|host| (0..3).map(move |planner| (host, planner))) {
+        let ledger = format!("{}-host{host}/planner-{planner}/state/ledger.redb", run.start_time);
+        assert_eq!(run.scenario.path().join(&ledger).exists(), host == 0, "{ledger}");
     }
 }
 
