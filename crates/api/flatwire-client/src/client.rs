@@ -116,6 +116,12 @@ impl Client {
         self.start_sender(name, |core, now_ns| core.attach_flow(now_ns, name.to_owned())).await
     }
 
+    /// Keeps this client's later messages on the flow `name` from all but `destinations`, as while the
+    /// replacement that removes the others is refused. Their outcome is `not_delivered`. Needs no planner.
+    pub fn restrict_destinations(&self, name: &str, destinations: Vec<String>) {
+        self.get_shared().lock_state().core.restrict_destinations(name.to_owned(), destinations);
+    }
+
     /// Closes the flow `name` and frees its reservation. Returns whether it was open.
     pub async fn close_flow(&self, name: &str) -> Result<bool, OperationError> {
         match self.run_operation(|core, now_ns| core.close_flow(now_ns, name.to_owned())).await? {

@@ -246,6 +246,8 @@ pub struct Message {
     pub receivers: Box<[AdvertisedReceiver]>,
     /// Set only in `Send`: the sender's other home may not take the message.
     pub is_sole_home: bool,
+    /// Set only in `Send`: bit `i` keeps the message from `spec.destinations[i]`, whose verdict is `Discarded`.
+    pub excluded_leg_mask: u32,
     /// The application's bytes.
     pub payload: Bytes,
 }

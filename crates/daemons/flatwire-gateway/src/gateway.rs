@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::alarm::{AlarmKind, Alarms, log_warning};
 use crate::arrival::monitor_clocks;
 use crate::config::{Device, GatewayConfig};
-use crate::flow::{adopt_circuits, close_abandoned_probes, maintain_flow, replace_down_flow};
+use crate::flow::maintain_flow;
 use crate::lan::LanMonitor;
 use crate::monitor::serve_monitor;
 use crate::priority::maintain_priority;
@@ -119,7 +119,6 @@ impl Services {
     async fn serve(&mut self, client: &Client) {
         self.alarms
             .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
-        self.tasks.spawn(close_abandoned_probes(client.clone()));
         for (name, service) in &self.services {
             let ((queue, injections), receiver) = (mpsc::unbounded_channel(), client.clone());
             self.outcome_queues.insert(name.clone(), queue);
@@ -127,20 +126,9 @@ impl Services {
                 receiver.acknowledge_delivery(delivery, is_delivered)
             }));
             if let Some(options) = service.uplink.service.flow.clone() {
-                self.tasks.spawn(maintain_flow(
-                    service.uplink.clone(),
-                    client.clone(),
-                    options.clone(),
-                ));
-                self.tasks.spawn(replace_down_flow(
-                    service.uplink.clone(),
-                    client.clone(),
-                    options,
-                ));
+                self.tasks.spawn(maintain_flow(service.uplink.clone(), client.clone(), options));
             }
         }
-        let uplinks = self.services.values().map(|service| service.uplink.clone());
-        self.tasks.spawn(adopt_circuits(client.clone(), uplinks.collect()));
         loop {
             tokio::select! {
                 result = client.forward_message(|delivery| self.dispatch_delivery(delivery)) => {

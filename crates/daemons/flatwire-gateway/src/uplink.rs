@@ -1,6 +1,5 @@
 //! A service's outgoing flow, and the alarms about it.
 
-use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -8,14 +7,11 @@ use std::time::{Duration, Instant};
 use flatwire_client::{Bytes, FlowSender, FlowState, Outcome, PendingMessage, Rejection};
 use flatwire_flow::goose::FrameIdentity;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::Service;
 use crate::recent::{MessageRange, RecentMessages};
-
-const ROUND_TRIP_SAMPLE_COUNT: usize = 8;
 
 pub(crate) struct Uplink {
     pub service: Service,
@@ -23,13 +19,6 @@ pub(crate) struct Uplink {
     device: Arc<str>,
     alarms: Arc<Alarms>,
     sender: watch::Sender<Option<Arc<FlowSender>>>,
-    /// The messages that have no outcome yet.
-    outstanding_count: watch::Sender<usize>,
-    /// When the bound of the latest message ends.
-    latest_expiry: watch::Sender<Option<Instant>>,
-    round_trip_times: watch::Sender<RoundTripTimes>,
-    /// Until when messages wait for those of the previous flow.
-    drain_deadline: watch::Sender<Option<Instant>>,
     flow_closed: Notify,
     sent_count: Counter,
     /// The selected frames that the partner should be carrying. `None` once this gateway is active.
@@ -44,10 +33,6 @@ impl Uplink {
             service,
             alarms,
             sender: watch::Sender::new(None),
-            outstanding_count: watch::Sender::new(0),
-            latest_expiry: watch::Sender::new(None),
-            round_trip_times: watch::Sender::default(),
-            drain_deadline: watch::Sender::new(None),
             flow_closed: Notify::new(),
             sent_count,
             standby_frames: Mutex::new(Some(RecentMessages::default())),
@@ -143,9 +128,6 @@ impl Uplink {
             self.raise_device_alarm(AlarmKind::MessageRejected, &device, detail)
         })?;
         self.sent_count.inc();
-        self.outstanding_count.send_modify(|count| *count += 1);
-        let lifetime = Duration::from_nanos(sender.get_info().bound_ns).saturating_sub(age);
-        self.latest_expiry.send_replace(Some(Instant::now() + lifetime));
         tokio::spawn(self.clone().report_failure(sender, pending, payload, device, is_held));
         Ok(())
     }
@@ -156,18 +138,6 @@ impl Uplink {
         if let Some(sender) = self.get_sender() {
             sender.wait_for_capacity().await;
         }
-        self.wait_for_previous_flow().await;
-    }
-
-    /// Waits for the outcomes of a replaced flow, or its `drain_deadline`, because a receiver orders
-    /// only the messages of one flow. Returns the time that this took.
-    pub(crate) async fn wait_for_previous_flow(&self) -> Duration {
-        let Some(deadline) = *self.drain_deadline.borrow() else { return Duration::ZERO };
-        let (start, mut counts) = (Instant::now(), self.outstanding_count.subscribe());
-        let _ =
-            tokio::time::timeout_at(deadline.into(), counts.wait_for(|count| *count == 0)).await;
-        self.drain_deadline.send_replace(None);
-        start.elapsed()
     }
 
     pub(crate) fn report_state(&self, state: FlowState) {
@@ -189,13 +159,18 @@ impl Uplink {
     }
 
     pub(crate) fn handle_flow_closed(&self) {
-        self.raise_alarm(AlarmKind::FlowUnavailable, "the flow was closed");
         self.flow_closed.notify_waiters();
     }
 
-    /// Completes when the flow is closed after this call.
-    pub(crate) fn wait_for_close(&self) -> Notified<'_> {
-        self.flow_closed.notified()
+    /// Waits until the sender has no open flow.
+    pub(crate) async fn wait_for_close(&self) {
+        loop {
+            let flow_closed = self.flow_closed.notified();
+            if self.get_open_sender().is_none() {
+                return;
+            }
+            flow_closed.await;
+        }
     }
 
     pub(crate) fn get_open_sender(&self) -> Option<Arc<FlowSender>> {
@@ -206,11 +181,7 @@ impl Uplink {
         let flow = sender.get_info().flow;
         if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
             let state = sender.get_state().unwrap_or(FlowState::Down);
-            let bound = Duration::from_nanos(sender.get_info().bound_ns);
-            let limit = Instant::now() + self.round_trip_times.borrow().compute_drain_limit(bound);
             self.sender.send_replace(Some(Arc::new(sender)));
-            self.drain_deadline
-                .send_replace(self.latest_expiry.borrow().map(|expiry| expiry.min(limit)));
             self.report_state(state);
         }
     }
@@ -223,28 +194,25 @@ impl Uplink {
         device: impl Display,
         is_held: impl Fn() -> bool,
     ) {
-        let start = Instant::now();
-        let result = pending.await;
-        self.outstanding_count.send_modify(|count| *count -= 1);
-        match result {
+        match pending.await {
             Err(rejection) => {
                 let detail = append_frame_identity(rejection, &payload);
                 self.raise_device_alarm(AlarmKind::MessageRejected, device, detail)
             }
             Ok(outcomes) if outcomes == [Outcome::Unconfirmed] && is_held() => {}
             Ok(outcomes) => {
-                // An outdated flow lacks the peers that were added since.
+                // An outdated flow lacks the peers that were added since, and may list removed ones.
                 let destinations = &sender.get_info().spec.destinations;
                 let added_peers =
                     self.service.peers.iter().filter(|peer| !destinations.contains(peer));
                 let failures: Vec<_> = std::iter::zip(destinations, outcomes)
                     .chain(added_peers.map(|peer| (peer, Outcome::NotDelivered)))
-                    .filter(|(_, outcome)| *outcome != Outcome::Confirmed)
+                    .filter(|(peer, outcome)| {
+                        *outcome != Outcome::Confirmed && self.service.peers.contains(peer)
+                    })
                     .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
                     .collect();
-                if failures.is_empty() {
-                    self.round_trip_times.send_modify(|times| times.add_sample(start.elapsed()));
-                } else {
+                if !failures.is_empty() {
                     let detail = append_frame_identity(failures.join(", "), &payload);
                     self.raise_device_alarm(AlarmKind::MessageFailed, device, detail);
                 }
@@ -253,75 +221,10 @@ impl Uplink {
     }
 }
 
-/// How long the latest confirmations took.
-#[derive(Default)]
-struct RoundTripTimes(VecDeque<Duration>);
-
-impl RoundTripTimes {
-    fn add_sample(&mut self, round_trip_time: Duration) {
-        self.0.push_front(round_trip_time);
-        self.0.truncate(ROUND_TRIP_SAMPLE_COUNT);
-    }
-
-    /// Returns how long a message can wait, and still arrive within `bound` on a similar route. The
-    /// shortest sample counts, since a receipt has no bound.
-    fn compute_drain_limit(&self, bound: Duration) -> Duration {
-        let slack = bound.saturating_sub(self.0.iter().copied().min().unwrap_or_default() / 2);
-        (slack * 2 / 3).min(bound / 2)
-    }
-}
-
 /// Returns `detail`, followed by the identity of `payload` if that is a GOOSE frame.
 pub(crate) fn append_frame_identity(detail: impl Display, payload: &[u8]) -> String {
     match FrameIdentity::parse(payload) {
         Some(frame) => format!("{detail}; {frame}"),
         None => detail.to_string(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::config::Device;
-
-    #[test]
-    fn wait_for_the_previous_flow_leaves_time_for_the_route() {
-        let bound = Duration::from_millis(40);
-        for delay in (0..40).map(Duration::from_millis) {
-            let limit = RoundTripTimes([2 * delay].into()).compute_drain_limit(bound);
-            assert!(!limit.is_zero() && limit + delay < bound, "delay = {delay:?}");
-        }
-    }
-
-    #[test]
-    fn only_a_lasting_delay_shortens_the_wait_for_the_previous_flow() {
-        let (bound, mut times) = (Duration::from_millis(40), RoundTripTimes::default());
-        times.add_sample(Duration::from_millis(10));
-        for _ in 0..ROUND_TRIP_SAMPLE_COUNT {
-            assert_eq!(times.compute_drain_limit(bound), bound / 2);
-            times.add_sample(2 * bound);
-        }
-        assert_eq!(times.compute_drain_limit(bound), Duration::ZERO);
-    }
-
-    #[tokio::test]
-    async fn messages_wait_for_the_outcomes_of_the_previous_flow() {
-        let device = Device::Udp { listen: None, connect: None };
-        let service = Service {
-            name: "trip".into(),
-            peers: vec![],
-            flow: None,
-            carries_trips: true,
-            profile: crate::config::Profile::Goose,
-            device,
-        };
-        let uplink = Uplink::new(service, Alarms::new());
-        uplink.outstanding_count.send_replace(1);
-        assert_eq!(uplink.wait_for_previous_flow().await, Duration::ZERO);
-        uplink.drain_deadline.send_replace(Some(Instant::now() + Duration::from_secs(3_600)));
-        let mut wait = std::pin::pin!(uplink.wait_for_previous_flow());
-        assert!(tokio::time::timeout(Duration::ZERO, &mut wait).await.is_err());
-        uplink.outstanding_count.send_replace(0);
-        wait.await;
     }
 }

@@ -142,6 +142,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
             included_pause_ns: 0,
             receivers: Box::default(),
             is_sole_home: false,
+            excluded_leg_mask: 0,
             origin_ns: client.get_relay_ns(),
             payload: Bytes::new(),
         };

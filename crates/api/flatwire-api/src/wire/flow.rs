@@ -19,6 +19,7 @@ impl From<Message> for proto::Message {
             is_provisional: message.is_provisional,
             included_pause_ns: message.included_pause_ns,
             is_sole_home: message.is_sole_home,
+            excluded_leg_mask: message.excluded_leg_mask,
             receivers: encode_all(message.receivers.into_vec()),
             payload: message.payload,
         }
@@ -42,6 +43,7 @@ impl TryFrom<proto::Message> for Message {
             is_provisional: message.is_provisional,
             included_pause_ns: message.included_pause_ns,
             is_sole_home: message.is_sole_home,
+            excluded_leg_mask: message.excluded_leg_mask,
             receivers: decode_all(message.receivers)?.into(),
             // A slice would keep the stream's whole receive buffer allocated.
             payload: flatwire_flow::Bytes::copy_from_slice(&message.payload),

@@ -457,6 +457,7 @@ impl Egress {
             is_provisional,
             receivers: Box::default(),
             is_sole_home: false,
+            excluded_leg_mask: 0,
             payload: payload.clone(),
         };
         context.counters.delivered_message_count += u64::from(!message.was_forwarded);

@@ -310,11 +310,12 @@ impl IngressFlow {
         prefetch_value(&self.routes[..]);
     }
 
-    /// Returns the routes and copies that lead to another home than the one that `message` names,
-    /// as a mask of `GrantSummary::compute_route_mask`.
+    /// Returns the routes and copies that lead to a destination that `message` excludes, or to another
+    /// home than the one that it names, as a mask of `GrantSummary::compute_route_mask`.
     pub(crate) fn compute_rival_mask(&self, message: &Message) -> u64 {
-        let is_rival = |leg_index, egress| {
-            message.find_named_home(leg_index).is_some_and(|home| home != egress)
+        let is_rival = |leg_index: u8, egress| {
+            message.excluded_leg_mask & 1_u32 << leg_index != 0
+                || message.find_named_home(leg_index).is_some_and(|home| home != egress)
         };
         self.summary.select_routes(is_rival)
     }

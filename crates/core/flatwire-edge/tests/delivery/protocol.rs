@@ -46,6 +46,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         included_pause_ns: 0,
         receivers: Box::default(),
         is_sole_home: false,
+        excluded_leg_mask: 0,
         origin_ns,
         payload: "raw".into(),
     });

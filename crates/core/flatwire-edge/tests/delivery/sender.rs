@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation};
-use flatwire_flow::Outcome::Confirmed;
+use flatwire_flow::EndpointEvent;
+use flatwire_flow::Outcome::{Confirmed, NotDelivered};
 use flatwire_flow::api::Rejection;
 use flatwire_model::{
     AdminState, FlowChange, FlowId, FlowPut, FlowState, Grant, NS_PER_S, Protection, RelayId,
@@ -321,4 +322,25 @@ fn name_that_is_reopened_at_the_other_home_keeps_the_order_of_messages() {
     harness.run_ms(1_000);
     let payloads = harness.get_payloads(RECEIVER);
     assert_eq!(payloads, ["earlier", "later"]);
+}
+
+#[test]
+fn excluded_destination_gets_no_record_or_copy_and_the_other_gets_every_message() {
+    let legs = vec![
+        ("sink", vec![build_route(&[&[0, 2]]), build_route(&[&[0, 4, 2]])]),
+        ("dual_sink", vec![build_route(&[&[0, 3]]), build_route(&[&[0, 2]])]),
+    ];
+    let mut harness = Harness::start(build_grant("source", legs));
+    let other_receiver = RECEIVER + 1;
+    harness.send(SENDER, "to both").unwrap();
+    harness.run_ms(200);
+    harness.clients[SENDER].core.restrict_destinations("trip".into(), vec!["sink".into()]);
+    let sequence = harness.send(SENDER, "to one").unwrap();
+    harness.run_ms(200);
+    assert_eq!(harness.get_payloads(RECEIVER), ["to both", "to one"]);
+    assert_eq!(harness.get_payloads(other_receiver), ["to both"]);
+    for (leg_index, outcome) in [(0, Confirmed), (1, NotDelivered)] {
+        let expected = EndpointEvent::Outcome { flow: FLOW, sequence, leg_index, outcome };
+        assert!(harness.iter_events(SENDER).any(|event| *event == expected), "{expected:?}");
+    }
 }

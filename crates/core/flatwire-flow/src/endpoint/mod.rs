@@ -135,6 +135,12 @@ impl EndpointCore {
         self.submit_put(now_ns, name, FlowChange::Close(flow), false)
     }
 
+    /// Keeps the later messages on any flow `name` from all but `destinations`. The outcome at another
+    /// destination is `not_delivered`.
+    pub fn restrict_destinations(&mut self, name: String, destinations: Vec<String>) {
+        self.sender.outcomes.allowed_destinations.insert(name, destinations);
+    }
+
     /// Lists the endpoint's outgoing flows.
     pub fn list_flows(&mut self, now_ns: u64) -> RequestId {
         self.submit_operation(

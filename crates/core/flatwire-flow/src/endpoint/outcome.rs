@@ -9,7 +9,7 @@ use super::home::Context;
 use super::outcome_reports::OutcomeReports;
 use super::session::Session;
 use super::{EndpointEvent, MAX_HOME_COUNT, Outcome};
-use crate::api::{ClientRequest, Message, OutcomeReport, Rejection, Verdict};
+use crate::api::{ClientRequest, FlowInfo, Message, OutcomeReport, Rejection, Verdict};
 use crate::clock::ClockOffset;
 
 /// How long past its bound a message waits for receipts. The rest of the promised second is for
@@ -127,6 +127,8 @@ pub(super) struct Outcomes {
     messages: BTreeMap<MessageKey, Outstanding>,
     expiries: BTreeSet<(u64, MessageKey)>,
     reports: OutcomeReports,
+    /// The only destinations that get the messages of a flow name, for the names that have such a limit.
+    pub allowed_destinations: BTreeMap<String, Vec<String>>,
 }
 
 impl Outcomes {
@@ -160,6 +162,7 @@ impl Outcomes {
                 included_pause_ns: 0,
                 receivers: session.select_receivers(context),
                 is_sole_home: session.lacks_home(context),
+                excluded_leg_mask: self.compute_excluded_leg_mask(info),
                 payload,
             },
             handle,
@@ -175,6 +178,12 @@ impl Outcomes {
         }
         self.expiries.insert((outstanding.expiry_ns, (flow, sequence)));
         self.messages.insert((flow, sequence), outstanding);
+    }
+
+    fn compute_excluded_leg_mask(&self, info: &FlowInfo) -> u32 {
+        let Some(allowed) = self.allowed_destinations.get(&info.name) else { return 0 };
+        let legs = info.spec.destinations.iter().enumerate();
+        legs.map(|(leg_index, name)| u32::from(!allowed.contains(name)) << leg_index).sum()
     }
 
     /// Repeats the unexpired messages that a home did not answer before it was disconnected.

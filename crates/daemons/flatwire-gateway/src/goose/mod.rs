@@ -116,8 +116,7 @@ impl GooseAdapter {
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
         loop {
-            let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
-            info.age += self.uplink.wait_for_previous_flow().await;
+            let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             let frame = &buffer[..info.length];
             if !self.filter.matches(frame) {
                 if !info.is_outgoing {

@@ -290,9 +290,8 @@ async fn read_datagrams(
 ) {
     let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
     loop {
-        let mut info = socket.socket.receive_packet(&mut buffer, &mut clock).await;
+        let info = socket.socket.receive_packet(&mut buffer, &mut clock).await;
         let Some(adapter) = adapter.upgrade() else { return };
-        info.age += adapter.uplink.wait_for_previous_flow().await;
         adapter.forward_datagram(&buffer[..info.length], info, envelope);
     }
 }

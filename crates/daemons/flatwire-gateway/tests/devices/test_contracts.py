@@ -3,7 +3,6 @@
 import contextlib
 import csv
 import itertools
-import re
 import signal
 import socket
 import subprocess
@@ -30,10 +29,6 @@ from testbed import (
     wait_until,
 )
 
-PROBE_PREFIX = b"~gateway-probe-"
-# The field `close` of an operation, with its length, and then the name of the flow.
-CLOSE_PATTERN = re.compile(rb"\x22.\x0a\x06" + SERVICE.encode(), re.DOTALL)
-
 
 class GooseLink:
     """A publisher's socket on the west LAN, and the frames that arrive on the east LAN."""
@@ -56,17 +51,18 @@ class GooseLink:
         wait_until(lambda: set(frames) <= set(self.received))
 
 
-@contextlib.contextmanager
-def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes]]:
-    """Enlarge the service of `tables`, and fill the links with trips just before its old flow closes.
+def is_open_request(data: bytes) -> bool:
+    """Only an open or replace names the flow and its source; a claim names its destinations."""
+    return SERVICE.encode() in data and b"\x0a\x04west" in data
 
-    Yields the requests for the service's flow from that close on.
-    """
+
+@contextlib.contextmanager
+def fill_links_before_replace(cluster: Cluster, tables: str) -> Iterator[Gateway]:
+    """Enlarge the service of `tables`, and fill the links with trips while its replace is on its way."""
     options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
     names = (f"filler-{index}" for index in range(200))
     fillers: list[str] = []
-    requests: list[bytes] = []
-    has_probed, is_filled = threading.Event(), threading.Event()
+    is_filled = threading.Event()
 
     def reserve_filler(name: str) -> bool:
         is_granted = cluster.reserve_flow(name, *options)
@@ -74,7 +70,7 @@ def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes
         return is_granted
 
     def fill_links() -> None:
-        """Open in batches, since serial opens would outlast the timeout of the held close.
+        """Open in batches, since serial opens would outlast the timeout of the held replace.
 
         An open can be refused for a concurrent one, so only a lone refusal shows full links.
         The last pass takes any capacity of closed flows that was released late.
@@ -87,16 +83,9 @@ def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes
                         break
 
     def inspect_request(data: bytes) -> None:
-        if PROBE_PREFIX in data:
-            has_probed.set()
-        elif has_probed.is_set() and SERVICE.encode() in data:
-            if not requests:
-                # After a refused probe or a reconnect, other requests name the flow too.
-                if not CLOSE_PATTERN.search(data):
-                    return
-                fill_links()
-                is_filled.set()
-            requests.append(data)
+        if is_open_request(data) and not is_filled.is_set():
+            fill_links()
+            is_filled.set()
 
     tables += "\nflow.max_message_bytes = 1200\nflow.deadline_ms = 1000"
     # Links that refuse another 40 ms trip can still have room for a small flow with a longer bound.
@@ -105,7 +94,7 @@ def fill_links_after_probe(cluster: Cluster, tables: str) -> Iterator[list[bytes
     try:
         assert is_filled.wait(60)
         assert 0 < len(fillers) < 200
-        yield requests
+        yield west
     finally:
         west.close()
         for name in fillers:
@@ -132,7 +121,7 @@ def build_state(publisher: int, control_block: int, state: int, repeat: int) -> 
 
 
 # This test comes first: after the others in this file, the fill leaves room for the new flow.
-def test_old_flow_is_requested_again_as_soon_as_its_replacement_is_refused(
+def test_changed_service_keeps_its_flow_if_trips_take_the_capacity_of_the_new_one(
     cluster: Cluster, start_gateway: StartGateway
 ) -> None:
     table = format_table(
@@ -144,15 +133,11 @@ def test_old_flow_is_requested_again_as_soon_as_its_replacement_is_refused(
     old_gateway.wait_until_protected()
     old_gateway.close()
     table += 'peers = ["east", "east2"]'
-    with fill_links_after_probe(cluster, table) as requests:
-
-        def list_opens() -> list[bool]:
-            """Return whether each open since the close was that of the new flow."""
-            return [b"east2" in data for data in requests if b"east" in data]
-
-        wait_until(lambda: False in list_opens(), 60)
-        # The client library may repeat an open.
-        assert list_opens().index(False) < 10
+    [old_flow] = cluster.list_flows("west")
+    with fill_links_before_replace(cluster, table) as west:
+        west.read_alarm("flow_outdated", "refused")
+        assert old_flow["flow"] in [flow["flow"] for flow in cluster.list_flows("west")]
+        assert west.count_alarms("flow_unavailable") == 0
 
 
 @pytest.mark.parametrize("changes_state", [False, True])
@@ -361,7 +346,7 @@ def test_shrinking_flow_stays_open_on_links_that_trips_have_filled(
             cluster.close_flow("west", name)
 
 
-def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
+def test_service_keeps_a_flow_if_a_relay_crashes_during_its_replace(
     cluster: Cluster, start_gateway: StartGateway
 ) -> None:
     link = GooseLink(start_gateway)
@@ -369,8 +354,7 @@ def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
     has_crashed = threading.Event()
 
     def inspect_request(data: bytes) -> None:
-        # Only the probe's close names no peer. Its capacity then stays booked for 4.5 s.
-        if PROBE_PREFIX in data and b"east" not in data and not has_crashed.is_set():
+        if is_open_request(data) and not has_crashed.is_set():
             cluster.crash_relay()
             has_crashed.set()
 
@@ -378,8 +362,14 @@ def test_old_flow_stays_if_a_relay_crashes_after_the_probe(
     table = link.table + "flow.deadline_ms = 2001"
     with contextlib.closing(Gateway(proxied_cluster, "west", table)) as west:
         assert has_crashed.wait(20)
-        wait_until(lambda: west.count_alarms("flow_(?:outdated|unavailable)"))
-        assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
+
+        def has_result() -> bool:
+            [flow] = cluster.list_flows("west")
+            is_replaced = flow["spec"]["deadline_ns"] == 2_001_000_000
+            return is_replaced or west.count_alarms("flow_outdated") > 0
+
+        wait_until(has_result)
+        assert west.count_alarms("flow_unavailable") == 0
 
 
 def test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm(
@@ -401,7 +391,6 @@ def test_former_peer_gets_nothing_and_a_missing_one_raises_an_alarm(
     for gateway in [west, *gateways.values()]:
         gateway.wait_until_protected()
     west.close()
-    # A short deadline shortens the wait after the probe.
     changed_table = table.replace('["east"]', '["east2"]').replace(
         LONG_DEADLINE, "flow.deadline_ms = 500\n"
     )
@@ -441,14 +430,32 @@ def test_refused_removal_of_a_peer_keeps_the_old_flow(
     assert [flow["flow"] for flow in cluster.list_flows("west")] == old_flows
 
 
-def test_abandoned_probe_is_closed(
-    cluster: Cluster, start_gateway: StartGateway
+def test_removed_peer_of_several_gets_nothing_while_the_change_is_refused(
+    start_gateway: StartGateway,
 ) -> None:
-    wait_until(lambda: cluster.reserve_flow("~gateway-probe-0"))
-    GooseLink(start_gateway)
+    listen, master = ("127.0.0.1", next(PORTS)), socket.socket(type=socket.SOCK_DGRAM)
+    devices = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2)]
+    gateways = []
+    for peer, device in zip(["east", "east2"], devices):
+        device.bind(("127.0.0.1", next(PORTS)))
+        connect = "{}:{}".format(*device.getsockname())
+        gateways.append(start_gateway(peer, format_udp("west", connect=connect)))
+    table = format_udp("east", listen="{}:{}".format(*listen))
+    old_table = table.replace('["east"]', '["east", "east2"]')
+    west = start_gateway("west", old_table + "flow.max_message_bytes = 100")
+    for gateway in [west, *gateways]:
+        gateway.wait_until_protected()
+    west.close()
+    west = start_gateway("west", table + "flow.peak_messages_per_second = 200000")
+    west.read_alarm("flow_outdated", "refused")
+
+    def count_received(gateway: Gateway) -> int:
+        return gateway.read_metric('messages_total.*"received"') or 0
+
     wait_until(
-        lambda: [flow["name"] for flow in cluster.list_flows("west")] == [SERVICE]
+        lambda: master.sendto(b"operate", listen) and count_received(gateways[0]) >= 10
     )
+    assert count_received(gateways[1]) == 0
 
 
 def test_printed_row_has_the_parameters_of_the_open_flow(

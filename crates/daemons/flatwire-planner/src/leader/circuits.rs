@@ -110,7 +110,13 @@ impl Leader {
                 let cause = "the flow is a standing circuit, which only a network version removes";
                 self.send_refusal(*requester, Refusal::Policy(cause.into()));
             }
-            FlowChange::Open(_) | FlowChange::Replace(_) if !has_predecessor => {
+            FlowChange::Replace(spec)
+                if context.state.iter_open_flows(key).all(|record| record.grant.spec != *spec) =>
+            {
+                let cause = "the flow is a standing circuit, whose specification only a network version changes";
+                self.send_refusal(*requester, Refusal::Policy(cause.into()));
+            }
+            FlowChange::Open(_) if !has_predecessor => {
                 self.send_refusal(*requester, Refusal::Conflict);
             }
             _ => return false,

@@ -106,12 +106,9 @@ impl Leader {
             return;
         }
         let kind = match put.change {
+            FlowChange::Open(_) => PutKind::Open,
+            FlowChange::Replace(_) => PutKind::Replace,
             FlowChange::Close(_) => PutKind::Close,
-            // Only a network version replaces a circuit.
-            FlowChange::Replace(_) if context.state.find_circuit_flow(key).is_none() => {
-                PutKind::Replace
-            }
-            _ => PutKind::Open,
         };
         match decide_put(name, kind, put.expected.revision) {
             Decision::Stale => self.send_stale_revision(context, request.requester),

@@ -80,6 +80,7 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
             included_pause_ns: 0,
             receivers: Box::default(),
             is_sole_home: false,
+            excluded_leg_mask: 0,
             payload,
         };
         recorder.handle_event(BOUND_NS - 1, RECEIVER, &RelayEvent::Deliver(message));
@@ -204,6 +205,7 @@ fn copy_that_follows_the_acknowledgement_adds_no_outcome() {
                 included_pause_ns: 0,
                 receivers: Box::default(),
                 is_sole_home: false,
+                excluded_leg_mask: 0,
                 payload: Default::default(),
             };
             recorder.handle_event(NS_PER_MS, RECEIVER, &RelayEvent::Deliver(message));
