@@ -3,8 +3,8 @@
 use flatwire_flow::api::Message;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{
-    CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, OutboundRecord, RelayId, Route,
-    assess_leg,
+    CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, OutboundRecord, Protection,
+    RelayId, Route, assess_leg,
 };
 use smallvec::SmallVec;
 
@@ -23,7 +23,8 @@ pub(super) struct SpareCopy {
 pub(super) type SpareCopies = SmallVec<[SpareCopy; 1]>;
 
 /// Returns the copies that this relay sends of a flow in `state`: one for each of its routes of a
-/// trip flow, and otherwise one for each leg that is degraded, down or in `leg_mask`.
+/// trip flow, and otherwise one for each leg that is degraded, down or in `leg_mask`. A leg that is
+/// down and has no route from here gets them too, since a repair may drop a route before it books the next.
 pub(super) fn select_copies(
     context: &Context,
     grant: &Grant,
@@ -56,6 +57,10 @@ pub(super) fn select_copies(
             };
             Some(CopyHeader { egress: select_egress(context, leg, route)?, priority })
         });
+        let priority = if is_trip { CopyPriority::FirstTrip } else { CopyPriority::Other };
+        let unrouted = iter_unrouted_egresses(context, grant, leg)
+            .filter(|&egress| !leg.routes.iter().any(is_up) && can_send_copy(context, egress));
+        let headers = headers.chain(unrouted.map(|egress| CopyHeader { egress, priority }));
         let mut headers: SmallVec<[_; 2]> = headers.take(if is_trip { 2 } else { 1 }).collect();
         headers.dedup_by_key(|header| header.egress);
         copies.extend(headers.into_iter().map(|header| SpareCopy { leg_index, header }));
@@ -63,14 +68,29 @@ pub(super) fn select_copies(
     copies
 }
 
+/// Iterates over the homes of the destination of `leg`, if no route to it starts at this relay. An
+/// unprotected flow has none, since only one of those homes may know it.
+pub(super) fn iter_unrouted_egresses(
+    context: &Context,
+    grant: &Grant,
+    leg: &Leg,
+) -> impl Iterator<Item = RelayId> {
+    let is_unrouted = grant.spec.protection != Protection::None
+        && leg.routes.iter().all(|route| route.ingress != context.relay);
+    context.get_home_relays(leg.destination).iter().copied().filter(move |_| is_unrouted)
+}
+
+fn can_send_copy(context: &Context, egress: RelayId) -> bool {
+    egress != context.relay && context.has_key(egress) && context.has_link_in_service(egress)
+}
+
 /// Prefers the egress of the partner route, so that a surviving ingress reaches a surviving egress
 /// whichever two relays fail.
 fn select_egress(context: &Context, leg: &Leg, route: &Route) -> Option<RelayId> {
     let partners = leg.routes.iter().map(|other| other.egress).filter(|&id| id != route.egress);
-    let mut candidates = partners.chain([route.egress]).filter(|&id| id != context.relay);
-    let is_usable = |&id: &RelayId| context.has_key(id) && context.has_link_in_service(id);
+    let mut candidates = partners.chain([route.egress]);
     // A message on a route without hops is already at a home of its destination.
-    candidates.find(is_usable).filter(|_| route.egress != context.relay)
+    candidates.find(|&id| can_send_copy(context, id)).filter(|_| route.egress != context.relay)
 }
 
 impl SpareCopy {

@@ -385,7 +385,12 @@ impl IngressFlow {
             }
             route.advance_path();
         }
-        if route_mask == 0 && !(is_carried && rival_mask != 0) {
+        let is_unrouted =
+            |copy: &SpareCopy| self.routes.iter().all(|route| route.leg_index != copy.leg_index);
+        if route_mask == 0
+            && !(is_carried && rival_mask != 0)
+            && !self.copies.iter().any(is_unrouted)
+        {
             return Err(Rejection::NoRoute);
         }
         if std::mem::replace(&mut self.is_sole_home, message.is_sole_home) != message.is_sole_home {

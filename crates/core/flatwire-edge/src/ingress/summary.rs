@@ -3,6 +3,7 @@
 use flatwire_model::{FlowId, Grant, RelayId};
 use smallvec::SmallVec;
 
+use super::copies::iter_unrouted_egresses;
 use super::route::iter_local_routes;
 use crate::context::Context;
 use crate::identity::FlowIdentity;
@@ -31,6 +32,11 @@ impl GrantSummary {
                     routes.push((leg_index as u8, route.egress));
                 }
             }
+        }
+        for (leg_index, leg) in (0..).zip(&grant.legs) {
+            routes.extend(
+                iter_unrouted_egresses(context, grant, leg).map(|egress| (leg_index, egress)),
+            );
         }
         Self {
             flow: grant.flow,

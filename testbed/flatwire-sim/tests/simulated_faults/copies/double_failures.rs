@@ -17,6 +17,7 @@ use rayon::prelude::*;
 
 use super::{print_summary, read_parameter};
 use crate::grid::{Grid, MEDIUM, MS, finish_checked};
+use crate::recorded_hosts::create_ladder;
 use crate::results::{assert_no_missed_trip, list_unconfirmed_times_ms};
 
 /// A trial has trips from 50 ms before its failures until 350 ms after, which covers the trips in
@@ -235,4 +236,34 @@ fn double_failure_costs_no_trip_on_a_remaining_path_of_slow_links() {
     apply_failures(&mut simulation, &failures, true);
     let result = finish_checked(simulation);
     assert_eq!(result.history.get_class("trip").missed_count, 0, "known issue K26");
+}
+
+/// On the planned schedules, a replacement needs the capacity of a failed route, which the leader drops first.
+fn check_repair_that_drops_a_route(crashed_relays: [&str; 2]) {
+    let mut grid = create_ladder(2.5);
+    for link in &mut grid.scenario.network.links {
+        (link.latency_ns, link.min_latency_ns, link.floor_latency_ns) = (MS / 2, MS / 2, None);
+    }
+    plan_schedules(&mut grid.scenario, &Default::default()).unwrap();
+    let crashed_relays = crashed_relays.map(|name| grid.get_relay(name));
+    crashed_relays.iter().for_each(|&relay| grid.add_fault(100, FaultAction::CrashRelay(relay)));
+    let mut simulation = grid.start_simulation();
+    let lacks_route =
+        |grant: &Grant| grant.iter_routes().all(|route| crashed_relays.contains(&route.ingress));
+    let times_without_route = (100..2_500).step_by(20).filter(|time_ms| {
+        simulation.replay_until(time_ms * MS);
+        simulation.list_grants().iter().any(lacks_route)
+    });
+    assert!(times_without_route.count() > 2);
+    assert_no_missed_trip(&finish_checked(simulation));
+}
+
+#[test]
+fn copies_deliver_the_trips_of_a_flow_that_has_no_route_during_its_repair() {
+    check_repair_that_drops_a_route(["s2-r0", "s6-r1"]);
+}
+
+#[test]
+fn copies_deliver_the_trips_of_a_flow_whose_only_route_starts_at_a_failed_home() {
+    check_repair_that_drops_a_route(["s0-r1", "s2-r2"]);
 }
