@@ -40,6 +40,8 @@ const TRIP_FAULT_WEIGHT: u32 = 1 << 16;
 /// Twice the longest repeat interval of a GOOSE publisher.
 pub(crate) const MAX_TIME_TO_LIVE: Duration = Duration::from_secs(120);
 pub(crate) const TIME_TO_LIVE_MARGIN: Duration = Duration::from_millis(500);
+/// Twice the interval at which an active service checks its device.
+const SILENCE_VALIDITY: Duration = Duration::from_secs(1);
 /// Has a file for each VLAN interface of this network namespace.
 const VLAN_DIRECTORY: &str = "/proc/self/net/vlan";
 
@@ -80,9 +82,14 @@ struct Port {
     fault_weight: u32,
     state: watch::Sender<PortState>,
     devices: watch::Sender<KnownDevices>,
+    silence_time: SilenceTime,
 }
 
 impl Port {
+    fn has_silent_device(&self) -> bool {
+        self.silence_time.borrow().is_some_and(|time| time.elapsed() < SILENCE_VALIDITY)
+    }
+
     fn is_wildcard(&self) -> bool {
         matches!(
             self.device,
@@ -95,6 +102,9 @@ impl Port {
 /// The time from the latest selected GOOSE frame until every publisher should have sent another.
 type FrameWindow = watch::Sender<Option<Range<Instant>>>;
 
+/// When a service last found its device silent.
+type SilenceTime = watch::Sender<Option<Instant>>;
+
 /// The MAC addresses of this host's interfaces, by index.
 type HostAddresses = watch::Sender<BTreeMap<u32, [u8; 6]>>;
 
@@ -105,6 +115,7 @@ pub(crate) struct LanStatus {
     /// Whether the devices can be on any interface.
     pub is_wildcard: bool,
     devices: watch::Sender<KnownDevices>,
+    silence_time: SilenceTime,
     frame_window: FrameWindow,
     host_addresses: HostAddresses,
     injected_states: Arc<Mutex<InjectedStates>>,
@@ -121,6 +132,7 @@ impl LanStatus {
             host_addresses: Default::default(),
             injected_states: Default::default(),
             devices: Default::default(),
+            silence_time: Default::default(),
             socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
         }
     }
@@ -188,6 +200,11 @@ impl LanStatus {
         self.update_devices(|devices| devices.connected.retain(|other| *other != device));
     }
 
+    /// Records that the device does not answer address resolution, although the kernel may have its address.
+    pub(crate) fn record_silent_device(&self, now: Instant) {
+        self.silence_time.send_replace(Some(now));
+    }
+
     /// Records that a GOOSE publisher has announced its next frame within `time_to_live`.
     pub(crate) fn expect_frame(&self, time_to_live: Duration) {
         let now = Instant::now();
@@ -249,6 +266,7 @@ impl LanMonitor {
             fault_weight,
             state: Default::default(),
             devices: Default::default(),
+            silence_time: Default::default(),
         };
         let ports = services.chain(heartbeats).map(create_port).collect();
         let monitor = Arc::new(Self {
@@ -279,6 +297,7 @@ impl LanMonitor {
             state: port.state.subscribe(),
             is_wildcard: port.is_wildcard(),
             devices: port.devices.clone(),
+            silence_time: port.silence_time.clone(),
             frame_window: self.frame_window.clone(),
             host_addresses: self.host_addresses.clone(),
             injected_states: self.injected_states.clone(),
@@ -320,7 +339,7 @@ impl LanMonitor {
     }
 
     /// Returns whether the services that connect to devices outweigh the others, none of those devices
-    /// has a resolved address, and no GOOSE publisher is being received.
+    /// answers address resolution, and no GOOSE publisher is being received.
     pub(crate) fn are_devices_unreachable(&self) -> bool {
         let get_device = |port: &Port| match port.device {
             Device::Udp { connect, .. } => connect.filter(|_| !port.service.is_empty()),
@@ -331,10 +350,15 @@ impl LanMonitor {
         let weight: u32 = ports.map(|port| port.fault_weight).sum();
         self.frame_window.borrow().as_ref().is_none_or(|window| window.end <= Instant::now())
             && 2 * weight > self.ports.iter().map(|port| port.fault_weight).sum()
-            && self.ports.iter().filter_map(get_device).all(|device| {
-                let resolution = resolve_neighbor(Ipv4Addr::UNSPECIFIED.into(), device);
-                matches!(resolution, Resolution::Started | Resolution::Unanswered)
-            })
+            && self
+                .ports
+                .iter()
+                .filter(|port| !port.has_silent_device())
+                .filter_map(get_device)
+                .all(|device| {
+                    let resolution = resolve_neighbor(Ipv4Addr::UNSPECIFIED.into(), device);
+                    matches!(resolution, Resolution::Started | Resolution::Unanswered)
+                })
     }
 
     /// Returns whether the services with a fault outweigh the others.

@@ -2,7 +2,7 @@
 //! sends them seconds later if it then answers, even after their socket was closed.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use netlink_packet_route::neighbour::NeighbourState;
 
@@ -40,7 +40,10 @@ pub(crate) fn resolve_neighbor(source: IpAddr, device: SocketAddr) -> Resolution
 fn send_empty_datagram(source: IpAddr, mut device: SocketAddr) -> io::Result<()> {
     device.set_port(DISCARD_PORT);
     let mut local = device;
-    local.set_ip(source);
+    local.set_ip(match device {
+        SocketAddr::V6(_) if source.is_unspecified() => Ipv6Addr::UNSPECIFIED.into(),
+        _ => source,
+    });
     local.set_port(0);
     let socket = UdpSocket::bind(local)?;
     socket.set_nonblocking(true)?;

@@ -35,8 +35,8 @@ const MAX_DATAGRAM_COUNT: usize = 65_536;
 static FRAME_SOCKET: LazyLock<Option<Socket>> =
     LazyLock::new(|| Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None).ok());
 
-#[derive(Default)]
 pub(crate) struct PresenceMonitor {
+    device: SocketAddr,
     link_address: Option<Vec<u8>>,
     /// The times of the datagrams since the device's last answer.
     send_times: VecDeque<Instant>,
@@ -46,6 +46,16 @@ pub(crate) struct PresenceMonitor {
 }
 
 impl PresenceMonitor {
+    pub(crate) fn new(device: SocketAddr) -> Self {
+        Self {
+            device,
+            link_address: None,
+            send_times: VecDeque::new(),
+            probes: None,
+            is_silent: false,
+        }
+    }
+
     pub(crate) fn record_datagram(&mut self, now: Instant) {
         if self.send_times.len() < MAX_DATAGRAM_COUNT {
             self.send_times.push_back(now);
@@ -57,14 +67,9 @@ impl PresenceMonitor {
         !self.send_times.is_empty()
     }
 
-    /// Asks the next hop from `source` to `device` for its address if that is due, and raises the alarms.
-    pub(crate) fn check_device(
-        &mut self,
-        source: IpAddr,
-        device: SocketAddr,
-        lan: &LanStatus,
-        uplink: &Uplink,
-    ) {
+    /// Asks the next hop from `source` to the device for its address if that is due, and raises the alarms.
+    pub(crate) fn check_device(&mut self, source: IpAddr, lan: &LanStatus, uplink: &Uplink) {
+        let device = self.device;
         let is_dynamic = |neighbor: &Neighbor| {
             !matches!(neighbor.state, NeighbourState::Permanent | NeighbourState::NoArp)
         };
@@ -77,7 +82,7 @@ impl PresenceMonitor {
         let now = Instant::now();
         if let Some(address) = &neighbor.link_address {
             if self.link_address.replace(address.clone()).is_some_and(|old| old != *address) {
-                self.report_datagrams(device, uplink, "the change of the device's link address");
+                self.report_datagrams(uplink, "the change of the device's link address");
             }
             let is_answered = |time: Instant, age| age <= now - time;
             let age = neighbor.confirmation_age;
@@ -97,7 +102,8 @@ impl PresenceMonitor {
             if !std::mem::replace(&mut self.is_silent, true) {
                 uplink.raise_device_alarm(AlarmKind::DeviceSilent, device, detail);
             }
-            self.report_datagrams(device, uplink, "the device's absence");
+            self.report_datagrams(uplink, "the device's absence");
+            lan.record_silent_device(now);
         }
         let interval =
             if self.has_datagrams() { ACTIVE_PROBE_INTERVAL } else { IDLE_PROBE_INTERVAL };
@@ -113,11 +119,11 @@ impl PresenceMonitor {
         }
     }
 
-    fn report_datagrams(&mut self, device: SocketAddr, uplink: &Uplink, cause: &str) {
+    fn report_datagrams(&mut self, uplink: &Uplink, cause: &str) {
         if let count @ 1.. = std::mem::take(&mut self.send_times).len() as u64 {
             let description = format!("{count} datagrams");
             let range = MessageRange {
-                publisher: Some(device.to_string()),
+                publisher: Some(self.device.to_string()),
                 message_count: count,
                 description,
             };

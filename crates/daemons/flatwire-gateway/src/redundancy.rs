@@ -15,6 +15,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use crate::alarm::{AlarmKind, Alarms};
 use crate::authentication::{Authenticator, OpenError};
 use crate::config::RedundancyConfig;
+use crate::device_socket::raise_priority;
 use crate::lan::{LanMonitor, find_source_address};
 use crate::recent::HISTORY_DURATION;
 
@@ -411,6 +412,7 @@ impl Partner {
 fn bind_socket(address: SocketAddr) -> std::io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     socket.set_freebind_v4(true)?;
+    raise_priority(&socket)?;
     socket.bind(&address.into())?;
     UdpSocket::from_std(socket.into())
 }

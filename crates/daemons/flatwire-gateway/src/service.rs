@@ -13,6 +13,7 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig, Service};
 use crate::goose::GooseAdapter;
 use crate::lan::LanStatus;
+use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
 use crate::recent::{HISTORY_DURATION, RecentMessages};
 use crate::tcp::{Role, TcpAdapter, TcpInjector, open_listener};
@@ -179,8 +180,12 @@ fn start_tcp_adapter(
     lan: &LanStatus,
     tasks: &mut JoinSet<()>,
 ) -> Arc<dyn Adapter> {
+    let presence = match role {
+        Role::Connect(device) => Some(Mutex::new(PresenceMonitor::new(device))),
+        Role::Listen(_) => None,
+    };
     let adapter = TcpAdapter::new(role, uplink.clone(), lan.clone());
     let (handle_message, accept_streams) = adapter.start_service();
     tasks.spawn(accept_streams);
-    Arc::new(TcpInjector { handle_message, uplink: uplink.clone(), presence: Mutex::default() })
+    Arc::new(TcpInjector { handle_message, uplink: uplink.clone(), presence })
 }

@@ -2,6 +2,7 @@
 //!
 //! A transmit timestamp would not do, since a bridge reports it for only one copy of a frame.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
@@ -60,8 +61,10 @@ impl Taps {
             tokio::task::spawn_blocking(|| drop(socket));
         }
         for index in indices {
-            if let std::collections::btree_map::Entry::Vacant(entry) = self.sockets.entry(index) {
-                configure_reception(entry.insert(open_tap_socket(index, sender)?))?;
+            if let Entry::Vacant(entry) = self.sockets.entry(index) {
+                let socket = open_tap_socket(index, sender)?;
+                configure_reception(&socket)?;
+                entry.insert(socket);
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ mod timer;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::mem::MaybeUninit;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +32,6 @@ use self::stream::{Stream, WINDOW_SEGMENTS};
 use self::timer::{CHECK_INTERVAL, MAX_ACKNOWLEDGEMENT_DELAY};
 use crate::alarm::AlarmKind;
 use crate::arrival::measure_recent_stall;
-use crate::config::Device;
 use crate::lan::LanStatus;
 use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
@@ -123,7 +122,8 @@ impl MessageSink for Arc<Uplink> {
 pub(crate) struct TcpInjector<F> {
     pub handle_message: F,
     pub uplink: Arc<Uplink>,
-    pub presence: std::sync::Mutex<PresenceMonitor>,
+    /// `None` for a listener.
+    pub presence: Option<std::sync::Mutex<PresenceMonitor>>,
 }
 
 impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F> {
@@ -149,14 +149,9 @@ impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F
     }
 
     fn check_socket(&self, lan: &LanStatus) -> bool {
-        if let Device::TcpConnect(device) = self.uplink.service.device {
-            let source = if device.is_ipv4() {
-                Ipv4Addr::UNSPECIFIED.into()
-            } else {
-                Ipv6Addr::UNSPECIFIED.into()
-            };
-            let mut presence = self.presence.lock().expect("no holder of the lock panics");
-            presence.check_device(source, device, lan, &self.uplink);
+        if let Some(presence) = &self.presence {
+            let mut presence = presence.lock().expect("no holder of the lock panics");
+            presence.check_device(Ipv4Addr::UNSPECIFIED.into(), lan, &self.uplink);
         }
         true
     }

@@ -61,7 +61,7 @@ struct State {
     /// The address to which the `connect` device last sent, if `listen` is a wildcard.
     reply_address: Option<IpAddr>,
     /// The `connect` device, and the clients whose latest datagrams may have been lost.
-    devices: BTreeMap<SocketAddr, PresenceMonitor>,
+    devices: BTreeMap<IpAddr, PresenceMonitor>,
     streams: Option<StreamMonitor>,
     /// The multicast groups that the socket has joined, with their interfaces.
     groups: BTreeSet<(IpAddr, u32)>,
@@ -98,7 +98,7 @@ impl UdpAdapter {
             .with_context(|| format!("cannot bind UDP address {address}"))?;
         let state = State {
             devices: connect
-                .map(|device| (device, PresenceMonitor::default()))
+                .map(|device| (device.ip(), PresenceMonitor::new(device)))
                 .into_iter()
                 .collect(),
             streams: (service.profile == Profile::C37118)
@@ -269,7 +269,9 @@ impl UdpAdapter {
             let detail = "a datagram waits for address resolution, and may reach the device late; permit UDP port 9 in this host's firewall";
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
         }
-        self.lock_state().devices.entry(*device).or_default().record_datagram(Instant::now());
+        let devices = &mut self.lock_state().devices;
+        let monitor = devices.entry(device.ip()).or_insert_with(|| PresenceMonitor::new(*device));
+        monitor.record_datagram(Instant::now());
         Ok(number)
     }
 
@@ -343,8 +345,8 @@ impl Adapter for UdpAdapter {
             socket.socket.report_losses(&self.uplink);
             self.report_errors(socket, clients);
         }
-        devices.retain(|&device, monitor| {
-            monitor.check_device(self.local_address, device, lan, &self.uplink);
+        devices.retain(|_, monitor| {
+            monitor.check_device(self.local_address, lan, &self.uplink);
             self.connect.is_some() || monitor.has_datagrams()
         });
         if let Some(client) = clients.get_primary().filter(|_| lan.check_carrier().is_ok()) {

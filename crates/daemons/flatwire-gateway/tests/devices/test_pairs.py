@@ -182,11 +182,17 @@ def test_survivor_stays_active_beside_a_third_client(
         cluster.close_flow("west", "third")
 
 
+@pytest.mark.parametrize("is_neighbor_known", [False, True])
 def test_standby_that_reaches_no_device_returns_the_role(
-    start_gateway: StartGateway, host: DeviceHost
+    start_gateway: StartGateway, host: DeviceHost, is_neighbor_known: bool
 ) -> None:
     proxy = HeartbeatProxy()
     host.set_device_cable(False)
+    if is_neighbor_known:
+        entry = (
+            f"{host.device_ip} dev {host.gateway_interface} lladdr 02:00:00:00:00:02"
+        )
+        run_ip(f"neighbor replace {entry} nud stale")
     services = [
         format_udp("east", connect=f"{address}:{next(PORTS)}")
         for address in ["127.0.0.1", host.device_ip]
