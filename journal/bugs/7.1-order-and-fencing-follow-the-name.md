@@ -23,4 +23,4 @@ times, and `next_sender_waits_for_the_messages_of_every_kind_of_predecessor` inc
 
 **Tests.** `flatwire-edge/tests/delivery/succession.rs`; `predecessor_of_a_circuit_runs_for_the_handover_and_is_then_closed`,
 `every_replaced_circuit_is_released_after_an_outage_of_all_planners` and `replaced_circuit_stays_while_a_failure_makes_its_successor_worse`;
-and the former expected failures of TS2 and 1.7.
+and the former expected failures of TS2 and 1.7. `random_replacements_between_faults_never_reorder_a_name_or_falsify_an_outcome` runs 40 seeds, and passed 2,000 once.

@@ -1,16 +1,20 @@
 //! A name keeps one sender and one order while its flow is replaced.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
 use flatwire_edge::describe_grant;
 use flatwire_flow::EndpointEvent;
-use flatwire_flow::Outcome::{Confirmed, NotDelivered};
+use flatwire_flow::Outcome::{Confirmed, NotDelivered, Unconfirmed};
 use flatwire_flow::api::Rejection;
 use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_S, Network};
+use rand::RngExt;
 
 use crate::harness::*;
+
+const SEED_COUNT: u64 = 40;
 
 /// Routes 0>3 and 1>2, whose first hops no route of `build_dual_homed_grant` has.
 fn build_successor(predecessor: &Grant) -> Grant {
@@ -29,12 +33,16 @@ fn remove_flow(harness: &mut Harness, flow: FlowId) {
     harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(flow)));
 }
 
-/// Gives all relays the next version of `network`, with `grant` as its only circuit. Returns that circuit.
-fn publish_circuit(harness: &mut Harness, network: &mut Network, grant: &Grant) -> Grant {
-    network.circuits.set_circuits([grant.to_circuit()]);
+fn send_network(harness: &mut Harness, network: &Network) {
     for relay in &mut harness.relays {
         relay.edge.handle_network(harness.now_ns + relay.offset_ns, network.clone().into());
     }
+}
+
+/// Gives all relays the next version of `network`, with `grant` as its only circuit. Returns that circuit.
+fn publish_circuit(harness: &mut Harness, network: &mut Network, grant: &Grant) -> Grant {
+    network.circuits.set_circuits([grant.to_circuit()]);
+    send_network(harness, network);
     let circuit = Grant { flow: network.circuits.get_entries()[0].flow, ..grant.clone() };
     install_grant(harness, &circuit);
     circuit
@@ -291,4 +299,132 @@ fn client_that_opens_another_flow_of_its_name_keeps_the_order_and_ends_its_old_s
         assert_eq!(harness.get_payloads(RECEIVER), ["earlier", "later"]);
         assert!(!harness.get_outcomes(SENDER).contains(&NotDelivered));
     }
+}
+
+/// Random replacements of every kind, between takeovers, lost connections and restarts of the homes.
+struct RandomRun {
+    harness: Harness,
+    network: Network,
+    /// The open flows, from the oldest on.
+    flows: Vec<Grant>,
+    senders: Vec<usize>,
+    /// The number in the payload of each message, by sequence number.
+    message_numbers: BTreeMap<u64, usize>,
+}
+
+impl RandomRun {
+    fn replace_flow(&mut self) {
+        let Self { harness, network, flows, .. } = self;
+        let mut next = build_dual_homed_grant();
+        if harness.rng.random_bool(0.5) {
+            next = build_successor(&next);
+        }
+        next.flow = FlowId(harness.now_ns);
+        next.bound_ns = harness.rng.random_range(1..4) * NS_PER_S / 20;
+        (next.spec.deadline_ns, next.spec.burst_messages) =
+            (next.bound_ns, harness.rng.random_range(3..6));
+        if harness.rng.random_bool(0.7) {
+            next = publish_circuit(harness, network, &next);
+            flows.retain(|grant| grant.flow != next.flow);
+        } else {
+            network.circuits.set_circuits([]);
+            send_network(harness, network);
+            flows.drain(..).for_each(|grant| remove_flow(harness, grant.flow));
+            install_grant(harness, &next);
+        }
+        harness.grant = next.clone().into();
+        flows.push(next);
+    }
+
+    fn apply_random_event(&mut self) {
+        let harness = &mut self.harness;
+        let sender = self.senders[harness.rng.random_range(0..self.senders.len())];
+        let home_index = harness.rng.random_range(0..2);
+        match harness.rng.random_range(0..12) {
+            0 | 1 => self.replace_flow(),
+            2 if self.flows.len() > 1 => remove_flow(harness, self.flows.remove(0).flow),
+            3 if self.senders.len() < 4 => {
+                let missing_home_index = harness.rng.random_bool(0.5).then_some(home_index);
+                self.senders.push(attach_client(harness, missing_home_index));
+            }
+            4 | 5 => {
+                let Client { core, start_ns, .. } = &mut harness.clients[sender];
+                core.attach_flow(harness.now_ns - *start_ns, "trip".into());
+            }
+            6 => harness.disconnect(sender, home_index),
+            7 | 8 => harness.reconnect(sender, home_index),
+            9 => {
+                harness.restart_relay(home_index);
+                send_network(harness, &self.network);
+            }
+            _ => {
+                let (egress, delay_ms) =
+                    (harness.rng.random_range(2..4), harness.rng.random_range(1..120));
+                harness.conditions[home_index][egress].delay_ms = delay_ms;
+            }
+        }
+    }
+
+    /// Sends a message on each handle that `sender` has ever got, until one takes it.
+    fn send_message(&mut self, sender: usize) {
+        let Client { core, start_ns, events, .. } = &mut self.harness.clients[sender];
+        let number = self.message_numbers.len();
+        for (_, event) in events.iter().rev() {
+            if let EndpointEvent::Opened { result: Ok(info), .. } = event
+                && let Ok(sequence) =
+                    core.send(self.harness.now_ns - *start_ns, info.flow, number.to_string().into())
+            {
+                assert_eq!(self.message_numbers.insert(sequence, number), None);
+                return;
+            }
+        }
+    }
+}
+
+#[test]
+fn random_replacements_between_faults_never_reorder_a_name_or_falsify_an_outcome() {
+    let mut delivery_count = 0;
+    for seed in 0..SEED_COUNT {
+        let harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
+        let (flows, senders) = (vec![build_dual_homed_grant()], vec![SENDER]);
+        let mut run = RandomRun {
+            harness,
+            network: build_network(),
+            flows,
+            senders,
+            message_numbers: BTreeMap::new(),
+        };
+        for _ in 0..300 {
+            if run.harness.rng.random_bool(0.15) {
+                run.apply_random_event();
+            }
+            for sender in run.senders.clone() {
+                run.send_message(sender);
+                run.harness.run_ms(1);
+            }
+            run.harness.run_ms(9);
+        }
+        run.harness.run_ms(1_200);
+        let deliveries = run.harness.clients[RECEIVER].deliveries.iter();
+        let delivered =
+            Vec::from_iter(deliveries.map(|(_, delivery)| run.message_numbers[&delivery.sequence]));
+        assert!(
+            delivered.is_sorted_by(|first, second| first < second),
+            "seed {seed}: {delivered:?}"
+        );
+        delivery_count += delivered.len();
+        for event in run.senders.iter().flat_map(|&sender| run.harness.iter_events(sender)) {
+            let (sequence, is_delivered) = match *event {
+                EndpointEvent::Rejected { sequence, .. } => (sequence, Some(false)),
+                EndpointEvent::Outcome { sequence, outcome, .. } => {
+                    (sequence, (outcome != Unconfirmed).then_some(outcome == Confirmed))
+                }
+                _ => continue,
+            };
+            let number = run.message_numbers.remove(&sequence).expect("a message has one result");
+            assert_ne!(is_delivered, Some(!delivered.contains(&number)), "seed {seed}: {event:?}");
+        }
+        assert!(run.message_numbers.is_empty(), "seed {seed}: a message has no result");
+    }
+    assert!(delivery_count as u64 > 100 * SEED_COUNT, "only {delivery_count} deliveries");
 }

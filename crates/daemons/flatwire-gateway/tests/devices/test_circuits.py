@@ -143,7 +143,7 @@ def test_service_that_its_new_circuit_does_not_cover_uses_it_with_an_alarm() -> 
         west.wait_until_protected()
         [online_flow] = cluster.list_flows("west")
         cluster.publish_flows(rows)
-        west.read_alarm("flow_outdated", "specification")
+        west.read_alarm("flow_outdated", "circuit")
         west.wait_until_protected()
         [circuit] = cluster.list_flows("west")
         assert circuit["flow"] != online_flow["flow"]
