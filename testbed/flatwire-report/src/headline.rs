@@ -42,7 +42,7 @@ impl Report {
             let cause = format!("No stall of the host accounts for {unexplained_count} of them.");
             (Verdict::Violated, cause)
         } else if self.captures.values().any(|link| link.needs_run_queue_waits) {
-            let cause = "Without real-time priority the senders waited for a core, at times perhaps for their own threads, so their schedule was not checked.";
+            let cause = "Without real-time priority, the lab cannot tell for some of them whether the host or the relay was the cause.";
             (Verdict::NotChecked, cause.to_owned())
         } else {
             let cause = "Each time, the host had kept the sender from running for long enough.";

@@ -20,6 +20,10 @@ pub struct ProbeResult {
     pub max_lateness_ns: u64,
     /// When the core was unavailable, in capture time.
     pub stalls: Vec<Range<u64>>,
+    /// When a probe of normal priority could not preempt the relay on its core. The relay was then
+    /// computing, or the kernel was stalled within one of its system calls. No file has these.
+    #[serde(skip)]
+    pub waits: Vec<Range<u64>>,
 }
 
 impl std::iter::Sum for ProbeResult {
@@ -55,6 +59,7 @@ pub struct RunQueueWait {
     /// The length of the wait, as the kernel counted it.
     pub duration_ns: u64,
     /// The CPU time of the relay's other threads in `interval_ns`, which may have caused the wait.
+    #[serde(default)]
     pub own_cpu_ns: u64,
 }
 

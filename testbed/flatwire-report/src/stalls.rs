@@ -4,19 +4,19 @@ use std::ops::Range;
 
 use flatwire_audit::capture::{Liveness, MAX_SCHEDULE_ERROR_NS, Schedule, Segment};
 
-use crate::run::{RunInfo, RunQueueWait};
+use crate::run::{ProbeResult, RunInfo, RunQueueWait};
 
 /// A cell that is later than this can delay the next one.
 const MIN_BACKLOG_NS: f64 = MAX_SCHEDULE_ERROR_NS as f64 / 2.0;
 
 /// The times at which the host kept one relay's pacer from running.
 pub(crate) struct SenderStalls<'a> {
-    /// For each core of the pacer, the stalls of its probe, ordered and disjoint.
-    core_stalls: Vec<&'a [Range<u64>]>,
+    /// The probe of each core of the pacer.
+    probes: Vec<&'a ProbeResult>,
     run_queue_waits: &'a [RunQueueWait],
     /// The length of the longest `interval_ns` in `run_queue_waits`.
     max_wait_interval_ns: u64,
-    /// Whether the waits count in full, and not only as far as other processes caused them.
+    /// Whether the waits that the relay itself may have caused count.
     counts_own_waits: bool,
 }
 
@@ -68,14 +68,14 @@ impl<'a> SenderStalls<'a> {
         let lengths_ns =
             run_queue_waits.iter().map(|wait| wait.interval_ns.end - wait.interval_ns.start);
         Self {
-            core_stalls: probes.map(|probe| &probe.stalls[..]).collect(),
+            probes: probes.collect(),
             run_queue_waits,
             max_wait_interval_ns: lengths_ns.max().unwrap_or(0),
             counts_own_waits: true,
         }
     }
 
-    /// Drops the part of each wait that the relay's other threads may have caused.
+    /// Drops the waits that the relay itself may have caused.
     pub(crate) fn without_own_waits(self) -> Self {
         Self { counts_own_waits: false, ..self }
     }
@@ -89,19 +89,23 @@ impl<'a> SenderStalls<'a> {
                 self.run_queue_waits.partition_point(|wait| wait.interval_ns.end <= time_ns)
             });
         let waits = &self.run_queue_waits[first_index..end_index.max(first_index)];
-        let compute_core_overlap_ns = |stalls: &[Range<u64>]| {
-            let waits_ns = waits.iter().filter_map(|wait| {
-                let start_ns = wait.interval_ns.start.max(interval_ns.start);
-                let end_ns = wait.interval_ns.end.min(interval_ns.end);
-                let length_ns = end_ns.checked_sub(start_ns)?;
-                let own_ns = if self.counts_own_waits { 0 } else { wait.own_cpu_ns };
-                let max_ns = length_ns - sum_overlap_ns(stalls, &(start_ns..end_ns));
-                Some(wait.duration_ns.min(max_ns).saturating_sub(own_ns))
-            });
-            sum_overlap_ns(stalls, interval_ns) + waits_ns.sum::<u64>()
-        };
-        let overlaps_ns = self.core_stalls.iter().copied().map(compute_core_overlap_ns);
-        overlaps_ns.max().unwrap_or_else(|| compute_core_overlap_ns(&[]))
+        let compute_core_overlap_ns =
+            |ProbeResult { stalls, waits: probe_waits, .. }: &ProbeResult| {
+                let waits_ns = waits.iter().filter_map(|wait| {
+                    let start_ns = wait.interval_ns.start.max(interval_ns.start);
+                    let end_ns = wait.interval_ns.end.min(interval_ns.end);
+                    let length_ns = end_ns.checked_sub(start_ns)?;
+                    let own_ns = if self.counts_own_waits { 0 } else { wait.own_cpu_ns };
+                    let max_ns = length_ns - sum_overlap_ns(stalls, &(start_ns..end_ns));
+                    Some(wait.duration_ns.min(max_ns).saturating_sub(own_ns))
+                });
+                let probe_waits = if self.counts_own_waits { &probe_waits[..] } else { &[] };
+                // The probe and the pacer may have waited at the same time.
+                let wait_ns = waits_ns.sum::<u64>().max(sum_overlap_ns(probe_waits, interval_ns));
+                sum_overlap_ns(stalls, interval_ns) + wait_ns
+            };
+        let overlaps_ns = self.probes.iter().copied().map(compute_core_overlap_ns);
+        overlaps_ns.max().unwrap_or_else(|| compute_core_overlap_ns(&ProbeResult::default()))
     }
 
     /// Compares the late cells, skipped slots and silences of a capture with the stalls.

@@ -66,12 +66,16 @@ impl TimerProbe {
                 let has_priority = configure_thread(ThreadRole::Probe, &[core]);
                 let mut counters = SchedulerCounters::open(has_priority, relay_pid);
                 let start_ns = counters.measure_wake_up().time_ns;
-                let result = measure_stalls(interval_ns, start_ns, |due_ns| {
+                let mut result = measure_stalls(interval_ns, start_ns, |due_ns| {
                     (!stop_flag.is_set()).then(|| {
                         std::thread::sleep(get_time_until(due_ns));
                         counters.measure_wake_up()
                     })
                 });
+                if relay_pid.is_none() {
+                    // They were for any process, and the pacer may have run on another core.
+                    result.waits = Vec::new();
+                }
                 CoreProbe { host_index: 0, core, result }
             })?;
         }
@@ -107,6 +111,9 @@ fn measure_stalls(
         } else if stall_ns > MIN_STALL_NS {
             let end_ns = time_ns.min(due_ns + stall_ns);
             result.stalls.push(previous_ns.max(end_ns - stall_ns)..end_ns);
+        }
+        if wait_ns > MIN_STALL_NS {
+            result.waits.push(previous_ns.max(time_ns - wait_ns)..time_ns);
         }
         record_wake_up(&mut result, lateness_ns, interval_ns);
         previous_ns = time_ns;

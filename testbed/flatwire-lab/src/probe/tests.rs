@@ -41,7 +41,7 @@ fn probe_each_phase(interval_ns: u64, busy_ns: &Range<u64>, cause: Cause) -> Vec
 }
 
 /// Audits a link with 1 ms slots whose cells that are due in `delay_ns` leave at its end.
-fn count_unexplained_cells(delay_ns: &Range<u64>, result: ProbeResult) -> u64 {
+fn audit_delay(delay_ns: &Range<u64>, result: ProbeResult) -> LinkReport {
     let create_cell = |cell_index| {
         let due_ns = cell_index * NS_PER_MS;
         let time_ns = if delay_ns.contains(&due_ns) { delay_ns.end } else { due_ns };
@@ -64,8 +64,11 @@ fn count_unexplained_cells(delay_ns: &Range<u64>, result: ProbeResult) -> u64 {
         ..RunInfo::default()
     };
     let windows = [Window { start_ns: 0, end_ns: END_NS, is_storm: true }];
-    let report = LinkReport::new("a__b", &capture, &schedule, &windows, &[], &run);
-    report.stalls.unexplained_cell_count
+    LinkReport::new("a__b", &capture, &schedule, &windows, &[], &run)
+}
+
+fn count_unexplained_cells(delay_ns: &Range<u64>, result: ProbeResult) -> u64 {
+    audit_delay(delay_ns, result).stalls.unexplained_cell_count
 }
 
 #[test]
@@ -142,7 +145,8 @@ fn core_that_is_always_slow_explains_no_longer_delay_than_its_ticks() {
 fn wait_for_a_spinning_pacer_is_no_stall() {
     let delay_ns = to_ns(100_000..101_500);
     for result in probe_each_phase(FINE_INTERVAL_NS, &delay_ns, Cause::OtherThread) {
-        assert_eq!(count_unexplained_cells(&delay_ns, result), 1);
+        assert!(result.stalls.is_empty() && result.waits.len() == 1, "{result:?}");
+        assert!(audit_delay(&delay_ns, result).needs_run_queue_waits);
     }
 }
 

@@ -56,7 +56,8 @@ pub(super) fn open_wait_logs(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<
     }
     let logs = timings.iter().enumerate().filter_map(|(index, timing)| {
         let pid = cluster.get_pid(NodeId::Relay(find_captured_relay(cluster, timing)?))?;
-        WaitLog::open(index, pid, find_pacer_thread(pid)?)
+        let shares_core = read_affinity(pid).iter().any(|core| timing.cores.contains(core));
+        WaitLog::open(index, find_pacer_thread(pid)?, shares_core.then_some(pid))
     });
     logs.collect()
 }
@@ -71,8 +72,6 @@ fn find_period_ns(network: &Network, timings: &[RelayTiming], core: usize) -> Op
 
 /// Returns the cores to probe. If not all can be probed, those of the captured relays come first.
 pub(super) fn choose_probe_targets(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<ProbeTarget> {
-    /// On more cores, fine ticks would cost too much, and make a real-time pacer migrate.
-    const MAX_FINE_CORE_COUNT: usize = 2;
     /// Fine ticks take a tenth of a virtual core, which a busier relay cannot spare.
     const MAX_FINE_LOAD_US: u64 = 500_000;
     let (network, options) = (cluster.get_network(), cluster.get_options());
@@ -86,8 +85,7 @@ pub(super) fn choose_probe_targets(cluster: &Cluster, timings: &[RelayTiming]) -
     cores.truncate(if options.allows_realtime { options.max_probe_count } else { 1 });
     let create_target = |core| {
         let is_fine = iter_users(core).any(|&(relay, timing)| {
-            timing.cores.len() <= MAX_FINE_CORE_COUNT
-                && estimate_load(network, relay) <= MAX_FINE_LOAD_US
+            timing.cores == [core] && estimate_load(network, relay) <= MAX_FINE_LOAD_US
         });
         // At its pacer's period, a core halts about as often as it does without the probe.
         let period_ns = find_period_ns(network, timings, core).unwrap_or(COARSE_INTERVAL_NS);

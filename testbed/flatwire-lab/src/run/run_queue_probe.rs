@@ -21,7 +21,8 @@ pub(super) struct WaitLog {
     /// The index of the relay in the run's [`RelayTiming`] list.
     timing_index: usize,
     file: File,
-    process_clock: ClockId,
+    /// The relay's CPU time, if its other threads may run on the pacer's cores.
+    process_clock: Option<ClockId>,
     /// The time just before the latest sample, and the thread's total wait in that sample.
     latest_sample: Option<(u64, u64)>,
     /// The time just after each sample, and the CPU time of the relay's other threads in it.
@@ -32,7 +33,11 @@ pub(super) struct WaitLog {
 impl WaitLog {
     /// Returns `None` if the thread has exited or has real-time priority. Only the relays
     /// themselves and the lab's probes could preempt such a thread, which is no excuse.
-    pub(super) fn open(timing_index: usize, pid: u32, thread_id: u32) -> Option<Self> {
+    pub(super) fn open(
+        timing_index: usize,
+        thread_id: u32,
+        sharing_pid: Option<u32>,
+    ) -> Option<Self> {
         /// The index of `rt_priority` among the fields of `stat` that follow the thread's name.
         const PRIORITY_FIELD_INDEX: usize = 37;
         let directory = format!("/proc/{thread_id}/task/{thread_id}");
@@ -42,7 +47,7 @@ impl WaitLog {
         Some(Self {
             timing_index,
             file,
-            process_clock: find_process_clock(pid)?,
+            process_clock: sharing_pid.and_then(find_process_clock),
             latest_sample: None,
             own_samples: Vec::new(),
             waits: Vec::new(),
@@ -53,7 +58,7 @@ impl WaitLog {
     fn take_sample(&mut self) {
         let time_ns = read_clock_ns();
         let Some([pacer_ns, total_ns]) = read_schedstat_ns(&self.file) else { return };
-        let Some(process_ns) = read_cpu_time_ns(self.process_clock) else { return };
+        let process_ns = self.process_clock.and_then(read_cpu_time_ns).unwrap_or(0);
         let own_ns = process_ns.saturating_sub(pacer_ns);
         let end_ns = read_clock_ns();
         if let Some((previous_ns, previous_total_ns)) =
