@@ -58,7 +58,12 @@ impl Side {
                 EdgeOutput::Record(
                     OutboundRecord::Guaranteed { origin_ns, body, .. }
                     | OutboundRecord::Copy { origin_ns, body, .. },
-                ) => self.edge.handle_record(now_ns, origin_ns, false, &body),
+                ) => self.edge.handle_record(
+                    now_ns,
+                    origin_ns,
+                    flatwire_model::AgeExcess::NONE,
+                    &body,
+                ),
                 EdgeOutput::PeerMessage { body, .. } => self
                     .edge
                     .handle_control(now_ns, EdgeInput::PeerMessage { peer: RELAYS[1], body }),

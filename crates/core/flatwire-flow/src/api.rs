@@ -238,6 +238,9 @@ pub struct Message {
     /// Set only in `Deliver`: `origin_ns` may be far too early, and a better copy may follow. The
     /// receiver may take this copy, but fails no message because of its age.
     pub is_provisional: bool,
+    /// Set only with `is_provisional`, and only if known: the most by which `origin_ns` is too early
+    /// beyond what the bound allows for.
+    pub age_excess_ns: Option<u64>,
     /// Set only in `Deliver`: how much of the sum of the connection's `ClockPaused` events
     /// `origin_ns` allows for, including those that the message overtakes. 0 is always safe.
     pub included_pause_ns: u64,

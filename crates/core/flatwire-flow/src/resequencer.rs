@@ -28,6 +28,8 @@ pub(crate) struct Arrival {
     pub is_exclusive: bool,
     /// Whether `expiry_ns` may be far too early.
     pub is_provisional: bool,
+    /// The most by which the path and the clock offset then make it too early, if that is known.
+    pub max_age_error_ns: Option<u64>,
     /// The part of the inbox's total pause time that `expiry_ns` allows for.
     pub included_pause_ns: u64,
     pub payload: Bytes,
@@ -206,7 +208,10 @@ impl Resequencer {
             session.exclusive_sequence = session.exclusive_sequence.min(sequence);
         }
         if arrival.is_provisional {
-            return Some(session.provisional.insert_copy(now_ns, arrival));
+            let release_ns = arrival.get_release_ns();
+            session.provisional.insert_copy(now_ns, arrival);
+            let timeout_ns = session.find_copy_timeout_ns(now_ns, sequence);
+            return Some(timeout_ns.map_or(release_ns, |timeout_ns| timeout_ns.min(release_ns)));
         }
         if session.is_in_order(&arrival) && session.waiting.is_empty() {
             session.release(arrival, &mut emit);
@@ -228,13 +233,14 @@ impl Resequencer {
     }
 
     /// Fails the gaps before `sequence` if that message is still waiting and can wait no longer.
+    /// Returns the time of the next call for it.
     pub(crate) fn handle_timeout(
         &mut self,
         now_ns: u64,
         sequence: u64,
         mut emit: impl FnMut(Release),
-    ) {
-        let Some(index) = self.find_session(sequence) else { return };
+    ) -> Option<u64> {
+        let index = self.find_session(sequence)?;
         let session = &mut self.sessions[index];
         if let Some(arrival) = session.expire_copy(now_ns, sequence) {
             session.waiting.entry(sequence).or_insert(arrival);
@@ -244,6 +250,7 @@ impl Resequencer {
             let mut emit = |release| emit(lock_order(&self.order).check_release(release));
             session.release_waiting(sequence.saturating_add(1), &mut emit);
         }
+        session.find_copy_timeout_ns(now_ns, sequence)
     }
 
     fn find_session(&self, sequence: u64) -> Option<usize> {

@@ -1,5 +1,6 @@
 //! Identifiers, units, the network description, flow specifications and grants.
 
+mod age_excess;
 pub mod budget;
 pub mod circuit;
 pub mod circuit_table;
@@ -22,6 +23,7 @@ pub mod token_bucket;
 pub mod units;
 pub mod version_1;
 
+pub use age_excess::AgeExcess;
 pub use budget::BudgetIndex;
 pub use circuit::*;
 pub use circuit_table::*;

@@ -132,8 +132,7 @@ pub enum InboundRecord {
         /// A local time no later than the one at which the message's age was zero, or 0 if the age
         /// is unknown or above every bound. It allows for each pause that was reported before the record.
         origin_ns: u64,
-        /// A fault on the path may have overstated the age by more than the delay bound allows for.
-        is_age_imprecise: bool,
+        age_excess: crate::AgeExcess,
         body: RecordBody,
     },
     /// Part of the control traffic.

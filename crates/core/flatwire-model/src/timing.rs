@@ -15,7 +15,7 @@ pub const FILTER_ERROR_NS: u64 = 50 * NS_PER_US;
 pub const HOST_LATENCY_NS: u64 = 150 * NS_PER_US;
 /// Resolution of the slack and age fields.
 pub const SLACK_QUANTUM_NS: u64 = 8 * NS_PER_US;
-/// Largest slew of the minimum filter.
+/// Largest slew of the mapping of a neighbor's deadlines.
 pub const FILTER_SLEW_PPM: u64 = 500;
 /// Largest rate error of a relay's monotonic clock.
 pub const CLOCK_DRIFT_PPM: u64 = 100;
@@ -66,6 +66,11 @@ impl LinkLatency {
     pub fn filter_excess_ns(&self) -> u64 {
         self.floor_ns - self.least_ns
     }
+
+    /// Returns the most that mapping a time to the receiver's clock adds.
+    pub fn compute_mapping_ns(&self) -> u64 {
+        self.filter_excess_ns() + FILTER_ERROR_NS + SLACK_QUANTUM_NS
+    }
 }
 
 /// Returns the longest time between two reports of a relay that sends on `schedule`.
@@ -92,7 +97,7 @@ impl HopTiming {
         Self {
             serialization_ns: (schedule.slot_wire_bits() * NS_PER_S).div_ceil(link.capacity_bps),
             latency_ns: latency.limit_ns,
-            mapping_ns: latency.filter_excess_ns() + FILTER_ERROR_NS + SLACK_QUANTUM_NS,
+            mapping_ns: latency.compute_mapping_ns(),
         }
     }
 

@@ -9,7 +9,7 @@ use flatwire_crypto::PrivateKey;
 use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
 use flatwire_flow::api::ClientRequest;
 use flatwire_model::{
-    AdminState, ControlDatagram, InboundRecord, NS_PER_MS, Network, PortIndex, RelayId,
+    AdminState, AgeExcess, ControlDatagram, InboundRecord, NS_PER_MS, Network, PortIndex, RelayId,
 };
 use flatwire_proto::{
     ForwarderCommand, ForwarderEvent, LinkKeyExchange, LinkState, LinkStatistics, RouteSource,
@@ -78,11 +78,9 @@ impl RelayCore {
             self.control.discard_watermarks();
         }
         match event {
-            ForwarderEvent::Record(InboundRecord::Guaranteed {
-                origin_ns,
-                is_age_imprecise,
-                body,
-            }) => self.edge.handle_record(now_ns, origin_ns, is_age_imprecise, &body),
+            ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, age_excess, body }) => {
+                self.edge.handle_record(now_ns, origin_ns, age_excess, &body)
+            }
             ForwarderEvent::Record(InboundRecord::Control { port, priority, body }) => {
                 self.control.handle_record(now_ns, port, priority, &body)
             }
@@ -108,10 +106,10 @@ impl RelayCore {
         &mut self,
         now_ns: u64,
         origin_ns: u64,
-        is_age_imprecise: bool,
+        age_excess: AgeExcess,
         body: &[u8],
     ) {
-        self.edge.handle_record(now_ns, origin_ns, is_age_imprecise, body);
+        self.edge.handle_record(now_ns, origin_ns, age_excess, body);
     }
 
     /// Processes a client's request. A connection starts with `Attach`, which the driver authorizes first.

@@ -3,8 +3,9 @@
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, HOST_LATENCY_NS, MAX_BOUND_NS, PAUSE_BACKLOG_NS};
 use flatwire_model::{
-    BudgetIndex, ClockPause, ClockPauses, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT,
-    MAX_HOP_COUNT, NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
+    AgeExcess, BudgetIndex, ClockPause, ClockPauses, HOP_ENTRY_BYTES, InboundRecord,
+    MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody,
+    RelayId, Schedule,
 };
 
 use crate::clock_filter::scale_by_ppm;
@@ -83,7 +84,7 @@ impl LinkTable {
                 nominal_start_ns: eligible_ns,
                 origin_ns,
                 included_pause_ns,
-                is_age_imprecise,
+                age_excess,
                 source,
                 path: [port, budget, path @ ..],
                 body,
@@ -94,7 +95,7 @@ impl LinkTable {
                     budget: BudgetIndex(*budget),
                     was_held,
                     shifted_origin_ns: link.queue.shift_origin(origin_ns, included_pause_ns),
-                    is_age_imprecise,
+                    age_excess,
                     source,
                 });
                 let is_stored = source != RouteSource::Leader;
@@ -270,7 +271,7 @@ impl Forwarder {
                 }
             } else if let RoutedRecord::Guaranteed {
                 origin_ns,
-                is_age_imprecise: false,
+                age_excess: AgeExcess::NONE,
                 path: [],
                 body,
                 ..
@@ -523,7 +524,7 @@ impl Forwarder {
                     nominal_start_ns,
                     origin_ns,
                     included_pause_ns,
-                    is_age_imprecise: false,
+                    age_excess: AgeExcess::NONE,
                     source,
                     path,
                     body,
@@ -534,6 +535,7 @@ impl Forwarder {
                 let copy = SpareCopy {
                     header,
                     origin_ns,
+                    age_excess: AgeExcess::NONE,
                     included_pause_ns,
                     expiry_ns: origin_ns + max_age_ns,
                     route: CopyRoute::default(),
@@ -584,18 +586,22 @@ fn convert_to_inbound(
 ) -> Option<(InboundRecord, u64)> {
     let copy_body = |body| RecordBody::try_from(body).expect("the decoder limits the body length");
     match record {
-        RoutedRecord::Guaranteed { origin_ns, included_pause_ns, path: [], body, .. }
-        | RoutedRecord::Copy(SpareCopy { origin_ns, included_pause_ns, body, .. }) => {
+        RoutedRecord::Guaranteed {
+            origin_ns,
+            age_excess,
+            included_pause_ns,
+            path: [],
+            body,
+            ..
+        }
+        | RoutedRecord::Copy(SpareCopy {
+            origin_ns, age_excess, included_pause_ns, body, ..
+        }) => {
             // Each relay measured its part of the age on a clock that may be slower than this one.
             let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);
             let origin_ns = origin_ns.saturating_sub(drift_ns as u64);
-            let is_age_imprecise =
-                !matches!(record, RoutedRecord::Guaranteed { is_age_imprecise: false, .. });
             let body = copy_body(body);
-            Some((
-                InboundRecord::Guaranteed { origin_ns, is_age_imprecise, body },
-                included_pause_ns,
-            ))
+            Some((InboundRecord::Guaranteed { origin_ns, age_excess, body }, included_pause_ns))
         }
         RoutedRecord::Control { priority, path: [], body } => {
             Some((InboundRecord::Control { port, priority, body: copy_body(body) }, 0))

@@ -10,7 +10,9 @@ use flatwire_control::messages::{ClientKey, Instruction, Presence, decode, encod
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_crypto::PrivateKey;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
-use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId};
+use flatwire_model::{
+    AdminState, AgeExcess, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId,
+};
 
 use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress, IngressLegs};
@@ -113,10 +115,10 @@ impl Edge {
         &mut self,
         now_ns: u64,
         origin_ns: u64,
-        is_age_imprecise: bool,
+        age_excess: AgeExcess,
         body: &[u8],
     ) {
-        self.egress.handle_record(&mut self.context, now_ns, origin_ns, is_age_imprecise, body);
+        self.egress.handle_record(&mut self.context, now_ns, origin_ns, age_excess, body);
     }
 
     /// Applies an output of the control layer.
@@ -480,7 +482,7 @@ impl Edge {
                         ingress: context.relay,
                         kind: RecordKind::Booked,
                         origin_ns,
-                        is_age_imprecise: false,
+                        age_excess: AgeExcess::NONE,
                         fragment,
                     };
                     egress.handle_fragment(context, now_ns, arrival, &payload);

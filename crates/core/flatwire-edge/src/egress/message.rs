@@ -37,6 +37,8 @@ pub(crate) enum Content {
 pub(super) struct EgressMessage {
     /// The latest of the copies' estimates, each of which is no later than the true origin.
     pub origin_ns: u64,
+    /// The true origin exceeds this by no more than the delay bound allows for. `u64::MAX` if unknown.
+    pub max_origin_ns: u64,
     /// The relay's total pause time when `origin_ns` was set.
     pub included_pause_ns: u64,
     pub predecessor: PredecessorCode,

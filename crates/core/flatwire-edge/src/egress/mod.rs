@@ -14,7 +14,7 @@ mod unserved_flows;
 use std::sync::Arc;
 
 use flatwire_flow::api::{RelayEvent, Verdict};
-use flatwire_model::{EndpointId, FlowId, Grant, RecordBody, RelayId};
+use flatwire_model::{AgeExcess, EndpointId, FlowId, Grant, RecordBody, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -43,7 +43,7 @@ pub(crate) struct Arrival {
     pub ingress: RelayId,
     pub kind: RecordKind,
     pub origin_ns: u64,
-    pub is_age_imprecise: bool,
+    pub age_excess: AgeExcess,
     pub fragment: Fragment,
 }
 
@@ -159,7 +159,7 @@ impl Egress {
         context: &mut Context,
         now_ns: u64,
         origin_ns: u64,
-        is_age_imprecise: bool,
+        age_excess: AgeExcess,
         body: &[u8],
     ) {
         let Some((id, header, payload)) = self.open_record(context, body) else {
@@ -177,8 +177,7 @@ impl Egress {
         }
         if context.keys.record_nonce(now_ns, &header) {
             let Header { ingress, fragment, .. } = header;
-            let arrival =
-                Arrival { flow: id, ingress, kind, origin_ns, is_age_imprecise, fragment };
+            let arrival = Arrival { flow: id, ingress, kind, origin_ns, age_excess, fragment };
             self.handle_fragment(context, now_ns, arrival, &payload);
         } else if kind == RecordKind::Copy {
             context.counters.duplicate_fragment_count += 1;
@@ -194,7 +193,7 @@ impl Egress {
         arrival: Arrival,
         payload: &[u8],
     ) {
-        let Arrival { flow: id, ingress, kind, origin_ns, is_age_imprecise, fragment } = arrival;
+        let Arrival { flow: id, ingress, kind, origin_ns, age_excess, fragment } = arrival;
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
         let is_match = |source: &&mut Source| {
             (source.leg_index, source.ingress) == (fragment.leg_index, ingress)
@@ -215,12 +214,13 @@ impl Egress {
             return;
         }
         // Only another path can bring this message, or an earlier one, with a better age.
-        let is_provisional = is_age_imprecise && has_several_paths(&flow.grant, destination);
+        let is_provisional = !age_excess.is_none() && has_several_paths(&flow.grant, destination);
         let mut is_new = false;
         let message = flow.messages.get_or_insert_with((destination, fragment.sequence), || {
             is_new = true;
             EgressMessage {
                 origin_ns,
+                max_origin_ns: u64::MAX,
                 included_pause_ns: context.clock_pauses.get_total_ns(),
                 arrival_ns: now_ns,
                 predecessor: fragment.predecessor,
@@ -242,6 +242,9 @@ impl Egress {
         message.origin_ns =
             pauses.correct_origin(message.origin_ns, message.included_pause_ns).max(origin_ns);
         message.included_pause_ns = pauses.get_total_ns();
+        if let Some(excess_ns) = age_excess.to_ns().filter(|_| pauses.get_lost_ns(origin_ns) == 0) {
+            message.max_origin_ns = message.max_origin_ns.min(origin_ns + excess_ns);
+        }
         message.is_exclusive |= fragment.is_exclusive;
         message.is_booked |=
             kind == RecordKind::Booked && !is_provisional && origin_ns + bound_ns > now_ns;

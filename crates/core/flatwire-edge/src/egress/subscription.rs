@@ -455,6 +455,8 @@ impl Egress {
             origin_ns,
             included_pause_ns: context.get_included_pause_ns(connection, origin_ns),
             is_provisional,
+            age_excess_ns: (is_provisional && message.max_origin_ns < u64::MAX)
+                .then(|| message.max_origin_ns.saturating_sub(origin_ns)),
             receivers: Box::default(),
             is_sole_home: false,
             excluded_leg_mask: 0,

@@ -3,7 +3,7 @@
 use flatwire_flow::Bytes;
 use flatwire_flow::api::Rejection;
 use flatwire_model::timing::{EPOCH_OFFSET_NS, PAUSE_BACKLOG_NS};
-use flatwire_model::{ClockPause, Grant, NS_PER_MS};
+use flatwire_model::{AgeExcess, ClockPause, Grant, NS_PER_MS};
 
 use crate::harness::*;
 
@@ -74,7 +74,7 @@ fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
         harness.queue_input(
             egress,
             10,
-            RelayInput::Record { origin_ns, is_age_imprecise: false, body: record.body },
+            RelayInput::Record { origin_ns, age_excess: AgeExcess::NONE, body: record.body },
         );
         harness.run_ms(1_000);
 

@@ -2,7 +2,7 @@
 
 use flatwire_flow::Outcome::*;
 use flatwire_model::FlowState::*;
-use flatwire_model::{FlowClass, Grant};
+use flatwire_model::{AgeExcess, FlowClass, Grant};
 
 use crate::harness::*;
 
@@ -72,7 +72,11 @@ fn copy_that_looks_too_old_changes_no_state() {
 
     // The same bytes, and so the same nonce, arrive over a path with less uncertainty.
     let body = harness.copies[0].body.clone();
-    harness.queue_input(2, 0, RelayInput::Record { origin_ns, is_age_imprecise: true, body });
+    harness.queue_input(
+        2,
+        0,
+        RelayInput::Record { origin_ns, age_excess: AgeExcess::UNKNOWN, body },
+    );
     harness.run_until_outcomes();
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
 }

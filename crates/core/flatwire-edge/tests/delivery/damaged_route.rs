@@ -12,10 +12,11 @@ const MESSAGE_COUNT: u8 = 12;
 
 /// Sends messages beside a route and spare copies with random delays and age errors, of which
 /// `loss_percent` are lost. The healthy route and the application's stalls depend only on `seed`.
-fn run_history(seed: u64, loss_percent: u32) -> Vec<Outcome> {
+fn run_history(seed: u64, loss_percent: u32, states_age_excess: bool) -> Vec<Outcome> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let grant = if rng.random() { build_dual_homed_grant() } else { build_single_homed_grant() };
     let mut harness = Harness::start_with_seed(grant, seed);
+    harness.states_age_excess = states_age_excess;
     let healthy = Condition { delay_ms: rng.random_range(1..BOUND_MS - 3), ..Condition::default() };
     harness.conditions = [[healthy; RELAY_COUNT]; RELAY_COUNT];
     for index in 0..MESSAGE_COUNT {
@@ -42,9 +43,12 @@ fn run_history(seed: u64, loss_percent: u32) -> Vec<Outcome> {
 fn message_that_is_confirmed_without_a_damaged_route_is_confirmed_with_it() {
     let mut confirmed_count = 0;
     for seed in 0..150 {
-        let [absent, damaged] = [100, 10].map(|loss_percent| run_history(seed, loss_percent));
+        let absent = run_history(seed, 100, false);
+        let damaged =
+            [false, true].map(|states_age_excess| run_history(seed, 10, states_age_excess));
         for index in (0..MESSAGE_COUNT.into()).filter(|&index| absent[index] == Confirmed) {
-            assert_eq!(damaged[index], Confirmed, "seed = {seed}, index = {index}");
+            let outcomes = damaged.each_ref().map(|outcomes| outcomes[index]);
+            assert_eq!(outcomes, [Confirmed; 2], "seed = {seed}, index = {index}");
             confirmed_count += 1;
         }
     }
@@ -53,17 +57,20 @@ fn message_that_is_confirmed_without_a_damaged_route_is_confirmed_with_it() {
 
 #[test]
 fn stream_with_only_imprecise_ages_continues_after_a_lost_message() {
-    let mut harness = Harness::start(build_dual_homed_grant());
-    for index in 0..MESSAGE_COUNT {
-        let loss_percent = if index == 1 { 100 } else { 0 };
-        let condition = Condition { delay_ms: 1, jitter_ms: 0, age_error_ms: 7, loss_percent };
-        harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
-        harness.send(SENDER, vec![index]).unwrap();
-        harness.run_ms(11);
+    // With the larger error, message 2 looks expired while a healthy route could still bring message 1.
+    for (age_error_ms, next_index) in [(7, 2), (9, 3)] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        for index in 0..MESSAGE_COUNT {
+            let loss_percent = if index == 1 { 100 } else { 0 };
+            let condition = Condition { delay_ms: 1, jitter_ms: 0, age_error_ms, loss_percent };
+            harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
+            harness.send(SENDER, vec![index]).unwrap();
+            harness.run_ms(11);
+        }
+        harness.run_until_outcomes();
+        let expected = Vec::from_iter([0].into_iter().chain(next_index..MESSAGE_COUNT));
+        assert_eq!(harness.get_payloads(RECEIVER).concat(), expected);
     }
-    harness.run_until_outcomes();
-    // Message 2 looks expired while a healthy route could still bring message 1.
-    assert_eq!(harness.get_payloads(RECEIVER).concat(), [0, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
 }
 
 /// Loses one message on all routes, and sends a second after `gap_ms` with the given age error.
@@ -139,8 +146,36 @@ fn provisional_copy_without_time_to_forward_it_yields_to_the_healthy_route() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.conditions[0][2].delay_ms = 20;
     harness.conditions[1][3].age_error_ms = BOUND_MS - 4;
+    harness.clients[RECEIVER].is_forwarding = true;
     harness.clients[RECEIVER].timer_delay_ns = 3 * NS_PER_MS;
     harness.send(SENDER, "trip").unwrap();
     harness.run_until_outcomes();
     assert_eq!(harness.clients[RECEIVER].deliveries[0].1.age_ns / NS_PER_MS, 20);
+}
+
+#[test]
+fn application_that_forwards_nothing_takes_a_provisional_copy_until_it_expires() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let condition =
+        Condition { delay_ms: 1, jitter_ms: 0, age_error_ms: BOUND_MS - 3, loss_percent: 0 };
+    harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+    assert!(harness.clients[RECEIVER].deliveries[0].1.age_ns > (BOUND_MS - 2) * NS_PER_MS);
+}
+
+#[test]
+fn slow_copy_with_a_small_excess_is_delivered_after_a_lost_message() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.states_age_excess = true;
+    for (payload, loss_percent) in [("lost", 100), ("slow", 0)] {
+        let age_error_ms = ADMITTED_AGE_ERROR_MS + 3;
+        let condition = Condition { delay_ms: 20, jitter_ms: 0, age_error_ms, loss_percent };
+        harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
+        harness.send(SENDER, payload).unwrap();
+        harness.run_ms(17);
+    }
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["slow"]);
 }

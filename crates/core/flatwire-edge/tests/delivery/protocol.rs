@@ -3,7 +3,7 @@
 use flatwire_control::messages::Operation;
 use flatwire_edge::ConnectionId;
 use flatwire_flow::api::*;
-use flatwire_model::{FlowChange, FlowPut, NS_PER_MS};
+use flatwire_model::{AgeExcess, FlowChange, FlowPut, NS_PER_MS};
 
 use crate::harness::*;
 
@@ -43,6 +43,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         predecessor_distance: 1,
         predecessor_gap_ns: 0,
         is_provisional: false,
+        age_excess_ns: None,
         included_pause_ns: 0,
         receivers: Box::default(),
         is_sole_home: false,
@@ -84,7 +85,7 @@ fn transit_relay_can_neither_read_nor_modify_nor_replay() {
         harness.queue_input(
             2,
             0,
-            RelayInput::Record { origin_ns: harness.now_ns, is_age_imprecise: false, body },
+            RelayInput::Record { origin_ns: harness.now_ns, age_excess: AgeExcess::NONE, body },
         );
     }
     harness.run_ms(100);
@@ -233,7 +234,7 @@ fn withheld_copy_with_a_false_age_is_neither_delivered_again_nor_reported_as_fai
     harness.run_ms(2_000);
     let record = harness.records.iter().find(|record| record.relays == [1, 3]).unwrap();
     let (origin_ns, body) = (harness.now_ns, record.body.clone());
-    harness.queue_input(3, 0, RelayInput::Record { origin_ns, is_age_imprecise: false, body });
+    harness.queue_input(3, 0, RelayInput::Record { origin_ns, age_excess: AgeExcess::NONE, body });
     harness.run_ms(2_000);
     assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
     assert_eq!(harness.get_outcomes(SENDER), [flatwire_flow::Outcome::Confirmed]);

@@ -290,7 +290,7 @@ impl EndpointCore {
                 receiver.handle_flow_removed(home_index, flow)
             }
             RelayEvent::Deliver(message) => {
-                receiver.handle_message(&self.context, now_ns, home_index, offset, message)
+                receiver.handle_message(&mut self.context, now_ns, home_index, offset, message)
             }
             _ => {}
         }

@@ -18,6 +18,11 @@ const RECEIVER_PING_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 const MIN_PING_INTERVAL_NS: u64 = 8 * NS_PER_MS;
 /// The clock uncertainty above which the next ping is sent early.
 const TARGET_UNCERTAINTY_NS: u64 = 1_000 * NS_PER_US;
+/// While the offset is less precise, a stream of trips takes a ping along this often. The fastest
+/// recent round trip sets the error of their ages. See `journal/message-ages.md`.
+const TRIP_PING_INTERVAL_NS: u64 = 100 * NS_PER_MS;
+/// The trips since the last ping that make a stream, so that sparse ones add no load.
+const MIN_TRIPS_PER_PING: u8 = 2;
 /// The time after which an unanswered request is followed by a ping.
 const REPLY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 /// Consecutive reply timeouts after which a home's routes count as out of service.
@@ -35,6 +40,8 @@ pub(super) struct Connection {
     last_ping_ns: u64,
     next_ping_ns: u64,
     ping_interval_ns: u64,
+    /// The trips since the latest ping, or `None` while that is unanswered.
+    trip_count: Option<u8>,
     /// Derived from the name of the relay. The endpoints of one process thus ping a relay at the same
     /// instants, which share writes, and different relays at different instants.
     ping_phase_ns: u64,
@@ -146,6 +153,7 @@ impl Context {
             next_ping_ns: u64::MAX,
             reply_timeout_ns: Some(now_ns + REPLY_TIMEOUT_NS),
             ping_interval_ns: MIN_PING_INTERVAL_NS,
+            trip_count: None,
             ping_phase_ns: 0,
             timeout_count: 0,
             has_receiver: None,
@@ -190,6 +198,7 @@ impl Context {
         let length_ns = offset.notified_pause_ns;
         offset.merge(sample);
         *last_offset = Some(*offset);
+        connection.trip_count = (client_ns >= connection.last_ping_ns).then_some(0);
 
         if offset.get_uncertainty_ns(now_ns) <= TARGET_UNCERTAINTY_NS {
             let interval_ns = self.max_ping_interval_ns;
@@ -243,6 +252,21 @@ impl Context {
             if let Home::Connected(Connection { offset: Some(offset), next_ping_ns, .. }) = home {
                 (offset.is_outdated, *next_ping_ns) = (true, now_ns);
             }
+        }
+    }
+
+    /// Notes a trip to or from a home, and advances the next ping if the offset is imprecise.
+    pub(crate) fn record_trip(&mut self, now_ns: u64, home_index: usize) {
+        let Home::Connected(connection) = &mut self.homes[home_index] else { return };
+        let (Some(offset), Some(count)) = (connection.offset, &mut connection.trip_count) else {
+            return;
+        };
+        *count = count.saturating_add(1);
+        if *count >= MIN_TRIPS_PER_PING
+            && now_ns >= connection.last_ping_ns + TRIP_PING_INTERVAL_NS
+            && offset.get_uncertainty_ns(now_ns) > TARGET_UNCERTAINTY_NS
+        {
+            connection.next_ping_ns = connection.next_ping_ns.min(now_ns);
         }
     }
 
@@ -364,7 +388,7 @@ impl Context {
         if connection.get_timeout_ns() > now_ns {
             return None;
         }
-        connection.last_ping_ns = now_ns;
+        (connection.last_ping_ns, connection.trip_count) = (now_ns, None);
         connection.timeout_count +=
             u8::from(connection.reply_timeout_ns.is_some_and(|time_ns| time_ns <= now_ns));
         connection.reply_timeout_ns = Some(now_ns + REPLY_TIMEOUT_NS);
@@ -380,5 +404,42 @@ impl Context {
             Home::Connecting | Home::Unreachable => None,
         };
         self.homes.iter().filter_map(get_timeout).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of pings in the last 5 of 10 s. The home answers each after `round_trip_ms`.
+    fn count_pings(trip_interval_ms: u64, round_trip_ms: u64) -> usize {
+        let mut context = Context::new(1, false);
+        context.open_connection(0, 0);
+        let mut ping_times_ms = vec![0];
+        for time_ms in 0..10_000 {
+            let now_ns = time_ms * NS_PER_MS;
+            if context.send_due_ping(now_ns, 0).is_some() {
+                ping_times_ms.push(time_ms);
+            }
+            for ping_ms in
+                ping_times_ms.iter().filter(|&ping_ms| ping_ms + round_trip_ms == time_ms)
+            {
+                context.handle_round_trip(now_ns, 0, ping_ms * NS_PER_MS, now_ns);
+                let Home::Connected(connection) = &mut context.homes[0] else { unreachable!() };
+                connection.reply_timeout_ns = None;
+            }
+            if time_ms % trip_interval_ms == 0 {
+                context.record_trip(now_ns, 0);
+            }
+        }
+        ping_times_ms.iter().filter(|&&ping_ms| ping_ms >= 5_000).count()
+    }
+
+    #[test]
+    fn only_a_stream_of_trips_with_an_imprecise_offset_adds_pings() {
+        assert_eq!([count_pings(20, 0), count_pings(1_000, 2)], [10, 10]);
+        assert!((40..=50).contains(&count_pings(20, 2)));
+        // A slow home gets no ping before it has answered the previous one.
+        assert!(count_pings(20, 190) <= 5_000 / 190);
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{ClockPauses, FlowClass, FlowId};
 use rustc_hash::FxBuildHasher;
 
@@ -87,8 +86,13 @@ impl Inbox {
         self.queues.iter().any(|queue| !queue.is_empty())
     }
 
-    /// Removes the next entry that can be delivered, and also returns its `listing_index`.
-    pub(crate) fn take_message(&mut self, now_ns: u64) -> Option<(Delivery, Option<u64>)> {
+    /// Removes the next entry that can be delivered, and also returns its `listing_index`. A
+    /// provisional copy must leave the application `forwarding_ns` to pass it on.
+    pub(crate) fn take_message(
+        &mut self,
+        now_ns: u64,
+        forwarding_ns: u64,
+    ) -> Option<(Delivery, Option<u64>)> {
         if !self.lease.is_valid(now_ns) {
             return None;
         }
@@ -98,8 +102,7 @@ impl Inbox {
             let entry = self.queues.iter_mut().find_map(|queue| queue.pop_front(now_ns))?;
             let remaining_ns =
                 compute_expiry_ns(&self.clock_pauses, &entry.arrival).saturating_sub(now_ns);
-            // The application must be able to pass a provisional copy on before it looks expired.
-            if remaining_ns > entry.listing_index.map_or(0, |_| EGRESS_ALLOWANCE_NS) {
+            if remaining_ns > entry.listing_index.map_or(0, |_| forwarding_ns) {
                 let Entry { flow, arrival: Arrival { sequence, payload, .. }, listing_index } =
                     entry;
                 let age_ns = flow.bound_ns.saturating_sub(remaining_ns);

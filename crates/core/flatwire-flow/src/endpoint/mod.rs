@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use event::*;
+use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{FlowChange, FlowHealth, FlowId, FlowPut, FlowSpec, FlowState, NS_PER_MS};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -239,14 +240,15 @@ impl EndpointCore {
     /// Checks the next message's age and acknowledges it. Call it only when the application takes
     /// the message.
     pub fn take_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
-        let delivery = self.take_unacknowledged_delivery(now_ns)?;
+        let delivery = self.receiver.as_mut()?.take_message(now_ns, 0)?;
         self.acknowledge_delivery(now_ns, &delivery, true);
         Some(delivery)
     }
 
-    /// Like `take_delivery`, but the sender gets no receipt before `acknowledge_delivery`.
+    /// Like `take_delivery`, but the sender gets no receipt before `acknowledge_delivery`. It skips
+    /// a provisional copy that would look expired before the application has passed it on.
     pub fn take_unacknowledged_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
-        self.receiver.as_mut()?.take_message(now_ns)
+        self.receiver.as_mut()?.take_message(now_ns, EGRESS_ALLOWANCE_NS)
     }
 
     /// Reports `confirmed` or `not_delivered` for a result of `take_unacknowledged_delivery`.

@@ -67,6 +67,9 @@ impl Outstanding {
     fn transmit(&mut self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         self.attempts[home_index].answer = Answer::Awaited;
         let origin_ns = offset.to_earliest_relay_ns(self.message.origin_ns);
+        if self.class == FlowClass::Trip {
+            context.record_trip(self.message.origin_ns, home_index);
+        }
         context.send_flow_request(
             home_index,
             self.class,
@@ -159,6 +162,7 @@ impl Outcomes {
                 predecessor_gap_ns,
                 origin_ns: now_ns,
                 is_provisional: false,
+                age_excess_ns: None,
                 included_pause_ns: 0,
                 receivers: session.select_receivers(context),
                 is_sole_home: session.lacks_home(context),

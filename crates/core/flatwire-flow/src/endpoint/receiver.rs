@@ -7,7 +7,7 @@ use std::collections::{BinaryHeap, HashMap};
 use std::sync::{Arc, Mutex};
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
-use flatwire_model::{FlowId, NS_PER_S};
+use flatwire_model::{FlowClass, FlowId, NS_PER_S};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -230,7 +230,7 @@ impl Receiver {
 
     pub(crate) fn handle_message(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         now_ns: u64,
         home_index: usize,
         offset: ClockOffset,
@@ -243,6 +243,7 @@ impl Receiver {
             predecessor_gap_ns,
             origin_ns,
             is_provisional,
+            age_excess_ns,
             included_pause_ns,
             payload,
             ..
@@ -250,6 +251,9 @@ impl Receiver {
         let mut flows = self.flows.get_mut(&id).into_iter().flatten();
         let flow = flows.find(|flow| flow.home_mask & (1 << home_index) != 0);
         let (Some(flow), Some(exclusive_ns)) = (flow, self.exclusive_ns) else { return };
+        if flow.info.class == FlowClass::Trip {
+            context.record_trip(now_ns, home_index);
+        }
         if offset.may_hide_age(now_ns, origin_ns, flow.info.bound_ns) {
             return;
         }
@@ -257,6 +261,7 @@ impl Receiver {
         let expiry_ns = flow.info.bound_ns.saturating_add_signed(origin_ns);
         // A message is delivered only before `expiry_ns`, and then it was also sent before.
         let latest_origin_ns = now_ns.min(expiry_ns);
+        let uncertainty_ns = offset.get_uncertainty_ns(now_ns);
         let arrival = Arrival {
             sequence,
             predecessor_distance,
@@ -265,6 +270,8 @@ impl Receiver {
             expiry_ns,
             is_exclusive: origin_ns >= exclusive_ns,
             is_provisional,
+            max_age_error_ns: age_excess_ns
+                .map(|excess_ns| excess_ns.saturating_add(self.age_error_ns + uncertainty_ns)),
             included_pause_ns: offset.convert_included_pause_ns(
                 included_pause_ns,
                 self.inbox.clock_pauses.get_total_ns(),
@@ -273,8 +280,8 @@ impl Receiver {
         };
         // A copy that looks expired only because of an imprecise clock offset must not preempt the
         // other home's copy.
-        let uncertainty_ns = offset.get_uncertainty_ns(now_ns);
-        let is_ambiguous = uncertainty_ns > EGRESS_ALLOWANCE_NS
+        let is_ambiguous = !is_provisional
+            && uncertainty_ns > EGRESS_ALLOWANCE_NS
             && (arrival.get_release_ns()..expiry_ns + uncertainty_ns).contains(&now_ns);
         if is_ambiguous
             && context
@@ -300,13 +307,15 @@ impl Receiver {
             && let Some(Reverse((_, timer))) = self.timers.pop()
         {
             match timer {
-                Timer::Release { flow, sequence } => {
-                    for flow in self.flows.get_mut(&flow).into_iter().flatten() {
+                Timer::Release { flow: id, sequence } => {
+                    for flow in self.flows.get_mut(&id).into_iter().flatten() {
                         let emit = |release| {
                             flow.listing.copy = None;
                             self.inbox.push(now_ns, &flow.info, release)
                         };
-                        flow.resequencer.handle_timeout(now_ns, sequence, emit);
+                        let next_ns = flow.resequencer.handle_timeout(now_ns, sequence, emit);
+                        let timer = Timer::Release { flow: id, sequence };
+                        self.timers.extend(next_ns.map(|next_ns| Reverse((next_ns, timer))));
                         flow.list_provisional(now_ns, &mut self.inbox);
                     }
                 }

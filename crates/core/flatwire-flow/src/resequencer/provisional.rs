@@ -5,33 +5,57 @@
 //! receiver continues as if it had never arrived.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 
 use super::{Arrival, Resequencer, Session, lock_order};
 
+#[derive(Debug)]
+struct ProvisionalCopy {
+    arrival: Arrival,
+    /// By this time a healthy route has supplied the message.
+    due_ns: u64,
+    /// By now it would also have supplied the predecessors, so the copy no longer waits for them.
+    has_overdue_predecessors: bool,
+}
+
+impl ProvisionalCopy {
+    fn compute_gap_timeout_ns(&self) -> u64 {
+        self.due_ns.saturating_sub(self.arrival.predecessor_gap_ns)
+    }
+}
+
 /// The provisional copies of one sender session's undecided messages.
 #[derive(Debug, Default)]
 pub(super) struct ProvisionalCopies {
-    /// Each with the time by which a healthy route has supplied its message.
-    copies: BTreeMap<u64, (Arrival, u64)>,
+    copies: BTreeMap<u64, ProvisionalCopy>,
     /// By this time a healthy route has supplied an undecided message, according to the expired copies.
     decision_due_ns: Option<u64>,
 }
 
 impl ProvisionalCopies {
-    /// Keeps the better of `arrival` and an earlier copy. Returns the time for [`Session::expire_copy`].
-    pub(super) fn insert_copy(&mut self, now_ns: u64, arrival: Arrival) -> u64 {
+    /// Keeps the better of `arrival` and an earlier copy.
+    pub(super) fn insert_copy(&mut self, now_ns: u64, arrival: Arrival) {
         let bound_ns = arrival.expiry_ns.saturating_sub(*arrival.origin_ns.start());
         // The message was sent before `now_ns`, whatever its age says.
-        let due_ns = (now_ns + bound_ns).saturating_sub(EGRESS_ALLOWANCE_NS);
-        let release_ns = arrival.get_release_ns();
-        match self.copies.get_mut(&arrival.sequence) {
-            Some((copy, _)) if copy.expiry_ns < arrival.expiry_ns => *copy = arrival,
-            Some(_) => {}
-            None => drop(self.copies.insert(arrival.sequence, (arrival, due_ns))),
-        }
-        release_ns
+        let due_ns = (now_ns + bound_ns)
+            .saturating_sub(EGRESS_ALLOWANCE_NS)
+            .min(arrival.expiry_ns.saturating_add(arrival.max_age_error_ns.unwrap_or(u64::MAX)));
+        let copy = match self.copies.entry(arrival.sequence) {
+            Entry::Vacant(entry) => {
+                entry.insert(ProvisionalCopy { arrival, due_ns, has_overdue_predecessors: false })
+            }
+            Entry::Occupied(entry) => {
+                let copy = entry.into_mut();
+                copy.due_ns = copy.due_ns.min(due_ns);
+                if copy.arrival.expiry_ns < arrival.expiry_ns {
+                    copy.arrival = arrival;
+                }
+                copy
+            }
+        };
+        copy.has_overdue_predecessors = copy.compute_gap_timeout_ns() <= now_ns;
     }
 
     /// Removes the copies up to `sequence`.
@@ -42,29 +66,53 @@ impl ProvisionalCopies {
 }
 
 impl Session {
+    /// Returns the next time after `now_ns` at which [`Self::expire_copy`] has work for `sequence`.
+    pub(super) fn find_copy_timeout_ns(&self, now_ns: u64, sequence: u64) -> Option<u64> {
+        let copy = self.provisional.copies.get(&sequence)?;
+        let gap_timeout_ns = (!self.is_ready(copy)).then(|| copy.compute_gap_timeout_ns());
+        let timeouts_ns = [copy.arrival.get_release_ns(), copy.arrival.expiry_ns];
+        timeouts_ns.into_iter().chain(gap_timeout_ns).filter(|&time_ns| time_ns > now_ns).min()
+    }
+
     /// Removes the copy of `sequence` if it can wait no longer. Returns it if no route is healthy:
     /// it must then end its gap, or one lost message would stop a steady stream for good.
     pub(super) fn expire_copy(&mut self, now_ns: u64, sequence: u64) -> Option<Arrival> {
-        let copies = &mut self.provisional.copies;
-        copies.get(&sequence).filter(|(copy, _)| copy.get_release_ns() <= now_ns)?;
-        let (copy, due_ns) = copies.remove(&sequence)?;
-        let gap_ns = if self.is_in_order(&copy) { 0 } else { copy.predecessor_gap_ns };
+        let copy = self.provisional.copies.get_mut(&sequence)?;
+        copy.has_overdue_predecessors = copy.compute_gap_timeout_ns() <= now_ns;
+        let copy = &self.provisional.copies[&sequence];
+        if now_ns < copy.arrival.get_release_ns() {
+            return None;
+        }
+        let due_ns = if self.is_in_order(&copy.arrival) {
+            copy.due_ns
+        } else {
+            copy.compute_gap_timeout_ns()
+        };
+        let is_expired = copy.arrival.expiry_ns <= now_ns;
         let decision_due_ns = self.provisional.decision_due_ns.get_or_insert(u64::MAX);
-        *decision_due_ns = due_ns.saturating_sub(gap_ns).min(*decision_due_ns);
-        (*decision_due_ns <= now_ns).then_some(copy)
+        *decision_due_ns = due_ns.min(*decision_due_ns);
+        let is_due = *decision_due_ns <= now_ns;
+        if !is_due && !is_expired {
+            return None;
+        }
+        self.provisional.copies.remove(&sequence).filter(|_| is_due).map(|copy| copy.arrival)
+    }
+
+    fn is_ready(&self, copy: &ProvisionalCopy) -> bool {
+        copy.has_overdue_predecessors || self.is_in_order(&copy.arrival)
     }
 
     /// Returns the provisional copy of the next message in order.
     fn get_next_provisional(&self) -> Option<&Arrival> {
         let mut copies = self.provisional.copies.range(self.exclusive_sequence..);
-        let (&sequence, (copy, _)) = copies.next()?;
+        let (&sequence, copy) = copies.next()?;
         let is_first = self.waiting.keys().next().is_none_or(|&first| sequence <= first);
-        (is_first && self.is_in_order(copy)).then_some(copy)
+        (is_first && self.is_ready(copy)).then_some(&copy.arrival)
     }
 }
 
 impl Resequencer {
-    /// Returns a provisional copy whose release would fail no message.
+    /// Returns a provisional copy whose release would fail no message that is owed.
     pub(crate) fn get_next_provisional(&self) -> Option<&Arrival> {
         self.sessions
             .iter()
@@ -78,7 +126,7 @@ impl Resequencer {
         let mut sessions = self.sessions.iter_mut();
         sessions
             .find_map(|session| session.provisional.copies.remove(&sequence))
-            .map(|(copy, _)| copy)
+            .map(|copy| Arrival { predecessor_distance: 0, ..copy.arrival })
     }
 }
 
@@ -99,6 +147,7 @@ mod tests {
             expiry_ns: expiry_ms * NS_PER_MS,
             is_exclusive: true,
             is_provisional,
+            max_age_error_ns: None,
             included_pause_ns: 0,
             payload: Default::default(),
         };

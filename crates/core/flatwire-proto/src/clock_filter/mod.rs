@@ -30,6 +30,11 @@ const MIN_SAMPLE_SPACING_NS: u64 = SEND_JITTER_NS;
 const ROUND_TRIP_MARGIN_NS: i64 = 2 * HOST_LATENCY_NS as i64;
 /// How fast an earlier, shorter round trip loses its weight.
 const RELAXATION_PPM: u64 = 20;
+/// How fast the minimum may rise while cells come close to it. It exceeds the drift of two clocks, so
+/// that the minimum stays an upper bound. Any more forgets a fast cell sooner, which overstates ages.
+const MINIMUM_RISE_PPM: u64 = 2 * CLOCK_DRIFT_PPM + 50;
+/// After this time without such a cell, the latency has risen, and the minimum follows at the full slew.
+const LATENCY_RISE_TIMEOUT_NS: u64 = 200 * flatwire_model::NS_PER_MS;
 /// The filter slews by more than its error in a longer gap between two cells or reports.
 const MIN_OUTAGE_NS: u64 = FILTER_ERROR_NS * 1_000_000 / FILTER_SLEW_PPM;
 /// A minimum that falls faster than this shows a stopped clock, and not a wrong rate.
@@ -116,6 +121,8 @@ pub(crate) struct ClockFilter {
     peer_time_ns: u64,
     /// By how much that cell exceeded the minimum.
     excess_ns: i64,
+    /// The arrival time of the latest cell that exceeded the minimum by no more than jitter explains.
+    close_cell_ns: u64,
     /// No cell has arrived since `minimum_ns` was adjusted to another cell size.
     is_minimum_estimated: bool,
     timely_sample_count: u8,
@@ -141,6 +148,7 @@ impl ClockFilter {
             evidence: None,
             peer_time_ns: send_ns,
             excess_ns: 0,
+            close_cell_ns: arrival_ns,
             is_minimum_estimated: false,
             timely_sample_count: 0,
             timely_sample_ns: 0,
@@ -193,6 +201,7 @@ impl ClockFilter {
         self.check_floor();
         // While the minimum still slews, the cells are queued or the rise is too recent to be lasting.
         if excess_ns <= self.floor.get_tolerance_ns() + ROUND_TRIP_MARGIN_NS {
+            self.close_cell_ns = self.updated_ns;
             self.floor.advance_time(elapsed_ns.min(self.declared.report_interval_ns));
         }
         if is_timely_sample {
@@ -293,16 +302,16 @@ impl ClockFilter {
         peer_time_ns as i64 + self.smoothed_ns
     }
 
-    /// Returns whether `lower_bound_ns`, the mapping of `peer_time_ns`, charges the fastest cell
+    /// Returns by how much `lower_bound_ns`, the mapping of `peer_time_ns`, charges the fastest cell
     /// more than a link can whose two directions keep their floor and whose reports are current.
-    pub(crate) fn is_imprecise(&self, peer_time_ns: u64, lower_bound_ns: i64) -> bool {
+    pub(crate) fn compute_age_excess_ns(&self, peer_time_ns: u64, lower_bound_ns: i64) -> u64 {
         let DeclaredDelay { latency, report_interval_ns, .. } = self.declared;
         let charged_ns = peer_time_ns as i64 + self.minimum_ns - lower_bound_ns;
         let limit_ns = self.declared.compute_round_trip_ns(latency.floor_ns)
             - latency.least_ns as i64
             + scale_by_ppm(2 * report_interval_ns, 2 * CLOCK_DRIFT_PPM)
             + 2 * FILTER_ERROR_NS as i64;
-        !self.is_settled() || charged_ns > limit_ns
+        (charged_ns - limit_ns).max(0) as u64
     }
 
     /// Returns a local time no later than the instant `peer_time_ns`, provided that the outbound
@@ -349,10 +358,12 @@ impl ClockFilter {
     }
 
     fn update_offsets(&mut self, elapsed_ns: u64, sample_ns: i64) {
-        let slew_ns = scale_by_ppm(elapsed_ns, FILTER_SLEW_PPM);
         self.updated_ns += elapsed_ns;
-        self.relax_limit(elapsed_ns, slew_ns.min(sample_ns - self.minimum_ns));
-        self.minimum_ns = sample_ns.min(self.minimum_ns + slew_ns);
+        let slew_ns = scale_by_ppm(elapsed_ns, FILTER_SLEW_PPM);
+        let has_risen = self.updated_ns > self.close_cell_ns + LATENCY_RISE_TIMEOUT_NS;
+        let rise_ns = if has_risen { slew_ns } else { scale_by_ppm(elapsed_ns, MINIMUM_RISE_PPM) };
+        self.relax_limit(elapsed_ns, rise_ns.min(sample_ns - self.minimum_ns));
+        self.minimum_ns = sample_ns.min(self.minimum_ns + rise_ns);
         let max_fall_ns = scale_by_ppm(elapsed_ns, MAX_RATE_ERROR_PPM);
         self.rate_limited_ns = self.minimum_ns.max(self.rate_limited_ns - max_fall_ns);
         let error_ns = self.minimum_ns - self.smoothed_ns;

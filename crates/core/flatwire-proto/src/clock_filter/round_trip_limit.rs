@@ -5,13 +5,13 @@
 //! only by the slew. Their sum is too short meanwhile, so the limit falls only while both are current.
 
 use flatwire_model::NS_PER_MS;
-use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_SLEW_PPM};
+use flatwire_model::timing::CLOCK_DRIFT_PPM;
 
 use super::drift_estimate::DriftEstimate;
-use super::{RELAXATION_PPM, scale_by_ppm};
+use super::{MINIMUM_RISE_PPM, RELAXATION_PPM, scale_by_ppm};
 
 /// A report that rises faster than this is still following its cells.
-const MAX_CURRENT_RISE_PPM: u64 = FILTER_SLEW_PPM - CLOCK_DRIFT_PPM;
+const MAX_CURRENT_RISE_PPM: u64 = (2 * CLOCK_DRIFT_PPM).midpoint(MINIMUM_RISE_PPM);
 /// An interval lasts this much longer than a round trip.
 const MIN_INTERVAL_NS: u64 = 100 * NS_PER_MS;
 

@@ -13,7 +13,9 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use duplicates::{DuplicateTable, FragmentTable};
-use flatwire_model::{CopyHeader, CopyPriority, LinkId, Network, PortIndex, RecordBody, RelayId};
+use flatwire_model::{
+    AgeExcess, CopyHeader, CopyPriority, LinkId, Network, PortIndex, RecordBody, RelayId,
+};
 use paths::{AvoidedLinks, PathFinder};
 
 use crate::forwarder::LinkTable;
@@ -32,6 +34,7 @@ const STEP_COPY_COUNT: usize = 8;
 pub(crate) struct SpareCopy<'a> {
     pub header: CopyHeader,
     pub origin_ns: u64,
+    pub age_excess: AgeExcess,
     pub included_pause_ns: u64,
     pub expiry_ns: u64,
     /// Its path starts with the next hop.
@@ -42,13 +45,15 @@ pub(crate) struct SpareCopy<'a> {
 impl SpareCopy<'_> {
     /// Queues the copy on `link`, the first of its path.
     fn push_to_link(&self, link: &mut Link) {
-        let Self { header, origin_ns, included_pause_ns, expiry_ns, route, body } = *self;
+        let Self { header, origin_ns, age_excess, included_pause_ns, expiry_ns, route, body } =
+            *self;
         let route = CopyRoute { path: &route.path[1..], ..route };
         let record = Record::Copy { timing: Timing::default(), header, route, body };
         let class = CopyClass {
             shifted_origin_ns: link.queue.shift_origin(origin_ns, included_pause_ns),
             max_age_ns: (expiry_ns - origin_ns).try_into().unwrap_or(u32::MAX),
             expiry_ns,
+            age_excess,
             priority: header.priority,
         };
         link.queue.push_record(&record, RecordClass::Copy(class));
@@ -60,6 +65,7 @@ impl SpareCopy<'_> {
 struct StoredCopy {
     header: CopyHeader,
     origin_ns: u64,
+    age_excess: AgeExcess,
     included_pause_ns: u64,
     expiry_ns: u64,
     avoided: AvoidedLinks,
@@ -71,10 +77,21 @@ struct StoredCopy {
 
 impl StoredCopy {
     fn new(copy: &SpareCopy, port: PortIndex, release_ns: u64) -> Self {
-        let SpareCopy { header, origin_ns, included_pause_ns, expiry_ns, route, body } = *copy;
+        let SpareCopy { header, origin_ns, age_excess, included_pause_ns, expiry_ns, route, body } =
+            *copy;
         let avoided = route.avoided.iter().copied().map(AvoidedLink::decode).collect();
         let body = RecordBody::try_from(body).expect("the body is within its limit");
-        Self { header, origin_ns, included_pause_ns, expiry_ns, avoided, body, port, release_ns }
+        Self {
+            header,
+            origin_ns,
+            age_excess,
+            included_pause_ns,
+            expiry_ns,
+            avoided,
+            body,
+            port,
+            release_ns,
+        }
     }
 }
 
@@ -124,6 +141,7 @@ impl CopyRouter {
         let copy = SpareCopy {
             header,
             origin_ns: 0,
+            age_excess: AgeExcess::NONE,
             included_pause_ns: 0,
             expiry_ns: 0,
             route: CopyRoute::default(),
@@ -237,7 +255,13 @@ impl CopyRouter {
                 return self.blocked.push_front(copy);
             }
             let StoredCopy {
-                mut header, origin_ns, included_pause_ns, expiry_ns, ref body, ..
+                mut header,
+                origin_ns,
+                age_excess,
+                included_pause_ns,
+                expiry_ns,
+                ref body,
+                ..
             } = copy;
             let leads_to_egress =
                 |link: &&AvoidedLink| self.paths.get_receiver(**link) == Some(header.egress);
@@ -252,7 +276,15 @@ impl CopyRouter {
             self.forward_copy(
                 links,
                 now_ns,
-                &SpareCopy { header, origin_ns, included_pause_ns, expiry_ns, route, body },
+                &SpareCopy {
+                    header,
+                    origin_ns,
+                    age_excess,
+                    included_pause_ns,
+                    expiry_ns,
+                    route,
+                    body,
+                },
             );
         }
     }
@@ -291,6 +323,7 @@ mod tests {
             let copy = SpareCopy {
                 header,
                 origin_ns: 100,
+                age_excess: AgeExcess::NONE,
                 included_pause_ns: 0,
                 expiry_ns: 138,
                 route: CopyRoute::default(),

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use flatwire_model::Schedule;
 use flatwire_model::timing::{FILTER_ERROR_NS, SEND_JITTER_NS, compute_status_interval_ns};
+use flatwire_model::{AgeExcess, Schedule};
 
 use super::LinkConfig;
 use crate::clock_filter::{ClockFilter, DeclaredDelay};
@@ -104,16 +104,17 @@ impl Peer {
     }
 
     /// Returns a lower bound of the local time at which the record's age was zero, or 0, and
-    /// whether that bound is imprecise.
-    pub(crate) fn compute_origin_ns(&self, timing: Timing, slot_time_ns: u64) -> (u64, bool) {
+    /// the excess of that age.
+    pub(crate) fn compute_origin_ns(&self, timing: Timing, slot_time_ns: u64) -> (u64, AgeExcess) {
         let times = self.filter.map_to_lower_bound_ns(slot_time_ns).zip(timing.age_ns);
-        let Some((local_ns, age_ns)) = times else { return (0, true) };
+        let Some((local_ns, age_ns)) = times else { return (0, AgeExcess::UNKNOWN) };
         // An age is charged from the outbound direction, so each fault of that direction counts.
-        let is_imprecise = timing.is_age_imprecise
-            || !self.is_receiving
-            || self.is_delayed
-            || self.filter.is_imprecise(slot_time_ns, local_ns);
-        ((local_ns - age_ns).max(0) as u64, is_imprecise)
+        let age_excess = if self.is_receiving && !self.is_delayed && self.filter.is_settled() {
+            timing.age_excess.add_ns(self.filter.compute_age_excess_ns(slot_time_ns, local_ns))
+        } else {
+            AgeExcess::UNKNOWN
+        };
+        ((local_ns - age_ns).max(0) as u64, age_excess)
     }
 
     /// Handles a status that the neighbor sent at `peer_time_ns`.

@@ -1,7 +1,7 @@
 //! The receive path of a link.
 
 use flatwire_model::timing::PAUSE_BACKLOG_NS;
-use flatwire_model::{ControlPriority, Schedule};
+use flatwire_model::{AgeExcess, ControlPriority, Schedule};
 
 use super::Link;
 use super::peer::Peer;
@@ -24,7 +24,7 @@ pub(crate) enum RoutedRecord<'a> {
         nominal_start_ns: u64,
         origin_ns: u64,
         included_pause_ns: u64,
-        is_age_imprecise: bool,
+        age_excess: AgeExcess,
         source: RouteSource,
         path: &'a [u8],
         body: &'a [u8],
@@ -159,13 +159,13 @@ impl Link {
                         peer.stated_revision.get_source(start_ns)
                     };
                     let nominal_start_ns = peer.compute_nominal_start_ns(timing, start_ns);
-                    let (origin_ns, is_age_imprecise) = peer.compute_origin_ns(timing, start_ns);
+                    let (origin_ns, age_excess) = peer.compute_origin_ns(timing, start_ns);
                     route_record(
                         RoutedRecord::Guaranteed {
                             nominal_start_ns,
                             origin_ns,
                             included_pause_ns: compute_included_ns(origin_ns),
-                            is_age_imprecise,
+                            age_excess,
                             source,
                             path,
                             body,
@@ -175,11 +175,20 @@ impl Link {
                 }
                 Record::Copy { timing, header, route, body } => {
                     self.statistics.received_copies += 1;
-                    let (origin_ns, _) = peer.compute_origin_ns(timing, start_ns);
+                    let (origin_ns, age_excess) = peer.compute_origin_ns(timing, start_ns);
+                    // No bound allows for the links of a copy's path.
+                    let age_excess = age_excess.add_ns(self.config.latency.compute_mapping_ns());
                     let expiry_ns = origin_ns + timing.slack_ns.max(0) as u64;
                     let included_pause_ns = compute_included_ns(origin_ns);
-                    let copy =
-                        SpareCopy { header, origin_ns, included_pause_ns, expiry_ns, route, body };
+                    let copy = SpareCopy {
+                        header,
+                        origin_ns,
+                        age_excess,
+                        included_pause_ns,
+                        expiry_ns,
+                        route,
+                        body,
+                    };
                     route_record(RoutedRecord::Copy(copy), events);
                 }
                 Record::Control { priority, path, body } => {

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use debt::SupplyDebt;
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{ClockPauses, Schedule};
+use flatwire_model::{AgeExcess, ClockPauses, Schedule};
 use history::SendHistory;
 pub(crate) use pool::{CopyClass, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
@@ -280,20 +280,24 @@ impl SendQueue {
         let slot_time_ns = self.slot_time_ns as i64;
         let times = match record.class {
             RecordClass::Guaranteed(times) if times.source == RouteSource::Outdated => {
-                Some((OUTDATED_SLACK_NS, times.shifted_origin_ns))
+                Some((OUTDATED_SLACK_NS, times.shifted_origin_ns, times.age_excess))
             }
-            RecordClass::Guaranteed(times) => {
-                Some((times.get_deadline_ns() as i64 - slot_time_ns, times.shifted_origin_ns))
+            RecordClass::Guaranteed(times) => Some((
+                times.get_deadline_ns() as i64 - slot_time_ns,
+                times.shifted_origin_ns,
+                times.age_excess,
+            )),
+            RecordClass::Copy(copy) => {
+                Some((copy.max_age_ns.into(), copy.shifted_origin_ns, copy.age_excess))
             }
-            RecordClass::Copy(copy) => Some((copy.max_age_ns.into(), copy.shifted_origin_ns)),
             _ => None,
         };
-        if let Some((slack_ns, shifted_origin_ns)) = times {
+        if let Some((slack_ns, shifted_origin_ns, age_excess)) = times {
             let origin_ns = shifted_origin_ns.saturating_sub(self.clock_pauses.get_total_ns());
             let age_ns = (origin_ns > self.clock_pause_ns).then(|| slot_time_ns - origin_ns as i64);
-            let is_age_imprecise = self.clock_pauses.get_lost_ns(origin_ns) > 0
-                || matches!(record.class, RecordClass::Guaranteed(times) if times.is_age_imprecise);
-            Timing { slack_ns, age_ns, is_age_imprecise }.write_into(&mut record.bytes);
+            let has_pause = self.clock_pauses.get_lost_ns(origin_ns) > 0;
+            let age_excess = if has_pause { AgeExcess::UNKNOWN } else { age_excess };
+            Timing { slack_ns, age_ns, age_excess }.write_into(&mut record.bytes);
         }
         Some(Transmission { handle, first_cell_index: cell_index, sent_bytes: 0 })
     }

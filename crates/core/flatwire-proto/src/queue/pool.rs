@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use flatwire_model::{BudgetIndex, ControlPriority, CopyPriority};
+use flatwire_model::{AgeExcess, BudgetIndex, ControlPriority, CopyPriority};
 
 use crate::RouteSource;
 use crate::prefault::PREFAULT_STEP_COUNT;
@@ -21,7 +21,7 @@ pub(crate) struct HopTimes {
     pub was_held: bool,
     /// The origin plus the relay's total pause time when the record was queued.
     pub shifted_origin_ns: u64,
-    pub is_age_imprecise: bool,
+    pub age_excess: AgeExcess,
     pub source: RouteSource,
 }
 
@@ -36,6 +36,7 @@ impl HopTimes {
 pub(crate) struct CopyClass {
     /// As in [`HopTimes`].
     pub shifted_origin_ns: u64,
+    pub age_excess: AgeExcess,
     pub max_age_ns: u32,
     pub expiry_ns: u64,
     pub priority: CopyPriority,

@@ -1,10 +1,12 @@
 //! Records: a 2-byte prefix (kind, hop count, body length), a fixed header, a path and a body.
 
+use std::ops::Range;
+
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{MAX_BOUND_NS, SLACK_QUANTUM_NS};
 use flatwire_model::{
-    ControlPriority, CopyHeader, CopyPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT,
-    MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES, PortIndex, RECORD_HEADER_BYTES, RelayId,
+    AgeExcess, ControlPriority, CopyHeader, CopyPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT,
+    MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES, NS_PER_US, PortIndex, RECORD_HEADER_BYTES, RelayId,
 };
 
 use super::{Malformed, read_array};
@@ -26,8 +28,16 @@ const STORED_FLAG: usize = 16;
 const TIME_FIELD_BITS: u32 = 20;
 const MAX_TIME_QUANTA: i64 = (1 << (TIME_FIELD_BITS - 1)) - 1;
 const MIN_TIME_QUANTA: i64 = -MAX_TIME_QUANTA - 1;
-/// The values of the age field below this one count an imprecise age from [`MIN_TIME_QUANTA`].
+/// The values of the age field below this one hold an imprecise age, counted from [`MIN_TIME_QUANTA`].
 const MIN_AGE_QUANTA: i64 = -(1 << 14);
+const IMPRECISE_QUANTUM_NS: i64 = 2 * QUANTUM_NS;
+/// The first of those values are ages with an unknown excess. An age is negative in a late slot.
+const UNKNOWN_EXCESS_AGES: Range<i64> = -(1 << 13)..(1 << 18) - (1 << 13);
+/// The others are one such range of ages for each step of the excess.
+const KNOWN_EXCESS_AGES: Range<i64> = -(1 << 11)..(1 << 13) - (1 << 11);
+const EXCESS_STEP_NS: u64 = 500 * NS_PER_US;
+const UNKNOWN_EXCESS_CODE_COUNT: i64 = UNKNOWN_EXCESS_AGES.end - UNKNOWN_EXCESS_AGES.start;
+const KNOWN_EXCESS_CODE_COUNT: i64 = KNOWN_EXCESS_AGES.end - KNOWN_EXCESS_AGES.start;
 const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
 /// Marks a record of a stored route as outdated. No hop deadline is that far ahead.
 pub(crate) const OUTDATED_SLACK_NS: i64 = MAX_TIME_QUANTA * QUANTUM_NS;
@@ -41,7 +51,7 @@ const _: () = assert!(
         + MAX_RECORD_BODY_BYTES
         <= MAX_RECORD_BYTES
 );
-const _: () = assert!((MIN_AGE_QUANTA - MIN_TIME_QUANTA) * QUANTUM_NS > MAX_BOUND_NS as i64);
+const _: () = assert!(UNKNOWN_EXCESS_AGES.end * IMPRECISE_QUANTUM_NS > MAX_BOUND_NS as i64);
 
 /// An encoded record.
 pub(crate) type RecordBytes = ArrayVec<u8, MAX_RECORD_BYTES>;
@@ -53,8 +63,7 @@ pub(crate) struct Timing {
     pub slack_ns: i64,
     /// An upper bound of the message's age, or `None` if it is unknown or above every bound.
     pub age_ns: Option<i64>,
-    /// `age_ns` may exceed the true age by more than the delay bound allows for.
-    pub is_age_imprecise: bool,
+    pub age_excess: AgeExcess,
 }
 
 impl Timing {
@@ -69,10 +78,10 @@ impl Timing {
         let to_field = |quanta: i64| {
             quanta.clamp(MIN_TIME_QUANTA, MAX_TIME_QUANTA) & ((1 << TIME_FIELD_BITS) - 1)
         };
-        let age = match self.age_ns.map(quantize) {
-            Some(age) if !self.is_age_imprecise => age.max(MIN_AGE_QUANTA),
-            Some(age) if MIN_TIME_QUANTA + age < MIN_AGE_QUANTA => MIN_TIME_QUANTA + age.max(0),
-            _ => MAX_TIME_QUANTA,
+        let age = match self.age_ns {
+            Some(age_ns) if self.age_excess.is_none() => quantize(age_ns).max(MIN_AGE_QUANTA),
+            Some(age_ns) => encode_imprecise_age(age_ns, self.age_excess),
+            None => MAX_TIME_QUANTA,
         };
         let [_, _, _, bytes @ ..] =
             (to_field(quantize(self.slack_ns)) << TIME_FIELD_BITS | to_field(age)).to_be_bytes();
@@ -83,14 +92,40 @@ impl Timing {
         let fields = i64::from_be_bytes([a, b, c, d, e, 0, 0, 0]);
         let slack = fields >> (64 - TIME_FIELD_BITS);
         let age = fields << TIME_FIELD_BITS >> (64 - TIME_FIELD_BITS);
-        let is_age_imprecise = age < MIN_AGE_QUANTA;
-        let age = if is_age_imprecise { age - MIN_TIME_QUANTA } else { age };
-        Self {
-            is_age_imprecise,
-            slack_ns: slack * QUANTUM_NS,
-            age_ns: (age < MAX_TIME_QUANTA).then_some(age * QUANTUM_NS),
-        }
+        let (age_ns, age_excess) = match age {
+            MAX_TIME_QUANTA => (None, AgeExcess::UNKNOWN),
+            MIN_AGE_QUANTA.. => (Some(age * QUANTUM_NS), AgeExcess::NONE),
+            _ => decode_imprecise_age(age),
+        };
+        Self { slack_ns: slack * QUANTUM_NS, age_ns, age_excess }
     }
+}
+
+/// Returns the age field. Both values are rounded up, the excess to unknown if need be.
+fn encode_imprecise_age(age_ns: i64, excess: AgeExcess) -> i64 {
+    let age = (age_ns + IMPRECISE_QUANTUM_NS - 1).div_euclid(IMPRECISE_QUANTUM_NS);
+    let step_index = excess.to_ns().map(|excess_ns| (excess_ns - 1) / EXCESS_STEP_NS);
+    let known_field = step_index.filter(|_| KNOWN_EXCESS_AGES.contains(&age)).map(|index| {
+        let start = UNKNOWN_EXCESS_CODE_COUNT + index as i64 * KNOWN_EXCESS_CODE_COUNT;
+        MIN_TIME_QUANTA + start + age - KNOWN_EXCESS_AGES.start
+    });
+    match known_field {
+        Some(field) if field < MIN_AGE_QUANTA => field,
+        _ if age >= UNKNOWN_EXCESS_AGES.end => MAX_TIME_QUANTA,
+        _ => MIN_TIME_QUANTA + (age - UNKNOWN_EXCESS_AGES.start).max(0),
+    }
+}
+
+fn decode_imprecise_age(field: i64) -> (Option<i64>, AgeExcess) {
+    let code = field - MIN_TIME_QUANTA - UNKNOWN_EXCESS_CODE_COUNT;
+    let (age, excess) = if code < 0 {
+        (UNKNOWN_EXCESS_AGES.end + code, AgeExcess::UNKNOWN)
+    } else {
+        let step_count = (code / KNOWN_EXCESS_CODE_COUNT + 1) as u64;
+        let age = KNOWN_EXCESS_AGES.start + code % KNOWN_EXCESS_CODE_COUNT;
+        (age, AgeExcess::from_ns(step_count * EXCESS_STEP_NS))
+    };
+    (Some(age * IMPRECISE_QUANTUM_NS), excess)
 }
 
 /// A link direction that a spare copy has found blocked.
@@ -227,4 +262,30 @@ fn append_parts<const HEADER_BYTES: usize>(
         .and_then(|()| output.try_extend_from_slice(path))
         .and_then(|()| output.try_extend_from_slice(body))
         .expect("path and body are within their limits");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn age_and_excess_are_rounded_up_by_less_than_a_step() {
+        let ages_ns = (-100_000_000..MAX_BOUND_NS as i64).step_by(997_003);
+        let excesses_ns = [0, 1, 500_000, 500_001, 15_000_000, 15_000_001, u64::MAX];
+        for age_ns in ages_ns {
+            for age_excess in excesses_ns.map(AgeExcess::from_ns) {
+                let timing = Timing { slack_ns: 0, age_ns: Some(age_ns), age_excess };
+                let decoded = Timing::decode(timing.encode());
+                let error_ns = decoded.age_ns.unwrap() - age_ns;
+                assert!((0..IMPRECISE_QUANTUM_NS).contains(&error_ns), "{timing:?}");
+                let is_in_range = (-32_000_000..98_000_000).contains(&age_ns)
+                    && age_excess <= AgeExcess::from_ns(15_000_000);
+                assert!(decoded.age_excess >= age_excess, "{timing:?}");
+                assert!(
+                    !is_in_range || decoded.age_excess < age_excess.add_ns(EXCESS_STEP_NS),
+                    "{timing:?}"
+                );
+            }
+        }
+    }
 }

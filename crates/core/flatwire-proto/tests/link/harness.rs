@@ -60,7 +60,7 @@ pub(crate) struct Delivery {
     pub tag: u64,
     pub true_age_ns: u64,
     pub reported_age_ns: u64,
-    pub is_age_imprecise: bool,
+    pub age_excess: AgeExcess,
 }
 
 pub(crate) struct Node {
@@ -407,7 +407,7 @@ impl Harness {
                 }
                 ForwarderEvent::Record(InboundRecord::Guaranteed {
                     origin_ns,
-                    is_age_imprecise,
+                    age_excess,
                     body,
                 }) => {
                     let [tag, sent_ns] =
@@ -426,7 +426,7 @@ impl Harness {
                         tag,
                         true_age_ns,
                         reported_age_ns,
-                        is_age_imprecise,
+                        age_excess,
                     });
                 }
                 ForwarderEvent::ClockPause(pause) => node.clock_pauses.add_pause(pause),

@@ -11,11 +11,12 @@ const MAX_UNMARKED_ERROR_NS: u64 = 6 * MS / 10;
 fn count_marked_records(harness: &mut Harness, interval_ns: u64) -> usize {
     harness.send_stream(&[0, 1, 2], 0..300, interval_ns);
     let deliveries = std::mem::take(&mut harness.nodes[2].deliveries);
-    for delivery in deliveries.iter().filter(|delivery| !delivery.is_age_imprecise) {
+    for delivery in &deliveries {
+        let Some(excess_ns) = delivery.age_excess.to_ns() else { continue };
         let error_ns = delivery.reported_age_ns - delivery.true_age_ns;
-        assert!(error_ns <= MAX_UNMARKED_ERROR_NS, "{delivery:?}");
+        assert!(error_ns <= MAX_UNMARKED_ERROR_NS + excess_ns, "{delivery:?}");
     }
-    deliveries.iter().filter(|delivery| delivery.is_age_imprecise).count()
+    deliveries.iter().filter(|delivery| !delivery.age_excess.is_none()).count()
 }
 
 #[test]
@@ -37,4 +38,23 @@ fn link_that_is_connecting_marks_ages() {
     harness.restart_relay(1);
     assert!(count_marked_records(&mut harness, 4 * MS) > 0);
     assert_eq!(count_marked_records(&mut harness, 4 * MS), 0);
+}
+
+#[test]
+fn link_above_its_floor_states_a_small_excess_also_in_late_slots() {
+    let mut network = create_line(3, Schedule::default(), 100_000_000);
+    for link in &mut network.links {
+        (link.min_latency_ns, link.floor_latency_ns) = (MS, Some(MS));
+    }
+    let mut harness = Harness::connect_network(network);
+    // A record that arrives after the time of its slot has a negative age in that slot.
+    harness.nodes[1].lateness_ns = 20 * MS;
+    harness.nodes[1].paused_until_ns = harness.now_ns + 20 * MS;
+    harness.send_stream(&[0, 1, 2], 0..100, MS);
+    assert!(harness.nodes[2].deliveries.len() > 50);
+    for delivery in &harness.nodes[2].deliveries {
+        let excess_ns = delivery.age_excess.to_ns().unwrap();
+        assert!((3 * MS..=4 * MS).contains(&excess_ns), "{delivery:?}");
+        assert!(delivery.reported_age_ns < delivery.true_age_ns + 5 * MS / 2, "{delivery:?}");
+    }
 }

@@ -2,6 +2,7 @@
 
 use flatwire_edge::WaitLimit;
 use flatwire_flow::PREFETCH_BATCH_SIZE;
+use flatwire_model::AgeExcess;
 
 use super::deadline_queue::DeadlineQueue;
 
@@ -11,8 +12,8 @@ const TYPICAL_BODY_BYTES: usize = 192;
 /// Up to [`PREFETCH_BATCH_SIZE`] records, without the padding that they have in the pacer's ring.
 pub(crate) struct RecordBatch {
     bodies: Vec<u8>,
-    /// `origin_ns`, `is_age_imprecise` and the body length of each record.
-    headers: Vec<(u64, bool, usize)>,
+    /// `origin_ns`, `age_excess` and the body length of each record.
+    headers: Vec<(u64, AgeExcess, usize)>,
 }
 
 impl RecordBatch {
@@ -23,11 +24,11 @@ impl RecordBatch {
         }
     }
 
-    /// Iterates over `origin_ns`, `is_age_imprecise` and the body of each record.
-    pub(crate) fn iter_records(&self) -> impl Iterator<Item = (u64, bool, &[u8])> {
+    /// Iterates over `origin_ns`, `age_excess` and the body of each record.
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = (u64, AgeExcess, &[u8])> {
         let mut bodies = &self.bodies[..];
-        self.headers.iter().map_while(move |&(origin_ns, is_age_imprecise, length)| {
-            Some((origin_ns, is_age_imprecise, bodies.split_off(..length)?))
+        self.headers.iter().map_while(move |&(origin_ns, age_excess, length)| {
+            Some((origin_ns, age_excess, bodies.split_off(..length)?))
         })
     }
 }
@@ -50,7 +51,7 @@ impl RecordQueue {
     pub(crate) fn push_record(
         &mut self,
         origin_ns: u64,
-        is_age_imprecise: bool,
+        age_excess: AgeExcess,
         limit: WaitLimit,
         body: &[u8],
     ) {
@@ -63,7 +64,7 @@ impl RecordQueue {
             ),
         };
         batch.bodies.extend_from_slice(body);
-        batch.headers.push((origin_ns + self.total_pause_ns, is_age_imprecise, body.len()));
+        batch.headers.push((origin_ns + self.total_pause_ns, age_excess, body.len()));
     }
 
     /// Adds `length_ns` to the age of each waiting record.
@@ -94,28 +95,30 @@ mod tests {
     #[test]
     fn pause_ages_only_the_records_that_wait() {
         let mut queue = RecordQueue::default();
-        queue.push_record(100, false, WaitLimit::MAX, &[]);
+        queue.push_record(100, AgeExcess::NONE, WaitLimit::MAX, &[]);
         queue.add_pause(30);
-        queue.push_record(100, false, WaitLimit::MAX, &[]);
+        queue.push_record(100, AgeExcess::NONE, WaitLimit::MAX, &[]);
         let batch = queue.pop_batch().unwrap();
         assert!(batch.iter_records().map(|(origin_ns, ..)| origin_ns).eq([70, 100]));
     }
 
     #[test]
     fn records_keep_their_order_and_content_across_recycled_batches() {
-        let expected = Vec::from_iter(
-            (0..150_u8).map(|index| (u64::from(index), index % 3 == 0, vec![index; index.into()])),
-        );
+        let expected = Vec::from_iter((0..150_u8).map(|index| {
+            (u64::from(index), AgeExcess::from_ns(u64::from(index % 3)), vec![index; index.into()])
+        }));
         let mut queue = RecordQueue::default();
         for _ in 0..2 {
-            expected.iter().for_each(|(origin_ns, is_imprecise, body)| {
-                queue.push_record(*origin_ns, *is_imprecise, WaitLimit::MAX, body)
+            expected.iter().for_each(|(origin_ns, age_excess, body)| {
+                queue.push_record(*origin_ns, *age_excess, WaitLimit::MAX, body)
             });
             let mut records = Vec::new();
             while let Some(batch) = queue.pop_batch() {
-                records.extend(batch.iter_records().map(|(origin_ns, is_imprecise, body)| {
-                    (origin_ns, is_imprecise, body.to_vec())
-                }));
+                records.extend(
+                    batch.iter_records().map(|(origin_ns, age_excess, body)| {
+                        (origin_ns, age_excess, body.to_vec())
+                    }),
+                );
                 queue.recycle_batch(batch);
             }
             assert_eq!(records, expected);

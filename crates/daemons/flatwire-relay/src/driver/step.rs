@@ -141,13 +141,13 @@ impl Driver {
                 events.get(index + RING_PREFETCH_COUNT).into_iter().for_each(prefetch_value);
                 if let ForwarderEvent::Record(InboundRecord::Guaranteed {
                     origin_ns,
-                    is_age_imprecise,
+                    age_excess,
                     body,
                 }) = event
                     && let limit = self.core.get_edge().get_record_wait_limit(body)
                     && limit != WaitLimit::ZERO
                 {
-                    self.message_records.push_record(*origin_ns, *is_age_imprecise, limit, body);
+                    self.message_records.push_record(*origin_ns, *age_excess, limit, body);
                 } else {
                     has_other_event = true;
                     return index;
@@ -193,8 +193,8 @@ impl Driver {
     fn feed_message_records(&mut self, now_ns: u64) -> bool {
         let Some(batch) = self.message_records.pop_batch() else { return false };
         self.core.get_edge().prefetch_records(batch.iter_records().map(|(.., body)| body));
-        for (origin_ns, is_age_imprecise, body) in batch.iter_records() {
-            self.core.handle_message_record(now_ns, origin_ns, is_age_imprecise, body);
+        for (origin_ns, age_excess, body) in batch.iter_records() {
+            self.core.handle_message_record(now_ns, origin_ns, age_excess, body);
             self.dispatch_edge_outputs(now_ns);
         }
         self.message_records.recycle_batch(batch);

@@ -10,7 +10,9 @@ use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::{ConnectionId, Edge, describe_grant};
 use flatwire_flow::api::{ClientRequest, Priority, Rejection, RelayEvent, SessionKind};
 use flatwire_flow::{Bytes, Delivery, EndpointConfig, EndpointCore, EndpointEvent, Outcome};
-use flatwire_model::{EndpointId, FlowState, Grant, NS_PER_MS, NS_PER_S, Network, RelayId};
+use flatwire_model::{
+    AgeExcess, EndpointId, FlowState, Grant, NS_PER_MS, NS_PER_S, Network, RelayId,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 pub(crate) use topology::*;
@@ -30,7 +32,7 @@ pub(crate) enum RelayInput {
     /// `origin_ns` is on the harness's clock.
     Record {
         origin_ns: u64,
-        is_age_imprecise: bool,
+        age_excess: AgeExcess,
         body: Vec<u8>,
     },
     Control(EdgeInput),
@@ -47,6 +49,8 @@ pub(crate) struct Client {
     pub core: EndpointCore,
     pub resume_ns: u64,
     pub is_taking: bool,
+    /// Whether the application takes messages as one that passes them on does.
+    pub is_forwarding: bool,
     /// How late the timeouts run.
     pub timer_delay_ns: u64,
     /// Most events that the client reads before its application gets a turn.
@@ -90,6 +94,8 @@ pub(crate) struct Harness {
     pub peer_delays_ms: [[Option<u64>; RELAY_COUNT]; RELAY_COUNT],
     /// The behavior of spare copies, which are all lost unless a test changes it.
     pub copy_condition: Condition,
+    /// Whether an imprecise age has a known excess.
+    pub states_age_excess: bool,
     pub copies: Vec<SentRecord>,
     /// Each operation with the relay that submitted it.
     pub operations: Vec<(usize, Operation)>,
@@ -132,6 +138,7 @@ impl Harness {
             records: Vec::new(),
             peer_delays_ms: [[Some(5); RELAY_COUNT]; RELAY_COUNT],
             copy_condition: Condition { loss_percent: 100, ..Condition::default() },
+            states_age_excess: false,
             copies: Vec::new(),
             operations: Vec::new(),
             scripted_results: Vec::new(),
@@ -181,6 +188,7 @@ impl Harness {
             core,
             resume_ns: 0,
             is_taking: true,
+            is_forwarding: false,
             timer_delay_ns: 0,
             max_tick_event_count: usize::MAX,
             unread_home_index: None,

@@ -5,7 +5,7 @@ use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_edge::{ConnectionId, EdgeOutput};
 use flatwire_flow::EndpointOutput;
 use flatwire_flow::api::{ClientRequest, Priority};
-use flatwire_model::{NS_PER_MS, NS_PER_US, OutboundRecord, RelayId};
+use flatwire_model::{AgeExcess, NS_PER_MS, NS_PER_US, OutboundRecord, RelayId};
 use rand::RngExt;
 
 use super::{ADMITTED_AGE_ERROR_MS, Condition, FLOW, Harness, RelayInput, SentRecord};
@@ -39,8 +39,14 @@ impl Harness {
             client.core.handle_timeout(now_ns);
         }
         while client.is_taking
-            && let Some(delivery) = client.core.take_delivery(now_ns)
+            && let Some(delivery) = match client.is_forwarding {
+                true => client.core.take_unacknowledged_delivery(now_ns),
+                false => client.core.take_delivery(now_ns),
+            }
         {
+            if client.is_forwarding {
+                client.core.acknowledge_delivery(now_ns, &delivery, true);
+            }
             client.deliveries.push((self.now_ns, delivery));
         }
         while let Some(event) = client.core.poll_event() {
@@ -112,8 +118,8 @@ impl Harness {
                     edge.handle_request(now_ns, connection, request)
                 }
                 RelayInput::Disconnect(connection) => edge.handle_disconnect(now_ns, connection),
-                RelayInput::Record { origin_ns, is_age_imprecise, body } => {
-                    edge.handle_record(now_ns, origin_ns + relay.offset_ns, is_age_imprecise, &body)
+                RelayInput::Record { origin_ns, age_excess, body } => {
+                    edge.handle_record(now_ns, origin_ns + relay.offset_ns, age_excess, &body)
                 }
                 RelayInput::Control(input) => edge.handle_control(now_ns, input),
             }
@@ -193,9 +199,12 @@ impl Harness {
             let offset_ns = self.relays[record.relays[0]].offset_ns;
             let origin_ns = origin_ns - offset_ns - condition.age_error_ms * NS_PER_MS;
             let delay_ms = condition.delay_ms + self.rng.random_range(0..=condition.jitter_ms);
-            let is_age_imprecise = condition.age_error_ms > ADMITTED_AGE_ERROR_MS;
-            let input =
-                RelayInput::Record { origin_ns, is_age_imprecise, body: record.body.clone() };
+            let age_excess = match condition.age_error_ms {
+                ..=ADMITTED_AGE_ERROR_MS => AgeExcess::NONE,
+                error_ms if self.states_age_excess => AgeExcess::from_ns(error_ms * NS_PER_MS),
+                _ => AgeExcess::UNKNOWN,
+            };
+            let input = RelayInput::Record { origin_ns, age_excess, body: record.body.clone() };
             self.queue_input(*record.relays.last().unwrap(), delay_ms, input);
         }
     }

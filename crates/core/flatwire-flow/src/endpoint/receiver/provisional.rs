@@ -37,9 +37,9 @@ impl Receiver {
         self.inbox.has_message()
     }
 
-    pub(crate) fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
+    pub(crate) fn take_message(&mut self, now_ns: u64, forwarding_ns: u64) -> Option<Delivery> {
         loop {
-            let (delivery, listing_index) = self.inbox.take_message(now_ns)?;
+            let (delivery, listing_index) = self.inbox.take_message(now_ns, forwarding_ns)?;
             if listing_index
                 .is_none_or(|index| self.release_provisional(now_ns, &delivery.flow, index))
             {
