@@ -84,6 +84,10 @@ pub struct EdgeCounters {
     pub delivered_message_count: u64,
     /// Messages that expired at the egress without reaching a receiver.
     pub discarded_message_count: u64,
+    /// Those of them whose carried age was past the bound on arrival. The others lacked a receiver or a fragment.
+    pub late_message_count: u64,
+    /// Messages that a receiver of this relay gave up, because they or their successors were about to expire.
+    pub receiver_failed_message_count: u64,
     /// Fragments that another route had already supplied.
     pub duplicate_fragment_count: u64,
     /// Messages that the egress passed to a receiver before a booked route had supplied them.

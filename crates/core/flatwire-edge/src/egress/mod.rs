@@ -334,6 +334,9 @@ impl Egress {
         let Some(message) = self.finish_message(key) else { return };
         if message.is_undelivered {
             context.counters.discarded_message_count += 1;
+            let bound_ns = self.flows.get_entry_mut(key.1).map_or(0, |flow| flow.bound_ns);
+            context.counters.late_message_count +=
+                u64::from(message.origin_ns + bound_ns <= message.arrival_ns);
             // An ingress fails a message only once every egress of its copies has discarded it.
             self.send_receipt(context, now_ns, key, 1, Verdict::Discarded, |_| true);
         }

@@ -331,6 +331,8 @@ impl Egress {
         {
             self.finish_message((client.endpoint, flow, key.1));
         }
+        context.counters.receiver_failed_message_count +=
+            if is_delivered { 0 } else { count.into() };
         if !is_delivered && self.may_have_rival(now_ns, client.endpoint, flow) {
             // The statement holds for this home only.
             return self.send_receipt(

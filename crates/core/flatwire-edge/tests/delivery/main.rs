@@ -5,6 +5,7 @@ mod clients;
 mod clock_pause;
 mod copies;
 mod damaged_route;
+mod discards;
 mod harness;
 mod identity;
 mod outcome_reports;
