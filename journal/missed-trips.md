@@ -109,3 +109,8 @@ I simulated every pair of crashes in two planes that leaves each endpoint a home
 
 The first attempt missed that the route of a crashed ingress is never dropped. The last 60 trips were all delivered in time. They are unconfirmed, because the crashes of one home at each end lose both receipts.
 Circuits keep their routes, and never had the fault. Flows with protection `none` are left out, since the other home of their destination may not know them.
+
+## After the new ages
+
+**Question for 28 hosts, again.** Do the gains that the simulator shows hold on real hosts, where a relay loads its host, and on stalls that nobody has tuned to? Release 0.8.0 and the new
+build alternate on one set of hosts, with the floor between them.

@@ -68,11 +68,11 @@ fn simulate_on_contended_hosts(grid: Grid) -> SimulationResult {
 }
 
 #[test]
-fn contended_hosts_cost_no_promise_but_timeliness() {
+fn contended_hosts_break_no_safety_check_and_cost_few_trips() {
     let result = simulate_on_contended_hosts(create_ladder(10.0));
     let failures = result.list_failures();
     assert!(failures.iter().all(|(name, _)| name == "OwedMiss"), "{failures:?}");
-    let MessageReport { trip_count, misses, latency, floor, .. } =
+    let MessageReport { trip_count, misses, latency, delivery_overstatement, floor, .. } =
         result.messages.as_ref().unwrap();
     let trips = result.history.get_class("trip");
     assert_eq!([*trip_count as u64, misses.len() as u64], [3_000, trips.missed_count]);
@@ -82,4 +82,12 @@ fn contended_hosts_cost_no_promise_but_timeliness() {
             .map(|rule| floor.get_row(rule, true));
     let expected_ns = three_planes.latency.p50_ns..two_routes.latency.p50_ns + 5 * MS / 2;
     assert!(expected_ns.contains(&latency.p50_ns), "{latency} is outside {expected_ns:?}");
+    // Release 0.8.0 overstates by 13.7 ms, and misses 9.8% where this limit is 3.1%.
+    assert!(delivery_overstatement.p99_ns < 7 * MS, "{delivery_overstatement}");
+    let [.., floor_fraction] = two_routes.missed_fractions;
+    assert!(
+        misses.len() as f64 <= 2.0 * floor_fraction * *trip_count as f64,
+        "{} trips were missed",
+        misses.len()
+    );
 }
