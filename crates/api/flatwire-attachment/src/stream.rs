@@ -87,16 +87,12 @@ impl MessageSender {
         Ok(())
     }
 
-    /// Sends each of `messages`, and ends the direction as they end.
+    /// Sends each of `messages` with its urgency, and ends the direction as they end.
     pub async fn forward_messages(
         self,
-        messages: impl Stream<Item = Result<Bytes, Status>>,
-        is_urgent: impl Fn(&Bytes) -> bool,
+        messages: impl Stream<Item = Result<(Bytes, bool), Status>>,
     ) {
-        let send_message = |message| {
-            let is_urgent = is_urgent(&message);
-            self.send_message(message, is_urgent)
-        };
+        let send_message = |(message, is_urgent)| self.send_message(message, is_urgent);
         let result = messages.try_for_each(send_message).await;
         self.end_stream(result.err().unwrap_or_else(|| Status::ok("")));
     }

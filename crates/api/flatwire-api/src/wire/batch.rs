@@ -9,8 +9,8 @@ use super::{DecodeError, MAX_BATCH_ITEM_COUNT, proto};
 
 /// Precedes each item: field 1, length-delimited.
 const ITEM_KEY: u8 = 0x0a;
-/// Ends an urgent batch: field 2, true.
-pub(super) const URGENT_FIELD: [u8; 2] = [0x10, 1];
+/// Ends an urgent `RequestBatch`: field 2, true.
+const URGENT_FIELD: [u8; 2] = [0x10, 1];
 /// Few items have a shorter encoding.
 const SHORT_ITEM_BYTES: usize = 16;
 
@@ -35,14 +35,21 @@ struct EncodedBatch {
     items: Vec<Bytes>,
 }
 
-/// Either kind of batch, without its items.
+/// A `RequestBatch` without its items.
 #[derive(Message)]
 struct BatchFlags {
     #[prost(bool, tag = "2")]
     is_urgent: bool,
 }
 
-/// Returns whether the encoded `batch` may overtake earlier ones that are not urgent.
+/// Returns the encoded `RequestBatch` with `is_urgent` set.
+pub(crate) fn mark_urgent_batch(batch: Bytes) -> Bytes {
+    let mut bytes = Vec::from(batch);
+    bytes.extend(URGENT_FIELD);
+    bytes.into()
+}
+
+/// Returns whether the encoded `RequestBatch` may overtake earlier ones that are not urgent.
 pub fn is_urgent_batch(batch: &Bytes) -> bool {
     BatchFlags::decode(&batch[..]).is_ok_and(|flags| flags.is_urgent)
 }

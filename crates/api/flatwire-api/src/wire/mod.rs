@@ -7,6 +7,7 @@ mod flow;
 mod queue;
 mod request;
 
+pub(crate) use batch::mark_urgent_batch;
 pub use batch::{BatchItem, decode_batch, is_urgent_batch};
 pub use queue::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
 

@@ -12,7 +12,7 @@ use futures_util::Stream;
 use tonic::Status;
 
 use super::MAX_BATCH_ITEM_COUNT;
-use super::batch::{BatchItem, URGENT_FIELD, append_item};
+use super::batch::{BatchItem, append_item};
 
 /// What an item counts toward [`QueueSize::byte_count`] in addition to its encoding.
 const ITEM_OVERHEAD_BYTES: usize = 48;
@@ -77,16 +77,13 @@ impl Queue {
         self.size.byte_count += batch.bytes.len() - previous_bytes + ITEM_OVERHEAD_BYTES;
     }
 
-    fn pop_batch(&mut self) -> Option<Bytes> {
+    /// Returns the next batch, and whether it is urgent.
+    fn pop_batch(&mut self) -> Option<(Bytes, bool)> {
         let is_urgent = !self.batches[0].is_empty();
-        let Batch { mut bytes, item_count } =
-            self.batches.iter_mut().find_map(VecDeque::pop_front)?;
+        let Batch { bytes, item_count } = self.batches.iter_mut().find_map(VecDeque::pop_front)?;
         self.size.item_count -= item_count;
         self.size.byte_count -= bytes.len() + item_count * ITEM_OVERHEAD_BYTES;
-        if is_urgent {
-            bytes.extend(URGENT_FIELD);
-        }
-        Some(bytes.into())
+        Some((bytes.into(), is_urgent))
     }
 
     fn wake_stream(&mut self) {
@@ -174,6 +171,17 @@ impl Stream for BatchStream {
     type Item = Result<Bytes, Status>;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.poll_batch(context).map_ok(|(batch, _)| batch)
+    }
+}
+
+impl BatchStream {
+    /// Returns a stream of the same batches, each with whether it is urgent.
+    pub fn with_urgency(self) -> impl Stream<Item = Result<(Bytes, bool), Status>> {
+        futures_util::stream::poll_fn(move |context| self.poll_batch(context))
+    }
+
+    fn poll_batch(&self, context: &mut Context<'_>) -> Poll<Option<Result<(Bytes, bool), Status>>> {
         let mut queue = lock_queue(&self.0);
         match queue.pop_batch() {
             Some(batch) => Poll::Ready(Some(Ok(batch))),
@@ -200,7 +208,7 @@ mod tests {
 
     use super::*;
     use crate::wire::proto::RequestBatch;
-    use crate::wire::{decode_all, decode_batch, is_urgent_batch};
+    use crate::wire::{decode_all, decode_batch};
 
     fn create_ping(client_ns: u64) -> ClientRequest {
         ClientRequest::Ping { client_ns }
@@ -219,7 +227,6 @@ mod tests {
         let mut requests = Vec::new();
         while let Some(Ok(batch)) = batches.next().await {
             let items: Vec<ClientRequest> = decode_batch(batch.clone()).unwrap();
-            assert_eq!(is_urgent_batch(&batch), requests.len() < 66);
             assert_eq!(
                 decode_all(RequestBatch::decode(batch).unwrap().requests).as_ref(),
                 Ok(&items)

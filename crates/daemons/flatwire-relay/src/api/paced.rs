@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_api::wire::{MAX_REQUEST_BYTES, is_urgent_batch};
+use flatwire_api::wire::MAX_REQUEST_BYTES;
 use flatwire_attachment::{
     MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection, Service,
 };
@@ -113,14 +113,16 @@ async fn serve_stream(
     let MessageStream { sender, receiver } = stream;
     match service {
         Service::Attach => match open_api_stream(&driver, identity, gate, receiver) {
-            Ok(events) => sender.forward_messages(events, is_urgent_batch).await,
+            Ok(events) => sender.forward_messages(events.with_urgency()).await,
             Err(status) => sender.end_stream(status),
         },
         Service::Manage => {
             let reply = receiver.receive_text().and_then(async |json| {
-                serve_management_call(&driver, identity, &json).await.map(Into::into)
+                serve_management_call(&driver, identity, &json)
+                    .await
+                    .map(|json| (json.into(), false))
             });
-            sender.forward_messages(stream::once(reply), |_| false).await;
+            sender.forward_messages(stream::once(reply)).await;
         }
         Service::Planner => {
             let (near_end, far_end) = tokio::io::duplex(PLANNER_BUFFER_BYTES);

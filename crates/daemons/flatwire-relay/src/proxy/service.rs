@@ -61,7 +61,8 @@ impl Relay for ProxyService {
         request: Request<Streaming<Bytes>>,
     ) -> Result<Response<MessageReceiver>, Status> {
         let MessageStream { sender, receiver } = self.open_stream(Service::Attach).await?;
-        tokio::spawn(sender.forward_messages(request.into_inner(), is_urgent_batch));
+        let batches = request.into_inner().map_ok(|batch| (batch.clone(), is_urgent_batch(&batch)));
+        tokio::spawn(sender.forward_messages(batches));
         Ok(Response::new(receiver))
     }
 
