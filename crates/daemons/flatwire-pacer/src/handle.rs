@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::{io, thread};
 
 use flatwire_crypto::generate_seed;
@@ -16,7 +16,7 @@ use rtrb::{Consumer, Producer, PushError, RingBuffer};
 use crate::port::Port;
 use crate::scheduling::configure_thread;
 use crate::whole_core::start_whole_core;
-use crate::worker::{Channels, Worker};
+use crate::worker::{Channels, EventCallback, Worker};
 use crate::{PacerLoad, PacerOptions, PacerStatus, RelayClock};
 
 /// Capacity of the command ring and of the event ring.
@@ -40,6 +40,7 @@ pub struct PacerHandle {
     commands: Producer<ForwarderCommand>,
     events: Consumer<ForwarderEvent>,
     port_updates: Producer<Vec<Port>>,
+    event_callback: Arc<OnceLock<EventCallback>>,
     /// The bound sockets by local address. The thread holds duplicates.
     sockets: BTreeMap<SocketAddr, CellSocket>,
     status: PacerStatus,
@@ -64,7 +65,9 @@ pub fn start_pacer(
     let (port_updates, port_update_consumer) = RingBuffer::new(PORT_UPDATE_CAPACITY);
     let is_stopped = Arc::new(AtomicBool::new(false));
     let load = Arc::new(PacerLoad::default());
+    let event_callback = Arc::default();
     let channels = Channels {
+        event_callback: Arc::clone(&event_callback),
         load: Arc::clone(&load),
         commands: command_consumer,
         events: event_producer,
@@ -98,7 +101,17 @@ pub fn start_pacer(
     })?;
     let status = status_receiver.recv().map_err(io::Error::other)??;
     let thread = Some(thread);
-    Ok(PacerHandle { commands, events, port_updates, sockets, status, load, is_stopped, thread })
+    Ok(PacerHandle {
+        event_callback,
+        commands,
+        events,
+        port_updates,
+        sockets,
+        status,
+        load,
+        is_stopped,
+        thread,
+    })
 }
 
 impl PacerHandle {
@@ -120,6 +133,12 @@ impl PacerHandle {
         let count = consume(chunk.as_slices().0);
         chunk.commit(count);
         count
+    }
+
+    /// Has the thread call `callback` after each later event, which makes its work follow the load.
+    /// Only the first call has an effect.
+    pub fn set_event_callback(&self, callback: impl Fn() + Send + Sync + 'static) {
+        let _ = self.event_callback.set(EventCallback(Box::new(callback)));
     }
 
     /// Returns the CPU and priority in effect.

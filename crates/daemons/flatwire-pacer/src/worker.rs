@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_model::timing::SEND_JITTER_NS;
@@ -33,11 +33,21 @@ const PREFAULT_STEP_BYTES: usize = 1_024;
 /// 7% still exceeds the 5% below which the kernel throttles the thread.
 const REROUTING_SLEEP_DIVISOR: u64 = 4;
 
+/// See [`PacerHandle::set_event_callback`](crate::PacerHandle::set_event_callback).
+pub(crate) struct EventCallback(pub Box<dyn Fn() + Send + Sync>);
+
+impl std::fmt::Debug for EventCallback {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("EventCallback")
+    }
+}
+
 /// The thread's ends of the channels to its [`PacerHandle`](crate::PacerHandle).
 pub(crate) struct Channels {
     pub commands: Consumer<ForwarderCommand>,
     pub events: Producer<ForwarderEvent>,
     pub port_updates: Consumer<Vec<Port>>,
+    pub event_callback: Arc<OnceLock<EventCallback>>,
     pub load: Arc<PacerLoad>,
     pub whole_core: Option<WholeCore>,
 }
@@ -276,6 +286,7 @@ impl Worker {
             && let Some(event) = self.forwarder.poll_event()
         {
             self.channels.events.push(event).expect("the ring has a free entry");
+            self.channels.event_callback.get().inspect(|callback| (callback.0)());
         }
         self.record_activity(Activity::Receive, now_ns);
     }

@@ -60,6 +60,7 @@ fn create_worker_with_links(schedule: Schedule, link_count: usize, sink: &UdpSoc
     let create_port = |index| Port::new(PortIndex::from_index(index), bind_socket(sink));
     let ports = Vec::from_iter((0..link_count).map(create_port));
     let channels = Channels {
+        event_callback: Arc::default(),
         commands: RingBuffer::new(1).1,
         events: RingBuffer::new(1).0,
         port_updates: RingBuffer::new(1).1,

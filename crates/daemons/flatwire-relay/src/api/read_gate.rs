@@ -13,7 +13,7 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::task::AtomicWaker;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tonic::Request;
 use tonic::transport::server::{Connected, TlsConnectInfo};
 
@@ -26,6 +26,8 @@ const MAX_STEP_READ_COUNT: usize = 8;
 #[derive(Default)]
 pub(crate) struct ReadScheduler {
     state: Mutex<SchedulerState>,
+    /// Wakes an event loop that waits for input. One that waits for its tick ignores it.
+    pub step_needed: Notify,
 }
 
 #[derive(Default)]
@@ -99,6 +101,7 @@ impl Wake for ReadGate {
             self.task.wake();
         } else if !self.is_waiting.swap(true, Relaxed) {
             state.waiting_gates.push_back(self.clone());
+            self.scheduler.step_needed.notify_one();
         }
     }
 }

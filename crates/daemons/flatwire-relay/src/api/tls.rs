@@ -70,7 +70,9 @@ pub(crate) fn bind_tls_listener(
         if session.alpn_protocol() != Some(ALPN_PROTOCOL) {
             return Some(Ok(stream));
         }
-        if let Err(error) = driver.lock().paced_attachments.add_connection(stream, identity) {
+        let result =
+            driver.update(|driver| driver.paced_attachments.add_connection(stream, identity));
+        if let Err(error) = result {
             tracing::warn!(%error, "paced attachment refused");
         }
         None

@@ -62,7 +62,9 @@ impl SharedDriver {
 
     /// Applies `change`, and has the main loop step the core.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Driver) -> T) -> T {
-        let result = change(&mut self.lock());
+        let mut driver = self.lock();
+        let result = change(&mut driver);
+        driver.read_scheduler.step_needed.notify_one();
         self.0.1.store(true, Ordering::Relaxed);
         result
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
 use flatwire_flow::prefetch_value;
-use flatwire_model::timing::MAX_BOUND_NS;
+use flatwire_model::timing::{MAX_BOUND_NS, TICK_NS};
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
 use flatwire_node::ConnectionId;
 use flatwire_proto::{ForwarderEvent, LinkState};
@@ -45,9 +45,9 @@ pub(super) struct QueuedRequests {
 }
 
 impl Driver {
-    /// Feeds waiting input and timers to the core, and delivers its outputs. Returns whether
-    /// the next step is due at once.
-    pub(crate) fn step_core(&mut self) -> bool {
+    /// Feeds waiting input and timers to the core, and delivers its outputs. Returns the time at
+    /// which the next step is due.
+    pub(crate) fn step_core(&mut self) -> u64 {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
             | self.run_slice(SLICE_NS, Self::feed_queued_requests)
@@ -67,15 +67,17 @@ impl Driver {
         let feed_ns = self.pacer.feed_records();
         let flush_ns = self.flush_connections(resume_ns.is_some());
         if has_messages || has_acknowledgements || has_input || has_outputs {
-            return true;
+            return 0;
         }
+        let awaits_pacer = self.pacer.has_backlog() || self.queued_requests.count_items() > 0;
+        let retry_ns = awaits_pacer.then(|| self.clock.now_ns() + TICK_NS);
         let edge_ns = resume_ns.or_else(|| self.core.get_edge().poll_timeout());
-        let timeout_ns = edge_ns
+        edge_ns
             .into_iter()
             .chain(feed_ns)
+            .chain(retry_ns)
             .chain(self.core.poll_control_timeout())
-            .fold(flush_ns, u64::min);
-        timeout_ns <= self.clock.now_ns()
+            .fold(flush_ns, u64::min)
     }
 
     /// Passes one batch of acknowledgements to the core. Returns whether there was any.

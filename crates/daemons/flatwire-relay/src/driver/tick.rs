@@ -1,13 +1,19 @@
 //! The tick of the event loop. Nothing else wakes its thread: no client, pacer event or timer. So it
 //! wakes as often in a storm as in calm (`journal/constant-input.md`).
+//!
+//! A relay without real-time priority cannot hide its load, and often shares its cores with many others.
+//! So it waits for input in place of the next tick, unless it has a paced attachment.
 
 use std::future::poll_fn;
 use std::task::Poll;
+use std::time::Duration;
 
-use flatwire_model::NS_PER_US;
 use flatwire_model::timing::TICK_NS;
+use flatwire_model::{NS_PER_S, NS_PER_US};
+use flatwire_pacer::{PacerStatus, RelayClock};
 use flatwire_sys::clock::sleep_for;
 use flatwire_sys::thread::has_realtime_priority;
+use tokio::time::timeout;
 
 use super::SharedDriver;
 
@@ -21,28 +27,47 @@ const QUIET_ROUND_COUNT: usize = 6;
 /// Steps the core in every tick, and blocks the runtime's thread between two ticks.
 pub(crate) async fn run_ticks(driver: SharedDriver) -> anyhow::Result<()> {
     let clock = driver.lock().clock.clone();
-    let has_own_cpu = driver.lock().pacer.handle.status().has_own_cpu;
+    let scheduler = driver.lock().read_scheduler.clone();
+    let PacerStatus { has_priority, has_own_cpu, .. } = driver.lock().pacer.handle.status();
+    if !has_priority {
+        let scheduler = scheduler.clone();
+        driver.lock().pacer.handle.set_event_callback(move || scheduler.step_needed.notify_one());
+    }
     let mut end_ns = clock.now_ns();
     loop {
         let previous_end_ns = end_ns;
         end_ns = compute_end_ns(previous_end_ns, clock.now_ns());
         driver.lock().paced_attachments.read_frames(&driver);
         let window_end_ns = clock.now_ns() + WINDOW_NS;
-        while run_steps(&driver, || clock.now_ns() < end_ns).await {}
-        let mut driver = driver.lock();
-        driver.tick_counts.total_count += 1;
-        driver.tick_counts.overrun_count += u64::from(clock.now_ns() > window_end_ns);
+        run_steps(&driver, &clock, end_ns).await;
+        let is_attached = driver.lock().paced_attachments.count_attachments() > 0;
+        driver.lock().tick_counts.total_count += 1;
+        driver.lock().tick_counts.overrun_count += u64::from(clock.now_ns() > window_end_ns);
         // The pacer's core has no time for the padding, and a loop that has lost its priority needs
         // a low utilization to regain it.
-        if driver.paced_attachments.count_attachments() > 0
-            && has_own_cpu
-            && has_realtime_priority()
-        {
+        if is_attached && has_own_cpu && has_realtime_priority() {
             while clock.now_ns() < window_end_ns {}
         }
-        driver.paced_attachments.write_frames((end_ns - previous_end_ns).div_ceil(TICK_NS));
-        drop(driver);
-        sleep_for(end_ns.saturating_sub(clock.now_ns()));
+        driver.lock().paced_attachments.write_frames((end_ns - previous_end_ns).div_ceil(TICK_NS));
+        if is_attached || has_priority {
+            sleep_for(end_ns.saturating_sub(clock.now_ns()));
+        } else {
+            step_until_attached(&driver, &clock).await;
+        }
+    }
+}
+
+/// Steps the core at each input and timeout, until there is a paced attachment.
+async fn step_until_attached(driver: &SharedDriver, clock: &RelayClock) {
+    let scheduler = driver.lock().read_scheduler.clone();
+    while driver.lock().paced_attachments.count_attachments() == 0 {
+        let timeout_ns = driver.lock().step_core();
+        match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
+            0 => tokio::task::yield_now().await,
+            delay_ns => {
+                _ = timeout(Duration::from_nanos(delay_ns), scheduler.step_needed.notified()).await
+            }
+        }
     }
 }
 
@@ -52,17 +77,17 @@ fn compute_end_ns(previous_end_ns: u64, now_ns: u64) -> u64 {
     (now_ns.max(previous_end_ns) / TICK_NS + 1) * TICK_NS
 }
 
-/// Polls the sockets and timers once, and alternates between the core and the other tasks until
-/// they are idle. Returns whether the core has work left and the tick has time for it.
-async fn run_steps(driver: &SharedDriver, has_time: impl Fn() -> bool) -> bool {
+/// Alternates between the core and the other tasks until they are idle, or until `end_ns`. The sockets
+/// and timers are polled at the start, and again only while the core has a backlog.
+async fn run_steps(driver: &SharedDriver, clock: &RelayClock, end_ns: u64) {
     tokio::task::yield_now().await;
     loop {
         driver.take_update();
-        if driver.lock().step_core() {
-            return has_time();
-        }
-        if !wait_for_update(driver).await || !has_time() {
-            return false;
+        let has_backlog = driver.lock().step_core() <= clock.now_ns();
+        if !has_backlog && !wait_for_update(driver).await || clock.now_ns() >= end_ns {
+            return;
+        } else if has_backlog {
+            tokio::task::yield_now().await;
         }
     }
 }
