@@ -85,9 +85,11 @@ impl Poller {
         excused.extend(&self.lost_planners);
         let peers = members.iter().filter(|peer| **peer != self.id);
         let mut replies: FuturesUnordered<_> = peers
-            .flat_map(|&peer| [false, true].map(|is_fence| self.request_report(peer, is_fence)))
+            .flat_map(|&peer| {
+                [false, true].map(|is_fence| self.request_report(peer, is_fence, Duration::ZERO))
+            })
             .collect();
-        let mut ledger_id = local.ledger_id;
+        let (mut ledger_id, mut foreign_planners) = (local.ledger_id, BTreeSet::new());
         let mut warnings =
             tokio::time::interval_at(Instant::now() + WARNING_INTERVAL, WARNING_INTERVAL);
         let mut reports = BTreeMap::from([(self.id, local.report.clone())]);
@@ -138,8 +140,20 @@ impl Poller {
             };
             ledger_id = ledger_id.or(reply.ledger_id);
             if reply.ledger_id.is_some() && reply.ledger_id != ledger_id {
-                return Err(PlannerError::ForeignLedger(self.get_name(peer).to_owned()));
+                // A minority with another ledger counts as silent, and exits by this rule itself.
+                let (planner, is_new) = (self.get_name(peer), foreign_planners.insert(peer));
+                if is_fence
+                    || local.ledger_id.is_none()
+                    || 2 * foreign_planners.len() >= members.len()
+                {
+                    return Err(PlannerError::ForeignLedger(planner.to_owned()));
+                } else if is_new {
+                    tracing::warn!(planner, "ignoring a planner that holds another ledger");
+                }
+                replies.push(self.request_report(peer, is_fence, RETRY_INTERVAL));
+                continue;
             }
+            foreign_planners.remove(&peer);
             if unknown_planners.contains(&peer) && reply.report.voters.contains(&peer) {
                 return Err(PlannerError::DivergedLedger(format!(
                     "it has one voter, but planner {:?} has become another",
@@ -196,7 +210,11 @@ impl Poller {
         &self,
         peer: PlannerId,
         is_fence: bool,
+        delay: Duration,
     ) -> (PlannerId, bool, MemberReport) {
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         let client =
             PeerClient { rpc: self.rpc.clone(), peer, priority: ControlPriority::Consensus };
         loop {

@@ -465,3 +465,24 @@ async fn restore_books_a_replaced_circuit_like_an_online_flow() {
         assert_eq!(verdict, Ok(()), "is_circuit_running {is_circuit_running}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn planner_with_a_disk_from_before_a_restore_stops_no_restarting_planner() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let flow = cluster.open_flow("a").await;
+    let (backup, old_disk) =
+        (create_backup(&cluster), cluster.disks[&FIRST_PLANNER].copy_contents());
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(5_000).await;
+    cluster.list_planners().into_iter().for_each(|id| cluster.crash_planner(id));
+    cluster.disks.insert(FIRST_PLANNER, old_disk);
+    cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.advance_time(3_000).await;
+    for (&id, planner) in &mut cluster.planners {
+        let error = planner.handle.wait_for_failure().now_or_never();
+        assert_eq!(error.is_some(), id == FIRST_PLANNER, "planner {id}: {error:?}");
+        assert!(error.is_none_or(|error| matches!(error, PlannerError::ForeignLedger(_))));
+    }
+    cluster.planners.remove(&FIRST_PLANNER);
+    cluster.assert_converged([flow]).await;
+}
