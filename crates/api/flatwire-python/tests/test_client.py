@@ -122,6 +122,25 @@ def test_pending_message_keeps_its_client_open(cluster, receiver):
     assert pending.wait_for_outcomes() == ["confirmed"]
 
 
+def test_replace_changes_a_flow_or_leaves_it(sender, receiver):
+    def replace_flow(deadline_ms):
+        return sender.open_flow(
+            "replaced",
+            [RECEIVER],
+            flow_class="trip",
+            deadline_ms=deadline_ms,
+            replace=True,
+        )
+
+    old_flow = replace_flow(3000)
+    with pytest.raises(flatwire.RefusedError, match="deadline"):
+        replace_flow(0.1)
+    assert_delivery(old_flow, receiver, b"old")
+    assert_delivery(replace_flow(4000), receiver, b"new")
+    listed = [info for info in sender.list_flows() if info.name == "replaced"]
+    assert [info.bound_ms for info in listed] == [4000]
+
+
 def test_stale_message_is_not_delivered(sender, receiver):
     pending = open_trip_flow(sender, "stale", deadline_ms=300).send(b"OPEN")
     time.sleep(0.4)
