@@ -5,7 +5,11 @@ Found by a model tester on 0.8.0: 30 of 30 lost trips were `confirmed` behind a 
 - **Cause.** A successful send call on an interface with carrier confirmed the frame.
 - **Rule.** A frame or datagram is confirmed when the kernel shows that it left the physical port's queue within its bound. It is sent with socket priority 6.
 - **Result.** 0 of 30 are confirmed, with `lan_down`. Behind four bulk transfers at 10 Mbit/s, the median delay is 3 ms and the maximum 6 ms.
-- **Tests.** `test_stacked_interfaces.py`, and the unit tests of `physical.rs`. The test hosts have no bonding or VLAN driver, so those are tested only as tables.
+- **Tests.** `test_stacked_interfaces.py`, and the unit tests of `physical.rs`. The integration tests fail on 0.8.0. The test hosts have no bonding or VLAN driver, so the suite tests those as tables.
+- **By hand,** on Linux 6.1 in QEMU with e1000 and with virtio-net, each in a bond in a bridge beside a veth: 20 of 20 frames and datagrams arrived with no alarm, also with the veth down.
+  With the adapter down, all 40 raised `message_failed`, and after its return 20 of 20 arrived again.
+- **CPU time** of the receiving gateway for each message, at 450 a second, in a build with `opt-level = 1` on a busy host, in three alternating runs: a frame took 146, 147 and 141 µs before,
+  and 163, 152 and 174 µs after; a datagram 194, 186 and 201 µs before, and 220, 234 and 223 µs after. The departure is read after the send call. A release build and the latency were not measured.
 
 ## Seeing the departure
 

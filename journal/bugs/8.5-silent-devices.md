@@ -25,9 +25,9 @@ Three states 20 ms apart with a MinTime of 2 ms are 15 frames in 56 ms. The defa
 
 | Default for `n` control blocks | The tester's script | Cost |
 |---|---|---|
-| Burst `12n + 4`, rate `100n` | 95 of 95 frames | Tried first, and wrong: a test cluster whose schedules were sized for the old default refused a flow, because a 40 ms flow books mostly its burst |
+| Burst `12n + 4`, rate `100n` | 95 of 95 frames | Tried first, and wrong: a test cluster whose schedules were sized for the old default refused a flow, because a 40 ms flow books mostly its burst. Three flows over eight hops need 2,048 Mbit/s of cover instead of 888 |
 | Burst `8n`, rate `150n + 100` | Not run | In virtual time, 32 control blocks that change together lose repeats to the reserve for new states |
-| Burst `8n`, rate `175n + 75` | 95 of 95 frames | Kept. The least bound over eight 34 Mbit/s lines rises from 36.2 to 36.4 ms |
+| Burst `8n`, rate `175n + 75` | 95 of 95 frames | Kept. The least bound over eight 34 Mbit/s lines rises from 36.2 to 36.4 ms, and those three flows need 959 Mbit/s |
 
 C10 needs the number of control blocks, which only the operator knows. A required key would stop existing files, so `control_block_count` is optional, and
 `flow_undersized` is raised as soon as the heartbeats show more control blocks than the burst holds, normally long before a trip is lost.

@@ -109,8 +109,8 @@ def test_other_threads_have_normal_priority(start_gateway: StartGateway) -> None
     thread_ids = list_thread_ids()
     run_ip(f"link delete {interface}")
     wait_until(lambda: list_thread_ids() - thread_ids)
-    [thread_id] = list_thread_ids() - thread_ids
-    wait_until(lambda: os.sched_getscheduler(thread_id) == os.SCHED_OTHER, 5)
+    new_ids = list_thread_ids() - thread_ids
+    wait_until(lambda: set(map(os.sched_getscheduler, new_ids)) == {os.SCHED_OTHER}, 5)
 
 
 def test_full_log_device_stops_no_daemon(cluster: Cluster) -> None:
