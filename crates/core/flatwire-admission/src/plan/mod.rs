@@ -15,6 +15,7 @@ mod optimizer;
 mod path_fit;
 mod periods;
 mod problem;
+mod regrowth;
 mod replacement_paths;
 mod replacements;
 mod sizing;

@@ -98,6 +98,10 @@ impl Solution {
         self.outcomes.iter().filter(move |entry| is_refused(entry.1)).map(|entry| *entry.0)
     }
 
+    pub(crate) fn is_admitted(&self, forecast_index: usize) -> bool {
+        self.outcomes.get(&forecast_index).is_some_and(Result::is_ok)
+    }
+
     pub(crate) fn admits_all(&self) -> bool {
         self.iter_refused().next().is_none()
     }

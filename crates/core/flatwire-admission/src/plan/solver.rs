@@ -75,6 +75,12 @@ impl<'a> Problem<'a> {
     /// Returns the best plan. Unless `is_thorough`, it stops after the first booking, and what it
     /// admits is a lower limit of what the thorough search does.
     pub(crate) fn find_plan(&'a self, is_thorough: bool) -> Result<Plan, PlanError> {
+        let best = self.select_periods(is_thorough)?;
+        Ok(if is_thorough { self.admit_further_alarms(best) } else { best }.into_plan(self))
+    }
+
+    /// Returns the better of the solutions with and without periods below the base period.
+    fn select_periods(&'a self, is_thorough: bool) -> Result<Solution, PlanError> {
         let is_short = |network: &Network, id| network.get_schedule(id).period_us < BASE_PERIOD_US;
         let rules = self.list_rules(SlotRule::Fixed);
         let is_kept_short = |id: DirectedLinkId| {
@@ -83,7 +89,7 @@ impl<'a> Problem<'a> {
         if self.options.min_period_us >= BASE_PERIOD_US
             || self.network.iter_directions().any(is_kept_short)
         {
-            return Ok(self.find_solution(is_thorough)?.into_plan(self));
+            return self.find_solution(is_thorough);
         }
         // A period below the base period can double a small host's load, so it must admit more, or keep
         // the bounds of running routes.
@@ -91,18 +97,18 @@ impl<'a> Problem<'a> {
         let slower_problem = Problem { options: &options, ..self.clone() };
         let mut slower = slower_problem.find_solution(false)?;
         if slower.admits_all() && self.is_seamless(&slower.network) {
-            return Ok(slower.into_plan(self));
+            return Ok(slower);
         }
         let solution = self.find_solution(is_thorough)?;
         if !self.network.iter_directions().any(|id| is_short(&solution.network, id)) {
-            return Ok(solution.into_plan(self));
+            return Ok(solution);
         }
         if is_thorough {
             slower = slower_problem.find_solution(true)?;
         }
         let get_rank =
             |solution: &Solution| (solution.admissions, self.is_seamless(&solution.network));
-        Ok(if get_rank(&slower) >= get_rank(&solution) { slower } else { solution }.into_plan(self))
+        Ok(if get_rank(&slower) >= get_rank(&solution) { slower } else { solution })
     }
 
     fn find_solution(&'a self, is_thorough: bool) -> Result<Solution, PlanError> {
@@ -231,16 +237,7 @@ impl<'a> Problem<'a> {
             }
         }
         let Some((alone, trip_wait_share)) = improved else { return Ok(best) };
-        let mut is_used = vec![false; rules.len()];
-        for Booking { forecast_index, role, legs, replacements } in &alone.bookings {
-            let (Ok(legs), false) = (legs, *role == Role::Margin) else { continue };
-            let is_same = |flow: &&mut FlowState| {
-                (flow.forecast_index, flow.role) == (*forecast_index, *role)
-            };
-            flows.iter_mut().filter(is_same).for_each(|flow| flow.pin_routes(legs, replacements));
-            let hops = legs.iter().flat_map(|leg| &leg.routes).flat_map(|route| route.iter_hops());
-            hops.for_each(|hop| is_used[hop.direction.to_index()] = true);
-        }
+        let is_used = self.pin_trips(&mut flows, &alone);
         let to_rule = |id: DirectedLinkId| match rules[id.to_index()] {
             SlotRule::Free if is_used[id.to_index()] => {
                 SlotRule::Grow { from: alone.network.get_schedule(id), growth: 1.0 }
@@ -256,6 +253,25 @@ impl<'a> Problem<'a> {
         );
         let best = best.select_better(self.solve(flows.clone(), unchanged, attempt)?);
         self.solve_around_kept(flows, &rules, best, attempt)
+    }
+
+    /// Gives the trips of `flows` the routes that they have in `solution`. Returns whether each direction
+    /// carries one.
+    pub(crate) fn pin_trips(&self, flows: &mut [FlowState], solution: &Solution) -> Vec<bool> {
+        let mut is_used = vec![false; self.network.iter_directions().len()];
+        let mut trips = Vec::from_iter(flows.iter_mut().filter(|flow| flow.is_trip()));
+        for Booking { forecast_index, role, legs, replacements } in &solution.bookings {
+            let is_trip = self.forecast[*forecast_index].spec.class == FlowClass::Trip;
+            let (Ok(legs), true) = (legs, is_trip && *role != Role::Margin) else { continue };
+            for flow in &mut trips {
+                if (flow.forecast_index, flow.role) == (*forecast_index, *role) {
+                    flow.pin_routes(legs, replacements);
+                }
+            }
+            let hops = legs.iter().flat_map(|leg| &leg.routes).flat_map(|route| route.iter_hops());
+            hops.for_each(|hop| is_used[hop.direction.to_index()] = true);
+        }
+        is_used
     }
 
     /// Improves on `best` by growing slots, as far as that loses no kept flow. If flows are still
@@ -305,6 +321,17 @@ impl<'a> Problem<'a> {
     ) -> Result<Solution, PlanError> {
         let attempt =
             Attempt { trip_wait_share: MAX_WAIT_SHARE, is_thorough: true, has_only_trips: false };
+        self.solve(flows, rules, attempt)
+    }
+
+    /// Like [`Self::solve_thoroughly`], without further rounds for flows that lack capacity.
+    pub(crate) fn solve_briefly(
+        &'a self,
+        flows: Vec<FlowState<'a>>,
+        rules: Vec<SlotRule>,
+    ) -> Result<Solution, PlanError> {
+        let attempt =
+            Attempt { trip_wait_share: MAX_WAIT_SHARE, is_thorough: false, has_only_trips: false };
         self.solve(flows, rules, attempt)
     }
 

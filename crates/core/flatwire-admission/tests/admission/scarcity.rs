@@ -184,3 +184,33 @@ fn replanning_with_a_faster_line_keeps_every_flow() {
     }
     assert_eq!(count_admitted(&plan), forecast.len());
 }
+
+/// Three tight trips cross a slow line and two fast ones. A fourth line has only a trip with ample slack.
+#[test]
+fn tight_trips_cost_no_alarm_that_fits_beside_them() {
+    let chain = create_network(&[(0, 1, 1_000), (1, 2, 1_000), (2, 3, 1_000), (3, 4, 1_000)]);
+    let rates_bps = [2_048_000, 100_000_000, 100_000_000, 100_000_000];
+    let network = with_rates(&lease_all_links(chain), &rates_bps);
+    let create_sized_flows = |class, ends, flow_count, burst_messages, deadline_us: u64| {
+        create_flows(class, ends, flow_count).into_iter().map(move |mut flow| {
+            (flow.spec.max_message_bytes, flow.spec.burst_messages) = (250, burst_messages);
+            (flow.spec.deadline_ns, flow.spec.protection) =
+                (deadline_us * NS_PER_US, Protection::None);
+            flow
+        })
+    };
+    // Each case lists the first link on which all 40 alarms must fit.
+    for (deadline_us, first_link) in [(18_250, 3), (21_250, 3), (24_250, 1)] {
+        let mut forecast =
+            Vec::from_iter(create_sized_flows(FlowClass::Trip, [0, 3], 3, 1, deadline_us));
+        forecast.extend(create_flows(FlowClass::Trip, [3, 4], 1));
+        forecast[3].spec.protection = Protection::None;
+        for link in 0..4 {
+            forecast.extend(create_sized_flows(FlowClass::Alarm, [link, link + 1], 40, 24, 40_000));
+        }
+        let plan = plan_flows(&network, &forecast);
+        count_admitted(&plan);
+        let (trips, alarms) = plan.outcomes.split_at(4);
+        assert!(trips.iter().chain(&alarms[40 * first_link..]).all(Result::is_ok), "{deadline_us}");
+    }
+}
