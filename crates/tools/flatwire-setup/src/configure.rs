@@ -12,7 +12,7 @@ use crate::DeploymentInventory;
 use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
 use crate::inventory::check_optional_tables;
 use crate::merge::merge_network;
-use crate::planning::plan_version;
+use crate::planning::{list_refused_trips, plan_version};
 use crate::reachability::check_planner_paths;
 use crate::refusal::{clear_refusal, read_accepted_version};
 use crate::schedules::keep_schedules;
@@ -39,8 +39,7 @@ pub struct Configuration {
     pub is_changed: bool,
     /// What is allowed but probably not intended.
     pub warnings: Vec<String>,
-    /// The standing trips that do not get the circuit that their row states, except new rows that
-    /// only faster or further links would admit.
+    /// The standing trips that do not get the circuit that their row states.
     pub refused_trips: Vec<String>,
 }
 
@@ -62,9 +61,8 @@ pub fn configure_network(
     inventory.keep_drains(&previous);
     inventory.keep_group_spellings(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
-    let shortfalls = plan_version(&mut network, &previous, &inventory, &options.plan)?;
-    let refused_trips = shortfalls.list_refused_trips(&network, &inventory);
-    warnings.extend(shortfalls.warnings);
+    warnings.extend(plan_version(&mut network, &previous, &inventory, &options.plan)?);
+    let refused_trips = list_refused_trips(&network, &inventory);
     // This is no error here, because revoking one relay may have to cut off another.
     warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
     warnings.extend(list_cell_rate_excesses(&previous, &network));

@@ -1,6 +1,6 @@
 //! Plans the next version's circuits and missing schedules for `flows.csv`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::Context;
 use flatwire_admission::{
@@ -8,8 +8,8 @@ use flatwire_admission::{
 };
 use flatwire_inventory::{Flow, create_forecast, resolve_protection};
 use flatwire_model::{
-    AdminState, Circuit, EndpointId, FlowClass, FlowSpec, FlowState, Network, Protection, Refusal,
-    Relay, assess_leg,
+    AdminState, Circuit, EndpointId, FlowClass, FlowSpec, FlowState, Network, Protection, Relay,
+    assess_leg,
 };
 
 use crate::DeploymentInventory;
@@ -28,37 +28,26 @@ fn find_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> 
     circuits.get(&(flow.spec.source, flow.name.clone())).filter(|_| flow.is_standing)
 }
 
-/// What the rows of `flows.csv` did not get.
-pub(crate) struct Shortfalls {
-    /// One for each flow that does not get what its row states.
-    pub warnings: Vec<String>,
-    /// The new rows that only faster or further links would admit, by source and name.
-    waiting_rows: HashSet<(EndpointId, String)>,
+/// Names the standing trips of `inventory` whose circuit in `network` is missing or differs from the row.
+pub(crate) fn list_refused_trips(
+    network: &Network,
+    inventory: &DeploymentInventory,
+) -> Vec<String> {
+    let circuits = index_circuits(network);
+    let is_refused = |flow: &Flow| match find_circuit(&circuits, flow) {
+        Some(Circuit { spec, .. }) if flow.has_explicit_protection => *spec != flow.spec,
+        Some(Circuit { spec, .. }) => {
+            *spec != FlowSpec { protection: spec.protection, ..flow.spec.clone() }
+        }
+        None => true,
+    };
+    let flows = translate_flows(network, inventory).into_iter();
+    let trips = flows.filter(|flow| flow.is_standing && flow.spec.class == FlowClass::Trip);
+    trips.filter(is_refused).map(|flow| flow.name).collect()
 }
 
-impl Shortfalls {
-    /// Names the standing trips of `inventory` whose circuit in `network` is missing or differs from
-    /// the row, except those that wait for links.
-    pub(crate) fn list_refused_trips(
-        &self,
-        network: &Network,
-        inventory: &DeploymentInventory,
-    ) -> Vec<String> {
-        let circuits = index_circuits(network);
-        let is_refused = |flow: &Flow| match find_circuit(&circuits, flow) {
-            Some(Circuit { spec, .. }) if flow.has_explicit_protection => *spec != flow.spec,
-            Some(Circuit { spec, .. }) => {
-                *spec != FlowSpec { protection: spec.protection, ..flow.spec.clone() }
-            }
-            None => !self.waiting_rows.contains(&(flow.spec.source, flow.name.clone())),
-        };
-        let flows = translate_flows(network, inventory).into_iter();
-        let trips = flows.filter(|flow| flow.is_standing && flow.spec.class == FlowClass::Trip);
-        trips.filter(is_refused).map(|flow| flow.name).collect()
-    }
-}
-
-/// Completes `network`, which is `previous` merged with `inventory`.
+/// Completes `network`, which is `previous` merged with `inventory`. Returns a warning for each flow
+/// that does not get what its row states.
 ///
 /// A plan that builds on another may admit more, and would then change an unedited network. Planning
 /// therefore repeats until a round admits no further row.
@@ -67,24 +56,24 @@ pub(crate) fn plan_version(
     previous: &Network,
     inventory: &DeploymentInventory,
     options: &PlanOptions,
-) -> anyhow::Result<Shortfalls> {
-    let mut shortfalls = plan_network(network, previous, inventory, options)?;
+) -> anyhow::Result<Vec<String>> {
+    let mut warnings = plan_network(network, previous, inventory, options)?;
     while network != previous {
         let mut next = network.clone();
-        let next_shortfalls = plan_network(&mut next, network, inventory, options)?;
+        let next_warnings = plan_network(&mut next, network, inventory, options)?;
         if next == *network {
             break;
         }
         // That round has not left capacity for the routes that this version vacates.
         let mut entries = previous.circuits.get_entries().iter();
         if entries.any(|entry| network.circuits.find_entry(entry.flow) != Some(entry)) {
-            shortfalls.warnings.push("flows.csv: a refused row fits in the next version, once this one has vacated routes; publish this version, and run configure again".to_owned());
+            warnings.push("flows.csv: a refused row fits in the next version, once this one has vacated routes; publish this version, and run configure again".to_owned());
             break;
         }
-        (*network, shortfalls) = (next, next_shortfalls);
+        (*network, warnings) = (next, next_warnings);
     }
-    shortfalls.warnings.extend(list_transition_warnings(network, previous));
-    Ok(shortfalls)
+    warnings.extend(list_transition_warnings(network, previous));
+    Ok(warnings)
 }
 
 /// Lists the reasons for which a leader would refuse the switch from the circuits of `previous`.
@@ -121,8 +110,8 @@ fn plan_network(
     previous: &Network,
     inventory: &DeploymentInventory,
     options: &PlanOptions,
-) -> anyhow::Result<Shortfalls> {
-    let (circuits, mut waiting_rows) = (index_circuits(previous), HashSet::new());
+) -> anyhow::Result<Vec<String>> {
+    let circuits = index_circuits(previous);
     let (flows, mut warnings) = list_flows(network, inventory, &circuits);
     let has_standing_flows = flows.iter().any(|flow| flow.is_standing);
     let schedule_origins = list_schedule_origins(network, previous, inventory, has_standing_flows);
@@ -146,7 +135,7 @@ fn plan_network(
             kept.filter(|kept| kept.is_empty() || has_same_topology(network, previous))
         {
             network.circuits.set_circuits(kept);
-            return Ok(Shortfalls { warnings, waiting_rows });
+            return Ok(warnings);
         }
     }
 
@@ -160,9 +149,6 @@ fn plan_network(
         let result = if kept.is_some() { "keeps its previous circuit" } else { "would be refused" };
         warnings.push(format!("flows.csv: flow {:?} {result}: {refusal}", flow.name));
         planned.extend(kept.cloned());
-        if matches!(refusal, Refusal::Capacity { .. } | Refusal::NoRoute { .. }) {
-            waiting_rows.insert((flow.spec.source, flow.name.clone()));
-        }
     }
     // A plan that admits no further row is no reason to change schedules or routes.
     let unchanged = planned.iter().map(|circuit| {
@@ -177,7 +163,7 @@ fn plan_network(
         _ => network.links = plan.network.links,
     }
     network.circuits.set_circuits(planned);
-    Ok(Shortfalls { warnings, waiting_rows })
+    Ok(warnings)
 }
 
 /// An earlier release may have planned both routes through one port.

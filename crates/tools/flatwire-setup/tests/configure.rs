@@ -451,13 +451,12 @@ fn standing_trip_is_reported_if_its_deadline_the_policy_or_an_edit_is_refused() 
 }
 
 #[test]
-#[should_panic(expected = "known issue 10.5")]
 fn new_standing_trip_is_reported_if_it_lacks_capacity() {
     let workspace = Workspace::create();
     workspace.set_quotas(9, 1_000);
     let configuration = workspace.configure_trip(40, 300);
     assert!(configuration.warnings.iter().any(|text| text.contains("unreserved capacity")));
-    assert_eq!(configuration.refused_trips, ["trip"], "known issue 10.5");
+    assert_eq!(configuration.refused_trips, ["trip"]);
 }
 
 #[test]

@@ -26,11 +26,30 @@ impl Workspace {
 
     /// Returns the standard output and standard error of a run that exits with `expected_code`.
     fn run_flatwire(&self, arguments: &str, expected_code: i32) -> String {
+        let (code, text) = self.run_unchecked(arguments);
+        assert_eq!(code, Some(expected_code), "{text}");
+        text
+    }
+
+    /// Runs `configure`, which must exit 1 if it warns that a standing trip would be refused, and else 0.
+    fn run_configure(&self) -> String {
+        let (code, text) = self.run_unchecked(CONFIGURE);
+        let rows = self.read_rows("flows.csv");
+        let [class, standing] = ["class", "standing"].map(|name| find_column(&rows, name));
+        let has_refused_trip = rows.iter().any(|row| {
+            row[class] == "trip"
+                && row[standing].eq_ignore_ascii_case("true")
+                && text.contains(&format!("flow {:?} would be refused", row[0]))
+        });
+        assert_eq!(code, Some(has_refused_trip.into()), "{text}");
+        text
+    }
+
+    fn run_unchecked(&self, arguments: &str) -> (Option<i32>, String) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_flatwire"));
         let output = command.current_dir(&self.0).args(arguments.split(' ')).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert_eq!(output.status.code(), Some(expected_code), "{text}");
-        text
+        (output.status.code(), text)
     }
 
     fn read_file(&self, name: &str) -> String {
@@ -91,7 +110,7 @@ fn planned_schedules_admit_the_planned_flows() {
 #[test]
 fn required_rates_suffice_for_a_running_network() {
     let workspace = Workspace::create(101);
-    assert!(workspace.run_flatwire(CONFIGURE, 0).contains("would be refused"));
+    assert!(workspace.run_flatwire(CONFIGURE, 1).contains("would be refused"));
     workspace.run_plan("plan", "");
     workspace.apply_upgrades("required_capacity_bps");
     let output = workspace.run_flatwire(CONFIGURE, 0);
@@ -137,10 +156,10 @@ fn repeat_configure_after_edit(first_count: usize, removed_count: usize) -> [Str
     let flows = workspace.read_file("flows.csv").replace("False", "True");
     workspace.write_file("flows.csv", &flows);
     workspace.edit_rows("flows.csv", |rows| rows.truncate(1 + first_count));
-    workspace.run_flatwire(CONFIGURE, 0);
+    workspace.run_configure();
     workspace.write_file("flows.csv", &flows);
     workspace.edit_rows("flows.csv", |rows| drop(rows.drain(1..1 + removed_count)));
-    [(); 2].map(|()| workspace.run_flatwire(CONFIGURE, 0))
+    [(); 2].map(|()| workspace.run_configure())
 }
 
 #[test]
@@ -202,6 +221,8 @@ fn plan_avoids_draining_links() {
         links[1..].iter_mut().for_each(|link| link.push("draining".into()));
     });
     assert!(workspace.run_plan("plan", "").is_empty());
+    workspace.edit_rows("flows.csv", |rows| rows[1][3] = "trip".into());
+    assert!(workspace.run_flatwire(CONFIGURE, 1).contains("\"poll\" would be refused"));
 }
 
 #[test]
@@ -244,12 +265,12 @@ fn key_that_others_can_read_is_refused_with_the_remedy() {
 fn configure_keeps_the_capacity_and_the_bounds_of_running_circuits_when_a_link_drains() {
     for (seed, link_index) in [(502, 5), (301, 6)] {
         let workspace = Workspace::create(seed);
-        workspace.run_flatwire(CONFIGURE, 0);
+        workspace.run_configure();
         workspace.edit_rows("links.csv", |links| {
             let state_index = find_column(links, "state");
             links[1 + link_index][state_index] = "draining".into();
         });
-        let output = workspace.run_flatwire(CONFIGURE, 0);
+        let output = workspace.run_configure();
         assert!(output.contains("version 2") && !output.contains("publish refuses"), "{output}");
     }
 }
@@ -304,8 +325,8 @@ fn order_of_two_spellings_of_a_group_causes_no_version() {
         links[1][group_index] = "bridge-7".into();
         links[2][group_index] = "Bridge-7".into();
     });
-    workspace.run_flatwire(CONFIGURE, 0);
+    workspace.run_configure();
     workspace.edit_rows("links.csv", |links| links.swap(1, 2));
-    let output = workspace.run_flatwire(CONFIGURE, 0);
+    let output = workspace.run_configure();
     assert!(output.contains("unchanged"), "{output}");
 }
