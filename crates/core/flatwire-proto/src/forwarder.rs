@@ -124,7 +124,8 @@ pub struct Forwarder {
     links: LinkTable,
     copies: CopyRouter,
     events: EventQueue,
-    plaintext: Box<PlaintextBuffer>,
+    /// `None` only while a cell is handled.
+    plaintext: Option<Box<PlaintextBuffer>>,
     /// Records up to this origin may have waited while the local clock stood still, so their age is
     /// unknown.
     clock_pause_ns: u64,
@@ -161,7 +162,7 @@ impl Forwarder {
             links: LinkTable::default(),
             copies: CopyRouter::new(relay),
             events: EventQueue::default(),
-            plaintext: Box::new([0; _]),
+            plaintext: Some(Box::new([0; _])),
             clock_pause_ns: 0,
             clock_pauses: ClockPauses::default(),
             pause_window_end_ns: 0,
@@ -254,6 +255,31 @@ impl Forwarder {
     /// Handles a datagram that arrived on `port` at or before `arrival_ns`. The closer that time is
     /// to the real arrival, the tighter the clock filter. Invalid input is counted and dropped.
     pub fn handle_cell(&mut self, arrival_ns: u64, port: PortIndex, cell: &[u8]) {
+        let Some(link) = self.links.get_link_mut(port) else { return };
+        let mut buffer = self.plaintext.take().expect("each call returns the buffer");
+        let received_count = link.statistics.received_cells;
+        let stated_revision = link.find_stated_revision();
+        let opened = link.open_cell(arrival_ns, cell, &mut buffer, &mut self.events);
+        let increment = if link.statistics.received_cells > received_count { 1 } else { -1 };
+        link.valid_cell_surplus = link.valid_cell_surplus.saturating_add(increment);
+        if self.pause_backlog.is_length_unknown() {
+            // After a further stall, the cells that were sent during the pause look merely late.
+            self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns + PAUSE_BACKLOG_NS);
+        }
+        // The link adds a pause to the cell's records, so one that is reported later counts twice.
+        self.check_clock(arrival_ns, port);
+        if let Some(opened) = opened {
+            self.handle_segments(arrival_ns, port, opened);
+            self.check_clock(arrival_ns, port);
+        }
+        self.plaintext = Some(buffer);
+        if self.links.get_link(port).and_then(Link::find_stated_revision) != stated_revision {
+            self.revision_check_ns = 0;
+        }
+    }
+
+    /// Forwards or queues the records of a cell that the link of `port` has opened.
+    fn handle_segments(&mut self, arrival_ns: u64, port: PortIndex, opened: (u64, &[u8])) {
         // While the link is out of the table, a record cannot return through its arrival port.
         let Some(mut link) = self.links.0.get_mut(port.to_index()).and_then(Option::take) else {
             return;
@@ -289,26 +315,18 @@ impl Forwarder {
                 }
             }
         };
-        let received_count = link.statistics.received_cells;
-        let stated_revision = link.find_stated_revision();
-        link.handle_cell(arrival_ns, cell, &mut self.plaintext, &mut self.events, route_record);
-        let increment = if link.statistics.received_cells > received_count { 1 } else { -1 };
-        link.valid_cell_surplus = link.valid_cell_surplus.saturating_add(increment);
-        if self.pause_backlog.is_length_unknown() {
-            // After a further stall, the cells that were sent during the pause look merely late.
-            self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns + PAUSE_BACKLOG_NS);
-        }
-        self.clock_pause_ns = self.clock_pause_ns.max(link.clock_pause_ns);
-        if link.find_stated_revision() != stated_revision {
-            self.revision_check_ns = 0;
-        }
+        link.handle_segments(arrival_ns, opened, &mut self.events, route_record);
         link.statistics.dropped_records += dropped_count;
         link.statistics.unroutable_records += unroutable_count;
-        self.is_pause_suspected |= link.compute_shown_pause_ns(arrival_ns) > 0;
-        let is_pause_proven = link.clock_pause_ns >= arrival_ns + PAUSE_BACKLOG_NS;
         self.links.0[port.to_index()] = Some(link);
-        if self.is_pause_suspected {
-            self.detect_clock_pause(arrival_ns, is_pause_proven);
+    }
+
+    /// Acts on what the latest cell or status of `port` shows of a pause.
+    fn check_clock(&mut self, now_ns: u64, port: PortIndex) {
+        let Some(link) = self.links.get_link(port) else { return };
+        self.clock_pause_ns = self.clock_pause_ns.max(link.clock_pause_ns);
+        if self.is_pause_suspected || link.compute_shown_pause_ns(now_ns) > 0 {
+            self.detect_clock_pause(now_ns, link.clock_pause_ns >= now_ns + PAUSE_BACKLOG_NS);
         }
     }
 

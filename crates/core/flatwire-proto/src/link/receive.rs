@@ -38,15 +38,15 @@ pub(crate) enum RoutedRecord<'a> {
 }
 
 impl Link {
-    /// Authenticates `cell` and passes the records that end in it to `route_record`.
-    pub(crate) fn handle_cell(
+    /// Authenticates `cell` and handles its header. Returns the slot time and the segments of a new
+    /// cell of the session, for [`Self::handle_segments`].
+    pub(crate) fn open_cell<'a>(
         &mut self,
         arrival_ns: u64,
         cell: &[u8],
-        buffer: &mut PlaintextBuffer,
+        buffer: &'a mut PlaintextBuffer,
         events: &mut EventQueue,
-        route_record: impl FnMut(RoutedRecord, &mut EventQueue),
-    ) {
+    ) -> Option<(u64, &'a [u8])> {
         match self.sessions.open_cell(cell, buffer) {
             None => self.statistics.rejected_cells += 1,
             Some(OpenedCell::Handshake { cell_index, message }) => {
@@ -63,19 +63,33 @@ impl Link {
                 self.confirm_session(role, events);
                 if self.peer.as_ref().is_some_and(|peer| cell_index < peer.next_cell_index) {
                     self.statistics.replayed_cells += 1;
-                    return;
+                    return None;
                 }
-                let result = self
-                    .read_header(arrival_ns, cell_index, cell.len() as u16, &mut plaintext)
-                    .and_then(|slot_time_ns| {
-                        self.read_records(arrival_ns, slot_time_ns, plaintext, events, route_record)
-                    });
-                if result.is_err() {
-                    self.statistics.malformed_cells += 1;
-                    self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
+                match self.read_header(arrival_ns, cell_index, cell.len() as u16, &mut plaintext) {
+                    Ok(slot_time_ns) => return Some((slot_time_ns, plaintext)),
+                    Err(Malformed) => self.record_malformed_cell(),
                 }
             }
         }
+        None
+    }
+
+    /// Passes the records that end in `segments` to `route_record`.
+    pub(crate) fn handle_segments(
+        &mut self,
+        arrival_ns: u64,
+        (slot_time_ns, segments): (u64, &[u8]),
+        events: &mut EventQueue,
+        route_record: impl FnMut(RoutedRecord, &mut EventQueue),
+    ) {
+        if self.read_records(arrival_ns, slot_time_ns, segments, events, route_record).is_err() {
+            self.record_malformed_cell();
+        }
+    }
+
+    fn record_malformed_cell(&mut self) {
+        self.statistics.malformed_cells += 1;
+        self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
     }
 
     /// Removes the send delay and any timeline from `plaintext`, updates the clock filter, detects

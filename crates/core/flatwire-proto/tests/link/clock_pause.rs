@@ -568,3 +568,19 @@ fn link_that_gets_faster_is_no_pause_while_another_is_late_within_its_jitter() {
     harness.run_for(200 * MS);
     assert_eq!(harness.nodes[1].clock_pauses.get_total_ns(), 0);
 }
+
+#[test]
+fn records_in_the_cells_that_show_a_pause_count_it_once() {
+    let mut network = create_line(2, Schedule::default(), 100_000_000);
+    (network.links[0].min_latency_ns, network.links[0].latency_ns) = (20 * MS, 20 * MS);
+    let mut harness = Harness::new(network);
+    harness.run_for(400 * MS);
+    harness.send_stream(&[0, 1], 0..30, MS);
+    harness.pause_with_clock(1, 8 * MS);
+    harness.run_for(100 * MS);
+    let max_error_ns = Schedule::default().period_ns() + MS / 2;
+    assert_eq!(harness.nodes[1].deliveries.len(), 30);
+    for delivery in &harness.nodes[1].deliveries {
+        assert!(delivery.reported_age_ns < delivery.true_age_ns + max_error_ns, "{delivery:?}");
+    }
+}
