@@ -15,7 +15,7 @@ pub(super) struct PauseEvidence {
     /// A round trip was below the floor, or the forwarder has reported a pause. Every further fall
     /// then counts, without a tolerance.
     has_step: bool,
-    /// The least round trip, without the corrections since the evidence began.
+    /// The least round trip, without the corrections since the evidence began that have no echo yet.
     round_trip_ns: i64,
     /// The sum of all corrections when the evidence began.
     start_correction_ns: i64,
@@ -90,11 +90,12 @@ impl ClockFilter {
 
     /// Raises the minimum by the `stated_ns` that the neighbor's clock may have lost.
     pub(super) fn follow_correction(&mut self, stated_ns: i64) {
-        // A cell that is not late shows that the link got faster instead. A late one shows only the
+        // A cell that is hardly late shows that the link got faster instead. Any other shows only the
         // part of the neighbor's pause that no local pause has cancelled.
-        let jitter_ns = self.floor.get_tolerance_ns() + ROUND_TRIP_MARGIN_NS;
+        let min_excess_ns = self.floor.get_tolerance_ns()
+            + (stated_ns / 2).clamp(ROUND_TRIP_MARGIN_NS, MAX_FALSE_PAUSE_NS as i64);
         let rise_ns =
-            if self.excess_ns > jitter_ns { stated_ns } else { stated_ns.min(self.excess_ns) };
+            if self.excess_ns > min_excess_ns { stated_ns } else { stated_ns.min(self.excess_ns) };
         let fall_ns = (rise_ns - self.excess_ns).max(0);
         self.minimum_ns += rise_ns - fall_ns;
         self.excess_ns -= rise_ns - fall_ns;
@@ -126,7 +127,8 @@ impl ClockFilter {
             self.record_step(self.updated_ns);
         }
         if let Some(evidence) = &mut self.evidence {
-            let uncorrected_ns = round_trip_ns - (total_ns - evidence.start_correction_ns);
+            let settled_ns = evidence.start_correction_ns.max(self.correction.get_echoed_ns());
+            let uncorrected_ns = round_trip_ns - (total_ns - settled_ns);
             evidence.round_trip_ns = evidence.round_trip_ns.min(uncorrected_ns);
             if evidence.has_step {
                 deficit_ns = fall_ns.max(floor_ns - round_trip_ns);

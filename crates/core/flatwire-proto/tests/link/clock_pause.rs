@@ -584,3 +584,23 @@ fn records_in_the_cells_that_show_a_pause_count_it_once() {
         assert!(delivery.reported_age_ns < delivery.true_age_ns + max_error_ns, "{delivery:?}");
     }
 }
+
+#[test]
+fn link_that_gets_faster_both_ways_is_one_pause_at_each_end_despite_a_late_status() {
+    for late_ms in 1..8 {
+        let mut network = create_line(2, Schedule::default(), 100_000_000);
+        (network.links[0].min_latency_ns, network.links[0].latency_ns) = (0, 30 * MS);
+        let mut harness = Harness::new(network);
+        for (latency_ms, duration_ms) in [(30, 600), (1, late_ms), (3, 4), (1, 200)] {
+            for (sender, receiver) in [(0, 1), (1, 0)] {
+                harness.get_channel(sender, receiver).extra_latency_ns =
+                    (latency_ms - 30) * MS as i64;
+            }
+            harness.run_for(duration_ms * MS);
+        }
+        for node in &harness.nodes {
+            let total_ns = node.clock_pauses.get_total_ns();
+            assert!(total_ns < 34 * MS, "late_ms = {late_ms}, total_ns = {total_ns}");
+        }
+    }
+}
