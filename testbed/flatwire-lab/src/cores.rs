@@ -16,6 +16,8 @@ use crate::wiring::Wiring;
 const MIN_PARTITIONED_CORE_COUNT: usize = 16;
 /// The same limit if relays far outnumber cores. An emulator that shares those is late.
 const MIN_CROWDED_CORE_COUNT: usize = 12;
+/// What the load driver and the planners need if 8 or more pacers have cores to themselves.
+const MIN_CORE_COUNT_BESIDE_PACERS: usize = 8;
 
 /// What one of the lab's threads does.
 #[derive(Clone, Copy)]
@@ -64,14 +66,18 @@ pub struct CorePlan {
     pub process_cores: Vec<usize>,
     /// The cores of everything else. They include `pacer_cores` unless the host has many.
     pub shared_cores: Vec<usize>,
-    /// For the other threads of each relay: one of `shared_cores`, or none if there are too few.
-    /// A real-time thread that is not pinned migrates whenever it is preempted.
+    /// For the other threads of each relay: one of `shared_cores`, its pacer's core, or none if there
+    /// are too few. A real-time thread that is not pinned migrates whenever it is preempted.
     pub event_loop_cores: Vec<usize>,
     /// Whether the cells alone may take every core.
     pub is_overloaded: bool,
     /// Whether pacers and the emulator may have real-time priority. Too many such threads on a
     /// core starve the planners and the API.
     pub allows_realtime: bool,
+}
+
+fn is_realtime_permitted() -> bool {
+    std::thread::spawn(|| thread::set_realtime_priority(1).is_ok()).join().unwrap_or(false)
 }
 
 /// Returns whether `relays` send more slots than `core_count` cores can serve on time.
@@ -127,7 +133,9 @@ impl CorePlan {
             let loads = wiring.local_relays.iter().map(|&relay| estimate_load(network, relay));
             Self::partition_relays(cores, &Vec::from_iter(loads), thread_count)
         } else {
-            Self::divide_cores(cores, relay_count, thread_count)
+            let plan = Self::divide_cores(cores, relay_count, thread_count);
+            let has_priority = options.allows_realtime && !is_overloaded && is_realtime_permitted();
+            if has_priority { plan.add_event_loops_to_pacer_cores() } else { plan }
         };
         let allows_realtime = options.allows_realtime
             && !is_overloaded
@@ -157,7 +165,6 @@ impl CorePlan {
         emulator_thread_count: usize,
     ) -> Self {
         const MIN_LOAD_DRIVER_CORE_COUNT: usize = 4;
-        const MIN_CORE_COUNT_BESIDE_PACERS: usize = 8;
         let mut plan = Self::share_cores(all_cores);
         let shared_cores = &mut plan.shared_cores;
         if 4 * emulator_thread_count <= shared_cores.len() {
@@ -174,6 +181,17 @@ impl CorePlan {
             }
         }
         plan
+    }
+
+    /// Pins the event loops that have no core of their own to that of their pacer, if only relays
+    /// use it. Without real-time priority they would delay cells there, and so show the load.
+    fn add_event_loops_to_pacer_cores(mut self) -> Self {
+        let has_spare_cores = self.shared_cores.len() >= MIN_CORE_COUNT_BESIDE_PACERS
+            && self.pacer_cores.iter().all(|core| !self.shared_cores.contains(core));
+        if self.event_loop_cores.is_empty() && has_spare_cores {
+            self.event_loop_cores = self.pacer_cores.clone();
+        }
+        self
     }
 
     /// Keeps a sixth of the cores for the load driver and the planners, and balances the relays'
@@ -256,6 +274,16 @@ mod tests {
                 plan.pacer_cores.first().is_some_and(|core| !plan.shared_cores.contains(core)),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn event_loops_join_their_pacers_only_on_cores_that_nothing_else_uses() {
+        for (relay_count, expected) in [(12, false), (18, true), (24, false)] {
+            let plan = CorePlan::divide_cores((0..32).collect(), relay_count, 2);
+            assert_ne!(plan.event_loop_cores, plan.pacer_cores);
+            let plan = plan.add_event_loops_to_pacer_cores();
+            assert_eq!(plan.event_loop_cores == plan.pacer_cores, expected, "{relay_count}");
         }
     }
 
