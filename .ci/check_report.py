@@ -26,6 +26,7 @@ for kind, occurrences in report["history"]["violations"].items():
     print(f"{kind} with {stall_ms=:.1f}: {occurrences}")
     assert stall_ms > MIN_STALLS_MS.get(kind, float("inf")), f"no stall excuses {kind}"
 assert report["history"]["classes"]["trip"]["eight_hop_latency"]["sample_count"] > 0
+assert report["verdicts"]["P4"] != "not_checked", "no planner was crashed"
 assert not run["checks"], run["checks"]
 for name, capture in report["captures"].items():
     assert capture["foreign_packet_count"] == capture["wrong_size_count"] == 0, name

@@ -19,7 +19,7 @@ impl Report {
         })
     }
 
-    /// Explains why the run has failed, and what its late cells mean, if it has any.
+    /// Explains why the run has failed, and what its misses and late cells mean, if it has any.
     pub(crate) fn explain_verdicts(&self) -> Vec<Sentence> {
         let verdicts = self.list_verdicts().into_iter();
         let violated = verdicts.filter(|(_, verdict)| *verdict == Verdict::Violated);
@@ -27,7 +27,12 @@ impl Report {
         let failure = (!names.is_empty()).then(|| {
             (Verdict::Violated, format!("The run failed: it violated {}.", names.join(" and ")))
         });
-        failure.into_iter().chain(self.explain_late_cells()).collect()
+        let has_misses = self.history.classes.values().any(|class| class.missed_count > 0);
+        let misses = (has_misses && self.verdicts.p3 == Verdict::Held).then(|| {
+            let text = "The missed messages violate no promise: their flows were not open, or faults had hit their routes or endpoints.";
+            (Verdict::NotChecked, text.to_owned())
+        });
+        failure.into_iter().chain(misses).chain(self.explain_late_cells()).collect()
     }
 
     fn explain_late_cells(&self) -> Option<Sentence> {

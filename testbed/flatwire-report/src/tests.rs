@@ -292,6 +292,7 @@ fn missed_alarms_prevent_green() {
     for expected in [
         r#"<p class="headline violated">No trip was missed"#,
         "4 of 90 alarm messages were missed.",
+        "The missed messages violate no promise",
         r#"class="verdicts missed-trips""#,
     ] {
         assert!(page.contains(expected), "{expected}");
