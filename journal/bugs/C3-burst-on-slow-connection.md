@@ -25,3 +25,6 @@ Either window passes the test, whose bound is 1 s. Neither meets 40 ms, and both
 of pauses rely. A program gets that effect by sending its trips through a second `Client`.
 
 **Test.** `trip_overtakes_a_burst_on_a_slow_connection` is an expected failure.
+
+**Behind a proxy** the line's rate is known, and the proxy reads the burst at once, so a trip leaves in the next frame ([constant-input](../constant-input.md)).
+`trip_overtakes_a_burst_of_its_own_client_on_a_slow_attachment` fails if the library does not mark its urgent batches. A direct connection, or a LAN that is slower than the frames, still has the bug.

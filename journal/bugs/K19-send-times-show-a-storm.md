@@ -44,3 +44,8 @@ Its one run, on a busy host, leaked in `cell_spacing` too (z = 5.1, AUC 0.56, p 
 
 So the host's load suffices: the spacing is the kernel's time for one segment, [as found earlier](../pacer-gaps.md). The runs do not exclude a further effect of a relay's own load, since the
 loaded relays scored higher in four of six, although as the maximum over three times as many links. A physical line removes the channel.
+
+## Constant input
+
+A test that pools hosts and also captures at the receiving end finds the leak of release 0.8.0 in 120 blocks. With clients and planners behind a proxy, it needed 1,500 blocks on 20 two-core hosts. [constant-input](../constant-input.md) has the runs.
+`storm_behind_a_proxy_adds_no_packet_wake_up_or_system_call_at_the_relay` counts the input, and shows that its counter detects a client without a proxy.
