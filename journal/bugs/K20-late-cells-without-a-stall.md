@@ -70,9 +70,10 @@ Large slots with coprime periods still meet, whatever their offsets; the pacer's
 ## The start of a stall
 
 The probe cannot tell when a stall began between two ticks. In virtual time, with the real probe loop and audit, a stall of 2.5 ms after which the pacer needs 100 µs leaves a cell
-unexplained at 1 of 20 tick phases. That is the expected failure, `stall_explains_its_late_cells_at_every_phase_of_the_probe`.
+unexplained at 1 of 20 tick phases. That was the expected failure, `stall_explains_its_late_cells_at_every_phase_of_the_probe`.
 
 **Failed attempt.** Counting each stall from the previous tick explains all 20. But a stall of 0.3 ms then excuses a cell that is 1.9 ms late, so the audit would pass a relay's own lateness.
 `short_stall_explains_no_longer_delay_at_any_phase_of_the_probe` fails with that change.
 
-**Still open.** The probe, as above. The demo and the storms were not measured again on 32 idle cores.
+**Fix (also 10.2).** The probe reads steal time, ticks every 250 µs and detects a slow core: [stall-attribution.md](../stall-attribution.md). Both tests pass, and the demo also crashes the leader.
+The full-rate storms keep the slower ticks, and were not measured again.
