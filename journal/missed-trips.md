@@ -114,3 +114,49 @@ Circuits keep their routes, and never had the fault. Flows with protection `none
 
 **Question for 28 hosts, again.** Do the gains that the simulator shows hold on real hosts, where a relay loads its host, and on stalls that nobody has tuned to? Release 0.8.0 and the new
 build alternate on one set of hosts, with the floor between them.
+
+The build is d07cef07, which has the [new rule for pauses](clock-pauses.md) and no margin for provisional copies. These are all runs of the second set of hosts, in order; each has 13,200 trips.
+The hosts stalled about half as often as the first set. `lab floor record` made these recordings, and the earlier program those of the first set.
+
+| Run | Missed | p50, ms | Floor with clients: two routes; three planes | Without clients: two routes | Late slots or probe ticks | Simulator on that recording |
+|---|---|---|---|---|---|---|
+| Floor b1 | | 13.9 | 0.013%; 0.011% | 0.004% | 2.0% | 6 |
+| **New** | **9** | 16.6 | | | 1.7% | |
+| Floor b2 | | 13.1 | 0; 0 | 0 | 1.2% | 1 |
+| 0.8.0 | 135 | 16.4 | | | 1.6% | |
+| Floor b3 | | 15.1 | 0.040%; 0.028% | 0 | 2.5% | 18 |
+| **New** | **31** | 16.6 | | | 1.6% | |
+| Floor b4 | | 14.5 | 0.198%; 0.015% | 0.092% | 3.1% | 16 |
+| 0.8.0 | 33 | 15.4 | | | 1.7% | |
+| Floor b5 | | 13.3 | 0; 0 | 0 | 1.6% | 0 |
+| **New** | **10** | 16.7 | | | 1.2% | |
+| Floor b6 | | 14.7 | 0.013%; 0 | 0.007% | 2.7% | 1 |
+| 0.8.0 | 255 | 17.6 | | | 2.2% | |
+| Floor b7 | | 13.7 | 0.085%; 0.079% | 0 | 1.6% | 25 |
+
+The new build missed 50 trips in all (0.13%), and 0.8.0 missed 423 (1.07%), but one pair of runs shows no gain. **The target is missed**: in the better floor beside each run, two routes without clients missed nothing.
+The new build's ages were overstated by 3.6 to 3.8 ms at the median, 4.7 to 5.3 ms at p99, and never by less than 2.5 ms. The simulator's mean on these recordings is 10 misses,
+against 17 on the hosts, and its medians are 14.8 to 17.1 ms. The new build has not run on real hosts as contended as the first set.
+
+In the simulator, each step alone gives this. The first row has the stalls of the event loop, except for a3.
+
+| Missed of 13,200 | Given recording | a1 | a2 | a3 | Overstated on a1, p50 / p99, ms |
+|---|---|---|---|---|---|
+| 0.8.0 | 8,095 | 1,474 | 226 | 748 | 7.6 / 15.7, without those stalls |
+| A late cell is no pause (670bfb96) | 3,387 | 463 | 57 | 107 | 4.8 / 6.8 |
+| No margin, a shorter wait for predecessors, more pings (bebcdfc3) | 1,730 | 188 | 17 | 42 | 4.2 / 5.4 |
+| Of those, truly later than 40 ms at the egress or the receiver | 493 | 50 | 7 | 6 | |
+| Floor with clients, two routes | 662 | 80 | 62 | 32 | |
+| Floor with clients, three planes at 40 / 38 / 35.5 ms | 43 / 71 / 125 | 7 / 15 / 24 | 1 / 2 / 3 | 0 / 1 / 2 | |
+
+The target, twice the last figure of each column, is missed by a factor of 3 to 13. A storm on 48 relays with a relay crash and a leader crash, replayed on a1, missed none of 7,748 trips and 4 owed alarms.
+
+## What the next release must do
+
+1. **Flood.** Even with exact ages, today's routes would lose at least 3.7% of the trips on the given recording, where three planes lose 0.33%.
+2. **Halve the overstatement.** It causes 59 to 86% of the remaining misses. About 2.6 ms are eight links' least delays above the declared 0.3 ms, and 1.5 ms the two clients' offsets. An origin time that
+   the egress converts once would remove little of either by itself: without a common clock, each path's unknown asymmetry stays. A measured least latency for each link and each client's path would.
+3. **Cut the true latency.** The median is 1.5 to 3.5 ms above the floor with clients. The masking delay and the tick of the two event loops are the known parts.
+4. **Accept the client host.** Its stalls are common to all paths. On b7 they cost 0.079% over three planes, where the overlay's floor misses nothing. Only a second receiver on another host can remove them.
+
+`recordings/contended-a` is 10 s of a1, on which a test runs. `recordings/contended-b` is 10 s of b4, to which nothing was tuned. Their times are rounded to 16 µs.

@@ -61,3 +61,19 @@ so the limit stayed. Fewer packets did help: a cap of 9,000 cells instead of 20,
 Not traced: the 5 of 22 ladder misses that match no stall, which may be false pauses of a clock; and why setups take 0.5 to 5 s on 400 hosts, where the simulator gives 60 ms. The floor program ran only on the ladder.
 
 **Next.** The plan has one cap for all relays. A cap for each relay, from its host, would move the backbone's cells to the large hosts of the control centers. And about 4 ms of each 40 are lost to overstated ages.
+
+## The ladder's final runs on quiet hosts
+
+These were the published figures until [the runs on contended hosts](missed-trips.md) replaced them. Each lasted 340 s, with flows opened online, and 16 to 21% of the cells exceeded the
+limit of 1.95 ms. The floor has two routes and no clients.
+
+| Run | Missed trips, of 101,700 | p50 / p99.9, ms | Floor | Links that left service | Late slots | Timer probe |
+|---|---|---|---|---|---|---|
+| 1 | **15** | 16.1 / 28.5 | 11.0 / 17.9 | 0 | 0.70% | 0.45% |
+| 2 | 7 | 16.8 / 29.0 | 11.1 / 17.0 | 0 | 0.73% | 0.49% |
+| 3 | 0 | 16.0 / 24.6 | 12.1 / 20.0 | **1**, briefly | 0.85% | 0.35% |
+| Clients on their first home's host | 1 | 14.2 / 24.3 | | 0 | 0.81% | 0.39% |
+
+**Run 1 misses the target of 1 in 10,000**; the three together have 0.7. The floor missed none. No trip was delivered later than 36.3 ms, because ages are
+overstated by about 4 ms. The last two columns are means over all hosts. The median relay is late 2.5 to 2.7 times as often as the probe on its own core, and the worst
+3.8 times, **against a target of 2**. A relay here takes at most 0.41 of a core.
