@@ -153,9 +153,9 @@ The target, twice the last figure of each column, is missed by a factor of 3 to 
 
 ## What the next release must do
 
-1. **Flood.** Even with exact ages, today's routes would lose at least 3.7% of the trips on the given recording, where three planes lose 0.33%.
-2. **Halve the overstatement.** It causes 59 to 86% of the remaining misses. About 2.6 ms are eight links' least delays above the declared 0.3 ms, and 1.5 ms the two clients' offsets. An origin time that
-   the egress converts once would remove little of either by itself: without a common clock, each path's unknown asymmetry stays. A measured least latency for each link and each client's path would.
+1. **Flood.** On the given recording 3.7% of the trips were truly late, or had their spare copies dropped on the way, where three planes lose 0.33%.
+2. **Halve the overstatement.** It causes 59 to 86% of the remaining misses. On a1, the eight links add 2.6 ms and the two clients' offsets 1.6 ms. The links' least delays exceed the declared
+   0.3 ms by only about 0.6 ms in all, so most of the rest is the filters' excess and their fixed allowances. A longer envelope, and a declared least latency for the clients' paths, are untried.
 3. **Cut the true latency.** The median is 1.5 to 3.5 ms above the floor with clients. The masking delay and the tick of the two event loops are the known parts.
 4. **Accept the client host.** Its stalls are common to all paths. On b7 they cost 0.079% over three planes, where the overlay's floor misses nothing. Only a second receiver on another host can remove them.
 
