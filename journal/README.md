@@ -24,6 +24,9 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 |---|---|
 | [link-protocol.md](link-protocol.md) | Cells, records, ages and rekeying |
 | [clock-pauses.md](clock-pauses.md) | Measuring the pause of a virtual machine, and what no protocol can detect |
+| [message-ages.md](message-ages.md) | Why ages are overstated on contended hosts, and what each change gains |
+| [missed-trips.md](missed-trips.md) | Why 0.8.0 missed half of its trips on contended hosts, with the tracing [patch](missed-trips.patch); replaying recorded hosts |
+| [constant-input.md](constant-input.md) | The event loop's tick, the paced attachment, the pooled leak test, and their runs on small hosts |
 | [small-hosts.md](small-hosts.md) | Every run of trips on two-core hosts, and where the misses are |
 | [pacer-core.md](pacer-core.md) | Keeping other work off the pacer's core, and the leak that is the host's |
 | [fixed-window.md](fixed-window.md) | One pacer mode that sleeps, and which masking steps it needs; it replaces those of the next five files |
@@ -47,6 +50,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [spare-copies.md](spare-copies.md) | Sending trips through the padding: a third route, cross-copies, a flood or detours; stalls of a home; the alarms that a storm misses |
 | [relay-api.md](relay-api.md) | The relay daemon and its client API |
 | [receiver-replacement.md](receiver-replacement.md) | Fencing a stalled receiver |
+| [name-succession.md](name-succession.md) | Order, fencing and release follow a flow's name; how a sender moves to a new circuit |
+| [flow-name-revisions.md](flow-name-revisions.md) | One compare-and-swap opens, replaces and closes a flow; its model check |
 | [retried-requests.md](retried-requests.md) | One outcome for a request that is repeated through another relay |
 | [alarm-burst.md](alarm-burst.md) | 12,000 simultaneous alarms through the API |
 | [trips-at-full-rate.md](trips-at-full-rate.md) | Why trips were missed at 200,000 cells a second |
@@ -91,6 +96,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [simulator.md](simulator.md) | The deterministic simulator, and what it found |
 | [reference-grid.md](reference-grid.md) | The shape of the generated grid |
 | [link-emulator.md](link-emulator.md) | Adding latency in user space |
+| [stall-attribution.md](stall-attribution.md) | Why the demo's cells were late, and how the lab tells a host's stall from a relay's delay |
 | [run-queue-waits.md](run-queue-waits.md) | Late cells of pacers without real-time priority |
 | [lab-core-layout.md](lab-core-layout.md) | How the lab divides a host's cores |
 | [test-scheduling.md](test-scheduling.md) | Why test clusters did not start on a busy host |
