@@ -73,3 +73,45 @@ cells that are slower by as much, and it remains.
   rises. A clock that was 0.5% fast thus raised a report by 36 ms.
 - The same seed showed an older fault. After a clock fault the filtered round trip is too short, and the latency limit follows it up only with timely cells. A cut in that
   time left the link `high_latency` for 50 s a millisecond. The limit now also follows the slew during an outage.
+
+## The round-trip rule
+
+**Problem.** The rule above took [jitter for pauses](bugs/9.1-jitter-taken-for-pauses.md), and four structures guessed whether the neighbor's filter had followed one.
+
+The minimum offset is an upper bound of the clock difference, so its fall proves nothing. A cell's offset plus the neighbor's report is a round trip, in which the clock difference cancels. A
+delay, a stall or a pause of the neighbor lengthens it. Only a local pause or a faster link shortens it.
+
+| Option | Outcome |
+|---|---|
+| Only a round trip below twice the declared least latency | Sound, but 0 is the safe declaration, and a pause below the whole round trip would then understate ages. Existing tests have such pauses. Not built |
+| The least round trip ever seen | Blind for good after a reroute to a longer path. Not built |
+| The last cell that set the minimum, less the drift since | Explains congestion, but under jitter that cell is itself slow. Not built |
+| A higher fixed threshold | Congestion of any length defeats it, and quiet links lose sensitivity. Not built |
+| **The least round trip of 5 to 10 s, less twice the jitter, and not below the declared one** | Chosen |
+
+| How the neighbor's minimum follows | Outcome |
+|---|---|
+| It infers the pause from the report (0.8.0) | Steps on jitter, and is wrong when pauses of both ends cancel |
+| It always adds a stated correction | After a false pause its next cell shows a fall, so the two relays infer pauses in turn without end. Not built |
+| It restarts from the next cell | A late cell then causes a large fall. Not built |
+| **It adds the correction as far as its cell is late, in full if that is clearly late, and echoes it** | Chosen. A refuted correction lowers the least round trip, which ends the exchange |
+
+A link corrects its own ages at once, whether or not the other links agree. So a pause that the others wrongly deny costs only the records that wait in the relay.
+
+**Seeded search.** `random_pauses.rs` has one to three pauses of 1 to 69 ms, with stalls, drift and read limits. Each entry counts the seeds with an age that is too low by over 0.3 ms.
+
+| Version | Seeds | A record that waited | A record sent 50 ms after the last pause | Overstated by over 1.5 ms, or out of service, 0.4 s later |
+|---|---|---|---|---|
+| 0.8.0 | 5,000 | 9, by up to 6.2 ms | 3, by 8 to 9 ms | 31 |
+| First version of the rule | 5,000 | 9, by under 1 ms | 3, by under 1 ms | 2 |
+| Shipped | 7,000 | 11, by up to 1.2 ms | 0 | 3 |
+
+The last 11 have a pause of 1 or 2 ms, which is one or two periods.
+
+**Mistakes.**
+- One stall or pause raised the jitter by 0.1 ms, and so hid the rest of a pause. A difference now counts only up to four times the jitter.
+- The tolerance still applied after the first sign, and left ages 0.5 to 0.9 ms too low for seconds.
+- Among heavy-tailed delays, the measured pause was 1 ms short. The first correction now adds the tolerance.
+- A link that got faster both ways gave two pauses at each end, and K12's script failed. I had subtracted a refuted correction twice, and trusted a status that was 0.5 ms late.
+- To stop a cell's records from counting its fall twice, I first omitted that fall from their ages. After a socket's overflow one cell shows 200 ms, and an age came out negative.
+  The forwarder now judges the header before it reads the records.

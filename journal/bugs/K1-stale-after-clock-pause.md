@@ -37,3 +37,9 @@ and checks every age. It is not in CI. That one trip was not reproduced; the fir
 
 **What remains.** Of 4,400 seeds, 8 still understate an age by over 0.3 ms, each at the instant at which a relay resumes. In seven, a neighbor's pause makes the next cells later by as much. In one, the cut link's last cell still looks current.
 The rest is the last step, which the journal shows to be undecidable. `pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full` and `message_that_is_taken_before_the_notice_of_a_pause_is_not_stale` are the expected failures.
+
+## With the round-trip rule
+
+The neighbor's status now states its pause, so a local pause that ends as the neighbor's shows is measured in full, and that expected failure passes.
+[The seeded search](../clock-pauses.md#the-round-trip-rule) has the counts. Two cases remain. One is the last step. In the other, both ends of a relay's only link are paused at the same time: their clocks lose the
+common part together, so no cell shows it. `simultaneous_pauses_at_both_ends_of_the_only_link_are_measured` is its expected failure.

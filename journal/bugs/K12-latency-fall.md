@@ -40,3 +40,11 @@ Only a bound that books a false pause at each relay avoids this. That adds each 
 **Tests.** `reconnect_neither_loses_nor_repeats_the_notice_of_a_pause`. `sender_that_reconnects_before_it_confirms_a_pause_states_true_origins` passes without the fix, since a new connection measures its offset again.
 
 **Cost.** An optional field. A message that the other home brought between the pause and the reconnect is aged too. One that is taken before the reconnect remains K1.
+
+## With the round-trip rule
+
+[9.1](9.1-jitter-taken-for-pauses.md) narrows this bug. The end of congestion, a return to a latency of the last 5 to 10 s, and drift during an outage are no pause any more. The neighbor refutes a false
+correction in one round trip, so ages are too high for 50 ms, where it was up to 15 s. A fall to a new least on all links remains undecidable.
+
+The script has six falls, of which only the first now counts. Its oldest message then has a stated age of up to 92 ms against the bound of 94, in both releases, so a short stall fails that one message.
+A debug build passed 6 of 6 runs alone on three cores, and 7 of 8 with three runs at once. Release 0.8.0 passed 7 of 7, beside other runs. The measured jitter and the event loop's tick leave about 1 ms less than before.

@@ -25,3 +25,5 @@ Seed 7104 had none either. It failed `check_owed_delivery` for two messages, 3.6
 **Why the rest has no fix.** Compare a conforming sender during a pause of `p` with a sender that, without any pause, advances the clock in its pings by `p` and sends its next burst at once.
 Until a link shows the pause, the relay has the same inputs at the same local times in both runs. It must reject the second burst, so it rejects the first. Waiting for the next cell would help
 only a relay with a live link, for at most a period, and would delay every rejection.
+
+**With the [round-trip rule](9.1-jitter-taken-for-pauses.md)** the argument is unchanged, so I built no further fix. A ping's round trip could show the pause, but the client chooses its times.

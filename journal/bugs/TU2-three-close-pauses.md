@@ -1,7 +1,16 @@
-# TU2: three close pauses on a link's two ends understate ages (open)
+# TU2: three close pauses on a link's two ends understate ages (one cause fixed; the report is not reproduced)
 
 - **Found by** the model that tested the fix of TN5.
 - **Showed as** 4 to 6 trips that were 132 to 138 ms old against a bound of 120 ms, in 31 of 50 trials. The two relays paused in turn, for 50, 55 and 36 ms, 11 to 25 ms apart, on a 20 ms link.
 - **Cause:** not traced. The error is about the difference of two pauses, so a neighbor's pause probably cancels part of the relay's own, as in [K1](K1-stale-after-clock-pause.md).
 - **Attempt to reproduce it in virtual time:** the link harness showed no low age with the same pauses, for 9 pairs of gaps on two relays and 120 on three. The cause may lie outside the link layer.
-- **No fix was tried,** and it has no expected failure. K1's `pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full` shows the case of two pauses.
+
+## Second attempt
+
+**Reproduced in virtual time, with other lengths.** A seeded search found three close pauses, such as 43, 9 and 16 ms, after which release 0.8.0 understated ages by 8 to 9 ms, also those of later messages.
+The middle pause and a neighbor's cancel in the offset, and each relay guessed how far the other's filter had followed.
+
+**Fix.** The status states and echoes each correction ([9.1](9.1-jitter-taken-for-pauses.md)). `three_close_pauses_at_the_ends_of_a_link_hide_no_age` failed before. `random_pauses.rs` has the search's seeds.
+
+**The reported case did not fail on either release.** With 50, 55 and 36 ms, I ran 600 seeds in virtual time. On real processes, I ran 24 trials with a least latency of 0 and 24 with 20 ms,
+without pausing the clients. So the tester's cause may be another, perhaps in a client on a paused host.

@@ -15,4 +15,5 @@ mod latency_limits;
 mod loss;
 mod outdated_routes;
 mod queue_key;
+mod random_pauses;
 mod reconfiguration;
