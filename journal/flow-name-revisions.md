@@ -60,5 +60,7 @@ The model has one name, and treats a commit and its answer as one step. It check
 
 - A client whose revision is older than its endpoint's floor needs one more round trip to the leader, and no commit. That is a new process, or one whose last request was a close or refusal over 60 s ago.
 - Refusals and no-ops are now log commands, and ledger entries for 60 s. They already waited for a commit.
-- A process that repeats no-op puts of one name without a pause can starve a more distant process's change of that same name. Other names are unaffected, which needed a timer before (TM1).
+- A process that repeats no-op puts of one name [starved](bugs/same-name-starvation.md) a more distant process's change of that name, which took a timer to fix. Other names need none, unlike before (TM1).
+- A close that format 1 has committed has no identifier. If a client repeats it across an upgrade from release 0.3.0, the flow stays closed, but the answer is "was not open".
+  Recognizing it needed the request epochs, which are gone.
 - A 0.8.0 library learns revisions only from `stale_epoch`, so most of its closes take one more round trip.

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod circuits;
+mod contention;
 mod home_moves;
 mod installer;
 mod job;
@@ -34,6 +35,7 @@ use flatwire_control::messages::{
 };
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
+use contention::Contention;
 use home_moves::{HomeReports, UnplacedOpens};
 use installer::Installer;
 pub(crate) use job::{SearchJob, SearchOutput};
@@ -129,6 +131,7 @@ pub(crate) struct Leader {
     pending_writes: HashMap<crate::ledger::FlowKey, PendingWrite>,
     /// The opens that wait until a new flow with their name is granted or aborted.
     conflicting_opens: BTreeMap<FlowId, Vec<PutRequest>>,
+    contention: Contention,
     unplaced_opens: UnplacedOpens,
     pub home_reports: HomeReports,
     sequencer: Sequencer,
@@ -152,6 +155,7 @@ impl Leader {
             proposals: Proposals::new(context, first_sequence),
             pending_writes: HashMap::new(),
             conflicting_opens: BTreeMap::new(),
+            contention: Contention::default(),
             unplaced_opens: UnplacedOpens::default(),
             home_reports: HomeReports::default(),
             sequencer: Sequencer::new(context, first_flow),
@@ -350,6 +354,8 @@ impl Leader {
     pub(crate) fn poll_outputs(&mut self, context: &Context) -> Vec<Output> {
         self.installer.advance_flows(context, &mut self.outbox, &mut self.proposals);
         self.resume_conflicting_opens(context);
+        let deferred = self.contention.remove_expired(context.now_ns);
+        self.dispatch_deferred(context, deferred);
         let flows = self.outbox.due_grant_checks.drain(..);
         for FlowRecord { grant, .. } in flows.filter_map(|flow| context.state.get_flow(flow)) {
             let relays = collect_relays(iter_source_relays(context.state.get_network(), grant));
@@ -376,6 +382,7 @@ impl Leader {
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let deadlines_ns = [
+            self.contention.poll_timeout(),
             self.installer.poll_timeout(),
             self.outbox.poll_timeout(),
             self.proposals.poll_timeout(),

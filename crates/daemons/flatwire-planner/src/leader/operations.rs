@@ -44,7 +44,7 @@ pub(super) struct PendingWrite {
     deferred: Vec<PutRequest>,
 }
 
-fn defer_put(deferred: &mut Vec<PutRequest>, request: PutRequest) {
+pub(super) fn defer_put(deferred: &mut Vec<PutRequest>, request: PutRequest) {
     deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(request));
 }
 
@@ -99,6 +99,7 @@ impl Leader {
         if let Some(write) = self.pending_writes.get_mut(&request.key) {
             return defer_put(&mut write.deferred, request);
         }
+        let Some(request) = self.contention.defer_if_reserved(request) else { return };
         let PutRequest { key, put, .. } = &request;
         let mut name = context.state.read_name(key, put, context.get_epoch());
         name.written_flow.take_if(|_| request.is_id_ambiguous && name.open_flow.is_some());
@@ -110,8 +111,16 @@ impl Leader {
             FlowChange::Replace(_) => PutKind::Replace,
             FlowChange::Close(_) => PutKind::Close,
         };
-        match decide_put(name, kind, put.expected.revision) {
-            Decision::Stale => self.send_stale_revision(context, request.requester),
+        let decision = decide_put(name, kind, put.expected.revision);
+        let deferred = match decision {
+            Decision::Stale => Vec::new(),
+            _ => self.contention.release_name(&request),
+        };
+        match decision {
+            Decision::Stale => {
+                self.contention.record_stale_attempt(context, &request);
+                self.send_stale_revision(context, request.requester)
+            }
             Decision::Write { closed_flow } => self
                 .start_write(context, PendingWrite { request, closed_flow, deferred: Vec::new() }),
             Decision::Keep(answer) if request.is_touched => self.send_answer(request, answer),
@@ -123,6 +132,7 @@ impl Leader {
                 }));
             }
         }
+        self.dispatch_deferred(context, deferred);
     }
 
     fn touch_name(&mut self, context: &Context, key: &FlowKey) {
@@ -228,7 +238,11 @@ impl Leader {
             (Err(Rejection::Refused(refusal)), ..) => {
                 return self.finish_refusal(context, &write.key, refusal);
             }
-            (Err(Rejection::Obsolete), ..) => self.send_stale_revision(context, requester),
+            (Err(Rejection::Obsolete), ..) => {
+                let request = &self.pending_writes[&write.key].request;
+                self.contention.reserve_name(context, request);
+                self.send_stale_revision(context, requester)
+            }
             (Ok(()), closed_flow, None) => {
                 let flow = closed_flow.expect("a write without a grant closes a flow");
                 self.finish_close(context, flow);
@@ -304,7 +318,7 @@ impl Leader {
         self.outbox.queue_result(requester, OperationResult::StaleRevision(revision), None);
     }
 
-    fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<PutRequest>) {
+    pub(super) fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<PutRequest>) {
         deferred.into_iter().for_each(|request| self.dispatch_put(context, request));
     }
 

@@ -40,6 +40,11 @@ impl LedgerState {
         self.names.get_floor(source).max(get_epoch_floor(epoch))
     }
 
+    /// Returns the revision of the latest retained close, replace, refusal or no-op of `key`, or 0.
+    pub(crate) fn get_written_revision(&self, key: &FlowKey) -> u64 {
+        self.names.get_written_revision(key)
+    }
+
     fn get_name_revision(&self, key: &FlowKey, epoch: u32) -> u64 {
         let open_revision = self.open_flows.get(key).map_or(0, |flow| flow.0);
         let floor = self.get_revision_floor(key.0, epoch);

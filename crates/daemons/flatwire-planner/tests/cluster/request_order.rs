@@ -4,8 +4,8 @@ use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_flow::OperationError;
 use flatwire_flow::api::{ClientRequest, FlowOperation, RequestId};
 use flatwire_model::{
-    ExpectedRevision, FlowChange, FlowClass, FlowPut, FlowSpec, NS_PER_MS, NodeId, Protection,
-    RelayId,
+    ExpectedRevision, FlowChange, FlowClass, FlowId, FlowPut, FlowSpec, NS_PER_MS, NodeId,
+    Protection, RelayId,
 };
 
 use crate::endpoint::TestEndpoint;
@@ -188,6 +188,74 @@ async fn requests_of_a_nearer_process_for_other_names_starve_no_open() {
     let token = cluster.submit_attempt(INGRESS, set_revision(create_open("a"), revision));
     let flow = expect_grant(cluster.wait_for_result(token).await);
     cluster.assert_converged([flow]).await;
+}
+
+/// Runs `operation` for a client whose attempts take `delay_ms` to reach its relay, while another process
+/// repeats `create_competitor` without a pause. It makes at most `attempt_count` attempts.
+async fn run_with_competitor(
+    cluster: &mut Cluster,
+    mut operation: Operation,
+    (delay_ms, attempt_count): (u64, usize),
+    create_competitor: impl Fn() -> Operation,
+) -> OperationResult {
+    let mut competitor = cluster.submit_operation(INGRESS, create_competitor());
+    let (mut attempt, mut due_ms, mut stale_count) = (None, cluster.now_ms + delay_ms, 0);
+    loop {
+        cluster.advance_time(1).await;
+        if cluster.results.contains_key(&competitor) {
+            competitor = cluster.submit_operation(INGRESS, create_competitor());
+        }
+        if cluster.now_ms == due_ms {
+            attempt = Some(cluster.submit_attempt(INGRESS, operation.clone()));
+        }
+        match attempt.and_then(|token| cluster.results.remove(&token)) {
+            Some(OperationResult::StaleRevision(revision)) if stale_count + 1 < attempt_count => {
+                operation = set_revision(operation, revision);
+                (due_ms, stale_count) = (cluster.now_ms + delay_ms, stale_count + 1);
+            }
+            Some(result) => return result,
+            None => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_of_a_nearer_process_for_the_same_name_starve_no_change() {
+    let create_replace = |deadline_ns| {
+        let spec = FlowSpec { deadline_ns, ..create_spec(FlowClass::Trip) };
+        create_put(spec.source, "a", FlowChange::Replace(spec))
+    };
+    for delay_ms in [1, 20, 43, 600] {
+        println!("delay_ms {delay_ms}");
+        let (mut cluster, limits) = (start_cluster(5).await, (delay_ms, 4));
+        cluster.advance_time(3_000).await;
+        // The competitors close no flow, find their flow open, and are refused.
+        let close_other = || {
+            edit_put(create_close("a"), |put| put.change = FlowChange::Close(Some(FlowId(1 << 30))))
+        };
+        expect_grant(
+            run_with_competitor(&mut cluster, create_open("a"), limits, close_other).await,
+        );
+        let replace = create_replace(90 * NS_PER_MS);
+        expect_grant(run_with_competitor(&mut cluster, replace, limits, || create_open("a")).await);
+        let result =
+            run_with_competitor(&mut cluster, create_close("a"), limits, || create_replace(1))
+                .await;
+        assert_eq!(result, OperationResult::Closed { was_open: true });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_stops_after_stale_attempts_delays_its_name_for_at_most_1_s() {
+    let mut cluster = start_cluster(5).await;
+    let result =
+        run_with_competitor(&mut cluster, create_open("a"), (50, 2), || create_close("a")).await;
+    assert!(matches!(result, OperationResult::StaleRevision(_)), "{result:?}");
+    for (name, timeout_ms) in [("b", 100), ("a", 1_100)] {
+        let token = cluster.submit_operation(INGRESS, create_close(name));
+        cluster.wait_until(timeout_ms, |cluster| cluster.results.contains_key(&token)).await;
+        assert_eq!(cluster.results[&token], OperationResult::Closed { was_open: false });
+    }
 }
 
 #[tokio::test(start_paused = true)]
