@@ -135,6 +135,22 @@ async fn planners_start_from_the_databases_of_formats_3_and_4_and_read_their_bac
     }
 }
 
+/// The fixture's snapshot is a restore of the flows `a`, `b` and `c` under a lowered `max_flows`. Its log closes
+/// `a` and `b`, counts `c`, publishes network version 4 and opens `d`. The backup is the state after that log.
+#[tokio::test(start_paused = true)]
+async fn planners_start_from_a_database_of_format_5_and_read_its_backup() {
+    let (mut cluster, _) = start_signed_cluster().await;
+    restart_from_fixture(&mut cluster, "version-5.redb.deflate");
+    cluster.advance_time(3_000).await;
+    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [7]));
+    let planner = &cluster.planners[&cluster.find_leader().unwrap()].handle;
+    assert_eq!(planner.read_state(|state| state.get_network().version), 4);
+    let records = cluster.read_leader_records();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record.grant.name)), ["c", "d"]);
+    let backup = Backup::from_bytes(&read_fixture("version-5.backup")).unwrap();
+    assert_eq!(Backup::from_bytes(&backup.to_bytes()).unwrap().count_open_flows(), 2);
+}
+
 /// The fixture's snapshot has the open flow `a` and the closed flow `b`. Its log opens `c` and `d`, and closes `d`.
 #[tokio::test(start_paused = true)]
 async fn planners_start_from_a_database_of_format_6_and_read_its_backup() {
