@@ -43,6 +43,12 @@ run_in_network() {
     nsenter --target "${host_pids[$1]}" --net "${@:2}"
 }
 
+# Writes a file with the layout of the VMClock device and generation $2. Like the device, only root can read it.
+write_mock_vmclock() {
+    python -c 'import struct, sys; sys.stdout.buffer.write(struct.pack("<4s20xQ72xQ", b"VCLK", 256, int(sys.argv[1])))' "$2" |
+        run_in_container "$1" sh -c 'umask 077 && dd of=/dev/vmclock0 conv=notrunc status=none'
+}
+
 print_journals() {
     tail -n 20 ./*.log
     for host in "${!host_pids[@]}"; do run_in_container "$host" journalctl -n 30 -u 'flatwire-*' || true; done
@@ -79,6 +85,7 @@ run_on center-1 flatwire planner init --config /etc/flatwire/planner.toml
 run_on center-1 chown -R flatwire: /var/lib/flatwire
 for host in "${hosts[@]}"; do
     run_on "$host" chown -R flatwire: /etc/flatwire/keys
+    [[ $host != center-1 ]] || write_mock_vmclock "$host" 1
     run_in_container "$host" systemctl enable --quiet --now flatwire-relay flatwire-planner flatwire-gateway
 done
 run_in_network north-1 python iec104/device.py rtu >rtu.log &
@@ -93,6 +100,14 @@ wait_until run_on north-1 sh -c 'ip neighbor show dev wan0 | grep PERMANENT'
 echo "--- The console reads the other relays"
 run_in_container center-1 systemctl enable --quiet --now flatwire-console
 wait_until run_in_network center-1 sh -c 'curl -fsS --noproxy "*" 127.0.0.1:9470/metrics | grep -m 1 "sent_cells_total{relay=.north-1"'
+
+echo "--- The relay and the planner restart after a restore of their virtual machine"
+write_mock_vmclock center-1 2
+for unit in flatwire-relay flatwire-planner; do
+    wait_until run_in_container center-1 sh -c "journalctl -u $unit | grep 'changed from 1 to 2'"
+    wait_until run_in_container center-1 systemctl is-active "$unit"
+done
+send_command
 
 echo "--- Killed services restart"
 for host in "${hosts[@]}"; do pkill -KILL --parent "${host_pids[$host]}" --exact flatwired; done

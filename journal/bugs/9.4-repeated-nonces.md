@@ -33,6 +33,7 @@ tens of nanoseconds. The neighbor's latest cell index does not repeat, so the sa
 
 **Open.** The neighbors drop the restored relay's cells as replays until its indices have caught up, so it stays cut off for as long as the snapshot was old, unless it is restarted. It could exit
 when a neighbor acknowledges a cell that it never sent, but then one compromised relay could stop its neighbors.
+On a host with a VM generation counter it now exits; see [K28](K28-snapshot-with-memory.md#the-generation-counter).
 
 ## X25519 (9.8)
 

@@ -25,7 +25,7 @@
 ## What remains
 
 B and C grant a flow between relays at C's site while A is cut off. Then that site fails, and B is rolled back. A, B and every reachable relay are now in the same state as if the site had failed before the request.
-Admission must continue in that history, with two of three planners, so it continues in this one. **No fix exists** for that. The expected failure is `snapshot_does_not_erase_a_grant_whose_relays_are_down`.
+Admission must continue in that history, with two of three planners, so it continues in this one. **No fix exists** for that without help from the hypervisor ([below](#the-generation-counter)). The expected failure is `snapshot_does_not_erase_a_grant_whose_relays_are_down`.
 
 A rollback without an election is also missed if the lagging planner's contact with the leader has no gap of 3 intervals (225 ms): snapshot, grant and rollback must all fit in that time.
 That planner then receives only what a delayed heartbeat would give it. It could tell only by polling every relay for each commit that a voter has missed, up to 125 times a second while a planner is down.
@@ -49,3 +49,36 @@ Found by models that reviewed the fix above; shown in virtual time.
 - **Limit.** A planner that has missed the rotation of the leader's key cannot verify the MACs made after it.
 - **A regression, found by reading.** The poll took the relays from the ledger, which after a restart has its snapshot's version. With the new rule, a planner that had since moved from a dead relay never passed.
   The poll now uses the latest known version, and so also reaches added relays (`check_finds_a_moved_planner_although_the_ledger_has_an_earlier_version`).
+
+## The generation counter
+
+The argument in "What remains" assumes that a planner cannot detect its own restore. A model reviewer pointed out that some hypervisors report it.
+
+| Signal | Finding | Used |
+|---|---|---|
+| VMClock's `vm_generation_counter` | A 64-bit field at offset 104 of a page that `/dev/vmclock0` maps, valid if bit 8 of the flags is set. It changes before the restored CPUs run, and not in a live migration. Firecracker documents it | Yes |
+| VM Generation ID (`vmgenid`) | More hypervisors have it, but Linux does not give its value to a process. The uevent `NEW_VMGENID=1` was added in 6.8 and then reverted. It would also arrive after the planner has run again | No |
+| VMClock's `disruption_marker` | Also changes in each live migration, which would then restart a healthy relay | No |
+| An external clock | Shows a pause, not a rollback. The boot rule after each pause was rejected above | No |
+
+- **Planner.** One task sends and receives all its messages. That task reads its queues, then the counter, and only then handles what it has read. So whatever leaves a restored planner was decided
+  before the snapshot, and the lost history holds the same decision. On a change it exits, and the boot rule treats its disk like any old copy.
+- **Relay.** It reads the counter once in each tick, which is one load from memory at any traffic. It exits as in a crash: that discards its watermarks, which would vouch for the old disk,
+  and the next start records a gap in the event log. Until the next tick its pacer can still send cells with repeated indices, and the current tick can finish.
+  A relay without real-time priority checks before each step, and at least once a second.
+- **Units.** `PrivateDevices` hides the device, and the driver creates it for root only. The units load the module, make the device readable and bind it. A udev rule could lose a race with the first start.
+  My first units bound it read-only, which also applies to their privileged `chmod`; the services suite found that.
+  A process that cannot read the device logs a warning and runs, since the demo must run without root on such a host.
+- **Cost.** A resume without a rollback changes the counter too. It then costs a restart of both processes, with K18 if another planner is down.
+
+**Tests**, all with an ordinary file in place of the device:
+
+| Test | Shows |
+|---|---|
+| `generation_counter_preserves_a_grant_whose_relays_are_down`, `..._answer_late` | The histories of both expected failures keep their grant, in virtual time. The first runs with a leader and a follower, of three and five planners |
+| `planner_sends_nothing_after_its_generation_has_changed` | No datagram leaves, so a rollback without an election is covered too |
+| `relay_and_planner_exit_after_a_restore_and_keep_their_flows` | Real processes exit with status 2, and start again |
+| `.ci/suites/services.sh` | The packaged units can read a root-only file at `/dev/vmclock0`, and systemd restarts both |
+
+**Not tested:** a real restore, a real device (its `read` and `mmap` were checked only against the driver's source), loading the module, and `DeviceAllow`, which does not apply to a file.
+Both expected failures stay, for hosts without a counter.

@@ -9,6 +9,7 @@ use std::{fs, io};
 use flatwire_config::planner_socket::connect_to_relay;
 use flatwire_config::{Adoption, PlannerConfig, SignedNetwork};
 use flatwire_model::{Network, PlannerId};
+use flatwire_sys::vm_generation::VmGeneration;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -41,6 +42,7 @@ pub fn run_planner(
     config: &PlannerConfig,
     lost_planner_names: &[String],
 ) -> Result<(), PlannerError> {
+    let vm_generation = VmGeneration::open_host_device();
     let mut network = config.node.load_network()?;
     let mut storage = Storage::open_or_replace(&config.node.state_directory)?;
     let status_file = config.node.state_directory.join(STATUS_FILE_NAME);
@@ -53,7 +55,7 @@ pub fn run_planner(
             let mut interrupt = signal(SignalKind::interrupt())?;
             let sync = NetworkSync::start(config, network.clone());
             tokio::select! {
-                result = serve_version(config, lost_planner_names, storage.clone(), sync, &status_file) => result.map(Some),
+                result = serve_version(config, lost_planner_names, storage.clone(), sync, &status_file, vm_generation) => result.map(Some),
                 _ = terminate.recv() => Ok(None),
                 _ = interrupt.recv() => Ok(None),
             }
@@ -83,9 +85,10 @@ async fn serve_version(
     storage: Storage,
     mut sync: NetworkSync,
     status_file: &Path,
+    vm_generation: VmGeneration,
 ) -> Result<SignedNetwork, PlannerError> {
     let options = wait_for_options(config, lost_planner_names, &mut sync).await?;
-    let id = options.id;
+    let (id, options) = (options.id, PlannerOptions { vm_generation, ..options });
     if sync.current.get_commit_proof().is_some() {
         storage.update_restored_voters(sync.current.get_network())?;
     }

@@ -84,6 +84,9 @@ pub enum PlannerError {
     /// A configuration, key or network file cannot be used.
     #[error(transparent)]
     Config(#[from] flatwire_config::FileError),
+    /// The planner may have forgotten votes and entries, and must pass the boot rule again.
+    #[error(transparent)]
+    VmRestored(#[from] flatwire_sys::vm_generation::VmRestored),
     /// A system call failed.
     #[error(transparent)]
     Io(#[from] io::Error),

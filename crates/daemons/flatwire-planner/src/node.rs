@@ -10,7 +10,8 @@ use flatwire_control::operator::compress_network;
 use flatwire_control::{ReplyHandle, Transport};
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{ControlDatagram, Network, NodeId, PlannerId, RelayId};
-use futures_util::{StreamExt, stream};
+use flatwire_sys::vm_generation::VmGeneration;
+use futures_util::{FutureExt, StreamExt, stream};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -70,6 +71,8 @@ pub struct PlannerOptions {
     pub lost_planners: BTreeSet<PlannerId>,
     /// Where to find rotated keys.
     pub node_config: Option<NodeConfig>,
+    /// The planner stops when it changes.
+    pub vm_generation: VmGeneration,
 }
 
 impl PlannerOptions {
@@ -90,6 +93,7 @@ impl PlannerOptions {
             simulated_write_times: SimulatedWriteTimes::default(),
             lost_planners: BTreeSet::new(),
             node_config: None,
+            vm_generation: VmGeneration::default(),
         }
     }
 }
@@ -102,7 +106,7 @@ pub struct PlannerHandle {
     status: Arc<Mutex<PlannerStatus>>,
     known_version: SharedKnownVersion,
     rpc: RpcClient,
-    consensus_task: JoinSet<PlannerError>,
+    fallible_tasks: JoinSet<PlannerError>,
     _other_tasks: JoinSet<()>,
 }
 
@@ -155,7 +159,7 @@ impl PlannerHandle {
 
     /// Waits until the planner stops by itself, and returns the cause.
     pub async fn wait_for_failure(&mut self) -> PlannerError {
-        match self.consensus_task.join_next().await {
+        match self.fallible_tasks.join_next().await {
             Some(result) => result.unwrap_or_else(PlannerError::from_consensus),
             None => PlannerError::from_consensus("the failure was already reported"),
         }
@@ -179,6 +183,7 @@ pub fn start_planner(
         simulated_write_times,
         lost_planners,
         node_config,
+        vm_generation,
     } = options;
     let mut rng = ChaCha20Rng::from_seed(seed);
     let clock = Clock::new(search_thread_count.is_some());
@@ -194,15 +199,17 @@ pub fn start_planner(
         (BootGate::default(), ActivityRecorder::default(), Arc::default());
     let replica = SharedReplica::new(recorder.clone());
 
-    let mut tasks = JoinSet::new();
+    let (mut tasks, mut fallible_tasks) = (JoinSet::new(), JoinSet::new());
     let (relay_sender, relay_requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let (peer_sender, peer_requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
-    tasks.spawn(driver.run(inbound, outbound, move |handle, body| match handle.peer {
-        NodeId::Relay(relay) => {
-            drop(relay_sender.try_send(IncomingRequest { relay, handle, body }))
-        }
-        NodeId::Planner(_) => drop(peer_sender.try_send((handle, body))),
-    }));
+    let transport_task =
+        driver.run(inbound, outbound, vm_generation, move |handle, body| match handle.peer {
+            NodeId::Relay(relay) => {
+                drop(relay_sender.try_send(IncomingRequest { relay, handle, body }))
+            }
+            NodeId::Planner(_) => drop(peer_sender.try_send((handle, body))),
+        });
+    fallible_tasks.spawn(transport_task.map(PlannerError::from));
     let failover = Failover {
         id,
         gate: gate.clone(),
@@ -260,9 +267,8 @@ pub fn start_planner(
         recorder,
         (election_delay, simulated_write_times),
     );
-    let mut consensus_task = JoinSet::new();
     let failed_replica = replica.clone();
-    consensus_task.spawn(Runtime::scope(rng.random(), async move {
+    fallible_tasks.spawn(Runtime::scope(rng.random(), async move {
         let Err(error) = consensus.await;
         failed_replica.lock().divergence.clone().map_or(error, PlannerError::DivergedLedger)
     }));
@@ -273,7 +279,7 @@ pub fn start_planner(
         status,
         known_version,
         rpc,
-        consensus_task,
+        fallible_tasks,
         _other_tasks: tasks,
     }
 }

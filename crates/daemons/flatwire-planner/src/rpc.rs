@@ -8,6 +8,7 @@ use std::time::Duration;
 use flatwire_control::{ReplyHandle, RequestError, RequestId, Transport, TransportEvent};
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{ControlDatagram, ControlPriority, Network, NodeId};
+use flatwire_sys::vm_generation::{VmGeneration, VmRestored};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -143,13 +144,14 @@ impl RpcDriver {
         )
     }
 
-    /// Exchanges datagrams, and passes each incoming request to `handle_request`.
+    /// Exchanges datagrams, and passes each incoming request to `handle_request`, until `vm_generation` changes.
     pub(crate) async fn run(
         mut self,
         mut inbound: mpsc::Receiver<ControlDatagram>,
         outbound: mpsc::Sender<ControlDatagram>,
+        vm_generation: VmGeneration,
         mut handle_request: impl FnMut(ReplyHandle, Vec<u8>),
-    ) {
+    ) -> VmRestored {
         let (mut datagrams, mut actions) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
@@ -160,6 +162,10 @@ impl RpcDriver {
             }
             let now_ns = self.clock.read_ns();
             actions.extend(std::iter::from_fn(|| self.actions.try_recv().ok()));
+            // The check follows the reads, so nothing that arrived or was decided after a restore is handled.
+            if let Err(error) = vm_generation.check_unchanged() {
+                return error;
+            }
             for datagram in datagrams.drain(..) {
                 if datagram.is_watermark() {
                     self.watermark.handle_reply(&datagram.payload);

@@ -11,6 +11,7 @@ use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
 use flatwire_sys::thread::{get_affinity, set_affinity, set_normal_priority};
+use flatwire_sys::vm_generation::VmGeneration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -38,9 +39,12 @@ const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     let _state_lock = lock_state_directory(&config.node.state_directory)?;
     let cpus = get_affinity()?;
+    let vm_generation = VmGeneration::open_host_device();
     let mut network = config.node.load_network()?;
     loop {
-        let Err(error) = run_version(&config, network, clock.clone()) else { return Ok(()) };
+        let Err(error) = run_version(&config, network, clock.clone(), vm_generation) else {
+            return Ok(());
+        };
         let request = error.downcast::<RestartRequest>()?;
         tracing::warn!("{request}");
         network = request.0;
@@ -53,6 +57,7 @@ fn run_version(
     config: &RelayConfig,
     network: SignedNetwork,
     clock: RelayClock,
+    vm_generation: VmGeneration,
 ) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .on_thread_start(|| drop(set_normal_priority()))
@@ -62,7 +67,7 @@ fn run_version(
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (driver, _event_writer) = start_driver(config, network.get_network().clone(), clock)?;
-        let mut tasks = start_tasks(config, &driver).await?;
+        let mut tasks = start_tasks(config, &driver, vm_generation).await?;
         tasks.spawn(monitor_speed(driver.clone()));
         tasks.spawn(schedule_event_loop(driver.clone()));
         start_updates(&driver, network, &mut tasks);
@@ -136,10 +141,11 @@ fn start_driver(
 async fn start_tasks(
     config: &RelayConfig,
     driver: &SharedDriver,
+    vm_generation: VmGeneration,
 ) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
     let mut tasks = JoinSet::new();
     tasks.spawn(serve_peer_requests(driver.clone()));
-    tasks.spawn(run_ticks(driver.clone()));
+    tasks.spawn(run_ticks(driver.clone(), vm_generation));
     tasks.spawn(run_periodic_work(driver.clone()));
     tasks.spawn(run_recorder_ticks(driver.clone()));
     if let Some(path) = &config.api.planner_socket {

@@ -16,3 +16,4 @@ pub mod supervision;
 pub mod tcp;
 pub mod thread;
 pub mod udp;
+pub mod vm_generation;

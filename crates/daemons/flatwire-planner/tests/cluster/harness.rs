@@ -1,6 +1,7 @@
 //! Real planners and relay control layers, joined in memory, in virtual time. A hop takes 1 ms.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use flatwire_model::{
 use flatwire_planner::{
     PlannerHandle, PlannerOptions, SimulatedWriteTimes, Storage, start_planner,
 };
+use flatwire_sys::vm_generation::VmGeneration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc;
@@ -65,6 +67,8 @@ pub(crate) struct Cluster {
     pub lost_planners: BTreeSet<PlannerId>,
     /// The planners that read their keys from a directory.
     pub node_configs: BTreeMap<PlannerId, NodeConfig>,
+    /// The mock VMClock device of each planner that has one.
+    pub vmclock_devices: BTreeMap<PlannerId, PathBuf>,
     /// Applies to the planners that start later.
     pub search_time: Duration,
     /// Applies to the planners that start later.
@@ -101,6 +105,7 @@ impl Cluster {
             slow_line: None,
             lost_planners: BTreeSet::new(),
             node_configs: BTreeMap::new(),
+            vmclock_devices: BTreeMap::new(),
             search_time: Duration::ZERO,
             write_times: SimulatedWriteTimes::default(),
             results: BTreeMap::new(),
@@ -141,6 +146,9 @@ impl Cluster {
             options.private_key = config.load_key(public_key).unwrap().to_private_key();
         }
         options.lost_planners = self.lost_planners.clone();
+        if let Some(device) = self.vmclock_devices.get(&id) {
+            options.vm_generation = VmGeneration::open_device(device).unwrap();
+        }
         let (inbound, inbound_receiver) = mpsc::channel(8_192);
         let (outbound_sender, outbound) = mpsc::channel(8_192);
         let handle = start_planner(options, storage, inbound_receiver, outbound_sender);

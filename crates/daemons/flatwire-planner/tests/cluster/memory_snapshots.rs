@@ -4,12 +4,21 @@
 use flatwire_control::messages::{Instruction, InstructionBatch, RelayRequest, encode};
 use flatwire_control::{ControlOutput, Transport};
 use flatwire_model::{ControlPriority, FlowId, NS_PER_S, NodeId, PlannerId, RelayId};
+use flatwire_planner::PlannerError;
+use flatwire_sys::vm_generation::write_mock_device;
+use futures_util::FutureExt;
+use tempfile::TempDir;
 
 use crate::failover::report_disconnect;
 use crate::harness::{Cluster, derive_key};
 use crate::network::start_signed_cluster;
 use crate::restores::publish_change;
 use crate::workload::*;
+
+/// Changes the generation counter of planner `id`, if it has one.
+fn change_generation(cluster: &Cluster, id: PlannerId) {
+    cluster.vmclock_devices.get(&id).inspect(|device| write_mock_device(device, 2).unwrap());
+}
 
 /// Grants a flow with a bare majority, rolls one of that back, and stops the rest. Returns the flow
 /// and the stopped planners.
@@ -30,6 +39,7 @@ async fn roll_back_grant(cluster: &mut Cluster, is_leader: bool) -> (FlowId, Vec
     stopped.iter().for_each(|&id| cluster.crash_planner(id));
     cluster.planners.insert(ids[0], snapshot);
     cluster.disks.insert(ids[0], old_disk);
+    change_generation(cluster, ids[0]);
     cluster.advance_time(if is_leader { 1_000 } else { 100 }).await;
     cluster.partitioned.clear();
     (flow, stopped.to_vec())
@@ -69,6 +79,7 @@ async fn roll_back_grant_at_once(cluster: &mut Cluster) -> (FlowId, PlannerId) {
     cluster.crash_planner(leader);
     cluster.planners.insert(followers[0], snapshot);
     cluster.disks.insert(followers[0], old_disk);
+    change_generation(cluster, followers[0]);
     cluster.partitioned.clear();
     report_disconnect(cluster, leader);
     (flow, leader)
@@ -214,6 +225,74 @@ async fn snapshot_does_not_erase_a_grant_whose_relays_are_down() {
     stopped.into_iter().for_each(|id| cluster.start_planner(id));
     cluster.advance_time(3_000).await;
     assert_eq!(cluster.read_leader_records().len(), 1, "known issue K28");
+}
+
+/// Starts a cluster in which each planner has a mock generation counter in the returned directory.
+async fn start_with_generation_counters(planner_count: usize, seed: u64) -> (Cluster, TempDir) {
+    let mut cluster = Cluster::start(create_network(planner_count, 64), seed).await;
+    let directory = TempDir::new().unwrap();
+    for id in cluster.list_planners() {
+        let device = directory.path().join(format!("vmclock{id}"));
+        write_mock_device(&device, 1).unwrap();
+        cluster.vmclock_devices.insert(id, device);
+        cluster.crash_planner(id);
+        cluster.start_planner(id);
+    }
+    cluster.advance_time(3_000).await;
+    (cluster, directory)
+}
+
+/// Runs for `duration_ms`. A planner that stops is restarted at once, and so is its relay.
+async fn run_with_service_manager(cluster: &mut Cluster, duration_ms: u64) {
+    for _ in 0..duration_ms {
+        cluster.advance_time(1).await;
+        for id in Vec::from_iter(cluster.planners.keys().copied()) {
+            let planner = &mut cluster.planners.get_mut(&id).unwrap().handle;
+            if let Some(error) = planner.wait_for_failure().now_or_never() {
+                assert!(matches!(error, PlannerError::VmRestored(_)), "{error}");
+                cluster.crash_planner(id);
+                cluster.start_relay(cluster.network.get_host_relay(NodeId::Planner(id)));
+                cluster.start_planner(id);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_counter_preserves_a_grant_whose_relays_are_down() {
+    for (planner_count, is_leader) in [(3, false), (3, true), (5, false), (5, true)] {
+        println!("{planner_count} planners, is_leader {is_leader}");
+        let (mut cluster, _directory) = start_with_generation_counters(planner_count, 2).await;
+        let (flow, stopped) = roll_back_grant(&mut cluster, is_leader).await;
+        [INGRESS, EGRESS].into_iter().for_each(|relay| cluster.crash_relay(relay));
+        run_with_service_manager(&mut cluster, 10_000).await;
+        stopped.into_iter().for_each(|id| cluster.start_planner(id));
+        [INGRESS, EGRESS].into_iter().for_each(|relay| cluster.start_relay(relay));
+        cluster.advance_time(3_000).await;
+        cluster.assert_converged([flow]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_counter_preserves_a_grant_whose_relays_answer_late() {
+    let (mut cluster, _directory) = start_with_generation_counters(3, 1).await;
+    let (flow, leader) = roll_back_grant_at_once(&mut cluster).await;
+    cluster.partitioned.extend([INGRESS, EGRESS].map(NodeId::Relay));
+    run_with_service_manager(&mut cluster, 800).await;
+    cluster.partitioned.clear();
+    assert_grant_survives(cluster, flow, vec![leader]).await;
+}
+
+/// This covers a rollback without an election, which the other tests cannot produce.
+#[tokio::test(start_paused = true)]
+async fn planner_sends_nothing_after_its_generation_has_changed() {
+    let (mut cluster, _directory) = start_with_generation_counters(3, 1).await;
+    cluster.open_flow("a").await;
+    cluster.submit_operation(INGRESS, create_open("b"));
+    cluster.list_planners().into_iter().for_each(|id| change_generation(&cluster, id));
+    let sent_count = cluster.trace.len();
+    cluster.advance_time(1_000).await;
+    assert_eq!(cluster.trace[sent_count..], []);
 }
 
 /// The wait for a relay that is in service and silent outlasts the election timeout.

@@ -5,6 +5,7 @@
 //! So it waits for input in place of the next tick, unless it has a paced attachment.
 
 use std::future::poll_fn;
+use std::io::Write;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use flatwire_model::{NS_PER_S, NS_PER_US};
 use flatwire_pacer::{PacerStatus, RelayClock};
 use flatwire_sys::clock::sleep_for;
 use flatwire_sys::thread::has_realtime_priority;
+use flatwire_sys::vm_generation::VmGeneration;
 use tokio::time::timeout;
 
 use super::SharedDriver;
@@ -23,9 +25,14 @@ const WINDOW_NS: u64 = 200 * NS_PER_US;
 /// A tick ends after this many passes over the runnable tasks in which the core had no input. An
 /// event reaches its socket in three.
 const QUIET_ROUND_COUNT: usize = 6;
+/// The exit status of a daemon after any error.
+const EXIT_ERROR: i32 = 2;
 
 /// Steps the core in every tick, and blocks the runtime's thread between two ticks.
-pub(crate) async fn run_ticks(driver: SharedDriver) -> anyhow::Result<()> {
+pub(crate) async fn run_ticks(
+    driver: SharedDriver,
+    vm_generation: VmGeneration,
+) -> anyhow::Result<()> {
     let clock = driver.lock().clock.clone();
     let scheduler = driver.lock().read_scheduler.clone();
     let PacerStatus { has_priority, has_own_cpu, .. } = driver.lock().pacer.handle.status();
@@ -35,6 +42,7 @@ pub(crate) async fn run_ticks(driver: SharedDriver) -> anyhow::Result<()> {
     }
     let mut end_ns = clock.now_ns();
     loop {
+        exit_if_restored(vm_generation);
         let previous_end_ns = end_ns;
         end_ns = compute_end_ns(previous_end_ns, clock.now_ns());
         driver.lock().paced_attachments.read_frames(&driver);
@@ -52,15 +60,29 @@ pub(crate) async fn run_ticks(driver: SharedDriver) -> anyhow::Result<()> {
         if is_attached || has_priority {
             sleep_for(end_ns.saturating_sub(clock.now_ns()));
         } else {
-            step_until_attached(&driver, &clock).await;
+            step_until_attached(&driver, &clock, vm_generation).await;
         }
     }
 }
 
+/// Exits as in a crash, so that the next start records a gap in the event log. An orderly stop would
+/// store the outdated events in memory, and mark the log as complete.
+fn exit_if_restored(vm_generation: VmGeneration) {
+    if let Err(error) = vm_generation.check_unchanged() {
+        let _ = writeln!(std::io::stderr(), "error: {error}");
+        std::process::exit(EXIT_ERROR);
+    }
+}
+
 /// Steps the core at each input and timeout, until there is a paced attachment.
-async fn step_until_attached(driver: &SharedDriver, clock: &RelayClock) {
+async fn step_until_attached(
+    driver: &SharedDriver,
+    clock: &RelayClock,
+    vm_generation: VmGeneration,
+) {
     let scheduler = driver.lock().read_scheduler.clone();
     while driver.lock().paced_attachments.count_attachments() == 0 {
+        exit_if_restored(vm_generation);
         let timeout_ns = driver.lock().step_core();
         match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
             0 => tokio::task::yield_now().await,
