@@ -16,4 +16,8 @@ for loss and latency; checking at once would pass a link whose silence is not ye
 
 **Cost.** A version that changes a link takes 1.5 s longer to publish, and 2 s more while a relay is unreachable, since the command first asks which relays were absent anyway.
 
-**Limit.** A repeated `publish` no longer knows what the version changed, and exits 0. Nothing reverts a version.
+**Two gaps that a model tester found.** A repeated `publish`, which the docs advise after exit status 1, no longer knew what the version had changed, and exited 0 over the silent line.
+A run that fails now leaves the changed links in a file beside the network file. Checking every link that is down would have failed the repeat for an unrelated cut.
+And a short `--wait-s` could end the 1.5 s before the silence showed; a check that has begun now runs to its end.
+
+**Limit.** A repeat from another directory, or after a run that was killed, checks no link. Nothing reverts a version.

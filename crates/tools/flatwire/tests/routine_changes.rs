@@ -382,4 +382,13 @@ async fn publish_fails_and_names_a_changed_link_that_stays_down() {
     })
     .await;
     assert!(result.exit_code == 1 && result.stdout.contains("the cause:\n  r1>r2\n"), "{result:?}");
+    let result = run_with_file(&ring, 2, "publish --wait-s 2", &file).await;
+    assert_ne!(result.exit_code, 0, "the repeated command skipped the link: {result:?}");
+    drop(occupant);
+    retry_until_ok(async || {
+        let result = run_with_file(&ring, 2, "publish", &file).await;
+        if result.exit_code == 0 { Ok(()) } else { Err(result) }
+    })
+    .await;
+    assert!(!file.with_extension("changed-links.json").exists());
 }

@@ -1,32 +1,55 @@
 //! Whether the links that a version changes work afterwards.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use flatwire_config::file::replace_file;
 use flatwire_model::{AdminState, Link, LinkId, Network};
 use flatwire_relay::ManagementClient;
+use serde::{Deserialize, Serialize};
 
 /// Exceeds the time that a relay takes to detect silence, loss or latency, and to report it.
 const STABLE_DURATION: Duration = Duration::from_millis(1_500);
 
+#[derive(Serialize, Deserialize)]
 struct ChangedLink {
     relay_names: [String; 2],
+    #[serde(skip)]
     is_down: bool,
 }
 
 /// Follows the changed links while a version takes effect.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LinkCheck {
+    /// The network version that changed the links.
+    version: u64,
     links: BTreeMap<LinkId, ChangedLink>,
     /// The relays that did not answer before the version, or that it adds.
     absent_relays: Vec<String>,
     /// Since when the version has been complete with all those links in service.
+    #[serde(skip)]
     stable_start: Option<Instant>,
 }
 
+fn get_record_file(network_file: &Path) -> PathBuf {
+    network_file.with_extension("changed-links.json")
+}
+
 impl LinkCheck {
-    /// Must be called before `next` is committed.
-    pub(crate) async fn new(client: &ManagementClient, current: &Network, next: &Network) -> Self {
+    /// Must be called before `next`, the content of `network_file`, is committed. If it already is,
+    /// this continues the check that [`Self::store_result`] left beside that file.
+    pub(crate) async fn new(
+        client: &ManagementClient,
+        current: &Network,
+        next: &Network,
+        network_file: &Path,
+    ) -> Self {
+        if current.version == next.version {
+            let bytes = std::fs::read(get_record_file(network_file)).unwrap_or_default();
+            let stored = serde_json::from_slice::<Self>(&bytes).ok();
+            return stored.filter(|check| check.version == next.version).unwrap_or_default();
+        }
         let links = BTreeMap::from_iter(iter_changed_links(current, next).map(|(id, link)| {
             let relay_names = link.relays.map(|relay| next.get_relay(relay).name.clone());
             (id, ChangedLink { relay_names, is_down: false })
@@ -41,7 +64,27 @@ impl LinkCheck {
             current.relays.get(index).is_none_or(|old| old.state == AdminState::Removed)
         });
         absent_relays.extend(added.map(|(_, relay)| relay.name.clone()));
-        Self { links, absent_relays, stable_start: None }
+        Self { version: next.version, links, absent_relays, stable_start: None }
+    }
+
+    pub(crate) fn has_links(&self) -> bool {
+        !self.links.is_empty()
+    }
+
+    /// Keeps the changed links beside `network_file` until the version `is_in_effect`. A repeated
+    /// `publish` cannot derive them, since the previous version is gone.
+    pub(crate) fn store_result(
+        &self,
+        network_file: &Path,
+        is_in_effect: bool,
+    ) -> anyhow::Result<()> {
+        let record_file = get_record_file(network_file);
+        if !is_in_effect && self.has_links() {
+            replace_file(&record_file, &serde_json::to_vec(self)?)?;
+        } else if record_file.exists() {
+            std::fs::remove_file(&record_file)?;
+        }
+        Ok(())
     }
 
     /// Notes the `down_links`, except those of a relay that was absent before and is among the
@@ -64,6 +107,12 @@ impl LinkCheck {
         self.stable_start = is_healthy.then(|| self.stable_start.unwrap_or_else(Instant::now));
         self.stable_start
             .is_some_and(|start| self.links.is_empty() || start.elapsed() >= STABLE_DURATION)
+    }
+
+    /// Returns whether the last [`Self::poll_completion`] found the version complete and its links in
+    /// service, however briefly.
+    pub(crate) fn is_healthy(&self) -> bool {
+        self.stable_start.is_some()
     }
 
     /// Names the changed links that are out of service.

@@ -69,10 +69,17 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
         if arguments.update.dry_run {
             return Ok(client.check_network(&next, arguments.force).await?);
         }
-        link_check = LinkCheck::new(&client, &current, next.get_network()).await;
+        link_check =
+            LinkCheck::new(&client, &current, next.get_network(), &arguments.network_file).await;
         commit_version(&client, &next, arguments.force).await
     };
     if let Err(error) = submit_network.await {
+        // Without a leader's answer, the version may be committed.
+        if let Some(ConnectError::Unreachable { .. }) = error.downcast_ref()
+            && link_check.has_links()
+        {
+            store_link_check(&link_check, &arguments.network_file, false);
+        }
         discard_version(&client, &arguments.network_file, &next).await;
         return Err(error);
     }
@@ -94,9 +101,17 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
     let version = next.get_network().version;
     let completion = async {
         clear_refusal(&arguments.network_file)?;
-        wait_for_completion(&client, version, link_check, arguments.update.wait_s).await
+        wait_for_completion(&client, version, &mut link_check, arguments.update.wait_s).await
     };
-    Ok(report_completion(version, completion.await))
+    let exit_code = report_completion(version, completion.await);
+    store_link_check(&link_check, &arguments.network_file, exit_code == ExitCode::SUCCESS);
+    Ok(exit_code)
+}
+
+fn store_link_check(link_check: &LinkCheck, network_file: &Path, is_in_effect: bool) {
+    if let Err(cause) = link_check.store_result(network_file, is_in_effect) {
+        eprintln!("warning: a repeated `publish` may not check the changed links: {cause:#}");
+    }
 }
 
 /// Has the leader commit `next`. The error says if the outcome is unknown.
@@ -182,7 +197,7 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
     let completion = async {
         next.write(&network_file)?;
         clear_refusal(&network_file)?;
-        wait_for_completion(&client, version, LinkCheck::default(), update.wait_s).await
+        wait_for_completion(&client, version, &mut LinkCheck::default(), update.wait_s).await
     };
     Ok(report_completion(version, completion.await))
 }
@@ -221,7 +236,7 @@ async fn review_changes(
 async fn wait_for_completion(
     client: &ManagementClient,
     version: u64,
-    mut link_check: LinkCheck,
+    link_check: &mut LinkCheck,
     wait_s: u32,
 ) -> anyhow::Result<ExitCode> {
     writeln!(io::stdout(), "version {version} is committed")?;
@@ -235,7 +250,10 @@ async fn wait_for_completion(
             link_check.record_down_links(&status.control.down_links, unreachable_relays);
         }
         let is_complete = progress.as_ref().is_ok_and(|progress| is_complete(progress, version));
-        if link_check.poll_completion(is_complete) || Instant::now() >= deadline {
+        // A link's failure takes time to show, so the deadline does not shorten its check.
+        if link_check.poll_completion(is_complete)
+            || (Instant::now() >= deadline && !link_check.is_healthy())
+        {
             break progress;
         }
         if let Ok(UpdateProgress { outdated_relays, undrained_flow_count, .. }) = progress {
