@@ -6,3 +6,5 @@
 - **Rejected.** Adding the version's accounts to those of `relay.toml`: the files that earlier releases wrote would keep every removed account. They apply only while the version has no list.
 - **Tests.** `version_adds_and_removes_the_permissions_of_an_account`, `removed_account_loses_access_although_the_configuration_lists_it`. They use a field that 0.8.0 lacks, so they were not run on it.
 - **Cost.** A deployment with a `users.csv` must move hand-written entries of `relay.toml` into it. The first `configure` after the upgrade gives a new version.
+- **A reused user ID.** A model tester created an account again with another user ID. A later version gave its role to the new owner of the old ID, because the relay looked up each name only once.
+  Every version now looks up all names. A failed lookup keeps the known ID, so that a directory outage detaches no gateway. The test is `account_follows_its_new_user_id_and_outlasts_a_failed_lookup`.

@@ -65,7 +65,7 @@ impl AccessTable {
             accounts_loaded: Arc::default(),
         };
         table.load_credentials(network);
-        table.add_user_ids(resolve_user_ids(table.list_unresolved_names()));
+        table.add_user_ids(resolve_user_ids(table.list_account_names()));
         table
     }
 
@@ -95,14 +95,15 @@ impl AccessTable {
         self.accounts_loaded.notify_one();
     }
 
-    pub(crate) fn list_unresolved_names(&self) -> Vec<String> {
-        let unresolved = self.accounts.iter().filter(|(_, user_id)| user_id.is_none());
-        unresolved.map(|(user, _)| user.name.clone()).collect()
+    pub(crate) fn list_account_names(&self) -> Vec<String> {
+        self.accounts.iter().map(|(user, _)| user.name.clone()).collect()
     }
 
     /// Stores `user_ids`, and gives each account with a user ID its permissions. Root and the relay's
     /// own user can read the relay's key, so they have every permission unless they are listed.
+    /// An account that `user_ids` lacks keeps its user ID, since a directory service may be down.
     pub(crate) fn add_user_ids(&mut self, user_ids: Vec<(String, u32)>) {
+        self.principals.retain(|identity, _| !matches!(identity, Identity::UnixUser(_)));
         for user_id in [0, Uid::effective().as_raw()] {
             let endpoints = vec![NamePattern::new("*")];
             let principal =
@@ -111,7 +112,7 @@ impl AccessTable {
         }
         let user_ids = HashMap::<_, _>::from_iter(user_ids);
         for (user, user_id) in &mut self.accounts {
-            *user_id = user_id.or(user_ids.get(&user.name).copied());
+            *user_id = user_ids.get(&user.name).copied().or(*user_id);
             self.principals.extend(user_id.map(|id| (Identity::UnixUser(id), user.clone())));
         }
     }
@@ -178,6 +179,24 @@ mod tests {
             network.unix_accounts = Some(Vec::from_iter(account));
             table.load_credentials(&network);
             assert_eq!(table.has_principal(Identity::UnixUser(54_321)), expected, "{relays:?}");
+        }
+    }
+
+    #[test]
+    fn account_follows_its_new_user_id_and_outlasts_a_failed_lookup() {
+        let mut network = Network::default();
+        let relay = network.add_relay("north-1", SiteId(0)).unwrap();
+        let name = "flatwire-test-account".to_owned();
+        let principal =
+            Principal { name: name.clone(), endpoints: Vec::new(), role: Role::Operator };
+        let mut table = AccessTable::new(&[principal], &network, relay);
+        for (user_id, expected) in
+            [(Some(54_321), [true, false]), (Some(54_322), [false, true]), (None, [false, true])]
+        {
+            table.load_credentials(&network);
+            table.add_user_ids(Vec::from_iter(user_id.map(|id| (name.clone(), id))));
+            let actual = [54_321, 54_322].map(|id| table.has_principal(Identity::UnixUser(id)));
+            assert_eq!(actual, expected, "user_id = {user_id:?}");
         }
     }
 }

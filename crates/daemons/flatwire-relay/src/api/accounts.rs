@@ -45,11 +45,11 @@ pub(crate) fn resolve_user_ids(names: Vec<String>) -> Vec<(String, u32)> {
     user_ids
 }
 
-/// Looks up, off the event loop, the accounts that a version adds or that the host did not have.
-pub(crate) async fn resolve_new_accounts(driver: SharedDriver) -> anyhow::Result<()> {
+/// Looks up the accounts off the event loop: after each version, and while the host lacks one.
+pub(crate) async fn resolve_accounts(driver: SharedDriver) -> anyhow::Result<()> {
     let accounts_loaded = driver.lock().access.accounts_loaded.clone();
     loop {
-        let names = driver.lock().access.list_unresolved_names();
+        let names = driver.lock().access.list_account_names();
         let name_count = names.len();
         let user_ids = tokio::task::spawn_blocking(|| resolve_user_ids(names)).await?;
         let timeout = if user_ids.len() < name_count { RETRY_INTERVAL } else { Duration::MAX };

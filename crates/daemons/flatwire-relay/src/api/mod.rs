@@ -81,7 +81,7 @@ pub(crate) async fn start_api(
     });
     let (established_sender, established) = std::sync::mpsc::channel();
     tasks.spawn(revocation::close_revoked_connections(driver.clone(), established));
-    tasks.spawn(accounts::resolve_new_accounts(driver.clone()));
+    tasks.spawn(accounts::resolve_accounts(driver.clone()));
     let mut server = create_server();
     if let Some(tls) = &config.tls {
         let connections =
