@@ -17,3 +17,12 @@ but changes the client protocol, which is being redesigned.
 `reconnect_shows_no_healthy_planner_as_failed`, and `test_failed_trips_outlast_a_restart_and_lead_the_list` in Chromium.
 
 **Cost.** A silent planner shows 3 s later. After a home relay's crash the tile is not green for 15 minutes. A relay whose disk was replaced cannot know that it had failures.
+
+## Two counts that still looked exact
+
+A model tester compared the console with what a sender got.
+
+- **A clean restart of a sender's only home gave a green 0,** although the sender had rejected every trip meanwhile. A library reports a rejection only to a connected home. A relay now reports that it has restarted,
+  and the console counts a gap if every home of an endpoint has. It cannot tell whether two homes were stopped at the same time, so it assumes that. Keeping the reports until the reconnect would be exact, but not for a sender that exits.
+  The test is `restart_of_every_home_of_an_endpoint_is_a_gap`.
+- **A burst of rejections showed as the 128 that a library reports.** Any trip that the sender rejected itself now makes the count a lower limit.

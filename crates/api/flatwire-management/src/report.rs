@@ -28,6 +28,8 @@ pub struct RelayReport {
     pub omits_failed_flows: bool,
     /// Whether failures from before the relay's start may be missing from `failed_flows`.
     pub has_event_log_gap: bool,
+    /// Whether the relay started within [`RECENT_FAILURE_WINDOW_NS`], after an earlier run.
+    pub has_restarted: bool,
 }
 
 /// The trips of one flow that failed within [`RECENT_FAILURE_WINDOW_NS`], as one relay recorded them.

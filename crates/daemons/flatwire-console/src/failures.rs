@@ -1,10 +1,10 @@
 //! Merges the relays' reports of recently failed trips, so that a trip is counted once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use flatwire_management::FailedFlow;
-use flatwire_model::{EndpointId, NS_PER_S, RelayId};
+use flatwire_model::{AdminState, Endpoint, EndpointId, NS_PER_S, RelayId};
 use serde::Serialize;
 
 use crate::store::Store;
@@ -66,7 +66,9 @@ impl Store {
         let has_unlisted_trips =
             count_reports(|flow| flow.failed_count > count_sequences(flow.failed_sequences.iter()))
                 > 0;
-        let is_lower_limit = count_reports(|flow| flow.unsent_count > 0) > 1
+        // A sender also reports only a limited rate of its own rejections.
+        let is_lower_limit = count_reports(|flow| flow.unsent_count > 0) > 0
+            || self.have_homes_restarted(source)
             || (has_unlisted_trips && count_reports(|flow| flow.failed_count > 0) > 1)
             || count_reports(|flow| flow.local_failure_count > 0) > 0
             || source.home_relays.iter().any(|&home| {
@@ -86,13 +88,25 @@ impl Store {
         })
     }
 
-    /// Counts the relays that have restarted and lack some of their recent failures.
+    /// Returns whether `endpoint` may have had no home relay within the window. No relay records the
+    /// trips that its sender rejects at such a time.
+    fn have_homes_restarted(&self, endpoint: &Endpoint) -> bool {
+        let has_restarted =
+            |&home| self.get_report(home).is_some_and(|report| report.has_restarted);
+        endpoint.state != AdminState::Removed && endpoint.home_relays.iter().all(has_restarted)
+    }
+
+    /// Counts the relays that have restarted and may lack some of their recent failures.
     pub(crate) fn count_event_log_gaps(&self) -> usize {
+        let endpoints = self.network.endpoints.iter();
+        let restarted_homes = endpoints
+            .filter(|endpoint| self.have_homes_restarted(endpoint))
+            .flat_map(|endpoint| endpoint.home_relays.iter().copied());
         let relays = (0..self.relays.len()).map(RelayId::from_index);
-        relays
-            .filter_map(|relay| self.get_report(relay))
-            .filter(|report| report.has_event_log_gap)
-            .count()
+        let has_gap = |&relay: &RelayId| {
+            self.get_report(relay).is_some_and(|report| report.has_event_log_gap)
+        };
+        BTreeSet::from_iter(relays.filter(has_gap).chain(restarted_homes)).len()
     }
 
     /// Returns whether a relay has more flows with failed trips than it reports.

@@ -264,7 +264,7 @@ async fn count_that_two_homes_cannot_merge_is_marked_as_a_lower_limit() {
     // Each home's `failed_count` and `unsent_count`. The homes list 10 different sequence numbers each.
     for (counts, expected) in [
         ([(10, 0), (10, 0)], (20, false)),
-        ([(10, 4), (10, 0)], (24, false)),
+        ([(10, 4), (10, 0)], (24, true)),
         ([(10, 4), (10, 3)], (24, true)),
         ([(12, 0), (10, 0)], (20, true)),
     ] {
@@ -286,5 +286,20 @@ async fn count_that_two_homes_cannot_merge_is_marked_as_a_lower_limit() {
         let store = context.store.read();
         let flow = &store.list_flow_failures()[0];
         assert_eq!((flow.trip_count, flow.is_lower_limit), expected, "{counts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_of_every_home_of_an_endpoint_is_a_gap() {
+    let context = create_context(40, 10);
+    let network = context.overlay.network.clone();
+    let is_only_home = |home| network.endpoints.iter().any(|entry| entry.home_relays == [home]);
+    let mut home_lists = network.endpoints.iter().map(|endpoint| &endpoint.home_relays);
+    let homes = home_lists.find(|homes| homes.len() == 2).unwrap();
+    start_collector(&context);
+    for (&home, expected_count) in homes.iter().zip([usize::from(is_only_home(homes[0])), 2]) {
+        context.overlay.state.lock().restarted_relays.insert(home);
+        advance_seconds(20).await;
+        assert_eq!(context.store.read().count_event_log_gaps(), expected_count);
     }
 }

@@ -29,8 +29,9 @@ pub(crate) struct OverlayState {
     pub crashed_relays: BTreeSet<RelayId>,
     /// The names of the relays and planners whose queries fail although their links are up.
     pub silent_nodes: BTreeSet<String>,
-    /// What each relay, by name, reports as failed.
+    pub restarted_relays: BTreeSet<RelayId>,
     pub is_disconnected: bool,
+    /// What each relay, by name, reports as failed.
     pub failed_flows: BTreeMap<String, Vec<FailedFlow>>,
     pub host_faults: BTreeMap<RelayId, Vec<HostFault>>,
     /// The encoded size of all replies that would cross a link.
@@ -130,7 +131,9 @@ impl Overlay for SyntheticOverlay {
     }
 
     async fn fetch_report(&self, relay: &str) -> Result<RelayReport> {
-        let status = self.create_status(self.network.find_relay(relay).expect("a known relay"))?;
+        let id = self.network.find_relay(relay).expect("a known relay");
+        let status = self.create_status(id)?;
+        let has_restarted = self.state.lock().restarted_relays.contains(&id);
         let failed_flows = self.state.lock().failed_flows.get(relay).cloned().unwrap_or_default();
         self.send_reply(
             relay,
@@ -140,6 +143,7 @@ impl Overlay for SyntheticOverlay {
                 failed_flows,
                 omits_failed_flows: false,
                 has_event_log_gap: false,
+                has_restarted,
             },
         )
     }

@@ -97,6 +97,8 @@ pub(super) struct RecentFailures {
     flows: BTreeMap<FlowKey, FlowFailures>,
     /// Until this time, the window has failures that may be missing from `flows`.
     gap_expiry_ns: u64,
+    /// Until this time, the window includes the outage after the relay's previous run.
+    pub restart_expiry_ns: u64,
 }
 
 impl RecentFailures {

@@ -307,6 +307,11 @@ impl Recorder {
             && self.network.endpoints.iter().any(|entry| entry.home_relays.contains(&self.relay))
     }
 
+    /// Returns whether the window of recent failures includes a time in which the relay was stopped.
+    pub(crate) fn has_restarted(&self, now_ns: u64) -> bool {
+        now_ns < self.recent_failures.restart_expiry_ns
+    }
+
     fn handle_reply(
         &mut self,
         connection: ConnectionId,

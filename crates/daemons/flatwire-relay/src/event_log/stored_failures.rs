@@ -9,6 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 use super::entry::{EventKind, EventRow, EventStream};
 use super::query::{EventQuery, find_start_cursor, read_event_page};
 use super::recent_failures::RecentFailures;
+use super::segments::{get_stream_directory, list_segments};
 
 const PAGE_ROW_COUNT: usize = 16_384;
 
@@ -39,6 +40,11 @@ pub(super) fn read_stored_failures(
     let since = start.wall_time - SignedDuration::from_nanos(RECENT_FAILURE_WINDOW_NS as i64);
     let stream = EventStream::Trips;
     let mut read_pages = || -> anyhow::Result<()> {
+        // Every run records its start in this stream.
+        let changes_directory = get_stream_directory(state_directory, EventStream::Changes);
+        if !list_segments(&changes_directory)?.is_empty() {
+            failures.restart_expiry_ns = start.compute_expiry_ns(start.wall_time);
+        }
         let mut cursor = find_start_cursor(state_directory, stream, since)?;
         while let Some(page_cursor) = cursor {
             let query = EventQuery {

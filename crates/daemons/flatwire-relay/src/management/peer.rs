@@ -115,6 +115,7 @@ async fn answer_peer_request(
                 failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),
                 omits_failed_flows: driver.recorder.omits_failed_flows(),
                 has_event_log_gap: driver.recorder.has_failure_gap(driver.clock.now_ns()),
+                has_restarted: driver.recorder.has_restarted(driver.clock.now_ns()),
             })
         }
         Some(PeerRequest::FlowLatency(flow)) => {

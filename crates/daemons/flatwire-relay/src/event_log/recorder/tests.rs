@@ -337,3 +337,14 @@ fn count_after_a_crash_is_a_lower_limit() {
     RunMarker::new(directory.path()).set().unwrap();
     assert!(start_stored_recorder(directory.path()).0.has_failure_gap(0));
 }
+
+#[test]
+fn restart_is_reported_for_one_window_and_a_first_start_is_not() {
+    let directory = tempfile::tempdir().unwrap();
+    let (recorder, guard) = start_stored_recorder(directory.path());
+    assert!(!recorder.has_restarted(0));
+    recorder.record_change(EventKind::NetworkApplied, "relay started");
+    drop(guard);
+    let (recorder, _guard) = start_stored_recorder(directory.path());
+    assert!(recorder.has_restarted(0) && !recorder.has_restarted(RECENT_FAILURE_WINDOW_NS));
+}
