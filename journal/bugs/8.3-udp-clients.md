@@ -16,3 +16,16 @@ Found by a model tester on 0.8.0. A Modbus client accepted 30 wrong values in 60
 
 **Costs.** One client is the first, and the rule for its successor needs a timeout of 10 s, so a reply that takes longer can reach the successor. A device that replies to a fixed
 port instead of the asking one still reaches only the first client. With several peers, a polled device sees other source ports than that of `listen`.
+
+## Variants that a second model tester found
+
+| Variant | Measured | State |
+|---|---|---|
+| Two concentrators on one host each start a stream | After 10 s the second became the first client. It got 47 of the other's 240 frames, and the other got no more, with no alarm | Fixed. A client with a stream of its own is no successor, and a new one on the same host has 2 s to show a stream |
+| A further client's datagram fills an Ethernet frame, as an SNMP bulk reply can | Rejected with an alarm because of the header; 0.8.0 carried it | Fixed. The default `max_message_bytes` is 1,485, which outdates the standing circuits of UDP services |
+| The clients' gateway restarts, and another client sends first | That client got the first one's reply, as on 0.8.0 | Open (GU1). Both use one port at the device, so only a header on every datagram would tell them apart |
+| The device's service has two peers and no `connect` | Each master got the other's replies, 9 of 10, as on 0.8.0 | Open (GU1). A master that polls two devices has the same configuration, and there each datagram must reach both peers |
+| Two senders, and a collector without `connect` that never answers | 10 of 20 datagrams were `not_delivered`, with alarms; 0.8.0 carried 20 | Open. `receive_only` avoids it. To admit them would make the addressee of a slow reply unknown |
+
+Keeping the first client for as long as it gets datagrams was rejected. A restarted master whose firewall sends no ICMP error would then never get the datagrams of a device that
+sends to a fixed port. For the same reason, a program on the concentrator's host that sends once and starts no stream still takes the stream (GU1).

@@ -15,7 +15,7 @@ fn describe_config(text: &str) -> Result<String, String> {
 #[test]
 fn profiles_supply_the_parameters_that_are_not_overridden() {
     let description = describe_config(EXAMPLE).unwrap();
-    let expected = "north-pmu: telemetry flow to center-gateway; 100ms, 1472 bytes, burst 4, 120/s, protection relay\n";
+    let expected = "north-pmu: telemetry flow to center-gateway; 100ms, 1485 bytes, burst 4, 120/s, protection relay\n";
     assert!(description.contains(expected), "{description}");
     let windows_text = format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"));
     assert_eq!(
@@ -60,7 +60,7 @@ fn flow_table_lists_each_outgoing_flow_as_standing() {
     let expected = "\
 name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,protection,standing
 intertrip,north-gateway,south-gateway;east-gateway,trip,40,512,8,250,full,true
-north-pmu,north-gateway,center-gateway,telemetry,100,1472,4,120,relay,true
+north-pmu,north-gateway,center-gateway,telemetry,100,1485,4,120,relay,true
 \"rtu, north\",north-gateway,center-gateway,control,100,256,12,200,full,true
 north-monitor,north-gateway,center-gateway,other,1000,1024,8,50,full,true
 ";

@@ -8,9 +8,9 @@ use serde::Deserialize;
 
 /// Smallest `max_message_bytes`, which leaves space for data after a TCP segment's header.
 const MIN_MESSAGE_BYTES: u32 = 16;
-/// Default `max_message_bytes` of a UDP service: the largest datagram in an Ethernet frame.
-/// Unlike TCP data, a datagram is never split over messages.
-const DATAGRAM_BYTES: u32 = 1_472;
+/// Default `max_message_bytes` of a UDP service: the largest datagram in an Ethernet frame, and
+/// a client's header. Unlike TCP data, a datagram is never split over messages.
+const DATAGRAM_BYTES: u32 = 1_472 + crate::udp::HEADER_BYTES;
 /// Added to a GOOSE flow's messages per second. With a MinTime of 2 ms, three states in 40 ms need a
 /// rate of 175 for each control block, and longer sequences borrow from this. A larger burst would
 /// serve too, but would lengthen the flow's bound.

@@ -12,25 +12,40 @@ pub(super) const MAX_CLIENT_COUNT: usize = 256;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an unanswered request keeps other clients from a device that has only one socket.
 const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Consecutive datagrams for one client which show that the device streams to it.
+const MIN_STREAM_COUNT: u32 = 10;
+/// How long after its first request a client's stream may reach `MIN_STREAM_COUNT`.
+const STREAM_START_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Client {
     pub address: SocketAddr,
     /// The address to which it last sent, if `listen` is a wildcard.
     pub local_address: Option<IpAddr>,
+    first_request_time: Instant,
     request_time: Instant,
     /// The time of its latest datagram in either direction.
     active_time: Instant,
+    /// The datagrams for it since its last request. A request does not reset a count of `MIN_STREAM_COUNT`.
+    reply_count: u32,
     /// Whether a datagram for it has failed since its last request.
     is_unreachable: bool,
 }
 
 impl Client {
-    /// Returns whether `successor` may get the datagrams that have no header.
+    fn has_stream(&self) -> bool {
+        self.reply_count >= MIN_STREAM_COUNT
+    }
+
+    /// Returns whether `successor` may get the datagrams that have no header. If it has a stream of
+    /// its own, they are not for it.
     fn yields_to(&self, successor: &Self, now: Instant) -> bool {
         let is_answered = now >= self.request_time + REPLY_TIMEOUT;
-        if successor.address.ip() == self.address.ip() {
-            is_answered || self.is_unreachable
+        if successor.has_stream() {
+            false
+        } else if successor.address.ip() == self.address.ip() {
+            is_answered && now >= successor.first_request_time + STREAM_START_TIMEOUT
+                || self.is_unreachable
         } else {
             is_answered && self.is_unreachable
         }
@@ -59,14 +74,20 @@ impl ClientTable {
         address: SocketAddr,
         local_address: Option<IpAddr>,
     ) -> Envelope {
-        let client = Client {
+        let mut client = Client {
             address,
             local_address,
+            first_request_time: now,
             request_time: now,
             active_time: now,
+            reply_count: 0,
             is_unreachable: false,
         };
         let key = self.select_key(now, &client);
+        if let Some(known) = self.clients.get(&key).filter(|known| known.address == address) {
+            client.first_request_time = known.first_request_time;
+            client.reply_count = if known.has_stream() { known.reply_count } else { 0 };
+        }
         if self.clients.len() >= MAX_CLIENT_COUNT && !self.clients.contains_key(&key) {
             let oldest = self.clients.range(1..).min_by_key(|(_, client)| client.active_time);
             oldest.map(|(key, _)| *key).and_then(|key| self.clients.remove(&key));
@@ -123,6 +144,7 @@ impl ClientTable {
         }
         let client = self.clients.get_mut(&key)?;
         client.active_time = now;
+        client.reply_count = client.reply_count.saturating_add(1);
         Some(*client)
     }
 
@@ -165,6 +187,44 @@ mod tests {
             assert_eq!(find_address(&mut table, now, PRIMARY_CLIENT), Some(first));
         }
         assert_eq!(table.clients.len(), MAX_CLIENT_COUNT);
+    }
+
+    #[test]
+    fn two_streams_to_one_host_stay_with_their_clients() {
+        for delay_ms in [100, 20_000] {
+            let (mut table, start) = (ClientTable::default(), Instant::now());
+            let (first, second, mut second_key) = (build_address(1, 1), build_address(1, 2), None);
+            table.record_datagram(start, first, None);
+            for time_ms in (0..60_000).step_by(100) {
+                let now = start + Duration::from_millis(time_ms);
+                // The second client's request at 40 s stops its stream.
+                if [delay_ms, 40_000].contains(&time_ms) {
+                    let Envelope::Request(key) = table.record_datagram(now, second, None) else {
+                        panic!("the second client became the primary one at {time_ms} ms")
+                    };
+                    second_key = (time_ms == delay_ms).then_some(key);
+                }
+                assert_eq!(find_address(&mut table, now, PRIMARY_CLIENT), Some(first), "{time_ms}");
+                if let Some(key) = second_key {
+                    assert_eq!(find_address(&mut table, now, key), Some(second));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn polling_successor_replaces_a_client_that_reports_no_failure() {
+        let (mut table, start) = (ClientTable::default(), Instant::now());
+        let (old, new) = (build_address(1, 1), build_address(1, 2));
+        table.record_datagram(start, old, None);
+        for time_s in 1..20 {
+            let now = start + Duration::from_secs(time_s);
+            if let Envelope::Request(key) = table.record_datagram(now, new, None) {
+                assert_eq!(find_address(&mut table, now, key), Some(new));
+            }
+            let expected = if time_s < 10 { old } else { new };
+            assert_eq!(find_address(&mut table, now, PRIMARY_CLIENT), Some(expected));
+        }
     }
 
     #[test]

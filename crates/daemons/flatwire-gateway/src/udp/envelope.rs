@@ -5,6 +5,8 @@ use flatwire_client::Bytes;
 
 /// A datagram that begins with these bytes always gets a header.
 const MAGIC: [u8; 4] = [0xf1, 0xa7, 0xc1, 0x1e];
+/// The length of `MAGIC`, a tag and a [`ClientId`].
+pub(crate) const HEADER_BYTES: u32 = 13;
 const PLAIN_TAG: u8 = 0;
 const REQUEST_TAG: u8 = 1;
 const REPLY_TAG: u8 = 2;
@@ -78,6 +80,7 @@ mod tests {
     fn every_datagram_survives_every_envelope() {
         let reply = Envelope::Reply(ClientId { endpoint: 7, client: 9 });
         let nested = reply.encode(b"value");
+        assert_eq!(reply.encode(&[]).len(), HEADER_BYTES as usize);
         for envelope in [Envelope::Plain, Envelope::Request(9), reply] {
             for datagram in (0..=nested.len()).map(|length| &nested[..length]) {
                 assert_eq!(Envelope::decode(&envelope.encode(datagram)), (envelope, datagram));

@@ -19,6 +19,7 @@ use flatwire_client::Bytes;
 use tokio::task::JoinSet;
 
 use self::clients::{ClientTable, MAX_CLIENT_COUNT};
+pub(crate) use self::envelope::HEADER_BYTES;
 use self::envelope::{ClientId, Envelope, PRIMARY_CLIENT, hash_text};
 use self::socket::DatagramSocket;
 use self::streams::{Sender, StreamMonitor};

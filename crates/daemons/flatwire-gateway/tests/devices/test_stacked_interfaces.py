@@ -43,9 +43,11 @@ def test_vlan_interface_raises_lan_down_and_gets_no_frame(
     assert not received
 
 
+@pytest.mark.parametrize("fault", ["down", "nomaster"])
 def test_failed_port_names_the_frames_that_were_confirmed_just_before(
-    start_gateway: StartGateway,
+    start_gateway: StartGateway, fault: str
 ) -> None:
+    """A port that leaves its bridge, like a failed member of a bond, causes no `lan_down`."""
     west_lan, east_lan = create_lan(2), create_lan(2)
     start_gateway(
         "west", format_goose(west_lan[0], ["east"], WEST_GROUP) + LONG_DEADLINE
@@ -56,10 +58,10 @@ def test_failed_port_names_the_frames_that_were_confirmed_just_before(
 
     def fail_port_after_frame() -> int:
         """Return the alarm count, which is zero until the gateway has seen a failure."""
-        run_ip(f"link set {east_lan[1]}s up")
+        run_ip(f"link set {east_lan[1]}s master {bridge} up")
         received.clear()
         wait_until(lambda: raw.send(build_state(1, 65, 7, 0)) and received)
-        run_ip(f"link set {east_lan[1]}s down")
+        run_ip(f"link set {east_lan[1]}s {fault}")
         return east.count_alarms("message_failed")
 
     wait_until(fail_port_after_frame)

@@ -30,7 +30,7 @@ def exchange_datagram(
     def try_exchange() -> bool:
         sender.sendto(payload, address)
         while select.select([receiver], [], [], 0.1)[0]:
-            datagram, source = receiver.recvfrom(64)
+            datagram, source = receiver.recvfrom(2_048)
             sources.extend([source] * (datagram == payload))
         return bool(sources)
 
@@ -60,6 +60,18 @@ def test_reply_goes_only_to_the_client_that_asked(
     for index, master in enumerate(masters):
         assert master.recv(16) == b"value %d" % index
     assert not select.select(masters, [], [], 0.2)[0]
+
+
+def test_further_client_exchanges_datagrams_that_fill_an_ethernet_frame(
+    start_gateway: StartGateway,
+) -> None:
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    start_gateway("east", format_udp("west", connect=connect))
+    start_gateway("west", format_udp("east", listen="{}:{}".format(*listen)))
+    for master in [open_device()[0] for _ in range(2)]:
+        payload = master.getsockname()[1].to_bytes(1_472)
+        source = exchange_datagram(master, listen, device, payload)
+        exchange_datagram(device, source, master, payload)
 
 
 def test_restarted_master_gets_unsolicited_datagrams(
