@@ -47,6 +47,8 @@ I could not see the cause. Exits to the hypervisor seem to be slow then.
 a stall that began while it waited, so it subtracts at most the relay's CPU time. A kernel without preemption blocks it during a long system call, which looks the same as a spin that it failed to preempt. That case claims nothing.
 
 **A stricter window.** Stalls had counted from the previous cell on, a whole period too early. They now count from the due time.
+A model's review found that a run of delayed cells never used its stalls up: one of 3 ms excused a lasting delay of the relay's own. Now only the explained part of a cell's delay carries over to the next,
+less the 5% of the time that any sender has for catching up. This came after the runs on 32 cores below.
 
 | Not chosen | Reason |
 |---|---|

@@ -9,6 +9,20 @@ use crate::run::{ProbeResult, RunInfo, RunQueueWait};
 /// A cell that is later than this can delay the next one.
 const MIN_BACKLOG_NS: f64 = MAX_SCHEDULE_ERROR_NS as f64 / 2.0;
 
+/// A sender that is behind must gain on its schedule as if its slots took at most this much of the
+/// time, unless its line is fuller.
+const MAX_SENDER_LOAD: f64 = 0.95;
+
+/// A run of delayed cells.
+#[derive(Clone, Copy)]
+struct Backlog {
+    /// When its first cell was due, and when its last left.
+    start_ns: u64,
+    end_ns: u64,
+    /// The part of the last cell's delay that stalls explain.
+    explained_ns: f64,
+}
+
 /// The times at which the host kept one relay's pacer from running.
 pub(crate) struct SenderStalls<'a> {
     /// The probe of each core of the pacer.
@@ -142,7 +156,8 @@ impl<'a> SenderStalls<'a> {
 
     /// A cell is unexplained if it is over 1 ms early, or over 1 ms later than the sender was stalled
     /// after its due time. Skipped slots count as lateness of the next cell. A sender that is behind
-    /// delays its next cells, so the stalls count from the first of a run of delayed cells.
+    /// delays its next cells, so those also get the explained part of its delay, less what it had to
+    /// catch up meanwhile.
     fn audit_segment(
         &self,
         segment: &Segment<'_>,
@@ -152,13 +167,15 @@ impl<'a> SenderStalls<'a> {
     ) {
         let (limit_ns, period_ns) = (MAX_SCHEDULE_ERROR_NS as f64, schedule.period_ns as f64);
         let mut last_slot = segment.cells[0].cell_index / schedule.cells_per_slot;
-        let mut behind_since_ns = None;
+        let load = (schedule.serialization_ns as f64 / period_ns).clamp(MAX_SENDER_LOAD, 1.0);
+        let mut backlog: Option<Backlog> = None;
         for (cell, &residual_ns) in segment.cells.iter().zip(&segment.residuals_ns) {
             let slot = cell.cell_index / schedule.cells_per_slot;
-            let skipped_count = slot.saturating_sub(last_slot).saturating_sub(1);
+            let slot_count = slot.saturating_sub(last_slot);
+            let skipped_count = slot_count.saturating_sub(1);
             last_slot = last_slot.max(slot);
             if !liveness.is_live(cell.time_ns) {
-                behind_since_ns = None;
+                backlog = None;
                 continue;
             }
             audit.skipped_slot_count += skipped_count;
@@ -166,10 +183,20 @@ impl<'a> SenderStalls<'a> {
                 audit.add_unexplained_cell(cell.time_ns);
             }
             let delay_ns = residual_ns + skipped_count as f64 * period_ns;
-            let start_ns = behind_since_ns.unwrap_or(cell.time_ns.saturating_sub(delay_ns as u64));
+            let previous = backlog.take();
+            if residual_ns <= MIN_BACKLOG_NS && skipped_count == 0 {
+                continue;
+            }
+            let due_ns = cell.time_ns.saturating_sub(delay_ns as u64);
+            let start_ns = previous.map_or(due_ns, |backlog| backlog.start_ns);
+            let mut stalled_ns = self.compute_overlap_ns(&(start_ns..cell.time_ns)) as f64;
+            if let Some(Backlog { end_ns, explained_ns, .. }) = previous {
+                let gain_ns = slot_count as f64 * period_ns * (1.0 - load);
+                let new_ns = self.compute_overlap_ns(&(end_ns..cell.time_ns)) as f64;
+                stalled_ns = stalled_ns.min((explained_ns - gain_ns).max(0.0) + new_ns);
+            }
             let is_late = residual_ns > limit_ns;
             if is_late || skipped_count > 0 {
-                let stalled_ns = self.compute_overlap_ns(&(start_ns..cell.time_ns)) as f64;
                 // If this cell is on time, the stall lasted only until the last skipped slot.
                 let skipped_ns = skipped_count.saturating_sub(1) as f64 * period_ns;
                 let excess_ns = if is_late { delay_ns - limit_ns } else { skipped_ns };
@@ -179,7 +206,12 @@ impl<'a> SenderStalls<'a> {
                 let remaining_ns = if is_late { (delay_ns - stalled_ns) as u64 } else { 0 };
                 audit.max_remaining_delay_ns = audit.max_remaining_delay_ns.max(remaining_ns);
             }
-            behind_since_ns = (residual_ns > MIN_BACKLOG_NS).then_some(start_ns);
+            let explained_ns = stalled_ns.min(residual_ns);
+            backlog = (residual_ns > MIN_BACKLOG_NS).then_some(Backlog {
+                start_ns,
+                end_ns: cell.time_ns,
+                explained_ns,
+            });
         }
     }
 }

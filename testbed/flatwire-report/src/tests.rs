@@ -136,6 +136,25 @@ fn stall_before_the_due_time_counts_only_if_it_delayed_the_previous_cell() {
 }
 
 #[test]
+fn stall_explains_neither_a_lasting_delay_nor_a_second_one() {
+    // The stall ends at 110 ms. Each case gives the delay of the cells from then on.
+    type GetDelay = fn(u64) -> u64;
+    let cases: [(GetDelay, _); 3] = [
+        (|_| 0, Verdict::HostLimited),
+        (|index| 400_u64.saturating_sub(index).min(2), Verdict::Violated),
+        (|index| [1, 1, 3, 2, 1].get(index as usize - 110).map_or(0, |&ms| ms), Verdict::Violated),
+    ];
+    for (get_delay_ms, expected) in cases {
+        let get_time_ms = |index| match index {
+            0..100 => Some(index),
+            100..110 => Some(110),
+            _ => Some(index + get_delay_ms(index)),
+        };
+        assert_eq!(audit_link(get_time_ms, &[(0, 0, 99, 110)], &[]).get_verdict(), expected);
+    }
+}
+
+#[test]
 fn punctual_cells_are_not_early_if_waits_explain_the_late_majority() {
     let get_time_ms = |index: u64| Some(index.next_multiple_of(5));
     let create_wait = |index: u64| RunQueueWait {
