@@ -330,3 +330,28 @@ fn order_of_two_spellings_of_a_group_causes_no_version() {
     let output = workspace.run_configure();
     assert!(output.contains("unchanged"), "{output}");
 }
+
+#[test]
+fn plan_and_configure_refuse_full_protection_over_one_draining_link() {
+    let workspace = create_with_flows("trip,center-ied0,sub0-ied0,trip,100,64,1,1,true\n");
+    workspace.edit_rows("flows.csv", |rows| {
+        rows[0].push("protection".into());
+        rows[1].push("full".into());
+    });
+    assert_eq!(workspace.run_plan("plan", "").len(), 1);
+    let links = workspace.read_file("links.csv");
+    let refused_indices = (1..links.lines().count()).filter(|&draining_index| {
+        workspace.write_file("links.csv", &links);
+        workspace.edit_rows("links.csv", |rows| {
+            rows[0].push("state".into());
+            for (index, row) in rows.iter_mut().enumerate().skip(1) {
+                row.push(if index == draining_index { "draining" } else { "active" }.into());
+            }
+        });
+        let is_refused = workspace.run_plan("plan", "").is_empty();
+        workspace.run_flatwire(CONFIGURE, is_refused.into());
+        fs::remove_dir_all(workspace.0.path().join("deployment")).unwrap();
+        is_refused
+    });
+    assert_ne!(refused_indices.count(), 0);
+}
