@@ -116,4 +116,4 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [results-0.3.0/](results-0.3.0) | The results pages of release 0.3.0: [scale](results-0.3.0/scale.md), [full rate](results-0.3.0/full-rate.md), [simulation](results-0.3.0/simulation.md), [relay](results-0.3.0/relay.md), [leaks](results-0.3.0/leak.md), [admission](results-0.3.0/admission.md), [API](results-0.3.0/api.md), [capacity](results-0.3.0/capacity.md), [gateway](results-0.3.0/gateway.md), [console](results-0.3.0/console.md) |
 | [results-0.4.0.md](results-0.4.0.md) | The results page of release 0.4.0, with its comparisons with 0.3.0 |
 
-[cost-of-0.6.0.md](cost-of-0.6.0.md) compares 0.6.0 with 0.5.0.
+[cost-of-0.6.0.md](cost-of-0.6.0.md) and [cost-of-0.8.0.md](cost-of-0.8.0.md) compare those releases with 0.5.0.

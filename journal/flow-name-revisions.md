@@ -64,3 +64,7 @@ The model has one name, and treats a commit and its answer as one step. It check
 - A close that format 1 has committed has no identifier. If a client repeats it across an upgrade from release 0.3.0, the flow stays closed, but the answer is "was not open".
   Recognizing it needed the request epochs, which are gone.
 - A 0.8.0 library learns revisions only from `stale_epoch`, so most of its closes take one more round trip.
+
+## A script that the format affects
+
+`known_k7_damaged_last_transaction` stops in its set-up, because it expects a flow's name once in the ledger's file, and one put now stores it twice, 49 bytes apart. A copy that flips a bit in the first of them passed in both of its runs.

@@ -27,6 +27,9 @@ Nanoseconds to seal + open, best of 201 batches of 100, on an Intel Xeon with AV
 **Cost.** 0.35 µs more for a 512-byte cell in and out, of about 3.3 µs. The pacer's estimates for each KiB rose by that much (fill from 1.0 to 1.6 µs, read from 2.0 to 2.5).
 The second AES-GCM implementation, for CPUs without AVX-512, is deleted. The host speed test keeps AES-GCM, so that stated speeds stay valid.
 
+Measured afterwards on an AMD EPYC host, alternately and with the release's other changes, the highest rate of `bench relay` fell from 304,000, 281,000 and 281,000 cells a second to 244,000, 244,000 and 215,000.
+That is 13 to 24%, where I had estimated 10%. The random nonce would win it back on links, if a later cell format has the 4 bytes.
+
 **What SIV alone leaves.** Equal plaintexts under one nonce give equal ciphertexts, and idle cells are mostly equal, so an observer would learn which of the repeated cells were
 idle both times. The padding therefore ends in a salt. My first idea was the fill time, but the pacer spins to a cut-off from a generator that is rolled back too, so that repeats to
 tens of nanoseconds. The neighbor's latest cell index does not repeat, so the salt has both. With SIV and no salt the link test still fails.

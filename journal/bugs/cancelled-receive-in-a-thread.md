@@ -30,3 +30,4 @@
 - **Tests.** `test_result_of_a_function_is_confirmed_only_if_the_task_gets_it` replaces the expected failure, which asked for the duplicate. `test_message_that_a_running_function_drops_unread_is_confirmed` guards a receive loop.
 - **Cost.** Such a function that stores messages unread for longer than their bound plus 850 ms leaves them `unconfirmed`. A function that reads the payload and returns that has taken the message.
 - **Not built.** An explicit acknowledgement in place of all of `_executor.py`: the documented cancel safety of `to_thread(client.receive)` would be lost.
+- **Open.** A model tester cancelled `lambda: client.receive().payload`: 130 of 300 messages were read, so confirmed, and then discarded. Three styles that return the message lost none of 900.
