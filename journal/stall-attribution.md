@@ -4,7 +4,7 @@
 ([K20](bugs/K20-late-cells-without-a-stall.md)). Either the pacer was late by itself, or the probe was blind. A check that passes must still fail a planted delay of 1.5 ms.
 
 **Method.** A scratch build logged every phase of each late window, with the pacer's CPU time, run-queue wait and page faults, and every tick of the probe
-(commit 977aacf9, `benchmarks/trace_demo.sh`). The machines were AMD EPYC guests whose hypervisors have other tenants. Their virtual cores waited between
+([patch](stall-attribution.patch), with `benchmarks/trace_demo.sh`). The machines were AMD EPYC guests whose hypervisors have other tenants. Their virtual cores waited between
 1 s and several hundred seconds in a run of 42 s, so only runs on one machine can be compared. An *episode* is a run of late windows.
 
 ## Why the cells were late
