@@ -33,8 +33,8 @@ None of the rejected options was built; each fails on the argument beside it.
 | The leader closes a predecessor 5 s after it first sees it beside a circuit | 7.3. `AdoptCircuit` is gone |
 
 A message on the new flow names its predecessor on the old one in the existing header field. The receiver releases it at once if that
-predecessor was the name's last delivery. Otherwise it treats it as a gap, and holds it until the predecessor has expired. A receiver
-of an earlier release always does the latter, so it also keeps the order.
+predecessor was the name's last delivery. Otherwise it holds it until the predecessor is released or has expired. A receiver
+of an earlier release always waits for the expiry, so it also keeps the order.
 
 The home answers a covered open with the requested specification, not the circuit's. The session thus knows what its application
 needs, and follows a row that grows and then shrinks again.
@@ -43,8 +43,6 @@ needs, and follows a row that grows and then shrinks again.
 
 - A sender that the new circuit does not cover used to run on for good. It now ends after 5 s. So does a sender that uses gRPC
   directly or an earlier library, unless it opens the name again.
-- If the first message on the new flow arrives before the last one on the old flow, it waits until that one would have expired, not
-  until it arrives. It is still within its bound. Waking the other flow's resequencer would remove that wait.
 - One uncontended mutex for each received message, and one index entry with the name for each claim.
 
 ## Wrong guess

@@ -24,3 +24,14 @@ times, and `next_sender_waits_for_the_messages_of_every_kind_of_predecessor` inc
 **Tests.** `flatwire-edge/tests/delivery/succession.rs`; `predecessor_of_a_circuit_runs_for_the_handover_and_is_then_closed`,
 `every_replaced_circuit_is_released_after_an_outage_of_all_planners` and `replaced_circuit_stays_while_a_failure_makes_its_successor_worse`;
 and the former expected failures of TS2 and 1.7. `random_replacements_between_faults_never_reorder_a_name_or_falsify_an_outcome` runs 40 seeds, and passed 2,000 once.
+
+## Found in the fix by a model tester
+
+Random records of four processes on shared names, under faults, circuit edits and restores, showed none of these. Reading the code did.
+
+| Bug | Cause | Fix and test |
+|---|---|---|
+| A trip overtook a control message of its name that waited for a busy application. The source's home had restarted before the reopen, so the sender did not wait | The name's order ended at the inbox, which has a separate queue for trips | A trip joins the other queue while its name has a message there. `trip_does_not_overtake_a_waiting_message_of_its_name` |
+| After a move to a circuit with a shorter deadline, a new receiver took the later message first | It holds each message for the flow's bound, up to one lease, after it replaces another receiver | A message is held at least as long as the earlier ones of its name. `shorter_bound_does_not_overtake_a_message_that_a_new_receiver_holds` |
+| A covered sender ended for good if its only home was stopped while its row changed | The home started on its old version. On fetching the next, it removed the old circuit before it installed the new one, so the sender got `Absent` before `Replaced` | Installations precede removals. `sender_follows_a_circuit_that_was_replaced_while_its_only_home_was_stopped` |
+| After a move or replace during a burst, delivery stopped for nearly one bound: 2.9 s of 3 s, and 3.9 s of 4 s. The messages behind it had 2 ms left | The first message on the new flow waited for its predecessor's expiry, also once that had arrived | A release wakes the name's other flows. `first_message_on_a_circuit_waits_only_until_its_predecessor_arrives` |

@@ -135,6 +135,14 @@ impl NameOrder {
         self.last_sequence.is_some_and(|last| sequence.wrapping_sub(last) <= distance)
     }
 
+    /// Ends the wait of `arrival` if its predecessor is released. A session that has come from another
+    /// flow of the name has sent that message there.
+    fn resolve_predecessor(&self, arrival: &mut Arrival) {
+        if self.is_last_within(arrival.sequence, arrival.predecessor_distance.into()) {
+            arrival.predecessor_distance = 0;
+        }
+    }
+
     /// Returns whether `arrival` may be older than a released message of another session or flow.
     fn may_be_older(&self, arrival: &Arrival) -> bool {
         !self.is_last_within(arrival.sequence, SESSION_RADIUS - 1)
@@ -185,11 +193,8 @@ impl Resequencer {
         let index = self.find_session(sequence).or_else(|| self.add_session(now_ns))?;
         let session = &mut self.sessions[index];
         let mut order = lock_order(&self.order);
-        // A session that has come from another flow of the name has sent its predecessor there.
-        if session.next_sequence.is_none()
-            && order.is_last_within(sequence, arrival.predecessor_distance.into())
-        {
-            arrival.predecessor_distance = 0;
+        if session.next_sequence.is_none() {
+            order.resolve_predecessor(&mut arrival);
         }
         let mut emit = |release| emit(order.check_release(release));
         if session.is_decided(sequence) {
@@ -251,6 +256,23 @@ impl Resequencer {
             session.release_waiting(sequence.saturating_add(1), &mut emit);
         }
         session.find_copy_timeout_ns(now_ns, sequence)
+    }
+
+    /// Returns whether another flow shares the order, beside the receiver's own reference to it.
+    pub(crate) fn is_order_shared(&self) -> bool {
+        Arc::strong_count(&self.order) > 2
+    }
+
+    /// Releases the first messages of a session whose predecessor another flow of the name has just released.
+    pub(crate) fn resume_sessions(&mut self, mut emit: impl FnMut(Release)) {
+        let mut order = lock_order(&self.order);
+        for session in self.sessions.iter_mut().filter(|session| session.next_sequence.is_none()) {
+            let first_waiting = session.waiting.values_mut().next();
+            for arrival in first_waiting.into_iter().chain(session.provisional.get_first_mut()) {
+                order.resolve_predecessor(arrival);
+            }
+            session.release_waiting(0, &mut |release| emit(order.check_release(release)));
+        }
     }
 
     fn find_session(&self, sequence: u64) -> Option<usize> {

@@ -152,6 +152,33 @@ fn replaced_circuit_delivers_after_a_restart_of_its_ingress_without_a_planner() 
 }
 
 #[test]
+fn sender_follows_a_circuit_that_was_replaced_while_its_only_home_was_stopped() {
+    let mut grid = Grid::create_ring(MEDIUM, 5.0);
+    grid.add_flow("d0", "e0", 20);
+    add_circuits(&mut grid);
+    let mut larger = grid.scenario.flows[0].clone();
+    larger.spec.burst_messages += 1;
+    let mut ledger = Ledger::new(Arc::new(grid.scenario.network.clone()));
+    let circuits = Vec::from_iter(place_circuit(&mut ledger, &Outages::default(), &larger));
+    let home = grid.get_relay("d0");
+    grid.add_fault(100, CrashRelay(home));
+    grid.add_fault(2_000, RestartRelay(home));
+    // The sender claims the stored circuit before the home fetches the later version.
+    for direction in grid.scenario.network.get_relay(home).ports.clone() {
+        grid.add_fault(1_900, SetLossRate(direction, 1.0));
+        grid.add_fault(2_500, SetLossRate(direction, 0.0));
+    }
+    let mut simulation = grid.start_simulation();
+    simulation.set_operator_plan(OperatorPlan {
+        actions: vec![(500 * MS, OperatorAction::Publish(NetworkChange::SetCircuits(circuits)))],
+        affected_flows: Default::default(),
+    });
+    let result = finish_checked(simulation);
+    assert_eq!(get_states(&result, 0, [4_500]), [Protected]);
+    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&4_000));
+}
+
+#[test]
 fn stalls_of_both_homes_in_turn_cost_a_circuit_no_trip() {
     for names in [["f0", "f1"], ["d0", "d1"]] {
         let mut grid = Grid::create_ring(MEDIUM, 3.0);

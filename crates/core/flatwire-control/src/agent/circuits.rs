@@ -92,7 +92,7 @@ impl StoredCircuits {
         is_installed: impl Fn(FlowId) -> bool,
     ) -> Vec<Instruction> {
         let previous = std::mem::replace(&mut self.network, network.clone());
-        let (relay, mut instructions) = (self.relay, Vec::new());
+        let (relay, mut removals) = (self.relay, Vec::new());
         self.circuits.retain(|&flow, circuit| {
             if network
                 .circuits
@@ -102,20 +102,22 @@ impl StoredCircuits {
                 return true;
             }
             (circuit.unconfirmed_routes, circuit.confirmed_routes) = Default::default();
-            instructions.push(match circuit.is_instructed {
+            removals.push(match circuit.is_instructed {
                 true => circuit.create_instruction(relay),
                 false => Instruction::Remove(flow),
             });
             circuit.is_instructed
         });
         let previous_revision = previous.circuits.get_revision().number;
-        let entries = network.circuits.get_entries().iter();
+        let (entries, mut instructions) = (network.circuits.get_entries().iter(), Vec::new());
         for entry in entries.filter(|entry| is_local(&network, relay, entry)) {
             let is_new = entry.revision > previous_revision || !is_local(&previous, relay, entry);
             if is_new && !(self.is_registered && is_installed(entry.flow)) {
                 instructions.push(self.store_entry(entry));
             }
         }
+        // A sender ends with its circuit unless the edge has already told it of the successor.
+        instructions.extend(removals);
         instructions
     }
 

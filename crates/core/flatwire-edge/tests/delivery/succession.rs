@@ -137,6 +137,48 @@ fn receiver_fails_a_message_that_another_flow_of_its_name_has_overtaken() {
 }
 
 #[test]
+fn trip_does_not_overtake_a_waiting_message_of_its_name() {
+    let mut grant = Grant { bound_ns: 2 * NS_PER_S, ..build_dual_homed_grant() };
+    (grant.spec.class, grant.spec.deadline_ns) = (FlowClass::Control, grant.bound_ns);
+    let mut harness = Harness::start(grant);
+    harness.run_ms(2_500);
+    harness.clients[RECEIVER].is_taking = false;
+    harness.send(SENDER, "earlier").unwrap();
+    harness.run_ms(10);
+    // Restarted homes know nothing of the first flow's messages.
+    let second = build_successor(&build_dual_homed_grant());
+    install_grant(&mut harness, &second);
+    harness.crash_client(SENDER);
+    harness.grant = second.clone().into();
+    [0, 1].into_iter().for_each(|relay| harness.restart_relay(relay));
+    harness.run_ms(20);
+    let successor = attach_client(&mut harness, None);
+    send_when_active(&mut harness, successor, second.flow, "later");
+    harness.run_ms(10);
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_ms(10);
+    assert_eq!(harness.get_payloads(RECEIVER), ["earlier", "later"]);
+}
+
+#[test]
+fn shorter_bound_does_not_overtake_a_message_that_a_new_receiver_holds() {
+    // The later message expires unless the hold of 850 ms has ended.
+    for (delay_ms, expected) in [(50, &["earlier"][..]), (900, &["earlier", "later"])] {
+        let mut harness = start_slow_flow();
+        harness.conditions = Default::default();
+        harness.pause_client(RECEIVER, 5_000);
+        let receiver = harness.start_receiver();
+        harness.run_ms(delay_ms);
+        harness.send(SENDER, "earlier").unwrap();
+        publish_circuit(&mut harness, &mut build_network(), &build_dual_homed_grant());
+        harness.run_ms(10);
+        harness.send(SENDER, "later").unwrap();
+        harness.run_ms(1_000);
+        assert_eq!(harness.get_payloads(receiver), expected, "delay_ms {delay_ms}");
+    }
+}
+
+#[test]
 fn sender_at_one_home_fences_the_sender_of_the_replaced_flow_at_the_other() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.disconnect(SENDER, 1);
@@ -191,6 +233,19 @@ fn first_message_on_a_circuit_waits_for_no_predecessor_that_has_arrived() {
     harness.run_ms(4);
     let deliveries = &harness.clients[RECEIVER].deliveries;
     assert!(deliveries.len() == 2 && deliveries[1].1.flow.flow.is_circuit());
+}
+
+#[test]
+fn first_message_on_a_circuit_waits_only_until_its_predecessor_arrives() {
+    let mut harness = start_slow_flow();
+    harness.send(SENDER, "earlier").unwrap();
+    let successor = build_successor(&harness.grant);
+    publish_circuit(&mut harness, &mut build_network(), &successor);
+    harness.run_ms(1);
+    ["later", "last"].into_iter().for_each(|payload| _ = harness.send(SENDER, payload).unwrap());
+    harness.run_ms(550);
+    assert_eq!(harness.get_payloads(RECEIVER), ["earlier", "later", "last"]);
+    assert!(harness.clients[RECEIVER].deliveries[1].1.flow.flow.is_circuit());
 }
 
 #[test]

@@ -87,6 +87,10 @@ impl<T> ExpiryQueue<T> {
         self.items.is_empty()
     }
 
+    pub(crate) fn has_stream(&self, stream: u64) -> bool {
+        self.iter_stream_keys(stream).next().is_some()
+    }
+
     pub(crate) fn get_first_expiry_ns(&self) -> Option<u64> {
         self.expiries.first().map(|(expiry_ns, _)| *expiry_ns)
     }

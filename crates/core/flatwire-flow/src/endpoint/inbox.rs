@@ -30,13 +30,16 @@ pub(super) struct Entry {
 /// admitted traffic.
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
-    /// The trips, which the application takes first, and the messages of the other classes.
+    /// The trips, which the application takes first, and the messages of the other classes. A trip
+    /// joins the latter while a message of its name waits there.
     queues: [ExpiryQueue<Entry>; 2],
     pub lease: Lease,
     /// Another receiver session may have got the messages that originated before this time.
     fence_ns: Option<i64>,
     /// Messages by the time from which no other session can take a message of their flow.
     held_messages: BTreeMap<u64, Vec<Entry>>,
+    /// The latest key of `held_messages` of each stream, until no message is held.
+    stream_releases_ns: BTreeMap<u64, u64>,
     /// Messages that failed without a valid lease, and that a successor may therefore have taken.
     withheld_failures: Vec<(FlowId, Gap)>,
     pub acknowledger: Acknowledger,
@@ -50,9 +53,9 @@ fn compute_expiry_ns(clock_pauses: &ClockPauses, arrival: &Arrival) -> u64 {
     arrival.expiry_ns.saturating_sub(missing_ns)
 }
 
-/// The application takes the messages of queue 0 before those of queue 1.
-fn get_queue_index(flow: &IncomingFlow) -> usize {
-    usize::from(flow.class != FlowClass::Trip)
+/// Identifies the flows of one name, which keep their order. A collision only adds a constraint.
+fn compute_stream(flow: &IncomingFlow) -> u64 {
+    FxBuildHasher.hash_one((&flow.source, &flow.name))
 }
 
 impl Inbox {
@@ -74,6 +77,7 @@ impl Inbox {
     pub(crate) fn raise_fence(&mut self, now_ns: u64, fence_ns: i64) {
         if self.fence_ns < Some(fence_ns) {
             self.fence_ns = Some(fence_ns);
+            self.stream_releases_ns.clear();
             let held = std::mem::take(&mut self.held_messages).into_values().flatten();
             let queues = std::mem::take(&mut self.queues).into_iter();
             for entry in queues.flat_map(ExpiryQueue::into_items).chain(held) {
@@ -162,20 +166,24 @@ impl Inbox {
     /// Drops a message from before the fence without a statement, and queues or holds any other.
     fn insert_message(&mut self, now_ns: u64, entry: Entry) {
         let Entry { flow, arrival, .. } = &entry;
-        let Some(release_ns) = self.compute_release_ns(flow, arrival) else { return };
+        let Some(mut release_ns) = self.compute_release_ns(flow, arrival) else { return };
+        let stream = compute_stream(flow);
+        // An earlier flow of the name may have a longer bound, and so a longer hold.
+        release_ns =
+            self.stream_releases_ns.get(&stream).map_or(release_ns, |&ns| ns.max(release_ns));
         if now_ns < release_ns {
+            self.stream_releases_ns.insert(stream, release_ns);
             self.held_messages.entry(release_ns).or_default().push(entry);
         } else {
-            // The generations of one flow name keep their order. A collision only adds a constraint.
-            let stream = FxBuildHasher.hash_one((&flow.source, &flow.name));
-            self.queues[get_queue_index(flow)].push(
-                now_ns,
-                stream,
-                flow.class,
-                arrival.expiry_ns,
-                entry,
-            );
+            self.queue_message(now_ns, stream, entry);
         }
+    }
+
+    fn queue_message(&mut self, now_ns: u64, stream: u64, entry: Entry) {
+        let (class, [trips, others]) = (entry.flow.class, &mut self.queues);
+        let has_priority = class == FlowClass::Trip && !others.has_stream(stream);
+        let queue = if has_priority { trips } else { others };
+        queue.push(now_ns, stream, class, entry.arrival.expiry_ns, entry);
     }
 
     /// Must precede each decision about a message, since it also applies the lease's fence.
@@ -185,7 +193,12 @@ impl Inbox {
         }
         while let Some(held) = self.held_messages.first_entry().filter(|held| *held.key() <= now_ns)
         {
-            held.remove().into_iter().for_each(|entry| self.insert_message(now_ns, entry));
+            for entry in held.remove() {
+                self.queue_message(now_ns, compute_stream(&entry.flow), entry);
+            }
+            if self.held_messages.is_empty() {
+                self.stream_releases_ns.clear();
+            }
         }
     }
 

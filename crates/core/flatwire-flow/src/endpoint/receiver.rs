@@ -48,6 +48,13 @@ fn create_name_key(flow: &IncomingFlow) -> (String, String) {
     (flow.source.clone(), flow.name.clone())
 }
 
+/// The flows of one source and name, and the order that they share.
+#[derive(Debug, Default)]
+struct NamedFlows {
+    order: Arc<Mutex<NameOrder>>,
+    ids: SmallVec<[FlowId; 2]>,
+}
+
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Release { flow: FlowId, sequence: u64 },
@@ -74,7 +81,7 @@ pub(super) struct Receiver {
     /// After the reuse of an identifier, the homes can disagree on its flow, or return to an earlier one.
     flows: FxHashMap<FlowId, SmallVec<[Box<Flow>; 1]>>,
     /// By source and name. An entry lasts as long as one of `flows` shares it.
-    orders: HashMap<(String, String), Arc<Mutex<NameOrder>>>,
+    names: HashMap<(String, String), NamedFlows>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
     pub inbox: Inbox,
 }
@@ -91,7 +98,7 @@ impl Receiver {
             is_fenced: false,
             has_yielded: false,
             flows: FxHashMap::default(),
-            orders: HashMap::new(),
+            names: HashMap::new(),
             timers: BinaryHeap::new(),
             inbox: Inbox::default(),
         }
@@ -182,7 +189,7 @@ impl Receiver {
             response @ (FenceResponse::Yield | FenceResponse::Refused) => {
                 (self.is_fenced, self.has_yielded) = (true, response == FenceResponse::Refused);
                 self.flows.clear();
-                self.orders.clear();
+                self.names.clear();
                 self.inbox.discard_messages();
                 context.events.push_back(EndpointEvent::ReceiverFenced);
             }
@@ -197,7 +204,8 @@ impl Receiver {
         let others = flows.iter_mut().filter(|flow| *flow.info != info);
         self.timers.extend(others.filter_map(|flow| flow.remove_home(home_index)));
         let index = flows.iter().position(|flow| *flow.info == info).unwrap_or_else(|| {
-            let order = self.orders.entry(create_name_key(&info)).or_default();
+            let NamedFlows { order, ids } = self.names.entry(create_name_key(&info)).or_default();
+            ids.push(info.flow);
             flows.push(Box::new(Flow {
                 info: Arc::new(info),
                 resequencer: Resequencer::new(order.clone()),
@@ -300,6 +308,24 @@ impl Receiver {
             self.timers.push(Reverse((release_ns, Timer::Release { flow: id, sequence })));
         }
         flow.list_provisional(now_ns, &mut self.inbox);
+        self.resume_named_flows(now_ns, id);
+    }
+
+    /// Releases the messages of other flows of its name that have waited for a message of `id`.
+    fn resume_named_flows(&mut self, now_ns: u64, id: FlowId) {
+        let mut flows = self.flows.get(&id).into_iter().flatten();
+        let Some(flow) = flows.find(|flow| flow.resequencer.is_order_shared()) else { return };
+        for other in
+            self.names[&create_name_key(&flow.info)].ids.iter().filter(|&&other| other != id)
+        {
+            for flow in self.flows.get_mut(other).into_iter().flatten() {
+                flow.resequencer.resume_sessions(|release| {
+                    flow.listing.copy = None;
+                    self.inbox.push(now_ns, &flow.info, release)
+                });
+                flow.list_provisional(now_ns, &mut self.inbox);
+            }
+        }
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
@@ -318,6 +344,7 @@ impl Receiver {
                         self.timers.extend(next_ns.map(|next_ns| Reverse((next_ns, timer))));
                         flow.list_provisional(now_ns, &mut self.inbox);
                     }
+                    self.resume_named_flows(now_ns, id);
                 }
                 Timer::Remove { flow: id } => {
                     let Some(flows) = self.flows.get_mut(&id) else { continue };
@@ -325,9 +352,12 @@ impl Receiver {
                         |flow: &mut Box<Flow>| flow.home_mask == 0 && flow.retention_ns <= now_ns;
                     while let Some(index) = flows.iter_mut().position(is_unused) {
                         let key = create_name_key(&flows.remove(index).info);
-                        if self.orders.get(&key).is_some_and(|order| Arc::strong_count(order) == 1)
-                        {
-                            self.orders.remove(&key);
+                        let ids = &mut self.names.get_mut(&key).expect("`names` has each flow").ids;
+                        ids.remove(
+                            ids.iter().position(|&other| other == id).expect("`ids` has `id`"),
+                        );
+                        if ids.is_empty() {
+                            self.names.remove(&key);
                         }
                     }
                     if flows.is_empty() {

@@ -58,6 +58,10 @@ impl ProvisionalCopies {
         copy.has_overdue_predecessors = copy.compute_gap_timeout_ns() <= now_ns;
     }
 
+    pub(super) fn get_first_mut(&mut self) -> Option<&mut Arrival> {
+        self.copies.values_mut().next().map(|copy| &mut copy.arrival)
+    }
+
     /// Removes the copies up to `sequence`.
     pub(super) fn remove_decided(&mut self, sequence: u64) {
         self.decision_due_ns = None;

@@ -71,6 +71,7 @@ impl Receiver {
         let arrival = Arrival { is_provisional: false, ..copy };
         flow.resequencer.insert(now_ns, flow.retention_ns, arrival, emit);
         flow.list_provisional(now_ns, &mut self.inbox);
+        self.resume_named_flows(now_ns, info.flow);
         is_released
     }
 }
