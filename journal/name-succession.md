@@ -49,3 +49,9 @@ needs, and follows a row that grows and then shrinks again.
 
 The first plan closed the predecessor in the commit that puts the circuit into effect. A running sender then has no time to start
 on the circuit, and loses the trips of a few round trips.
+
+## Open: the bound can grow (X7)
+
+The repeated record on the release build found 4 of 22,757 deliveries past the bound that the sender's open had reported. The sender had requested 800 ms and attached to a circuit of 480 ms.
+The row then changed to 640 ms, which still covers the request, so the library moved the sender, and a stalled or replaced receiver took messages at 496 to 542 ms. P2 says that a bound never changes.
+The likely fix is to judge a move against the reported bound, not the requested deadline. It was not tried.
