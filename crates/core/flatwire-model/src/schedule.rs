@@ -8,8 +8,10 @@ use crate::units::{NS_PER_S, NS_PER_US};
 pub const DEFAULT_CELL_BYTES: u16 = 512;
 /// Smallest supported `cell_bytes`.
 pub const MIN_CELL_BYTES: u16 = 192;
-/// Largest supported `cell_bytes`: the UDP payload of a 1,500-byte IPv4 packet.
-pub const MAX_CELL_BYTES: u16 = 1472;
+/// Largest `cell_bytes` of a link without an `mtu`: the UDP payload of a 1,500-byte IPv4 packet.
+pub const STANDARD_CELL_BYTES: u16 = 1_472;
+/// Largest supported `cell_bytes`: the UDP payload of a 9,000-byte IPv4 packet.
+pub const MAX_CELL_BYTES: u16 = 8_972;
 /// What the IPv4 and UDP headers add to a cell.
 pub const IP_UDP_HEADER_BYTES: u16 = 28;
 /// Link capacity that one cell takes beyond its UDP payload: UDP (8), IPv4 (20), Ethernet header
@@ -43,6 +45,11 @@ impl Schedule {
     /// Returns the size of all cells of one slot, without packet headers.
     pub fn slot_bytes(&self) -> u64 {
         u64::from(self.cell_bytes) * u64::from(self.cells_per_slot)
+    }
+
+    /// Returns `cells_per_slot`, with each jumbo cell counted as the standard cells that it replaces.
+    pub fn count_standard_cells(&self) -> usize {
+        usize::from(self.cells_per_slot) * usize::from(self.cell_bytes.div_ceil(STANDARD_CELL_BYTES))
     }
 
     /// Returns the bits that one slot puts on the wire, all headers included.

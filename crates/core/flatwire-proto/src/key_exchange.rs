@@ -193,7 +193,7 @@ impl LinkKeyExchange {
 impl PortState {
     /// Binds a handshake to the wire format version and to one link.
     fn format_prologue(&self) -> Vec<u8> {
-        format!("flatwire link v7 {}", self.direction.to_link()).into_bytes()
+        format!("flatwire link v8 {}", self.direction.to_link()).into_bytes()
     }
 
     fn derive_handshake_keys(&self, local_key: &PrivateKey) -> SessionKeys {

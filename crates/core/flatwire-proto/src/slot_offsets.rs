@@ -22,7 +22,7 @@ pub fn estimate_fill_ns(schedule: Schedule) -> u64 {
 
 /// Estimates the time of the send call of one slot.
 pub fn estimate_send_ns(schedule: Schedule) -> u64 {
-    SEND_CALL_COST_NS + u64::from(schedule.cells_per_slot) * SEND_CELL_COST_NS
+    SEND_CALL_COST_NS + schedule.count_standard_cells() as u64 * SEND_CELL_COST_NS
 }
 
 /// The slots of one link, which follow the relay's phase by `offset_ns`.

@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 
 use anyhow::Context;
-use flatwire_model::{DirectedLinkId, Network};
+use flatwire_model::{DirectedLinkId, IP_UDP_HEADER_BYTES, Network, STANDARD_CELL_BYTES};
 use nix::libc;
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
@@ -105,9 +105,11 @@ impl Namespaces {
                 continue;
             }
             let (peer_namespace, peer) = self.get_peer(network, ends, direction);
-            let queues = "numtxqueues 1 numrxqueues 1";
+            let mtu = network.get_link(direction).max_cell_bytes().max(STANDARD_CELL_BYTES)
+                + IP_UDP_HEADER_BYTES;
+            let options = format!("mtu {mtu} numtxqueues 1 numrxqueues 1");
             script += &format!(
-                "link add {} netns {} {queues} type veth peer name {peer} netns {} {queues}\n",
+                "link add {} netns {} {options} type veth peer name {peer} netns {} {options}\n",
                 format_relay_interface(direction),
                 self.relays[network.get_sender(direction).to_index()].format_path(),
                 peer_namespace.format_path(),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{DirectedLinkId, RelayId, SiteId};
-use crate::schedule::{IP_UDP_HEADER_BYTES, MAX_CELL_BYTES, Schedule};
+use crate::schedule::{IP_UDP_HEADER_BYTES, MAX_CELL_BYTES, STANDARD_CELL_BYTES, Schedule};
 
 /// The [`Relay::speed_percent`] that a small two-core virtual machine exceeds.
 pub const DEFAULT_SPEED_PERCENT: u16 = 50;
@@ -135,7 +135,7 @@ impl Link {
 
     /// Returns the largest `cell_bytes` that the line passes.
     pub fn max_cell_bytes(&self) -> u16 {
-        self.mtu.map_or(MAX_CELL_BYTES, |mtu| {
+        self.mtu.map_or(STANDARD_CELL_BYTES, |mtu| {
             mtu.saturating_sub(IP_UDP_HEADER_BYTES).min(MAX_CELL_BYTES)
         })
     }
@@ -145,6 +145,9 @@ impl Link {
         match (self.mtu, self.max_cell_bytes()) {
             (Some(mtu), max_cell_bytes) if cell_bytes > max_cell_bytes => Err(format!(
                 "cell_bytes {cell_bytes} exceeds the {max_cell_bytes} that the link's mtu of {mtu} allows"
+            )),
+            (None, max_cell_bytes) if cell_bytes > max_cell_bytes => Err(format!(
+                "cell_bytes {cell_bytes} exceeds the {max_cell_bytes} of a link that declares no mtu"
             )),
             _ => Ok(()),
         }

@@ -34,7 +34,7 @@ impl CopyQueue {
     }
 
     pub(crate) fn start_slot(&mut self, schedule: Schedule) {
-        self.slot_quota = MAX_COPIES_PER_CELL * usize::from(schedule.cells_per_slot);
+        self.slot_quota = MAX_COPIES_PER_CELL * schedule.count_standard_cells();
     }
 
     /// Returns `false` if the queue is full for the copy's class.

@@ -188,7 +188,7 @@ impl Scheduler {
     /// Notes that the slot at `slot_time_ns` is being filled.
     pub(crate) fn start_slot(&mut self, slot_time_ns: u64, schedule: Schedule) {
         self.copies.start_slot(schedule);
-        self.drop_quotas.fill(MAX_DROPS_PER_CELL * usize::from(schedule.cells_per_slot));
+        self.drop_quotas.fill(MAX_DROPS_PER_CELL * schedule.count_standard_cells());
         self.served_until_ns = self.served_until_ns.max(slot_time_ns);
     }
 

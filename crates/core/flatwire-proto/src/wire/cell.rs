@@ -1,7 +1,7 @@
 //! The plaintext of a cell: a send delay, then segments of four byte streams, then padding.
 
 use flatwire_crypto::TAG_BYTES;
-use flatwire_model::{CELL_OVERHEAD_BYTES, NS_PER_US};
+use flatwire_model::{CELL_OVERHEAD_BYTES, MAX_CELL_BYTES, MAX_RECORD_BYTES, NS_PER_US};
 
 use super::timeline::Timeline;
 use super::{Malformed, read_array};
@@ -15,10 +15,14 @@ pub(crate) const SEGMENT_HEADER_BYTES: usize = 3;
 const FINE_CODE_COUNT: u64 = 128;
 const FINE_STEP_NS: u64 = 8 * NS_PER_US;
 const COARSE_STEP_NS: u64 = 400 * NS_PER_US;
-const LENGTH_BITS: u32 = 11;
-/// The continuation length that marks a timeline. No segment is that long.
-const TIMELINE_MARKER: usize = (1 << LENGTH_BITS) - 1;
+/// A segment header is `(length * 4 + kind) * CONTINUATION_RADIX + continuation_length`. Bit fields
+/// for a jumbo cell would need a fourth byte.
+const CONTINUATION_RADIX: usize = 464;
+/// The continuation length that marks a timeline. No record is that long.
+const TIMELINE_MARKER: usize = CONTINUATION_RADIX - 1;
 
+const _: () = assert!(MAX_RECORD_BYTES < TIMELINE_MARKER);
+const _: () = assert!(MAX_CELL_BYTES as usize * Stream::ALL.len() * CONTINUATION_RADIX < 1 << 24);
 // The overhead includes the guaranteed segment's header. The other segments pay for their own.
 const _: () = assert!(CELL_OVERHEAD_BYTES == INDEX_BYTES + 1 + SEGMENT_HEADER_BYTES + TAG_BYTES);
 
@@ -68,13 +72,13 @@ pub(crate) fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segmen
     if header == 0 {
         return Ok(None);
     }
-    let mask = (1 << LENGTH_BITS) - 1;
-    let bytes = plaintext.split_off(..(header >> LENGTH_BITS & mask)).ok_or(Malformed)?;
-    if header & mask == TIMELINE_MARKER {
+    let (quotient, continuation_length) = (header / CONTINUATION_RADIX, header % CONTINUATION_RADIX);
+    let bytes = plaintext.split_off(..quotient / Stream::ALL.len()).ok_or(Malformed)?;
+    if continuation_length == TIMELINE_MARKER {
         return Ok(Some(Segment { stream: None, continuation: &[], content: bytes }));
     }
-    let (continuation, content) = bytes.split_at_checked(header & mask).ok_or(Malformed)?;
-    let stream = Stream::ALL.get(header >> (2 * LENGTH_BITS)).copied();
+    let (continuation, content) = bytes.split_at_checked(continuation_length).ok_or(Malformed)?;
+    let stream = Some(Stream::ALL[quotient % Stream::ALL.len()]);
     Ok(Some(Segment { stream, continuation, content }))
 }
 
@@ -126,8 +130,8 @@ impl<'a> CellWriter<'a> {
         if length == 0 {
             return 0;
         }
-        let kind = stream as usize;
-        let header = ((kind << LENGTH_BITS | length) << LENGTH_BITS | continuation_length) as u32;
+        let quotient = length * Stream::ALL.len() + stream as usize;
+        let header = (quotient * CONTINUATION_RADIX + continuation_length) as u32;
         let total_bytes = SEGMENT_HEADER_BYTES + length;
         let (segment, remaining) = std::mem::take(&mut self.remaining).split_at_mut(total_bytes);
         segment[..SEGMENT_HEADER_BYTES].copy_from_slice(&header.to_be_bytes()[1..]);

@@ -1,6 +1,8 @@
 //! What an observer sees on a link, and what invalid cells can do.
 
-use flatwire_model::{ControlPriority, Schedule};
+use std::collections::BTreeSet;
+
+use flatwire_model::{BudgetIndex, ControlPriority, MAX_CELL_BYTES, Schedule};
 
 use crate::harness::{Harness, MS, create_line};
 
@@ -32,7 +34,7 @@ fn handshake_retries_look_like_other_cells() {
     harness.assert_in_service(0, 1);
     for (sender, receiver) in [(0, 1), (1, 0)] {
         let capture = &harness.get_channel(sender, receiver).capture;
-        let mut blocks = std::collections::BTreeSet::new();
+        let mut blocks = BTreeSet::new();
         for (expected_index, (_, cell)) in (read_cell_index(&capture[0].1)..).zip(capture) {
             assert_eq!((read_cell_index(cell), cell.len()), (expected_index, 512));
             assert!(cell[8..].chunks(8).all(|block| blocks.insert(block)), "a block repeats");
@@ -118,4 +120,25 @@ fn a_slow_start_sends_no_late_cell() {
     let statistics = harness.get_statistics(0, 1);
     assert!(statistics.sent_cells.abs_diff(80) <= 1);
     assert_eq!((statistics.late_slots, statistics.skipped_slots), (0, 0));
+}
+
+#[test]
+fn full_jumbo_cells_carry_their_capacity_through_loss() {
+    let schedule = Schedule { cell_bytes: MAX_CELL_BYTES, ..Schedule::default() };
+    let mut harness = Harness::connect_network(create_line(2, schedule, 1_000_000_000));
+    let send_burst = |harness: &mut Harness, tags: std::ops::Range<u64>| {
+        tags.for_each(|tag| _ = harness.send_record(&[0, 1], BudgetIndex(63).to_ns(), tag, 300));
+    };
+    send_burst(&mut harness, 0..2_000);
+    let before = harness.get_statistics(0, 1);
+    harness.run_for(50 * MS);
+    let sent_bytes = harness.get_statistics(0, 1).guaranteed_bytes - before.guaranteed_bytes;
+    assert!(sent_bytes >= 50 * schedule.slot_guaranteed_bytes(), "sent_bytes = {sent_bytes}");
+    harness.get_channel(0, 1).loss_rate = 0.1;
+    send_burst(&mut harness, 2_000..3_000);
+    harness.run_for(500 * MS);
+    let tags = BTreeSet::from_iter(harness.nodes[1].deliveries.iter().map(|delivery| delivery.tag));
+    let statistics = harness.get_statistics(1, 0);
+    assert_eq!((tags.len(), statistics.malformed_cells), (3_000, 0));
+    assert!(statistics.lost_cells > 0);
 }

@@ -13,9 +13,10 @@ fn count_admissible_records(schedule: Schedule, slot_count: u64, hop_count: usiz
 
 #[test]
 fn records_of_every_size_cross_eight_hops_at_every_cell_size() {
-    for (cell_bytes, cells_per_slot) in [(192, 3), (512, 1), (1_472, 2)] {
+    for (cell_bytes, cells_per_slot) in [(192, 3), (512, 1), (1_472, 2), (8_972, 1)] {
         let schedule = Schedule { cell_bytes, period_us: 1_000, cells_per_slot };
-        let mut harness = Harness::connect_network(create_line(9, schedule, 30_000_000));
+        let capacity_bps = if cell_bytes > 1_472 { 100_000_000 } else { 30_000_000 };
+        let mut harness = Harness::connect_network(create_line(9, schedule, capacity_bps));
         let relays = Vec::from_iter(0..9);
         harness.send_control(&relays, ControlPriority::Setup, &[]);
         harness.send_control(&relays, ControlPriority::Setup, &[5; 304]);

@@ -1,7 +1,7 @@
 //! Changes that the leak benchmark makes to the planned schedules.
 
 use flatwire_model::{
-    DirectedLinkId, Link, MAX_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, Relay, RelayId, Schedule,
+    DirectedLinkId, Link, STANDARD_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, Relay, RelayId, Schedule,
 };
 
 /// The feeders of each watched relay.
@@ -34,8 +34,8 @@ pub(crate) fn add_setup_headroom(network: &mut Network, watched_relays: &[RelayI
                 (UNWATCHED_PERIOD_US, planned_rate * UNWATCHED_RATE_FACTOR)
             };
         let slot_bytes = bytes_per_second * f64::from(period_us) / 1e6;
-        let cells_per_slot = (slot_bytes / f64::from(MAX_CELL_BYTES)).ceil() as u16;
-        let schedule = Schedule { cell_bytes: MAX_CELL_BYTES, period_us, cells_per_slot };
+        let cells_per_slot = (slot_bytes / f64::from(STANDARD_CELL_BYTES)).ceil() as u16;
+        let schedule = Schedule { cell_bytes: STANDARD_CELL_BYTES, period_us, cells_per_slot };
         set_schedule_and_capacity(network, direction, schedule);
     }
 }
@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn headroom_adds_capacity_and_keeps_the_periods_of_a_watched_relay() {
         let expected = [(2_000, 2), (4_000, 5)].map(|(period_us, cells_per_slot)| Schedule {
-            cell_bytes: MAX_CELL_BYTES,
+            cell_bytes: STANDARD_CELL_BYTES,
             period_us,
             cells_per_slot,
         });
