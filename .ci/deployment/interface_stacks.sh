@@ -66,8 +66,11 @@ check_interface_stacks() {
         'link add bridge0 up type bridge' 'link set wan0 master bridge0' 'link set tap0 master bridge0' \
         'address add 10.1.0.2/30 dev bridge0' 'link add side0 link bridge0 up type macvlan'
     expect_only_cells wan0 guest0 side0 bridge0
+    # To center-1, this is a veth whose peer is in a bridge with other senders, in another namespace.
+    wait_until status_matches center-1 '^fault: link to north-1, interface: the peer of wan0 is in the bridge bridge0'
     run_ip_commands 'link delete bridge0' 'address add 10.1.0.2/30 dev wan0'
     expect_recovery
+    wait_until status_matches center-1 '^relay center-1: ready$'
 
     echo "--- The interface's MTU is below the cells, and two links share its port"
     run_ip_commands 'link set wan0 mtu 500'

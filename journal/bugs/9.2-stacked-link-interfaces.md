@@ -37,3 +37,16 @@ The excess is the port's packets less the relay's. The relay counts before each 
 A virtual device counts a GSO batch as one packet, and hardware counts its segments. The mean packet size tells which. A shaper splits only large batches,
 so below one the relay compares with cells, which is safe but misses a leak smaller than the difference. Lowering the delay of a `netem` on the port itself,
 or switching off its segmentation offload, raises the fault once.
+
+## A veth whose peer is in a bridge (X3)
+
+A model tester found that the other ports of the peer's bridge reached the line with no fault. The relay took the peer for the line.
+
+| Option | Verdict |
+|---|---|
+| Filter the peer's bridge too | Rejected: it usually belongs to a container's host, in another namespace, and the filter would cut off that host's other guests |
+| Look for foreign frames that arrive on the veth | Rejected: a bridge sends unicast frames only to the line's port |
+| Read the peer's namespace with `IFLA_TARGET_NETNSID`, and raise a fault | Chosen. A third port, or any frame of the bridge's own host, is another sender. A namespace that the relay may not read is a fault too |
+
+The tests are `veth_is_a_fault_while_the_bridge_of_its_peer_has_other_senders`, and `check_interface_stacks` across namespaces.
+A host that routes between the peer and the line looks like the neighbor itself, so the relay cannot know what else that host sends.

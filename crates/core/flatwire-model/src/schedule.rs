@@ -49,7 +49,8 @@ impl Schedule {
 
     /// Returns `cells_per_slot`, with each jumbo cell counted as the standard cells that it replaces.
     pub fn count_standard_cells(&self) -> usize {
-        usize::from(self.cells_per_slot) * usize::from(self.cell_bytes.div_ceil(STANDARD_CELL_BYTES))
+        usize::from(self.cells_per_slot)
+            * usize::from(self.cell_bytes.div_ceil(STANDARD_CELL_BYTES))
     }
 
     /// Returns the bits that one slot puts on the wire, all headers included.

@@ -194,7 +194,8 @@ impl Forwarder {
         let mut inbound_count = 0;
         for link in self.links.iter_links_mut() {
             let record_counts = link.get_schedules().map(|schedule| {
-                let cell_rate = schedule.count_standard_cells() * 1_000_000 / schedule.period_us as usize;
+                let cell_rate =
+                    schedule.count_standard_cells() * 1_000_000 / schedule.period_us as usize;
                 MIN_RESIDENT_RECORDS.max(cell_rate / CELL_RATE_PER_RESIDENT_RECORD)
             });
             if link.queue.advance_reservation(record_counts[0]) {

@@ -52,8 +52,8 @@ pub struct Interface {
     pub port_data: Option<InfoPortData>,
     /// The index of its parent, or of the peer of a veth.
     pub linked_index: Option<u32>,
-    /// Whether `linked_index` belongs to another network namespace.
-    pub is_linked_to_other_namespace: bool,
+    /// The identifier of the network namespace of `linked_index`, if that is another one.
+    pub linked_namespace_id: Option<i32>,
 }
 
 impl Interface {
@@ -68,7 +68,7 @@ impl Interface {
 
     /// Returns whether it sends through a parent that is in another network namespace.
     pub fn has_hidden_parent(&self) -> bool {
-        self.has_parent() && self.is_linked_to_other_namespace
+        self.has_parent() && self.linked_namespace_id.is_some()
     }
 
     /// The peer of a veth, and the CPU port of a switch chip, are linked but are no parent.
@@ -84,7 +84,7 @@ impl Interface {
 
     fn is_directly_above(&self, lower: &Self) -> bool {
         let is_parent = self.has_parent()
-            && !self.is_linked_to_other_namespace
+            && self.linked_namespace_id.is_none()
             && self.linked_index == Some(lower.index);
         is_parent || self.is_aggregate() && lower.controller == Some(self.index)
     }
@@ -105,7 +105,7 @@ impl Interface {
                 LinkAttribute::Mtu(mtu) => interface.mtu = mtu,
                 LinkAttribute::Controller(index) => interface.controller = Some(index),
                 LinkAttribute::Link(index @ 1..) => interface.linked_index = Some(index),
-                LinkAttribute::LinkNetNsId(_) => interface.is_linked_to_other_namespace = true,
+                LinkAttribute::LinkNetNsId(id) => interface.linked_namespace_id = Some(id),
                 LinkAttribute::Stats64(statistics) => {
                     interface.sent_packet_count = statistics.tx_packets;
                     interface.sent_bytes = statistics.tx_bytes;
@@ -147,12 +147,7 @@ pub struct InterfaceTable(pub Vec<Interface>);
 impl InterfaceTable {
     /// Queries the kernel. It needs no privilege.
     pub fn read() -> io::Result<Self> {
-        let links = send_request(RouteNetlinkMessage::GetLink(LinkMessage::default()), NLM_F_DUMP)?;
-        let interfaces = links.into_iter().filter_map(|reply| match reply {
-            RouteNetlinkMessage::NewLink(message) => Some(Interface::from_message(message)),
-            _ => None,
-        });
-        let mut interfaces = Vec::from_iter(interfaces);
+        let Self(mut interfaces) = Self::read_links(None)?;
         let query = RouteNetlinkMessage::GetAddress(AddressMessage::default());
         for reply in send_request(query, NLM_F_DUMP)? {
             if let RouteNetlinkMessage::NewAddress(message) = reply
@@ -165,6 +160,19 @@ impl InterfaceTable {
             }
         }
         Ok(Self(interfaces))
+    }
+
+    /// Queries the interfaces, without their addresses, of this network namespace or of the one with
+    /// `namespace_id`. The latter needs `CAP_NET_ADMIN` in that namespace.
+    pub fn read_links(namespace_id: Option<i32>) -> io::Result<Self> {
+        let mut query = LinkMessage::default();
+        query.attributes.extend(namespace_id.map(LinkAttribute::IfNetNsId));
+        let links = send_request(RouteNetlinkMessage::GetLink(query), NLM_F_DUMP)?;
+        let interfaces = links.into_iter().filter_map(|reply| match reply {
+            RouteNetlinkMessage::NewLink(message) => Some(Interface::from_message(message)),
+            _ => None,
+        });
+        Ok(Self(interfaces.collect()))
     }
 
     /// Finds an interface by name.
@@ -256,7 +264,7 @@ mod tests {
             Interface { index, name: name.into(), kind, controller, linked_index, ..<_>::default() }
         });
         let mut table = InterfaceTable(interfaces.collect());
-        table.0[10].is_linked_to_other_namespace = true;
+        table.0[10].linked_namespace_id = Some(0);
         for (name, expected) in [
             ("eth0", &["eth0"][..]),
             ("vlan0", &["eth0", "eth1"]),

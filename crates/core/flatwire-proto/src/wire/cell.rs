@@ -72,7 +72,8 @@ pub(crate) fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segmen
     if header == 0 {
         return Ok(None);
     }
-    let (quotient, continuation_length) = (header / CONTINUATION_RADIX, header % CONTINUATION_RADIX);
+    let (quotient, continuation_length) =
+        (header / CONTINUATION_RADIX, header % CONTINUATION_RADIX);
     let bytes = plaintext.split_off(..quotient / Stream::ALL.len()).ok_or(Malformed)?;
     if continuation_length == TIMELINE_MARKER {
         return Ok(Some(Segment { stream: None, continuation: &[], content: bytes }));

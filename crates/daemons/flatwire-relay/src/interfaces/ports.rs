@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use anyhow::ensure;
-use flatwire_sys::interface_stack::{Interface, InterfaceTable};
+use anyhow::{anyhow, ensure};
+use flatwire_sys::interface_stack::{InfoKind, Interface, InterfaceTable};
 use flatwire_sys::udp::SendCounter;
 
 use super::StaticNeighbor;
@@ -38,6 +38,32 @@ pub(crate) fn check_stack(interfaces: &InterfaceTable, top: &Interface) -> anyho
             "the firewall cannot name {name:?}; use only letters, digits, '_', '-' and '.'"
         );
     }
+    let mut ports = interfaces.list_physical_ports(top);
+    ports.retain(|port| port.kind == Some(InfoKind::Veth));
+    ports.into_iter().try_for_each(|veth| check_veth_peer(interfaces, veth))
+}
+
+/// Checks that no other sender reaches the line through a bridge of which the peer of `veth` is a port.
+fn check_veth_peer(interfaces: &InterfaceTable, veth: &Interface) -> anyhow::Result<()> {
+    const ADVICE: &str = "give the relay the line's adapter itself";
+    let name = &veth.name;
+    let other_table = veth.linked_namespace_id.map(|id| InterfaceTable::read_links(Some(id)));
+    let other_table = other_table.transpose().map_err(|error| {
+        anyhow!("cannot check the peer of {name} for other senders: {error}; {ADVICE}")
+    })?;
+    let table = other_table.as_ref().unwrap_or(interfaces);
+    let peer = veth.linked_index.and_then(|index| table.find_by_index(index));
+    let bridge = peer.and_then(|peer| table.find_by_index(peer.controller?));
+    let Some(bridge) = bridge.filter(|bridge| bridge.kind != Some(InfoKind::Vrf)) else {
+        return Ok(());
+    };
+    // The peer and the line's adapter are two ports. The counter has the frames of the bridge's host.
+    let port_count = table.0.iter().filter(|port| port.controller == Some(bridge.index)).count();
+    ensure!(
+        port_count <= 2 && bridge.sent_packet_count == 0,
+        "the peer of {name} is in the bridge {}, whose other senders bypass the firewall; {ADVICE}",
+        bridge.name
+    );
     Ok(())
 }
 
@@ -183,9 +209,33 @@ fn read_sample(port: &Interface, port_use: &PortUse) -> Sample {
 
 #[cfg(test)]
 mod tests {
-    use flatwire_sys::interface_stack::InfoKind;
-
     use super::*;
+
+    #[test]
+    fn veth_is_a_fault_while_the_bridge_of_its_peer_has_other_senders() {
+        let create_interface = |index, kind, controller, linked_index| Interface {
+            index,
+            name: format!("if{index}"),
+            kind,
+            controller,
+            linked_index,
+            ..Interface::default()
+        };
+        let mut interfaces = InterfaceTable(vec![
+            create_interface(1, Some(InfoKind::Veth), None, Some(2)),
+            create_interface(2, Some(InfoKind::Veth), Some(3), Some(1)),
+            create_interface(3, Some(InfoKind::Bridge), None, None),
+            create_interface(4, None, Some(3), None),
+            create_interface(5, None, None, None),
+        ]);
+        for (controller, sent_packet_count, is_fault) in
+            [(None, 0, false), (Some(3), 0, true), (None, 1, true)]
+        {
+            interfaces.0[4].controller = controller;
+            interfaces.0[2].sent_packet_count = sent_packet_count;
+            assert_eq!(check_stack(&interfaces, &interfaces.0[0]).is_err(), is_fault);
+        }
+    }
 
     #[test]
     fn ports_stay_filtered_until_their_interface_is_unlisted() {

@@ -1,7 +1,8 @@
 //! Changes that the leak benchmark makes to the planned schedules.
 
 use flatwire_model::{
-    DirectedLinkId, Link, STANDARD_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, Relay, RelayId, Schedule,
+    DirectedLinkId, Link, NS_PER_MS, NS_PER_S, Network, Relay, RelayId, STANDARD_CELL_BYTES,
+    Schedule,
 };
 
 /// The feeders of each watched relay.
