@@ -50,8 +50,20 @@ needs, and follows a row that grows and then shrinks again.
 The first plan closed the predecessor in the commit that puts the circuit into effect. A running sender then has no time to start
 on the circuit, and loses the trips of a few round trips.
 
-## Open: the bound can grow (X7)
+## What an open reports holds as long as its handle (X5, X6, X7)
 
-The repeated record on the release build found 4 of 22,757 deliveries past the bound that the sender's open had reported. The sender had requested 800 ms and attached to a circuit of 480 ms.
-The row then changed to 640 ms, which still covers the request, so the library moved the sender, and a stalled or replaced receiver took messages at 496 to 542 ms. P2 says that a bound never changes.
-The likely fix is to judge a move against the reported bound, not the requested deadline. It was not tried.
+| Bug | Cause | Rule |
+|---|---|---|
+| X7: 4 of 22,757 deliveries were past the reported bound. The sender had requested 800 ms, attached to a circuit of 480 ms, and moved to one of 640 ms | A move was judged against the request | A session keeps the shortest bound that its opens reported, and moves to no longer one |
+| X6: the second open of a circuit shrank the first one's messages | The later specification replaced the earlier | A session's specification only grows. The circuit covers both opens, and so their union |
+| X5: after a move to a shorter bound, a message in flight failed | A receiver holds a message for its predecessor only within its own bound | The move waits until no new message would expire before an unresolved one |
+| X5: `publish --dry-run` did not name the sender that an added row ends | It compared rows with rows | It compares new circuits with the open flows |
+
+Receipts come 100 ms apart, so a sender of 10 messages a second always has an unresolved one. After 3 s it moves and pauses until they are resolved, which takes one delay and one receipt.
+That sender used to lose nothing if its old route was in fact faster than the new bound, and now gets rejections unless it calls `wait_for_capacity`. A rejected message can be sent again in order, and an overtaken one cannot.
+
+| Not built | Reason |
+|---|---|
+| Report the requested deadline as the bound of a covered open | The sender would follow more circuits, but lose the tighter bound that it really has |
+| Hold the new messages, and give them a later origin | The receiver's `age_ns` would understate their age |
+| Send on both flows during the move, or mark messages that keep the old bound | Lossless for a busy sender too. Either needs one resequencer for all flows of a name, and the second a header bit |

@@ -391,6 +391,13 @@ pub struct FlowInfo {
     pub health: FlowHealth,
 }
 
+impl FlowInfo {
+    /// Returns whether this flow provides all that `other` does, within the bound of `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.spec.covers(&other.spec) && self.bound_ns <= other.bound_ns
+    }
+}
+
 /// One route of a grant. A route with several paths survives only while all of them do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteInfo {
@@ -470,8 +477,8 @@ pub enum Rejection {
     /// The relay has restarted, and has not read its flows from a planner yet.
     #[error("the relay restarted and has not yet read its flows from a planner")]
     AwaitingPlanner,
-    /// The relay has restarted, and records of its previous boot may be in flight.
-    #[error("the relay restarted and its earlier records are still draining")]
+    /// Messages from the relay's previous boot, or on a replaced flow with a longer bound, may be in flight.
+    #[error("earlier messages are still draining after a relay restart or a change of the bound")]
     Draining,
     /// No route can take the message.
     #[error("no route has a message key and capacity for the message")]

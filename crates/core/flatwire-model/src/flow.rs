@@ -102,6 +102,15 @@ impl<E: PartialEq> FlowSpec<E> {
             && self.message_interval_ns <= other.message_interval_ns
             && self.protection >= other.protection
     }
+
+    /// Raises each limit so that this also covers `other`, which has the same endpoints and class.
+    pub fn extend_to_cover(&mut self, other: &Self) {
+        self.deadline_ns = self.deadline_ns.min(other.deadline_ns);
+        self.max_message_bytes = self.max_message_bytes.max(other.max_message_bytes);
+        self.burst_messages = self.burst_messages.max(other.burst_messages);
+        self.message_interval_ns = self.message_interval_ns.min(other.message_interval_ns);
+        self.protection = self.protection.max(other.protection);
+    }
 }
 
 /// Whether a flow has what it requested, from the best state to the worst.

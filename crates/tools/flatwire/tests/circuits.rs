@@ -114,6 +114,28 @@ async fn circuits_are_added_changed_and_removed_under_traffic() {
 }
 
 #[tokio::test]
+async fn dry_run_names_the_open_flow_that_an_added_circuit_does_not_cover() {
+    let ring = start_ring().await;
+    let sender = ring.connect_sender("dual-source").await;
+    let options = create_flow_options(&["meter"]);
+    let _flow = open_flow(&sender, "reading", options.clone()).await;
+    for (missing_bytes, expected) in [(0, false), (1, true)] {
+        let max_message_bytes = options.max_message_bytes - missing_bytes;
+        let options = FlowOptions { max_message_bytes, ..options.clone() };
+        let circuits = [create_trip(), create_circuit("reading", "dual-source", options)];
+        let result = retry_until_ok(async || {
+            let set_circuits =
+                |network: &mut Network| network.circuits.set_circuits(circuits.clone());
+            let result = try_change(&ring, "publish --dry-run", set_circuits).await;
+            if result.exit_code == 0 && result.stderr.is_empty() { Ok(result) } else { Err(result) }
+        })
+        .await;
+        let is_named = result.stdout.contains("does not cover them:\n  dual-source/reading\n");
+        assert_eq!(is_named, expected, "{result:?}");
+    }
+}
+
+#[tokio::test]
 async fn released_circuit_takes_only_spare_capacity_if_all_its_relays_lose_the_version() {
     let options = FlowOptions { protection: Protection::None, ..create_flow_options(&["breaker"]) };
     let released = create_circuit("released", "dual-source", options);

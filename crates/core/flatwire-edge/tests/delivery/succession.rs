@@ -9,7 +9,7 @@ use flatwire_edge::describe_grant;
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::Outcome::{Confirmed, NotDelivered, Unconfirmed};
 use flatwire_flow::api::Rejection;
-use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_S, Network};
+use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_MS, NS_PER_S, Network};
 use rand::RngExt;
 
 use crate::harness::*;
@@ -170,9 +170,16 @@ fn shorter_bound_does_not_overtake_a_message_that_a_new_receiver_holds() {
         let receiver = harness.start_receiver();
         harness.run_ms(delay_ms);
         harness.send(SENDER, "earlier").unwrap();
-        publish_circuit(&mut harness, &mut build_network(), &build_dual_homed_grant());
         harness.run_ms(10);
-        harness.send(SENDER, "later").unwrap();
+        // Restarted homes know nothing of the first flow's messages.
+        let second = build_successor(&build_dual_homed_grant());
+        install_grant(&mut harness, &second);
+        harness.crash_client(SENDER);
+        harness.grant = second.clone().into();
+        [0, 1].into_iter().for_each(|relay| harness.restart_relay(relay));
+        harness.run_ms(20);
+        let successor = attach_client(&mut harness, None);
+        send_when_active(&mut harness, successor, second.flow, "later");
         harness.run_ms(1_000);
         assert_eq!(harness.get_payloads(receiver), expected, "delay_ms {delay_ms}");
     }
@@ -353,6 +360,92 @@ fn client_that_opens_another_flow_of_its_name_keeps_the_order_and_ends_its_old_s
         harness.run_ms(2_000);
         assert_eq!(harness.get_payloads(RECEIVER), ["earlier", "later"]);
         assert!(!harness.get_outcomes(SENDER).contains(&NotDelivered));
+    }
+}
+
+/// Returns the dual-homed grant with another deadline and bound.
+fn build_grant_with_bound(bound_ms: u64) -> Grant {
+    let mut grant = build_dual_homed_grant();
+    (grant.bound_ns, grant.spec.deadline_ns) = (bound_ms * NS_PER_MS, bound_ms * NS_PER_MS);
+    grant
+}
+
+/// Opens the flow `trip` for `client`, with the specification of `grant`.
+fn open_specification(harness: &mut Harness, client: usize, grant: &Grant) {
+    let info = describe_grant(&build_network(), grant, |_| true);
+    let Client { core, start_ns, .. } = &mut harness.clients[client];
+    core.open_flow(harness.now_ns - *start_ns, info.name, info.spec);
+    harness.run_ms(100);
+}
+
+#[test]
+fn sender_follows_no_circuit_with_a_longer_bound_than_its_open_reported() {
+    let (mut harness, mut network) = (Harness::start(build_dual_homed_grant()), build_network());
+    let first = publish_circuit(&mut harness, &mut network, &build_grant_with_bound(30));
+    harness.crash_client(SENDER);
+    let sender = harness.start_client(harness.grant.spec.source, false);
+    open_specification(&mut harness, sender, &build_grant_with_bound(80));
+    // The sender requested 80 ms, and its open reported 30 ms.
+    let mut flows = vec![FLOW, first.flow];
+    for (bound_ms, expected_bound_ms) in [(20, 20), (30, 30), (60, 30)] {
+        let circuit =
+            publish_circuit(&mut harness, &mut network, &build_grant_with_bound(bound_ms));
+        harness.run_ms(200);
+        send_when_active(&mut harness, sender, first.flow, "trip");
+        harness.run_ms(10);
+        let (_, delivery) = harness.clients[RECEIVER].deliveries.pop().unwrap();
+        assert_eq!(delivery.flow.bound_ns, expected_bound_ms * NS_PER_MS);
+        assert_eq!(list_end_reasons(&harness, sender), []);
+        flows.drain(..).for_each(|flow| remove_flow(&mut harness, flow));
+        flows.push(circuit.flow);
+    }
+    assert_eq!(list_end_reasons(&harness, sender), [Rejection::NotOpen]);
+}
+
+#[test]
+fn second_open_of_a_circuit_takes_nothing_from_the_first() {
+    let (mut harness, mut network) = (Harness::start(build_dual_homed_grant()), build_network());
+    let circuit = publish_circuit(&mut harness, &mut network, &build_dual_homed_grant());
+    harness.crash_client(SENDER);
+    let [mut first, mut second] = [build_dual_homed_grant(), build_dual_homed_grant()];
+    (first.spec.burst_messages, second.spec.max_message_bytes) = (1, 10);
+    let sender = harness.start_client(harness.grant.spec.source, false);
+    [&first, &second].into_iter().for_each(|grant| open_specification(&mut harness, sender, grant));
+    // This covers only the second open, so the session stays on its flow.
+    publish_circuit(&mut harness, &mut network, &second);
+    harness.run_ms(100);
+    let Client { core, start_ns, .. } = &mut harness.clients[sender];
+    for length in [1_000, 10, 10, 10] {
+        core.send(harness.now_ns - *start_ns, circuit.flow, vec![0; length].into()).unwrap();
+    }
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(sender), [Confirmed; 4]);
+}
+
+#[test]
+fn move_to_a_shorter_bound_overtakes_no_message() {
+    // The first sender always has unresolved messages.
+    for (interval_ms, max_rejection_count) in [(20, 30), (700, 0)] {
+        let mut harness = start_slow_flow();
+        let mut message_count = usize::from(harness.send(SENDER, "first").is_ok());
+        let successor = build_successor(&build_dual_homed_grant());
+        let circuit = publish_circuit(&mut harness, &mut build_network(), &successor);
+        let mut rejection_count = 0;
+        for _ in 0..4_500 / interval_ms {
+            let Client { core, start_ns, .. } = &harness.clients[SENDER];
+            let is_due = core.get_next_send_ns(FLOW) <= Some(harness.now_ns - start_ns);
+            match harness.send(SENDER, "next") {
+                Ok(_) => message_count += 1,
+                Err(Rejection::Draining) if !is_due => rejection_count += 1,
+                Err(rejection) => panic!("{rejection}"),
+            }
+            harness.run_ms(interval_ms);
+        }
+        harness.run_ms(2_000);
+        assert_eq!(harness.get_outcomes(SENDER), vec![Confirmed; message_count]);
+        assert!(rejection_count <= max_rejection_count, "rejection_count = {rejection_count}");
+        let (_, delivery) = harness.clients[RECEIVER].deliveries.last().unwrap();
+        assert_eq!(delivery.flow.flow, circuit.flow);
     }
 }
 

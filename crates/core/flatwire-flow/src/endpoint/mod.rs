@@ -186,7 +186,7 @@ impl EndpointCore {
 
     /// Returns the earliest time at which the flow's traffic contract allows another message.
     pub fn get_next_send_ns(&self, flow: FlowId) -> Option<u64> {
-        Some(self.sender.get_active_session(flow)?.policer.get_conforming_ns())
+        self.sender.get_next_send_ns(flow)
     }
 
     /// Returns the state of a flow that this core sends on.

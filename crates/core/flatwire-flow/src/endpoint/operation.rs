@@ -39,6 +39,7 @@ struct Operation {
 }
 
 /// A granted flow whose `request` needs a sender session to complete.
+#[derive(Debug)]
 pub(super) struct SessionStart {
     pub request: RequestId,
     pub info: Arc<FlowInfo>,

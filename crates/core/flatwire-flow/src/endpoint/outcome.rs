@@ -184,6 +184,14 @@ impl Outcomes {
         self.messages.insert((flow, sequence), outstanding);
     }
 
+    /// Returns the earliest origin of a message of `session` that expires after all its unresolved messages
+    /// on its previous flow. A receiver holds a message for its predecessors only within its own bound.
+    pub(crate) fn compute_ordered_origin_ns(&self, session: &Session) -> u64 {
+        let Some(flow) = session.predecessor else { return 0 };
+        let latest = self.messages.range((flow, 0)..=(flow, u64::MAX)).next_back();
+        latest.map_or(0, |(_, message)| message.expiry_ns.saturating_sub(session.info.bound_ns))
+    }
+
     fn compute_excluded_leg_mask(&self, info: &FlowInfo) -> u32 {
         let Some(allowed) = self.allowed_destinations.get(&info.name) else { return 0 };
         let legs = info.spec.destinations.iter().enumerate();

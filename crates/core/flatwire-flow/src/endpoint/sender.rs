@@ -9,6 +9,7 @@ use bytes::Bytes;
 use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowState, NS_PER_S, NS_PER_US};
 
+use self::succession::compute_move_ns;
 use super::home::{Context, Home};
 use super::operation::SessionStart;
 use super::outcome::{MessageKey, Outcomes};
@@ -71,21 +72,20 @@ impl Sender {
             known.name != info.name || known.spec != info.spec && !flow.is_circuit()
         };
         self.remove_session_if_fenced(flow);
-        match self.sessions.get_mut(&flow) {
-            Some(session) if is_other_flow(&session.info) => self.end_closed_session(context, flow),
-            Some(session) if flow == handle => session.replace_contract(now_ns, info.clone()),
-            _ => {}
+        if self.sessions.get(&flow).is_some_and(|session| is_other_flow(&session.info)) {
+            self.end_closed_session(context, flow);
         }
         let flow = self.resolve_handle(handle);
         if !self.sessions.contains_key(&flow) {
             self.create_session(context, now_ns, info.clone(), rank);
         }
         let Some(session) = self.sessions.get_mut(&flow) else { return };
+        session.extend_contract(now_ns, &info);
         if !session.handles.contains(&handle) {
             session.handles.push(handle);
         }
         match &mut session.phase {
-            Phase::Starting { requests, .. } => requests.push(request),
+            Phase::Starting { requests, .. } => requests.push(SessionStart { request, info }),
             _ => context.events.push_back(EndpointEvent::Opened { request, result: Ok(info) }),
         }
         self.update_session(context, now_ns, flow);
@@ -148,6 +148,13 @@ impl Sender {
             .filter(|session| matches!(session.phase, Phase::Active))
     }
 
+    /// Returns the earliest time at which `send` takes another message on `handle`.
+    pub(crate) fn get_next_send_ns(&self, handle: FlowId) -> Option<u64> {
+        let session = self.get_active_session(handle)?;
+        let ordered_ns = self.outcomes.compute_ordered_origin_ns(session);
+        Some(session.policer.get_conforming_ns().max(ordered_ns))
+    }
+
     pub(crate) fn prefetch_session(&self, flow: FlowId) -> Option<&Arc<FlowInfo>> {
         let session = self.sessions.get(&flow)?;
         prefetch_value::<Session>(session);
@@ -199,8 +206,16 @@ impl Sender {
         handle: FlowId,
         payload: Bytes,
     ) -> Result<u64, Rejection> {
-        let session =
-            self.sessions.get_mut(&self.resolve_handle(handle)).ok_or(Rejection::NotOpen)?;
+        let flow = self.resolve_handle(handle);
+        let mut session = self.sessions.get_mut(&flow).ok_or(Rejection::NotOpen)?;
+        if let Some(next) = session.successor {
+            // The move may have waited for receipts that have arrived since.
+            if self.outcomes.compute_ordered_origin_ns(&self.sessions[&next]) <= now_ns {
+                self.update_session(context, now_ns, next);
+            }
+            let flow = self.resolve_handle(handle);
+            session = self.sessions.get_mut(&flow).ok_or(Rejection::NotOpen)?;
+        }
         match session.phase {
             Phase::Starting { .. } => return Err(Rejection::NotOpen),
             Phase::Fenced => return Err(Rejection::Fenced),
@@ -211,6 +226,9 @@ impl Sender {
         }
         if now_ns < session.policer.get_conforming_ns() {
             return Err(Rejection::RateExceeded);
+        }
+        if now_ns < self.outcomes.compute_ordered_origin_ns(session) {
+            return Err(Rejection::Draining);
         }
         if context.iter_attached().next().is_none() {
             return Err(Rejection::Disconnected);
@@ -462,7 +480,12 @@ impl Sender {
         }
         self.retries.extend(session.next_retry_ns.map(|retry_ns| (retry_ns, flow)));
         let is_starting = matches!(session.phase, Phase::Starting { .. });
-        let start_ns = if is_starting { session.compute_start_ns(context, now_ns) } else { 0 };
+        let start_ns = match is_starting {
+            true => session
+                .compute_start_ns(context, now_ns)
+                .max(compute_move_ns(session, &self.outcomes)),
+            false => 0,
+        };
         match &mut session.phase {
             Phase::Starting { timeout_ns, .. } if start_ns > now_ns => {
                 self.timeouts.remove(&(std::mem::replace(timeout_ns, start_ns), flow));
@@ -505,11 +528,10 @@ impl Sender {
             std::mem::replace(&mut session.phase, phase)
         {
             self.timeouts.remove(&(timeout_ns, flow));
-            let result = error.map_or_else(|| Ok(session.info.clone()), Err);
-            let events = requests
-                .into_iter()
-                .map(|request| EndpointEvent::Opened { request, result: result.clone() });
-            context.events.extend(events);
+            for SessionStart { request, info } in requests {
+                let result = error.clone().map_or(Ok(info), Err);
+                context.events.push_back(EndpointEvent::Opened { request, result });
+            }
         }
     }
 }

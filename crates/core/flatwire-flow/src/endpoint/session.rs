@@ -7,6 +7,7 @@ use flatwire_model::{FlowHealth, FlowId, FlowState, NS_PER_MS, NS_PER_S, Protect
 use smallvec::SmallVec;
 
 use super::home::Context;
+use super::operation::SessionStart;
 use super::rank::LocalRank;
 use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
 use crate::api::{
@@ -32,7 +33,7 @@ const MAX_REPORT_COUNT: u32 = 128;
 pub(super) enum Phase {
     /// These opens complete when the session becomes active, which is due at `timeout_ns`.
     Starting {
-        requests: Vec<RequestId>,
+        requests: Vec<SessionStart>,
         timeout_ns: u64,
     },
     Active,
@@ -41,7 +42,10 @@ pub(super) enum Phase {
 
 #[derive(Debug)]
 pub(super) struct Session {
+    /// Its `spec` covers that of every open which has returned one of `handles`.
     pub info: Arc<FlowInfo>,
+    /// The shortest bound that one of those opens has reported.
+    pub reported_bound_ns: u64,
     pub phase: Phase,
     /// The identifiers by which the application knows the session: those that its opens have returned.
     pub handles: SmallVec<[FlowId; 1]>,
@@ -79,7 +83,7 @@ pub(super) struct Session {
     pub drained_ns: u64,
     /// The largest bound of the name's other flows on which an earlier session may have sent, or 0.
     pub predecessor_bound_ns: u64,
-    started_ns: u64,
+    pub started_ns: u64,
     /// The latest attach that was requested while the flow was down. It shares this session's fence.
     pub resuming_request: Option<RequestId>,
     /// The latest origin of a message.
@@ -141,6 +145,7 @@ impl Session {
             replacement: None,
             predecessor_bound_ns: 0,
             info,
+            reported_bound_ns: u64::MAX,
             phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },
             rank,
             first_sequence,
@@ -161,12 +166,18 @@ impl Session {
         }
     }
 
-    /// Applies the contract of a further open of the flow. Those of one circuit can differ.
-    pub(crate) fn replace_contract(&mut self, now_ns: u64, info: Arc<FlowInfo>) {
-        if info.spec != self.info.spec {
-            self.policer.set_parameters(now_ns, &create_policer(&info));
-            self.info = info;
+    /// Adds what an open has reported to the session's contract. The opens of one circuit can differ.
+    pub(crate) fn extend_contract(&mut self, now_ns: u64, opened: &FlowInfo) {
+        self.reported_bound_ns = self.reported_bound_ns.min(opened.bound_ns);
+        if !self.info.spec.covers(&opened.spec) {
+            Arc::make_mut(&mut self.info).spec.extend_to_cover(&opened.spec);
+            self.policer.set_parameters(now_ns, &create_policer(&self.info));
         }
+    }
+
+    /// Returns whether `flow` provides everything that the session's opens have reported.
+    pub(crate) fn is_covered_by(&self, flow: &FlowInfo) -> bool {
+        flow.spec.covers(&self.info.spec) && flow.bound_ns <= self.reported_bound_ns
     }
 
     pub(crate) fn send_claim(

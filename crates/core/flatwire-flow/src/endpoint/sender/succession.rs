@@ -5,20 +5,33 @@
 //! for a rival. It also keeps its sequence numbers, so the receiver orders the two flows without a
 //! pause at the sender.
 //!
-//! The application's handles move with the session if the next flow covers their contract. Otherwise
-//! they end as if their flow were closed.
+//! What an open has reported holds as long as its handle: the specification, the bound, and the delivery
+//! of each accepted message within that bound. A handle therefore moves only to a flow that covers the
+//! first two, and otherwise ends with its flow. A move to a shorter bound waits until no new message
+//! could expire before an earlier one.
 
 use std::mem;
 use std::sync::Arc;
 
-use flatwire_model::{FlowId, FlowState};
+use flatwire_model::{FlowId, FlowState, NS_PER_S};
 
 use super::Sender;
 use crate::api::FlowInfo;
 use crate::endpoint::EndpointEvent;
 use crate::endpoint::home::Context;
+use crate::endpoint::outcome::Outcomes;
 use crate::endpoint::rank::LocalRank;
 use crate::endpoint::session::{Phase, Session};
+
+/// How long a move to a shorter bound waits for an instant without unresolved messages. After that, the
+/// session moves and takes no message until they are resolved. The leader closes the old flow after 5 s.
+const MOVE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
+
+/// Returns the earliest time at which the starting `session` replaces its predecessor.
+pub(super) fn compute_move_ns(session: &Session, outcomes: &Outcomes) -> u64 {
+    let timeout_ns = if session.handles.is_empty() { MOVE_TIMEOUT_NS } else { 0 };
+    outcomes.compute_ordered_origin_ns(session).min(session.started_ns + timeout_ns)
+}
 
 impl Sender {
     /// Returns the flow on which the session of `handle` runs now.
@@ -82,7 +95,7 @@ impl Sender {
     ) {
         if let Some(session) = self.sessions.get_mut(&flow)
             && circuit.name == session.info.name
-            && circuit.spec.covers(&session.info.spec)
+            && session.is_covered_by(&circuit)
             && session.successor.unwrap_or(flow) < circuit.flow
         {
             session.replacement = Some(circuit);
@@ -105,7 +118,7 @@ impl Sender {
             self.create_session(context, now_ns, info, rank);
         }
         let session = &self.sessions[&flow];
-        let keeps_handles = |next| self.sessions[&next].info.spec.covers(&session.info.spec);
+        let keeps_handles = |next| session.is_covered_by(&self.sessions[&next].info);
         match session.successor {
             Some(next) if session.is_closed(context) && keeps_handles(next) => {
                 self.activate_session(context, now_ns, next)
@@ -144,7 +157,9 @@ impl Sender {
         let Some(mut session) = self.sessions.remove(&flow) else { return };
         if let Some(previous) = self.sessions.get_mut(&previous_flow) {
             (session.next_sequence, previous.successor) = (previous.next_sequence, None);
-            if session.info.spec.covers(&previous.info.spec) {
+            if previous.is_covered_by(&session.info) {
+                session.reported_bound_ns =
+                    session.reported_bound_ns.min(previous.reported_bound_ns);
                 session.reported_health = previous.reported_health;
                 let state = session.compute_health(context).state;
                 for handle in mem::take(&mut previous.handles) {

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use flatwire_client::FlowInfo;
+use flatwire_edge::describe_grant;
 use flatwire_model::{AdminState, CircuitEntry, Link, LinkId, Network, RelayId};
 
 /// Describes each element that `next` adds or changes.
@@ -58,6 +60,24 @@ fn compare_circuits(current: &Network, next: &Network) -> Vec<String> {
     }
     changes.extend(removed.keys().map(|name| format!("remove circuit {name}")));
     changes
+}
+
+/// Describes the circuits of `next` that take their names from whichever flows have them now.
+pub(crate) fn list_new_circuits(current: &Network, next: &Network) -> Vec<FlowInfo> {
+    let entries = next.circuits.get_entries().iter();
+    let added = entries.filter(|entry| current.circuits.find_entry(entry.flow).is_none());
+    let grants = added.map(|entry| entry.to_circuit().into_grant(entry.flow));
+    grants.map(|grant| describe_grant(next, &grant, |_| true)).collect()
+}
+
+/// Names the `open_flows` that one of `circuits` replaces, and does not cover.
+pub(crate) fn list_uncovered_flows(circuits: &[FlowInfo], open_flows: &[FlowInfo]) -> Vec<String> {
+    let format_name = |flow: &FlowInfo| format!("{}/{}", flow.spec.source, flow.name);
+    let circuits = BTreeMap::from_iter(circuits.iter().map(|info| (format_name(info), info)));
+    let is_uncovered = |flow: &&FlowInfo| {
+        circuits.get(&format_name(flow)).is_some_and(|circuit| !circuit.covers(flow))
+    };
+    open_flows.iter().filter(is_uncovered).map(format_name).collect()
 }
 
 fn compare_elements<T: PartialEq>(

@@ -13,7 +13,9 @@ use flatwire_relay::{ManagementClient, UpdateProgress};
 use flatwire_setup::{clear_refusal, read_accepted_version, record_refusal};
 use indicatif::ProgressBar;
 
-use super::changes::{describe_changes, list_cut_off_endpoints};
+use super::changes::{
+    describe_changes, list_cut_off_endpoints, list_new_circuits, list_uncovered_flows,
+};
 use super::link_check::LinkCheck;
 use crate::commands::endpoint::connection::RelayArguments;
 
@@ -228,6 +230,14 @@ async fn review_changes(
         next.check_successor(current)?;
     }
     print_list("changes", &describe_changes(current, next.get_network()))?;
+    let circuits = list_new_circuits(current, next.get_network());
+    if !circuits.is_empty() {
+        let heading = "open flows whose sender ends, since their new circuit does not cover them";
+        match client.list_flows().await {
+            Ok(flows) => print_list(heading, &list_uncovered_flows(&circuits, &flows))?,
+            Err(cause) => eprintln!("warning: new circuits were not compared with flows: {cause}"),
+        }
+    }
     let heading = "endpoints that are cut off while the draining relays and links are stopped";
     let down_links = client.get_status().await?.control.down_links;
     Ok(print_list(heading, &list_cut_off_endpoints(next.get_network(), &down_links))?)
