@@ -62,16 +62,12 @@ pub struct Link {
 impl From<Link> for crate::Link {
     fn from(old: Link) -> Self {
         Self {
-            relays: old.relays,
             addresses: old.addresses,
             schedules: old.schedules.map(Into::into),
-            latency_ns: old.latency_ns,
             min_latency_ns: old.min_latency_ns,
-            floor_latency_ns: None,
-            capacity_bps: old.capacity_bps,
-            mtu: None,
             shared_risk_groups: old.shared_risk_groups,
             state: old.state,
+            ..Self::new(old.relays, old.latency_ns, old.capacity_bps)
         }
     }
 }

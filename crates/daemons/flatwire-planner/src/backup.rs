@@ -21,7 +21,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixListener;
 
 use crate::clock::Clock;
-use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_6};
+use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_6, version_7};
 use crate::raft::SharedReplica;
 use crate::storage::FORMAT_VERSION;
 use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
@@ -125,6 +125,7 @@ fn decode_body(version: u32, body: &[u8]) -> Option<(u64, LedgerImage)> {
             let (term, image): (u64, version_1::LedgerImage) = decode(body)?;
             Some((term, image.try_into().ok()?))
         }
+        7 => decode(body).map(|(term, image): (_, version_7::LedgerImage)| (term, image.into())),
         FORMAT_VERSION => decode(body),
         _ => {
             let (term, image): (u64, version_6::LedgerImage) =

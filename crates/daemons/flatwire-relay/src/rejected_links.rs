@@ -33,7 +33,7 @@ impl RejectedLinks {
             let check_count = if is_rejecting { check_count.saturating_add(1) } else { 0 };
             if check_count >= MIN_REJECTING_CHECK_COUNT {
                 let cause = format!(
-                    "no cell authenticates: release mismatch (this relay runs {}, which does not link to 0.7.0 or earlier), different keys in the two network versions, or the neighbor receives nothing",
+                    "no cell authenticates: release mismatch (this relay runs {}, which does not link to 0.9.0 or earlier), different keys in the two network versions, or the neighbor receives nothing",
                     env!("CARGO_PKG_VERSION")
                 );
                 causes.insert(format!("handshake with {neighbor}"), cause);

@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 
 use flatwire_model::{
-    AdminState, CircuitTable, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, MIN_MTU, NS_PER_S, Network,
-    Policy, PublicKey, RelayId, Schedule, Site, UnixAccount,
+    AdminState, CircuitTable, HostLimits, Link, MAX_CELL_BYTES, MAX_CLIENT_LATENCY_NS, MAX_DSCP,
+    MIN_CELL_BYTES, MIN_MTU, NS_PER_S, Network, Policy, PublicKey, Relay, RelayId, Schedule,
+    Service, Site, UnixAccount,
 };
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -14,7 +15,7 @@ use crate::signed::Document;
 pub(crate) type DocumentResult<T> = Result<T, Box<dyn std::error::Error>>;
 
 /// The format version that this release signs.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 
 /// The content in format version `V`, which is 2 or later.
 #[derive(Serialize, Deserialize)]
@@ -23,7 +24,7 @@ pub(crate) struct NetworkDocument<const V: u32 = FORMAT_VERSION> {
     version: u64,
     authority_keys: Vec<PublicKey>,
     sites: Vec<Site>,
-    relays: Vec<RelayEntry>,
+    relays: Vec<RelayEntry<V>>,
     planners: Vec<PlannerEntry>,
     links: Vec<LinkEntry<V>>,
     /// Each is `name|home;home|state`. A TOML table for each of 12,000 endpoints would dominate a
@@ -31,17 +32,36 @@ pub(crate) struct NetworkDocument<const V: u32 = FORMAT_VERSION> {
     endpoints: Vec<String>,
     policy: Policy,
     #[serde(default)]
-    unix_accounts: SinceVersion3<V, Vec<UnixAccount>>,
+    unix_accounts: Since<3, V, Vec<UnixAccount>>,
+    #[serde(default)]
+    services: Since<4, V, Vec<Service>>,
     pub circuits: CircuitTable,
 }
 
-/// An optional field that takes no byte in an earlier version `V`, whose signatures therefore stay valid.
-#[derive(Default)]
-struct SinceVersion3<const V: u32, T>(Option<T>);
+/// An optional field that format version `FIRST` added. It takes no byte in an earlier version `V`, whose
+/// signatures therefore stay valid.
+struct Since<const FIRST: u32, const V: u32, T>(Option<T>);
 
-impl<const V: u32, T: Serialize> Serialize for SinceVersion3<V, T> {
+impl<const FIRST: u32, const V: u32, T> Default for Since<FIRST, V, T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<const FIRST: u32, const V: u32, T: Clone + Default + PartialEq> Since<FIRST, V, T> {
+    /// Omits a default `value`, which is the only one in an earlier version.
+    fn from_value(value: &T) -> Self {
+        Self((*value != T::default()).then(|| value.clone()))
+    }
+
+    fn to_value(&self) -> T {
+        self.0.clone().unwrap_or_default()
+    }
+}
+
+impl<const FIRST: u32, const V: u32, T: Serialize> Serialize for Since<FIRST, V, T> {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        if V >= 3 || output.is_human_readable() {
+        if V >= FIRST || output.is_human_readable() {
             self.0.serialize(output)
         } else {
             output.serialize_unit()
@@ -49,25 +69,31 @@ impl<const V: u32, T: Serialize> Serialize for SinceVersion3<V, T> {
     }
 }
 
-impl<'de, const V: u32, T: Deserialize<'de>> Deserialize<'de> for SinceVersion3<V, T> {
+impl<'de, const FIRST: u32, const V: u32, T: Deserialize<'de>> Deserialize<'de>
+    for Since<FIRST, V, T>
+{
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        match V {
-            3.. => Option::deserialize(input).map(Self),
-            _ if input.is_human_readable() => {
-                Err(D::Error::custom("this key requires format_version 3"))
-            }
-            _ => Ok(Self(None)),
+        if V >= FIRST {
+            Option::deserialize(input).map(Self)
+        } else if input.is_human_readable() {
+            Err(D::Error::custom(format!("this key requires format_version {FIRST}")))
+        } else {
+            Ok(Self(None))
         }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct RelayEntry {
+struct RelayEntry<const V: u32> {
     name: String,
     site: String,
     transit: bool,
     speed_percent: u16,
+    #[serde(default)]
+    limits: Since<4, V, HostLimits>,
+    #[serde(default)]
+    min_client_latency_ns: Since<4, V, u64>,
     public_key: PublicKey,
     state: AdminState,
 }
@@ -91,7 +117,9 @@ struct LinkEntry<const V: u32> {
     floor_latency_ns: Option<u64>,
     capacity_bps: u64,
     #[serde(default)]
-    mtu: SinceVersion3<V, u16>,
+    mtu: Since<3, V, u16>,
+    #[serde(default)]
+    dscp: Since<4, V, u8>,
     shared_risk_groups: Vec<String>,
     state: AdminState,
     schedules: [Schedule; 2],
@@ -105,6 +133,8 @@ impl<const V: u32> NetworkDocument<V> {
             site: network.sites[relay.site.to_index()].name.clone(),
             transit: relay.transit,
             speed_percent: relay.speed_percent,
+            limits: Since::from_value(&relay.limits),
+            min_client_latency_ns: Since::from_value(&relay.min_client_latency_ns),
             public_key: relay.public_key,
             state: relay.state,
         });
@@ -121,7 +151,8 @@ impl<const V: u32> NetworkDocument<V> {
             min_latency_ns: link.min_latency_ns,
             floor_latency_ns: link.floor_latency_ns,
             capacity_bps: link.capacity_bps,
-            mtu: SinceVersion3(link.mtu),
+            mtu: Since(link.mtu),
+            dscp: Since::from_value(&link.dscp),
             shared_risk_groups: link.shared_risk_groups.clone(),
             state: link.state,
             schedules: link.schedules,
@@ -139,7 +170,8 @@ impl<const V: u32> NetworkDocument<V> {
             links: links.collect(),
             endpoints: endpoints.collect(),
             policy: network.policy.clone(),
-            unix_accounts: SinceVersion3(network.unix_accounts.clone()),
+            unix_accounts: Since(network.unix_accounts.clone()),
+            services: Since::from_value(&network.services),
             circuits: network.circuits.clone(),
         }
     }
@@ -164,8 +196,11 @@ impl<const V: u32> Document for NetworkDocument<V> {
             let relay = &mut network.relays[index];
             relay.transit = entry.transit;
             relay.speed_percent = entry.speed_percent;
+            relay.limits = entry.limits.to_value();
+            relay.min_client_latency_ns = entry.min_client_latency_ns.to_value();
             relay.public_key = entry.public_key;
             relay.state = entry.state;
+            check_relay(relay)?;
         }
         for entry in &self.planners {
             let index = network
@@ -184,6 +219,8 @@ impl<const V: u32> Document for NetworkDocument<V> {
         }
         network.circuits = self.circuits.clone();
         network.check_circuits()?;
+        network.services = self.services.to_value();
+        network.check_services()?;
         Ok(network)
     }
 }
@@ -209,6 +246,10 @@ impl<const V: u32> LinkEntry<V> {
         if let Some(mtu) = self.mtu.0.filter(|&mtu| mtu < MIN_MTU) {
             return Err(format!("link {a}>{b} has mtu {mtu}, below {MIN_MTU}").into());
         }
+        let dscp = self.dscp.to_value();
+        if dscp > MAX_DSCP {
+            return Err(format!("link {a}>{b} has dscp {dscp}, above {MAX_DSCP}").into());
+        }
         let link = Link {
             relays: [resolve_relay(network, a)?, resolve_relay(network, b)?],
             addresses: self.addresses,
@@ -218,6 +259,7 @@ impl<const V: u32> LinkEntry<V> {
             floor_latency_ns: self.floor_latency_ns,
             capacity_bps: self.capacity_bps,
             mtu: self.mtu.0,
+            dscp,
             shared_risk_groups: self.shared_risk_groups.clone(),
             state: self.state,
         };
@@ -226,6 +268,18 @@ impl<const V: u32> LinkEntry<V> {
         }
         Ok(link)
     }
+}
+
+fn check_relay(Relay { name, limits, min_client_latency_ns, .. }: &Relay) -> Result<(), String> {
+    if let Some(index) = limits.to_array().iter().position(|&limit| limit == Some(0)) {
+        return Err(format!("relay {name} has {} 0", HostLimits::NAMES[index]));
+    }
+    if *min_client_latency_ns > MAX_CLIENT_LATENCY_NS {
+        return Err(format!(
+            "relay {name} has min_client_latency_ns {min_client_latency_ns}, above {MAX_CLIENT_LATENCY_NS}"
+        ));
+    }
+    Ok(())
 }
 
 /// Splits `entry` into an endpoint's name, home relays and state.

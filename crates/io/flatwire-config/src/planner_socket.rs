@@ -26,7 +26,7 @@ use crate::{CommitProof, SignedNetwork};
 pub const QUEUE_DATAGRAM_COUNT: usize = 16_384;
 /// Selects the connection that carries committed networks. No planner has this identifier.
 pub const VERSION_CHANNEL: u8 = u8::MAX;
-const PROTOCOL_VERSION: u8 = 7;
+const PROTOCOL_VERSION: u8 = 8;
 const MAX_FRAME_BYTES: usize = 4_096;
 /// The pause between two attempts to reach the relay.
 pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -108,7 +108,7 @@ pub async fn read_planner_id(
                 .filter(|&id| id != VERSION_CHANNEL)
                 .map(PlannerId));
         }
-        ..PROTOCOL_VERSION => "release 0.7.0 or earlier",
+        ..PROTOCOL_VERSION => "release 0.9.0 or earlier",
         _ => "a later release",
     };
     let release = env!("CARGO_PKG_VERSION");

@@ -160,6 +160,7 @@ impl SignedNetwork {
             current => match parse_toml::<FileHeader>(path, &text)?.format_version {
                 1 => Self::verify_version_1(parse_toml(path, &text)?),
                 2 => Self::verify_file::<NetworkDocument<2>>(&parse_toml(path, &text)?),
+                3 => Self::verify_file::<NetworkDocument<3>>(&parse_toml(path, &text)?),
                 FORMAT_VERSION => Self::verify_file(&current?),
                 version => Err(UpdateError::UnsupportedFormat(version)),
             },
@@ -172,6 +173,7 @@ impl SignedNetwork {
         match &self.version_1_file {
             Some(file) => write_toml(path, &file.with_commit_proof(self.commit_proof)),
             None if self.format_version == 2 => write_toml(path, &self.to_text_file::<2>()),
+            None if self.format_version == 3 => write_toml(path, &self.to_text_file::<3>()),
             None => write_toml(path, &self.to_text_file::<FORMAT_VERSION>()),
         }
     }
@@ -190,6 +192,7 @@ impl SignedNetwork {
         {
             1 => Self::verify_version_1(decode_file(bytes)?),
             2 => Self::decode_changes::<2>(bytes, known),
+            3 => Self::decode_changes::<3>(bytes, known),
             FORMAT_VERSION => Self::decode_changes::<FORMAT_VERSION>(bytes, known),
             version => Err(UpdateError::UnsupportedFormat(version)),
         }
@@ -219,6 +222,7 @@ impl SignedNetwork {
         match &self.version_1_file {
             Some(file) => encode_file(&file.with_commit_proof(None)),
             None if self.format_version == 2 => self.encode_changes::<2>(known_revision),
+            None if self.format_version == 3 => self.encode_changes::<3>(known_revision),
             None => self.encode_changes::<FORMAT_VERSION>(known_revision),
         }
     }

@@ -83,14 +83,14 @@ fn errors_name_the_line_and_cause() {
     assert!(error.line == Some(4) && error.cause.contains("U+00A0"), "{error}");
     replace_text(
         &deployment.network_file,
-        "format_version = 3",
-        "format_version = 4\nadded_field = 1",
+        "format_version = 4",
+        "format_version = 5\nadded_field = 1",
     );
     assert!(
         SignedNetwork::read(&deployment.network_file)
             .unwrap_err()
             .cause
-            .contains("unsupported format_version 4")
+            .contains("unsupported format_version 5")
     );
 }
 
@@ -204,7 +204,7 @@ fn network_of_format_version_1_verifies_when_read_forwarded_and_stored() {
 
     let key = SecretKey::read(&deployment.authority_key_file, KeyKind::Authority).unwrap();
     SignedNetwork::sign(network, &key).unwrap().write(&stored_file).unwrap();
-    assert!(fs::read_to_string(&stored_file).unwrap().starts_with("format_version = 3"));
+    assert!(fs::read_to_string(&stored_file).unwrap().starts_with("format_version = 4"));
     assert_eq!(SignedNetwork::read(&stored_file).unwrap().get_network(), network);
 }
 
@@ -227,6 +227,53 @@ fn network_of_format_version_2_verifies_and_groups_the_links_of_one_address() {
     assert_eq!(fs::read_to_string(&stored_file).unwrap(), fs::read_to_string(&fixture).unwrap());
     replace_text(&stored_file, "capacity_bps", "mtu = 9000\ncapacity_bps");
     assert!(SignedNetwork::read(&stored_file).unwrap_err().cause.contains("format_version 3"));
+}
+
+/// Release 0.9.0 wrote the fixture.
+#[test]
+fn network_of_format_version_3_verifies_when_read_forwarded_and_stored() {
+    let fixture =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-3-network.toml");
+    let original = SignedNetwork::read(&fixture).unwrap();
+    let network = original.get_network();
+    original.check_signer(&network.authority_keys).unwrap();
+    assert_eq!((network.links[3].mtu, network.links[3].dscp), (Some(9_000), 0));
+    assert_eq!(network.unix_accounts.as_ref().unwrap()[0].principal.name, "scada");
+
+    let directory = TempDir::new().unwrap();
+    let stored_file = directory.path().join("stored.toml");
+    SignedNetwork::from_bytes(&original.to_bytes()).unwrap().write(&stored_file).unwrap();
+    assert_eq!(fs::read_to_string(&stored_file).unwrap(), fs::read_to_string(&fixture).unwrap());
+    replace_text(&stored_file, "capacity_bps", "dscp = 46\ncapacity_bps");
+    assert!(SignedNetwork::read(&stored_file).unwrap_err().cause.contains("format_version 4"));
+}
+
+#[test]
+fn fields_of_format_version_4_are_signed_and_checked() {
+    let (_directory, deployment) = create_deployment();
+    let signed = sign_change(&deployment, |network| {
+        network.links[0].dscp = 46;
+        network.relays[1].limits.slots_in_per_second = Some(4_001);
+        network.relays[1].min_client_latency_ns = 50_001;
+    });
+    let (signed, file) = (signed.unwrap(), &deployment.network_file);
+    let network = signed.get_network();
+    let relay = &network.relays[1];
+    assert_eq!(relay.limits.to_array(), [Some(4_001), None, None, None]);
+    assert_eq!((network.links[0].dscp, relay.min_client_latency_ns), (46, 50_001));
+    for old in ["dscp = 46", "slots_in_per_second = 4001", "min_client_latency_ns = 50001"] {
+        SignedNetwork::from_bytes(&signed.to_bytes()).unwrap().write(file).unwrap();
+        assert_eq!(SignedNetwork::read(file).unwrap().get_network(), network);
+        replace_text(file, old, &old[..old.len() - 1]);
+        assert!(SignedNetwork::read(file).unwrap_err().cause.contains("signature"));
+    }
+    let get_error =
+        |change: fn(&mut Network)| sign_change(&deployment, change).unwrap_err().to_string();
+    assert!(get_error(|network| network.links[0].dscp = 64).contains("dscp 64"));
+    let error = get_error(|network| network.relays[0].limits.bytes_out_per_second = Some(0));
+    assert!(error.contains("relay a has bytes_out_per_second 0"), "{error}");
+    let error = get_error(|network| network.relays[0].min_client_latency_ns = u64::MAX);
+    assert!(error.contains("min_client_latency_ns"), "{error}");
 }
 
 #[test]

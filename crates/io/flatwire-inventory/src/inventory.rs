@@ -1,9 +1,11 @@
 //! `sites.csv`, `relays.csv`, `links.csv` and `endpoints.csv`.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use flatwire_model::{
-    AdminState, Link, LinkEnd, MAX_SPEED_PERCENT, MIN_MTU, Network, RelayId, Site, SiteId,
+    AdminState, HostLimits, Link, LinkEnd, MAX_CLIENT_LATENCY_NS, MAX_DSCP, MAX_SPEED_PERCENT,
+    MIN_MTU, Network, RelayId, Site, SiteId,
 };
 
 use crate::shared_risk::GroupNames;
@@ -13,6 +15,7 @@ use crate::{FileError, LinkAddress};
 
 /// Largest one-way latency of a link.
 pub const MAX_LATENCY_MS: f64 = 10_000.0;
+const MAX_HOST_LIMIT: u64 = 1_000_000_000_000;
 const MAX_COORDINATE_KM: f64 = 1e6;
 const CONTROL_CENTER_KIND: &str = "control_center";
 
@@ -90,6 +93,10 @@ fn add_relay(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
         relay.speed_percent =
             row.get_integer("speed_percent", 1..=MAX_SPEED_PERCENT.into())? as u16;
     }
+    relay.limits = read_host_limits(row)?;
+    let latency_range_ms = 0.0..=MAX_CLIENT_LATENCY_NS as f64 / 1e6;
+    let latency_ms = row.get_optional_number("min_client_latency_ms", latency_range_ms)?;
+    relay.min_client_latency_ns = convert_to_ns(latency_ms.unwrap_or(0.0) / 1e3);
     Ok(())
 }
 
@@ -139,23 +146,42 @@ fn add_link(
     link.floor_latency_ns = row
         .get_optional_number("floor_latency_ms", min_latency_ms..=latency_ms)?
         .map(|floor_latency_ms| convert_to_ns(floor_latency_ms / 1e3));
-    link.mtu = read_mtu(row)?;
+    link.mtu =
+        read_limit(row, "mtu", "mtu", MIN_MTU.into()..=u16::MAX.into())?.map(|mtu| mtu as u16);
+    link.dscp = read_limit(row, "dscp", "dscp", 0..=MAX_DSCP.into())?.unwrap_or(0) as u8;
     link.state = read_state(row)?;
     link.shared_risk_groups = groups.read_field(row)?;
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
 }
 
-/// Other columns are ignored, so a misnamed one would leave the cells unlimited.
-fn read_mtu(row: &Row<'_>) -> Result<Option<u16>, FileError> {
+/// Reads an optional integer. Other columns are ignored, so the header must not have one with `keyword`
+/// in place of `column`: a misnamed limit would be no limit.
+fn read_limit(
+    row: &Row<'_>,
+    column: &str,
+    keyword: &str,
+    range: RangeInclusive<u64>,
+) -> Result<Option<u64>, FileError> {
     let header = row.to_header();
     let columns = header.get_columns();
-    if !columns.iter().any(|column| column == "mtu")
-        && let Some(column) = columns.iter().find(|column| column.contains("mtu"))
+    if !columns.iter().any(|name| name == column)
+        && let Some(similar) = columns.iter().find(|name| name.contains(keyword))
     {
-        return Err(header.create_similar_column_error("mtu", column));
+        return Err(header.create_similar_column_error(column, similar));
     }
-    let read_value = |_| Ok(row.get_integer("mtu", MIN_MTU.into()..=u16::MAX.into())? as u16);
-    row.get_optional_text("mtu").map(read_value).transpose()
+    row.get_optional_text(column).map(|_| row.get_integer(column, range)).transpose()
+}
+
+fn read_host_limits(row: &Row<'_>) -> Result<HostLimits, FileError> {
+    let [slots_in, slots_out, bytes_in, bytes_out] = HostLimits::NAMES.map(|column| {
+        read_limit(row, column, column.trim_end_matches("_per_second"), 1..=MAX_HOST_LIMIT)
+    });
+    Ok(HostLimits {
+        slots_in_per_second: slots_in?,
+        slots_out_per_second: slots_out?,
+        bytes_in_per_second: bytes_in?,
+        bytes_out_per_second: bytes_out?,
+    })
 }
 
 /// Only a deployment requires these columns, and validates them.
@@ -186,13 +212,13 @@ pub fn write_inventory(
             &network.sites[relay.site.to_index()].name,
             relay.transit,
             relay.speed_percent,
+            relay.min_client_latency_ns as f64 / 1e6,
+            relay.limits.to_array(),
         )
     });
-    write_table(
-        &directory.join("relays.csv"),
-        &["name", "site", "transit", "speed_percent"],
-        relays,
-    )?;
+    let relay_columns = ["name", "site", "transit", "speed_percent", "min_client_latency_ms"];
+    let relay_columns = [&relay_columns[..], &HostLimits::NAMES].concat();
+    write_table(&directory.join("relays.csv"), &relay_columns, relays)?;
     let links = network.links.iter().enumerate().map(|(index, link)| {
         let [a, b] = link.relays.each_ref().map(get_name);
         let loss_rate = loss_rates.get(index).unwrap_or(&0.0);
@@ -206,6 +232,7 @@ pub fn write_inventory(
             link.min_latency_ns as f64 / 1e6,
             link.floor_latency_ns.map(|floor_latency_ns| floor_latency_ns as f64 / 1e6),
             link.mtu,
+            link.dscp,
         )
     });
     let link_columns = [
@@ -218,6 +245,7 @@ pub fn write_inventory(
         "min_latency_ms",
         "floor_latency_ms",
         "mtu",
+        "dscp",
     ];
     write_table(&directory.join("links.csv"), &link_columns, links)?;
     let endpoints = network.endpoints.iter().map(|endpoint| {

@@ -87,3 +87,33 @@ fn title_with_two_fields_is_no_site() {
     let error = read_sites("west,control_center\nname,kind\n").unwrap_err().to_string();
     assert!(error.contains("site \"west\" is not defined"), "{error}");
 }
+
+#[test]
+fn host_limits_client_latency_and_dscp_are_read_and_written() {
+    let directory = write_inventory("DSCP", ["46", ""]);
+    let directory = directory.path();
+    let read_relays = |columns: &str, fields: &str| {
+        let text = format!("name,site,{columns}\na,west,{fields}\nb,west\nc,west\n");
+        std::fs::write(directory.join("relays.csv"), text).unwrap();
+        Inventory::read(directory).map_err(|error| error.to_string())
+    };
+    let columns = "Slots in per second,bytes_out_per_second,min_client_latency_ms";
+    let network = read_relays(columns, "4000,2.5e7,0.05").unwrap().network;
+    assert_eq!(network.relays[0].limits.to_array(), [Some(4_000), None, None, Some(25_000_000)]);
+    assert_eq!(network.relays[0].min_client_latency_ns, 50_000);
+    assert_eq!(network.relays[1].limits, Default::default());
+    assert_eq!([network.links[0].dscp, network.links[1].dscp], [46, 0]);
+    flatwire_inventory::write_inventory(directory, &network, &[]).unwrap();
+    assert_eq!(Inventory::read(directory).unwrap().network, network);
+
+    for (column, field, expected) in [
+        ("slots_in", "4000", "lacks column slots_in_per_second but has slots_in"),
+        ("slots_out_per_second", "0", "line 2: slots_out_per_second"),
+        ("min_client_latency_ms", "101", "line 2: min_client_latency_ms"),
+    ] {
+        let error = read_relays(column, field).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    let error = Inventory::read(write_inventory("dscp", ["64", ""]).path()).unwrap_err();
+    assert!(error.to_string().contains("line 2: dscp"), "{error}");
+}

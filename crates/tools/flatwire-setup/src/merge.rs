@@ -25,6 +25,8 @@ pub(crate) fn merge_network(
         let previous_accounts = previous.unix_accounts.as_deref().unwrap_or_default();
         keep_order(network.unix_accounts.insert(accounts.clone()), previous_accounts);
     }
+    network.services = inventory.services.clone();
+    keep_order(&mut network.services, &previous.services);
     mark_all_removed(&mut network);
     let relay_ids = merge_relays(&mut network, inventory)?;
     let translate_id = |relay: RelayId| relay_ids[relay.to_index()];

@@ -360,7 +360,7 @@ async fn status_names_a_planner_or_neighbor_of_another_release() {
         }
     });
     let expected = [
-        "planner socket: release mismatch: the planner runs release 0.7.0 or earlier",
+        "planner socket: release mismatch: the planner runs release 0.9.0 or earlier",
         "handshake with r1: no cell authenticates: release mismatch",
     ];
     wait_for_status(&ring, 0, &expected).await;

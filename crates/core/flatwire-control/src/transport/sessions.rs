@@ -57,7 +57,7 @@ pub(crate) struct Sessions {
 }
 
 fn build_prologue(initiator: NodeId, responder: NodeId) -> Vec<u8> {
-    encode(&("flatwire control 7", initiator, responder))
+    encode(&("flatwire control 8", initiator, responder))
 }
 
 fn encode_hello(key_id: u8, context: &Context) -> Vec<u8> {

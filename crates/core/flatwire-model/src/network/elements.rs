@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{DirectedLinkId, RelayId, SiteId};
 use crate::schedule::{IP_UDP_HEADER_BYTES, MAX_CELL_BYTES, STANDARD_CELL_BYTES, Schedule};
+use crate::units::NS_PER_MS;
 
 /// The [`Relay::speed_percent`] that a small two-core virtual machine exceeds.
 pub const DEFAULT_SPEED_PERCENT: u16 = 50;
@@ -13,6 +14,10 @@ pub const DEFAULT_SPEED_PERCENT: u16 = 50;
 pub const MAX_SPEED_PERCENT: u16 = 10_000;
 /// Lowest [`Link::mtu`], the packet size that every IPv4 host accepts.
 pub const MIN_MTU: u16 = 576;
+/// Highest [`Link::dscp`].
+pub const MAX_DSCP: u8 = 63;
+/// Highest [`Relay::min_client_latency_ns`].
+pub const MAX_CLIENT_LATENCY_NS: u64 = 100 * NS_PER_MS;
 
 /// The X25519 public key of a node, or the Ed25519 public key of an authority.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,6 +76,40 @@ pub struct Site {
     pub y_km: f64,
 }
 
+/// What a relay's host carries on all of its links together. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostLimits {
+    /// The slots that it receives.
+    pub slots_in_per_second: Option<u64>,
+    /// The slots that it sends.
+    pub slots_out_per_second: Option<u64>,
+    /// The bytes of the cells that it receives.
+    pub bytes_in_per_second: Option<u64>,
+    /// The bytes of the cells that it sends.
+    pub bytes_out_per_second: Option<u64>,
+}
+
+impl HostLimits {
+    /// The field names, which are also the columns of `relays.csv`, in the order of [`Self::to_array`].
+    pub const NAMES: [&str; 4] = [
+        "slots_in_per_second",
+        "slots_out_per_second",
+        "bytes_in_per_second",
+        "bytes_out_per_second",
+    ];
+
+    /// Returns the limits in the order of [`Self::NAMES`].
+    pub fn to_array(self) -> [Option<u64>; 4] {
+        [
+            self.slots_in_per_second,
+            self.slots_out_per_second,
+            self.bytes_in_per_second,
+            self.bytes_out_per_second,
+        ]
+    }
+}
+
 /// A relay process.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relay {
@@ -83,6 +122,10 @@ pub struct Relay {
     /// The speed of the host, as `flatwire doctor` measures it. It limits the messages that start
     /// or end at this relay.
     pub speed_percent: u16,
+    /// The slots and bytes a second that the host carries.
+    pub limits: HostLimits,
+    /// Declared lower limit of the one-way latency between the relay and its clients on other hosts.
+    pub min_client_latency_ns: u64,
     /// Authenticates its links and control sessions.
     pub public_key: PublicKey,
     /// The administrative state, which the operator sets.
@@ -110,6 +153,8 @@ pub struct Link {
     pub capacity_bps: u64,
     /// Declared size of the largest IP packet that the line passes in both directions, in bytes.
     pub mtu: Option<u16>,
+    /// The Differentiated Services code point of every cell, in both directions.
+    pub dscp: u8,
     /// Links that have a group in common can fail together.
     pub shared_risk_groups: Vec<String>,
     /// The administrative state, which the operator sets.
@@ -128,6 +173,7 @@ impl Link {
             floor_latency_ns: None,
             capacity_bps,
             mtu: None,
+            dscp: 0,
             shared_risk_groups: Vec::new(),
             state: AdminState::Active,
         }

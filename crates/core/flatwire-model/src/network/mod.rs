@@ -4,6 +4,7 @@ mod elements;
 mod names;
 mod port_groups;
 pub mod version_2;
+pub mod version_3;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,7 @@ use crate::ids::{
 };
 use crate::policy::{Policy, UnixAccount};
 use crate::schedule::Schedule;
+use crate::service::Service;
 
 /// Most relays, and most sites, in a network.
 pub const MAX_RELAY_COUNT: usize = 4_096;
@@ -81,6 +83,8 @@ pub struct Network {
     pub authority_keys: Vec<PublicKey>,
     /// The flows that this version reserves.
     pub circuits: CircuitTable,
+    /// The table of services.
+    pub services: Vec<Service>,
     site_names: NameIndex,
     relay_names: NameIndex,
     endpoint_names: NameIndex,
@@ -103,6 +107,8 @@ impl Network {
             site,
             transit: true,
             speed_percent: DEFAULT_SPEED_PERCENT,
+            limits: HostLimits::default(),
+            min_client_latency_ns: 0,
             public_key: PublicKey::default(),
             state: AdminState::Active,
             ports: Vec::new(),

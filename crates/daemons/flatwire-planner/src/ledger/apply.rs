@@ -10,8 +10,8 @@ use super::divergence::compute_route_digest;
 use super::names::NameWrite;
 use super::record::{collect_relays, subtract_multiset};
 use super::{
-    Batch, Command, FlowPhase, FlowRecord, LedgerState, QuotaScope, Registration, Reservation,
-    Standing, create_flow_key, iter_egresses, iter_source_relays,
+    Batch, Command, FlowPhase, FlowRecord, LedgerState, Registration, Reservation, Standing,
+    create_flow_key, iter_egresses, iter_source_relays,
 };
 
 /// The reason why a command changed nothing.
@@ -66,24 +66,14 @@ impl LedgerState {
                 Ok(())
             }
             Command::UploadNetwork { offset, bytes } => self.append_upload(*offset, bytes),
-            Command::StageNetwork { is_forced, .. } => {
-                self.stage_network(*is_forced, &mut released)?;
-                self.adoption.record_publication(epoch);
-                Ok(())
+            Command::StageNetwork { is_forced, .. }
+            | Command::StageNetworkWithQuotas { is_forced, .. }
+            | Command::PublishNetwork { is_forced, .. } => {
+                let quota_scope = command.to_quota_scope();
+                self.publish_network(quota_scope, Some(*is_forced), epoch, &mut released)
             }
-            Command::StageNetworkWithQuotas { is_forced, .. } => {
-                self.stage_network_with_quotas(QuotaScope::NewExcess, *is_forced, &mut released)?;
-                self.adoption.record_publication(epoch);
-                Ok(())
-            }
-            Command::PublishNetwork { is_forced, .. } => {
-                self.stage_network_with_quotas(
-                    QuotaScope::LoweredLimit,
-                    *is_forced,
-                    &mut released,
-                )?;
-                self.adoption.record_publication(epoch);
-                Ok(())
+            Command::ReplayPublication { quota_scope } => {
+                self.publish_network(*quota_scope, None, epoch, &mut released)
             }
             Command::AdvanceRequestEpoch { .. } | Command::CountFlow(_) => Ok(()),
             Command::AdoptCommittedNetwork { rank } | Command::AdoptNetworkWithQuotas { rank } => {

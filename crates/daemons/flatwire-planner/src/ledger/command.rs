@@ -8,7 +8,7 @@ use flatwire_model::{EndpointId, FlowId, Grant, Leg, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 use super::divergence::LedgerSummary;
-use super::{FlowKey, FlowWrite};
+use super::{FlowKey, FlowWrite, QuotaScope};
 
 /// One change to the ledger. Every replica checks its preconditions when it applies it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,20 @@ pub(crate) enum Command {
     TouchName { key: FlowKey, revision: u64 },
     /// Raises every name of `source` to `revision`, unless all are already above `expected_revision`.
     CancelPuts { source: EndpointId, expected_revision: u64, revision: u64 },
+    /// A publication of formats 3 to 7 that its release has accepted. It passes no admission test, and
+    /// closes the flows in `quota_scope`.
+    ReplayPublication { quota_scope: Option<QuotaScope> },
+}
+
+impl Command {
+    /// Returns the flows past a lowered `max_flows` that this command closes.
+    pub(crate) fn to_quota_scope(&self) -> Option<QuotaScope> {
+        match self {
+            Self::StageNetworkWithQuotas { .. } => Some(QuotaScope::NewExcess),
+            Self::PublishNetwork { .. } => Some(QuotaScope::LoweredLimit),
+            _ => None,
+        }
+    }
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

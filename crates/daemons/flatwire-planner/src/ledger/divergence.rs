@@ -14,7 +14,7 @@ const MAX_SUMMARY_COUNT: usize = 1_024;
 /// Values that differ between two ledgers after one has accepted a command that the other has rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LedgerSummary {
-    network_version: u64,
+    pub network_version: u64,
     is_transitional: bool,
     next_flow: FlowId,
     open_flow_count: usize,

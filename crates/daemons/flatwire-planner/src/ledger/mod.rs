@@ -19,6 +19,7 @@ mod tests;
 pub(crate) mod version_1;
 pub(crate) mod version_2;
 pub(crate) mod version_6;
+pub(crate) mod version_7;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};

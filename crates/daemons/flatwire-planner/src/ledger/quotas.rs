@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, Grant, Network, Refusal};
+use serde::{Deserialize, Serialize};
 
 use super::network_update::{extract_network, format_flow, is_permitted};
 use super::{FlowPhase, FlowRecord, LedgerState, Rejection, Reservation};
 
 /// Selects the flows past a version's `max_flows` that the version closes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum QuotaScope {
     /// Those whose `max_flows` it lowers.
     LoweredLimit,
@@ -86,22 +87,34 @@ impl LedgerState {
         Ok(excess_flows)
     }
 
-    pub(super) fn stage_network_with_quotas(
+    /// Commits the uploaded version in `epoch`, and closes the flows in `quota_scope`. `is_forced` is
+    /// `None` for a version that an earlier release has accepted, which passes no test.
+    pub(super) fn publish_network(
         &mut self,
-        scope: QuotaScope,
-        is_forced: bool,
+        quota_scope: Option<QuotaScope>,
+        is_forced: Option<bool>,
+        epoch: u32,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
-        // A refusal discards the upload.
-        let archive = std::mem::take(&mut self.network_update.upload);
-        let next =
-            extract_network(&archive, self.get_network()).map_err(Refusal::InvalidRequest)?;
-        let excess_flows = self.check_flow_counts(next.get_network(), scope, is_forced)?;
-        self.network_update.upload = archive;
-        self.stage_network(is_forced, released)?;
-        excess_flows.into_iter().try_for_each(|(flow, label)| {
+        let mut excess_flows = Vec::new();
+        if let Some(scope) = quota_scope {
+            // A refusal discards the upload.
+            let archive = std::mem::take(&mut self.network_update.upload);
+            let next =
+                extract_network(&archive, self.get_network()).map_err(Refusal::InvalidRequest)?;
+            excess_flows =
+                self.check_flow_counts(next.get_network(), scope, is_forced.unwrap_or(true))?;
+            self.network_update.upload = archive;
+        }
+        match is_forced {
+            Some(is_forced) => self.stage_network(is_forced, released)?,
+            None => self.stage_accepted_network(released)?,
+        }
+        for (flow, label) in excess_flows {
             self.network_update.closed_flows.push(label);
-            self.close_flow(flow, None, released)
-        })
+            self.close_flow(flow, None, released)?;
+        }
+        self.adoption.record_publication(epoch);
+        Ok(())
     }
 }

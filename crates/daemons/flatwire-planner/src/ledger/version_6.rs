@@ -13,22 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::adoption::AdoptionState;
 use super::image::VersionEffects;
 use super::names::{NameWrite, NamesImage};
+use super::version_7::NetworkUpdate;
 use super::{FlowKey, FlowRecord, Registration};
-
-#[derive(Deserialize)]
-struct NetworkUpdate {
-    upload: Vec<u8>,
-    version: u64,
-    archive: Option<Arc<[u8]>>,
-    target: Option<Network>,
-}
-
-impl From<NetworkUpdate> for super::NetworkUpdate {
-    fn from(NetworkUpdate { upload, version, archive, target }: NetworkUpdate) -> Self {
-        let target = target.map(|target| Arc::new(target.into()));
-        Self { upload, version, archive, target, ..Self::default() }
-    }
-}
 
 /// A closed flow. With an empty name, `flow` is a request epoch of the endpoint.
 #[derive(Deserialize)]
@@ -68,7 +54,7 @@ pub(crate) struct LedgerImage {
     registrations: BTreeMap<RelayId, Registration>,
     tombstones: Vec<Tombstone>,
     flows: Vec<FlowRecord>,
-    network_update: NetworkUpdate,
+    network_update: NetworkUpdate<Network>,
     extension: ImageExtension,
     unverified_relays: BTreeMap<RelayId, u64>,
     /// The restored flows that awaited a check of `max_flows`. They stay open.

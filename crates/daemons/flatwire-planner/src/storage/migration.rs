@@ -1,5 +1,6 @@
-//! The migration of a database from format versions 1 to 6.
+//! The migration of a database from format versions 1 to 7.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_control::messages::{decode, encode};
@@ -12,7 +13,7 @@ use serde::de::DeserializeOwned;
 use super::tables::{self, SnapshotHeader};
 use super::{FORMAT_VERSION, LedgerId, Storage};
 use crate::PlannerError;
-use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_6};
+use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_6, version_7};
 use crate::raft::{self, LogId, Vote};
 
 #[derive(Deserialize)]
@@ -46,7 +47,7 @@ impl Storage {
         })
     }
 
-    /// Migrates from a `format_version` of 2 to 6.
+    /// Migrates from a `format_version` of 2 to 7.
     pub(super) fn migrate_from_version(&self, format_version: u32) -> Result<(), PlannerError> {
         let decode_image = |bytes: &[u8]| {
             version_6::decode_with_image::<version_6::LedgerImage>(format_version, bytes)
@@ -54,6 +55,9 @@ impl Storage {
         };
         match format_version {
             2 => self.migrate_rows::<version_2::Batch>(format_version, decode_image),
+            7 => self.migrate_rows::<Batch>(format_version, |bytes| {
+                decode::<version_7::LedgerImage>(bytes).map(Into::into)
+            }),
             _ => self.migrate_rows::<Batch>(format_version, decode_image),
         }
     }
@@ -69,6 +73,8 @@ impl Storage {
             self.read_entries::<Entry<B>>()?.into_iter().map(Into::into).collect();
         if format_version < 3 {
             fix_network_outcomes(&mut entries, format_version);
+        } else {
+            fix_publication_outcomes(&mut entries);
         }
         let ledger_id: Option<LedgerId> = self.read_value(tables::LEDGER_ID_KEY)?;
         let vote: Option<Vote> = self.read_value(tables::VOTE_KEY)?;
@@ -133,18 +139,53 @@ fn fix_network_outcomes(entries: &mut [raft::Entry], format_version: u32) {
     }
 }
 
+/// Replaces each publication of formats 3 to 7 by its outcome, which this release's admission test could
+/// change. The first summary of the leader's ledger at or after its index shows the outcome. Without
+/// one the command stays, and is tested again: its leader had tested it before it entered the log.
+///
+/// It then removes the summaries. If this release derived another ledger in some other way, every replica
+/// would take its own for damaged. The first entry of this release still compares the replicas.
+fn fix_publication_outcomes(entries: &mut [raft::Entry]) {
+    let mut batches = Vec::from_iter(entries.iter_mut().filter_map(|entry| {
+        let EntryPayload::Normal(batch) = &mut entry.payload else { return None };
+        Some((entry.log_id.index, Arc::get_mut(batch).expect("a decoded batch is not shared")))
+    }));
+    let summaries = batches.iter_mut().filter_map(|(_, batch)| batch.leader_state.take());
+    let versions =
+        BTreeMap::from_iter(summaries.map(|(index, summary)| (index, summary.network_version)));
+    for (log_index, batch) in batches {
+        let Some((_, &later_version)) = versions.range(log_index..).next() else { break };
+        for command in &mut batch.commands {
+            if let Command::StageNetwork { version, .. }
+            | Command::StageNetworkWithQuotas { version, .. }
+            | Command::PublishNetwork { version, .. } = *command
+            {
+                *command = match later_version == version {
+                    true => Command::ReplayPublication { quota_scope: command.to_quota_scope() },
+                    false => Command::UploadNetwork { offset: 0, bytes: Vec::new() },
+                };
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use flatwire_control::operator::decompress_network as decompress;
+    use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+    use flatwire_control::operator::{compress_network, decompress_network as decompress};
+    use flatwire_model::{NS_PER_S, Network};
 
     use super::*;
     use crate::{Backup, LedgerState};
 
     /// The log of 0.4.0 has a refused version 2 that later releases would accept, and that of 0.5.0
-    /// has a version 3 that 0.4.0 would refuse. Each backup is that release's state after its log.
+    /// has a version 3 that 0.4.0 would refuse. That of 0.9.0 has a version 2 that closes a flow past its
+    /// `max_flows`, and ends in the transition to version 3. Each backup is that release's state after its log.
     #[test]
-    fn logs_of_format_version_2_give_the_state_that_their_release_derived() {
-        for (release, network_version, flow_count) in [("0.4.0", 1, 77), ("0.5.0", 3, 80)] {
+    fn migrated_logs_give_the_state_that_their_release_derived() {
+        for (release, network_version, flow_count) in
+            [("0.4.0", 1, 77), ("0.5.0", 3, 80), ("0.9.0", 3, 3)]
+        {
             let read_fixture = |extension| {
                 let directory = env!("CARGO_MANIFEST_DIR");
                 std::fs::read(format!("{directory}/tests/fixtures/release-{release}.{extension}"))
@@ -183,6 +224,60 @@ mod tests {
         }
     }
 
+    /// The version has a signer and latencies that the admission test refuses, as another release's test might not.
+    #[test]
+    fn publication_keeps_the_outcome_that_the_leader_derived() {
+        let backup = include_bytes!("../../tests/fixtures/release-0.9.0.backup");
+        let key = SecretKey::generate(KeyKind::Authority);
+        let create_state = || Backup::from_bytes(backup).unwrap().into_state().unwrap();
+        let mut next = Network::clone(create_state().get_committed_network());
+        next.version += 1;
+        next.links.iter_mut().for_each(|link| link.latency_ns = NS_PER_S);
+        let archive = compress_network(&SignedNetwork::sign(&next, &key).unwrap().to_bytes());
+        for leader_version in [next.version - 1, next.version] {
+            let mut summary = create_state().to_summary();
+            summary.network_version = leader_version;
+            let commands = vec![
+                Command::UploadNetwork { offset: 0, bytes: archive.clone() },
+                Command::PublishNetwork {
+                    version: next.version,
+                    operator: String::new(),
+                    is_forced: false,
+                },
+            ];
+            // The second batch was proposed before its leader had applied the first.
+            let mut entries = [
+                (1, Batch { commands, ..Batch::default() }),
+                (
+                    2,
+                    Batch {
+                        leader_state: Some((0, create_state().to_summary())),
+                        ..Batch::default()
+                    },
+                ),
+                (3, Batch { leader_state: Some((2, summary)), ..Batch::default() }),
+            ]
+            .map(|(index, batch)| create_entry(index, batch));
+            fix_publication_outcomes(&mut entries);
+            let mut state = create_state();
+            for entry in entries {
+                let EntryPayload::Normal(batch) = entry.payload else { unreachable!() };
+                state.apply_batch(batch, 0);
+            }
+            assert_eq!(
+                (state.get_network().version, state.count_open_flows()),
+                (leader_version, 3)
+            );
+        }
+    }
+
+    fn create_entry(index: u64, batch: Batch) -> raft::Entry {
+        raft::Entry {
+            log_id: LogId::new(raft::LeaderId { term: 1, node_id: PlannerId(0) }, index),
+            payload: EntryPayload::Normal(Arc::new(batch)),
+        }
+    }
+
     #[test]
     fn staged_versions_keep_the_outcome_that_later_batches_show() {
         let create_stage =
@@ -194,13 +289,8 @@ mod tests {
             (0, vec![]),
             (2, vec![create_stage(3)]),
         ];
-        let mut entries = batches.map(|(network_version, commands)| raft::Entry {
-            log_id: LogId::new(raft::LeaderId { term: 1, node_id: PlannerId(0) }, 1),
-            payload: EntryPayload::Normal(Arc::new(Batch {
-                network_version,
-                commands,
-                ..Batch::default()
-            })),
+        let mut entries = batches.map(|(network_version, commands)| {
+            create_entry(1, Batch { network_version, commands, ..Batch::default() })
         });
         let no_effect = Command::UploadNetwork { offset: 0, bytes: Vec::new() };
         for (format_version, last_command) in [(1, create_stage(3)), (2, no_effect.clone())] {

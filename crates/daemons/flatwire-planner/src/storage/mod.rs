@@ -30,7 +30,7 @@ use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
 /// The version of the tables, of every encoding in them, and of the results of log entries.
-pub(crate) const FORMAT_VERSION: u32 = 7;
+pub(crate) const FORMAT_VERSION: u32 = 8;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
 const DAMAGED_FILE_NAME: &str = "ledger.redb.damaged";
 const CACHE_BYTES: usize = 16 << 20;

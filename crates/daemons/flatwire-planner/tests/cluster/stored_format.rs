@@ -61,7 +61,7 @@ async fn planners_start_from_a_version_1_database() {
 
     for id in cluster.list_planners() {
         cluster.crash_planner(id);
-        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [7]);
+        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [8]);
         cluster.start_planner(id);
     }
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
@@ -95,8 +95,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x08";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(8))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x09";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(9))));
 }
 
 #[test]
@@ -110,8 +110,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[8]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(8))));
+    write_metadata(&disk, "format_version", &[9]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(9))));
 }
 
 #[test]
@@ -129,7 +129,7 @@ async fn planners_start_from_the_databases_of_formats_3_and_4_and_read_their_bac
         let mut cluster = start_cluster(2).await;
         restart_from_fixture(&mut cluster, &format!("release-{release}.redb.deflate"));
         cluster.assert_converged([FlowId(1), FlowId(3)]).await;
-        assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [7]));
+        assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [8]));
         let backup = Backup::from_bytes(&read_fixture(&format!("release-{release}.backup")));
         assert_eq!(backup.unwrap().count_open_flows(), 2);
     }
@@ -142,7 +142,7 @@ async fn planners_start_from_a_database_of_format_5_and_read_its_backup() {
     let (mut cluster, _) = start_signed_cluster().await;
     restart_from_fixture(&mut cluster, "version-5.redb.deflate");
     cluster.advance_time(3_000).await;
-    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [7]));
+    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [8]));
     let planner = &cluster.planners[&cluster.find_leader().unwrap()].handle;
     assert_eq!(planner.read_state(|state| state.get_network().version), 4);
     let records = cluster.read_leader_records();
@@ -157,7 +157,7 @@ async fn planners_start_from_a_database_of_format_6_and_read_its_backup() {
     let (mut cluster, _) = start_signed_cluster().await;
     restart_from_fixture(&mut cluster, "release-0.8.0.redb.deflate");
     cluster.assert_converged([FlowId(1), FlowId(7_160_758_154)]).await;
-    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [7]));
+    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [8]));
     // The requests that the earlier release has committed keep their outcomes.
     let closed = OperationResult::Closed { was_open: true };
     for (operation, request_id, expected) in [
@@ -177,4 +177,24 @@ async fn planners_start_from_a_database_of_format_6_and_read_its_backup() {
     }
     let backup = Backup::from_bytes(&read_fixture("release-0.8.0.backup")).unwrap();
     assert_eq!(Backup::from_bytes(&backup.to_bytes()).unwrap().count_open_flows(), 2);
+}
+
+/// The fixture's snapshot has the flows `a` and `b`. Its log opens `c` and `d`, publishes a version 2 that closes `d`,
+/// closes `a`, opens `e`, and publishes a version 3 that is still in transition.
+#[tokio::test(start_paused = true)]
+async fn planners_start_from_a_database_of_format_7_and_read_its_backup() {
+    let (mut cluster, _) = start_signed_cluster().await;
+    restart_from_fixture(&mut cluster, "release-0.9.0.redb.deflate");
+    cluster.advance_time(3_000).await;
+    assert!(cluster.disks.values().all(|disk| read_metadata(disk, "format_version") == [8]));
+    let planner = &cluster.planners[&cluster.find_leader().unwrap()].handle;
+    let network = planner.read_state(|state| state.get_network().clone());
+    assert_eq!((network.version, network.links[0].schedules[0].cells_per_slot), (3, 32));
+    assert_eq!(network.links[3].mtu, Some(9_000));
+    assert_eq!(network.unix_accounts.as_ref().unwrap()[0].principal.name, "scada");
+    let records = cluster.read_leader_records();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record.grant.name)), ["b", "c", "e"]);
+    assert!(cluster.list_followers().iter().all(|&id| cluster.read_records(id) == records));
+    let backup = Backup::from_bytes(&read_fixture("release-0.9.0.backup")).unwrap();
+    assert_eq!(Backup::from_bytes(&backup.to_bytes()).unwrap().count_open_flows(), 3);
 }
