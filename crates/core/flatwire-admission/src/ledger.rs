@@ -17,6 +17,7 @@ use crate::receipt_load::ReceiptLoads;
 use crate::repair::Repair;
 use crate::topology::Topology;
 use crate::validation::{validate_route, validate_traffic};
+use crate::version_1::add_former_envelope;
 
 /// Why routes are booked, which decides whether they may use the reserved share of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +48,8 @@ pub struct Ledger {
     pub(crate) receipt_loads: ReceiptLoads,
     /// The demand of [`Self::hold_capacity`].
     holds: Arc<BTreeMap<FlowId, Vec<(Hop, HopDemand)>>>,
+    /// Set only in the ledgers that repeat a decision of formats 1 and 2, which release nothing.
+    pub(crate) has_former_envelope: bool,
 }
 
 impl Ledger {
@@ -70,6 +73,7 @@ impl Ledger {
             edge_loads,
             receipt_loads,
             holds: Arc::default(),
+            has_former_envelope: false,
         }
     }
 
@@ -187,6 +191,9 @@ impl Ledger {
         for route in routes {
             validate_route(self.network(), spec, route)?;
             demands.extend(iter_route_demands(spec, route));
+        }
+        if self.has_former_envelope {
+            demands.iter_mut().for_each(|(_, demand)| add_former_envelope(spec, demand));
         }
         Ok(demands)
     }

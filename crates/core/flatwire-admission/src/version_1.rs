@@ -3,18 +3,38 @@
 //! A migrated log is applied again. A network version that its entries once refused must stay
 //! refused, although today's rules would accept it.
 
+use std::sync::Arc;
+
+use flatwire_model::envelope::compute_fragment_payload_bytes;
 use flatwire_model::{
-    DirectedLinkId, Grant, NS_PER_MS, NS_PER_S, NS_PER_US, Network, Path, Refusal, Schedule,
+    DirectedLinkId, FlowSpec, Grant, NS_PER_MS, NS_PER_S, NS_PER_US, Network, Path, Refusal,
+    Schedule,
 };
 
 use crate::bound::compute_bound_ns;
-use crate::demand::Traffic;
+use crate::demand::{HopDemand, Traffic};
 use crate::ledger::Ledger;
 
 /// Guard, send jitter, clock filter error and margin, and the resolution of the slack.
 const HOP_ALLOWANCE_NS: u64 = 1_658 * NS_PER_US;
 /// Clock filter error and margin, and the resolution of the age.
 const AGE_ALLOWANCE_NS: u64 = 358 * NS_PER_US;
+/// The size of the envelope until release 0.9.0.
+const FORMER_ENVELOPE_BYTES: usize = 35;
+
+/// Creates an empty ledger that books records with the former envelope.
+pub fn create_ledger(network: Arc<Network>) -> Ledger {
+    let mut ledger = Ledger::new(network);
+    ledger.has_former_envelope = true;
+    ledger
+}
+
+/// Gives the records of `demand` the size that they had with the former envelope.
+pub(crate) fn add_former_envelope(spec: &FlowSpec, demand: &mut HopDemand) {
+    let payload_bytes = compute_fragment_payload_bytes(spec.max_message_bytes as usize);
+    demand.record_bytes +=
+        (FORMER_ENVELOPE_BYTES + payload_bytes - demand.traffic.body_bytes) as u64;
+}
 
 /// Returns the fixed delay and the age uncertainty of `direction`.
 fn compute_hop_terms_ns(network: &Network, direction: DirectedLinkId) -> [u64; 2] {
@@ -52,7 +72,7 @@ pub fn compute_delay_ns(network: &Network, grant: &Grant) -> u64 {
 }
 
 /// Checks that `grants` keep their bounds on `network`, and that each schedule that differs between
-/// the ledgers `previous` and `next` covers its demand.
+/// the ledgers `previous` and `next` covers its demand. `next` comes from [`create_ledger`].
 pub fn check_network<'a>(
     previous: &Ledger,
     next: &Ledger,

@@ -1,17 +1,30 @@
 //! The clear header of a sealed fragment. `docs/message-format.md` has the layout.
 
+use arrayvec::ArrayVec;
 use flatwire_crypto::TAG_BYTES;
-use flatwire_model::envelope::ENVELOPE_BYTES;
-use flatwire_model::{FlowId, NS_PER_MS, NS_PER_US, RelayId};
+use flatwire_model::envelope::{
+    ENVELOPE_BYTES, FIELD_BYTES, FRAGMENT_INDEX_BYTES, FRAGMENT_INDEX_FLAG, MIN_HEADER_BYTES,
+    read_fragment_sequence,
+};
+use flatwire_model::{FlowId, NS_PER_MS, NS_PER_US};
 
-pub(crate) const HEADER_BYTES: usize = 19;
-const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
-const _: () = assert!(
-    flatwire_model::MAX_RELAY_COUNT <= 1 << 12 && flatwire_model::MAX_DESTINATION_COUNT <= 1 << 4
-);
+pub(crate) const MAX_HEADER_BYTES: usize = MIN_HEADER_BYTES + FRAGMENT_INDEX_BYTES;
+const _: () = assert!(MIN_HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
+const _: () = assert!(flatwire_model::MAX_DESTINATION_COUNT <= 1 << 4);
 
-/// The bit of the nonce field that holds [`Fragment::is_exclusive`]. No nonce has it.
-pub(crate) const EXCLUSIVE_FLAG: u32 = 1 << 30;
+/// The number of nonces of each key and [`RecordKind`].
+pub(crate) const NONCE_COUNT: u32 = 1 << 22;
+const FLOW_HINT_SHIFT: u32 = 38;
+const FLOW_HINT_MASK: u32 = (1 << 18) - 1;
+const LEG_SHIFT: u32 = 34;
+const EXCLUSIVE_FLAG: u64 = 1 << 32;
+const PREDECESSOR_SHIFT: u32 = 27;
+const KIND_SHIFT: u32 = 25;
+const KEY_HINT_SHIFT: u32 = 22;
+const KEY_HINT_MASK: u8 = 7;
+/// The fragment index byte of a message's only fragment, which the header omits.
+const SOLE_FRAGMENT_BYTE: u8 = 1;
+
 /// The largest distance with a [`PredecessorCode`] of its own.
 const MAX_PREDECESSOR_DISTANCE: u8 = 16;
 /// The code above [`MAX_PREDECESSOR_DISTANCE`] has this gap, and each further one twice as much.
@@ -47,7 +60,7 @@ impl PredecessorCode {
     }
 }
 
-/// The low 20 bits of a [`FlowId`]. The whole identifier is authenticated, which distinguishes the
+/// The low 18 bits of a [`FlowId`]. The whole identifier is authenticated, which distinguishes the
 /// flows that share a hint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct FlowHint(u32);
@@ -59,20 +72,44 @@ impl FlowHint {
 
     /// Reads the hint from the header of a record's `body`.
     pub(crate) fn read(body: &[u8]) -> Option<Self> {
-        Some(FlowId(u64::from_be_bytes(*body.first_chunk()?) >> 24).into())
+        Some(FlowId(u64::from_be_bytes(*body.first_chunk()?) >> (8 + FLOW_HINT_SHIFT)).into())
     }
 }
 
 impl From<FlowId> for FlowHint {
     fn from(flow: FlowId) -> Self {
-        Self(flow.0 as u32 & 0xf_ffff)
+        Self(flow.0 as u32 & FLOW_HINT_MASK)
     }
+}
+
+/// The low 3 bits of a key's identifier. The egress tries each key with this hint that it shares with
+/// an ingress of the flow, so the header names neither the ingress nor the whole identifier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct KeyHint(u8);
+
+impl KeyHint {
+    pub(crate) fn new(key_id: u8) -> Self {
+        Self(key_id & KEY_HINT_MASK)
+    }
+}
+
+/// How a fragment travels. Each kind has its own nonces, so a copy never uses up a booked record's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecordKind {
+    Booked,
+    Copy,
+}
+
+impl RecordKind {
+    /// In the order of the codes. The field has room for four.
+    pub(crate) const ALL: [Self; 2] = [Self::Booked, Self::Copy];
 }
 
 /// The position of a fragment within its flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Fragment {
     pub leg_index: u8,
+    /// Has at most [`SEQUENCE_BITS`](flatwire_model::envelope::SEQUENCE_BITS).
     pub sequence: u64,
     pub predecessor: PredecessorCode,
     pub index: u8,
@@ -83,49 +120,62 @@ pub(crate) struct Fragment {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
-    pub ingress: RelayId,
-    pub key_id: u8,
+    pub kind: RecordKind,
+    pub key_hint: KeyHint,
+    /// Below [`NONCE_COUNT`].
     pub nonce: u32,
     pub flow_hint: FlowHint,
     pub fragment: Fragment,
 }
 
 impl Header {
-    pub(crate) fn encode(&self) -> [u8; HEADER_BYTES] {
+    pub(crate) fn encode(&self) -> ArrayVec<u8, MAX_HEADER_BYTES> {
         let fragment = &self.fragment;
-        let fields = u64::from(self.ingress.0) << 44
-            | u64::from(self.key_id) << 36
-            | u64::from(self.flow_hint.0) << 16
-            | u64::from(fragment.leg_index) << 12
-            | u64::from(fragment.predecessor.0) << 7
-            | u64::from(fragment.index) << 1
-            | u64::from(fragment.is_last);
-        let mut bytes = [0; HEADER_BYTES];
-        bytes[..7].copy_from_slice(&fields.to_be_bytes()[1..]);
-        let nonce_field = self.nonce | if fragment.is_exclusive { EXCLUSIVE_FLAG } else { 0 };
-        bytes[7..11].copy_from_slice(&nonce_field.to_be_bytes());
-        bytes[11..].copy_from_slice(&fragment.sequence.to_be_bytes());
+        let index_byte = Some(fragment.index << 1 | u8::from(fragment.is_last))
+            .filter(|&byte| byte != SOLE_FRAGMENT_BYTE);
+        let fields = u64::from(self.flow_hint.0) << FLOW_HINT_SHIFT
+            | u64::from(fragment.leg_index) << LEG_SHIFT
+            | index_byte.map_or(0, |_| FRAGMENT_INDEX_FLAG)
+            | if fragment.is_exclusive { EXCLUSIVE_FLAG } else { 0 }
+            | u64::from(fragment.predecessor.0) << PREDECESSOR_SHIFT
+            | (self.kind as u64) << KIND_SHIFT
+            | u64::from(self.key_hint.0) << KEY_HINT_SHIFT
+            | u64::from(self.nonce);
+        let mut array = [index_byte.unwrap_or(0); MAX_HEADER_BYTES];
+        array[..FIELD_BYTES].copy_from_slice(&fields.to_be_bytes()[1..]);
+        array[FIELD_BYTES..MIN_HEADER_BYTES].copy_from_slice(&fragment.sequence.to_be_bytes()[1..]);
+        let mut bytes = ArrayVec::from(array);
+        bytes.truncate(index_byte.map_or(MIN_HEADER_BYTES, |_| MAX_HEADER_BYTES));
         bytes
     }
 
-    pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
-        let read_word =
-            |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| bytes[offset + index]));
-        let fields = read_word(0) >> 8;
-        Self {
-            ingress: RelayId((fields >> 44) as u16),
-            key_id: (fields >> 36) as u8,
-            nonce: read_word(3) as u32 & !EXCLUSIVE_FLAG,
-            flow_hint: FlowId(fields >> 16).into(),
+    /// Returns the header of a record's `body` and the bytes after it, unless it is malformed.
+    pub(crate) fn decode(body: &[u8]) -> Option<(Self, &[u8])> {
+        let fields = u64::from_be_bytes(*body.first_chunk()?) >> 8;
+        let mut remaining = body.get(MIN_HEADER_BYTES..)?;
+        let index_byte = match fields & FRAGMENT_INDEX_FLAG {
+            0 => SOLE_FRAGMENT_BYTE,
+            _ => *remaining
+                .split_off_first()
+                .filter(|&&byte| byte != SOLE_FRAGMENT_BYTE && byte < 1 << 7)?,
+        };
+        let header = Self {
+            kind: *RecordKind::ALL.get((fields >> KIND_SHIFT) as usize & 3)?,
+            key_hint: KeyHint::new((fields >> KEY_HINT_SHIFT) as u8),
+            nonce: fields as u32 % NONCE_COUNT,
+            flow_hint: FlowId(fields >> FLOW_HINT_SHIFT).into(),
             fragment: Fragment {
-                leg_index: (fields >> 12) as u8 & 0xf,
-                sequence: read_word(11),
-                predecessor: PredecessorCode((fields >> 7) as u8 & MAX_PREDECESSOR_CODE),
-                index: (fields >> 1) as u8 & 0x3f,
-                is_last: fields & 1 == 1,
-                is_exclusive: read_word(3) as u32 & EXCLUSIVE_FLAG != 0,
+                leg_index: (fields >> LEG_SHIFT) as u8 & 0xf,
+                sequence: read_fragment_sequence(body)?,
+                predecessor: PredecessorCode(
+                    (fields >> PREDECESSOR_SHIFT) as u8 & MAX_PREDECESSOR_CODE,
+                ),
+                index: index_byte >> 1,
+                is_last: index_byte & 1 == 1,
+                is_exclusive: fields & EXCLUSIVE_FLAG != 0,
             },
-        }
+        };
+        Some((header, remaining))
     }
 }
 
@@ -139,9 +189,10 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
         #[test]
-        fn every_header_has_one_encoding(bytes: [u8; HEADER_BYTES]) {
-            prop_assert_eq!(Header::decode(&bytes).encode(), bytes);
-            prop_assert_eq!(FlowHint::read(&bytes), Some(Header::decode(&bytes).flow_hint));
+        fn every_header_has_one_encoding(bytes: [u8; MAX_HEADER_BYTES]) {
+            let Some((header, remaining)) = Header::decode(&bytes) else { return Ok(()) };
+            prop_assert_eq!([&header.encode(), remaining].concat(), bytes);
+            prop_assert_eq!(FlowHint::read(&bytes), Some(header.flow_hint));
         }
 
         #[test]
@@ -152,17 +203,19 @@ mod tests {
         }
 
         #[test]
-        fn the_fragment_key_covers_the_fields_that_all_routes_share(bytes: [u8; HEADER_BYTES]) {
-            let describe = |bytes: &[u8; HEADER_BYTES]| {
-                let Header { flow_hint, fragment, .. } = Header::decode(bytes);
+        fn the_fragment_key_covers_the_fields_that_all_routes_share(bytes: [u8; MAX_HEADER_BYTES]) {
+            let describe = |bytes: &[u8; MAX_HEADER_BYTES]| {
+                let (Header { flow_hint, fragment, .. }, _) = Header::decode(bytes)?;
                 let predecessor = PredecessorCode::default();
-                (flow_hint, Fragment { predecessor, is_exclusive: false, ..fragment })
+                Some((flow_hint, Fragment { predecessor, is_exclusive: false, ..fragment }))
             };
-            for bit_index in 0..HEADER_BYTES * 8 {
+            for bit_index in 0..MAX_HEADER_BYTES * 8 {
                 let mut other = bytes;
                 other[bit_index / 8] ^= 1 << (bit_index % 8);
                 let is_same_key = compute_fragment_key(&bytes) == compute_fragment_key(&other);
-                prop_assert_eq!(is_same_key, describe(&bytes) == describe(&other));
+                if let Some((expected, actual)) = describe(&bytes).zip(describe(&other)) {
+                    prop_assert_eq!(is_same_key, expected == actual);
+                }
             }
         }
     }

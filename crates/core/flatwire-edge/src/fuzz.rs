@@ -4,7 +4,7 @@
 use flatwire_control::messages::decode;
 
 use crate::egress::Content;
-use crate::envelope::Header;
+use crate::envelope::{Header, MAX_HEADER_BYTES};
 use crate::peer::PeerMessage;
 use crate::receipt::decode_batch;
 
@@ -16,9 +16,9 @@ pub fn fuzz_messages(data: &[u8]) {
     let Some((&limit, data)) = data.split_first_chunk() else { return };
     let max_message_bytes = usize::from(u16::from_le_bytes(limit)) / 4 + 1;
     let mut content = Content::EMPTY;
-    for bytes in data.as_chunks().0 {
-        let header = Header::decode(bytes);
-        assert_eq!(header.encode(), *bytes);
+    for bytes in data.chunks_exact(MAX_HEADER_BYTES) {
+        let Some((header, remaining)) = Header::decode(bytes) else { continue };
+        assert_eq!([&header.encode(), remaining].concat(), bytes);
         let payload = vec![0; header.nonce as usize % flatwire_model::MAX_RECORD_BODY_BYTES];
         content.add_fragment(max_message_bytes, header.fragment, &payload, &mut Default::default());
     }

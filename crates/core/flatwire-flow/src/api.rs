@@ -11,7 +11,7 @@ use crate::endpoint::Outcome;
 
 /// The version of this protocol.
 pub const PROTOCOL_VERSION: u32 = 1;
-/// Sender sessions start at random 62-bit sequence numbers, so numbers this close share a session.
+/// Sender sessions start at random 56-bit sequence numbers, so numbers this close share a session.
 pub const SESSION_RADIUS: u64 = 1 << 24;
 /// Sender sessions of one flow that a receiver retains regardless of age.
 pub const RETAINED_SESSION_COUNT: usize = 4;
@@ -486,8 +486,8 @@ pub enum Rejection {
     /// The message could no longer meet its bound.
     #[error("the message was older than the flow's bound when it reached the ingress")]
     Expired,
-    /// The client skipped or reused a sequence number.
-    #[error("the sequence number does not follow the session's previous one")]
+    /// The client skipped or reused a sequence number, or exceeded its 56 bits.
+    #[error("the sequence number does not follow the session's previous one, or exceeds 56 bits")]
     OutOfSequence,
     /// The message could reach two receivers, and the sender's homes have not agreed on one. A client
     /// gets it as `NoRoute`, with this text as its `detail`.
@@ -498,7 +498,7 @@ pub enum Rejection {
     /// A receiver would take the message for a duplicate. A client gets it as `OutOfSequence`, with this
     /// text as its `detail`.
     #[error(
-        "`sequence` is less than 2^24 below the last one of an earlier session; start each session at a random 62-bit number"
+        "`sequence` is less than 2^24 below the last one of an earlier session; start each session at a random 56-bit number"
     )]
     OverlappingSession,
 }

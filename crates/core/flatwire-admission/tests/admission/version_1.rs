@@ -1,6 +1,6 @@
 //! Flows that were admitted under the rules of format version 1.
 
-use flatwire_admission::{Purpose, check_bound, version_1};
+use flatwire_admission::{check_bound, version_1};
 use flatwire_model::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,12 +45,12 @@ fn a_grant_that_kept_its_bound_still_does() {
 #[test]
 fn a_schedule_without_room_for_the_largest_record_did_not_cover_its_demand() {
     let (mut network, spec) = (create_network(&[(0, 1, 0)]), create_spec(0, 1, Protection::None));
-    let mut ledger = create_ledger(&network);
-    ledger.book_routes(&spec, [&create_chain_route(0, &[NS_PER_MS], 0)], Purpose::Setup).unwrap();
+    let (ledger, route) = (create_ledger(&network), create_chain_route(0, &[NS_PER_MS], 0));
     // The record has 142 bytes, and the slots guarantee 482 and 481.
     for (cell_bytes, is_covered) in [(543, true), (542, false)] {
         network.links[0].schedules[0].cell_bytes = cell_bytes;
-        let next = ledger.with_network(network.clone().into()).unwrap();
+        let mut next = version_1::create_ledger(network.clone().into());
+        next.overbook_routes(&spec, [&route]).unwrap();
         let result = version_1::check_network(&ledger, &next, &network, std::iter::empty());
         assert_eq!(result.is_ok(), is_covered);
     }

@@ -17,9 +17,9 @@ use flatwire_model::{
 use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress, IngressLegs};
 use crate::endpoint_keys::EndpointKeys;
+use crate::envelope::RecordKind;
 use crate::identity::identify_session;
 use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
-use crate::keys::RecordKind;
 use crate::operations::Operations;
 use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 use crate::receipt::decode_batch;

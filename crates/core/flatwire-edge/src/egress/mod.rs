@@ -30,8 +30,8 @@ use self::timers::{Timer, Timers};
 pub(crate) use self::unserved_flows::IngressLegs;
 use self::unserved_flows::UnprotectedFlows;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
-use crate::envelope::{FlowHint, Fragment, Header};
-use crate::keys::RecordKind;
+use crate::envelope::{FlowHint, Fragment, Header, RecordKind};
+use crate::keys::ReceiveKeyId;
 use crate::peer::{FlowLeg, PeerMessage};
 use crate::receipt::ReceiptBatcher;
 use crate::{EdgeOutput, FlowLatency, WaitLimit};
@@ -162,11 +162,11 @@ impl Egress {
         age_excess: AgeExcess,
         body: &[u8],
     ) {
-        let Some((id, header, payload)) = self.open_record(context, body) else {
+        let Some((id, key_id, header, payload)) = self.open_record(context, body) else {
             context.counters.invalid_fragment_count += 1;
             return;
         };
-        let kind = RecordKind::from_header(&header);
+        let (Header { kind, fragment, .. }, (ingress, _)) = (header, key_id);
         if kind == RecordKind::Copy
             && !self
                 .flows
@@ -175,8 +175,7 @@ impl Egress {
         {
             return;
         }
-        if context.keys.record_nonce(now_ns, &header) {
-            let Header { ingress, fragment, .. } = header;
+        if context.keys.record_nonce(now_ns, key_id, &header) {
             let arrival = Arrival { flow: id, ingress, kind, origin_ns, age_excess, fragment };
             self.handle_fragment(context, now_ns, arrival, &payload);
         } else if kind == RecordKind::Copy {
@@ -308,26 +307,27 @@ impl Egress {
         &self,
         context: &mut Context,
         body: &[u8],
-    ) -> Option<(FlowId, Header, RecordBody)> {
-        let (header, ciphertext) = body.split_first_chunk()?;
-        let header = Header::decode(header);
-        let is_match = |source: &Source| {
-            (source.leg_index, source.ingress) == (header.fragment.leg_index, header.ingress)
+    ) -> Option<(FlowId, ReceiveKeyId, Header, RecordBody)> {
+        let (header, ciphertext) = Header::decode(body)?;
+        let relay = context.relay;
+        let is_match = |source: &&Source| {
+            source.leg_index == header.fragment.leg_index && source.ingress != relay
         };
-        let hinted = self.flows.iter_hinted_flows(header.flow_hint);
-        let mut candidates = hinted
-            .filter_map(|flow| {
-                flow.sources.iter().any(is_match).then_some((flow.id, flow.identity))
+        let iter_candidates = || {
+            self.flows.iter_hinted_flows(header.flow_hint).flat_map(|flow| {
+                flow.sources.iter().filter(is_match).map(move |source| (flow, source.ingress))
             })
-            .peekable();
-        candidates.peek()?;
-        let Some((id, payload)) = candidates.find_map(|(id, identity)| {
-            Some((id, context.keys.open(&header, identity, ciphertext)?))
-        }) else {
-            context.outputs.push_back(EdgeOutput::MissingKey { peer: header.ingress });
-            return None;
         };
-        Some((id, header, payload))
+        let opened = iter_candidates().find_map(|(flow, ingress)| {
+            let (key_id, payload) =
+                context.keys.open(ingress, &header, flow.identity, ciphertext)?;
+            Some((flow.id, key_id, header, payload))
+        });
+        if opened.is_none() {
+            let outputs = iter_candidates().map(|(_, peer)| EdgeOutput::MissingKey { peer });
+            context.outputs.extend(outputs);
+        }
+        opened
     }
 
     fn expire_message(&mut self, context: &mut Context, now_ns: u64, key: MessageKey) {

@@ -12,7 +12,7 @@ use super::route::iter_fragments;
 use super::summary::GrantSummary;
 use crate::EdgeOutput;
 use crate::context::Context;
-use crate::keys::RecordKind;
+use crate::envelope::RecordKind;
 
 /// One spare copy of each message of a flow.
 pub(super) struct SpareCopy {
@@ -102,13 +102,13 @@ impl SpareCopy {
         message: &Message,
     ) -> bool {
         let (header, output_count) = (self.header, context.outputs.len());
-        let (relays, origin_ns) = ([context.relay, header.egress], message.origin_ns);
+        let origin_ns = message.origin_ns;
         let included_pause_ns = context.clock_pauses.get_total_ns();
         let max_age_ns = grant.bound_ns.saturating_sub(EGRESS_ALLOWANCE_NS);
         for (fragment, range) in iter_fragments(grant, self.leg_index, message) {
             let payload = &message.payload[range];
             let body = context.keys.seal(
-                relays,
+                header.egress,
                 RecordKind::Copy,
                 (message.flow, grant.identity),
                 fragment,

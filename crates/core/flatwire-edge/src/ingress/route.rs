@@ -14,8 +14,7 @@ use smallvec::SmallVec;
 use super::summary::GrantSummary;
 use crate::EdgeOutput;
 use crate::context::Context;
-use crate::envelope::{Fragment, PredecessorCode};
-use crate::keys::RecordKind;
+use crate::envelope::{Fragment, PredecessorCode, RecordKind};
 
 /// A fragment on a path without hops, which needs no sealing.
 pub(crate) struct LocalFragment {
@@ -132,7 +131,6 @@ impl LocalRoute {
         let state = &mut self.paths[self.path_index];
         let path = state.hop_entries.as_ref()?;
         let &Message { flow, origin_ns, ref payload, .. } = message;
-        let relays = [context.relay, self.egress];
         for (fragment, range) in iter_fragments(grant, self.leg_index, message) {
             if path.is_empty() {
                 local_fragments.push(LocalFragment {
@@ -144,7 +142,7 @@ impl LocalRoute {
                 continue;
             }
             let body = context.keys.seal(
-                relays,
+                self.egress,
                 RecordKind::Booked,
                 (flow, grant.identity),
                 fragment,

@@ -2,6 +2,7 @@
 
 use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::{Message, Rejection, RelayEvent, SessionRank, Verdict};
+use flatwire_model::envelope::SEQUENCE_BITS;
 use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
@@ -175,6 +176,9 @@ impl Ingress {
         mut message: Message,
     ) -> Result<(), Rejection> {
         let Message { flow: id, sequence, .. } = message;
+        if sequence >> SEQUENCE_BITS != 0 {
+            return Err(Rejection::OutOfSequence);
+        }
         let accepted = RelayEvent::Accepted { flow: id, sequence };
         let key = (id, client.endpoint);
         // A sole ingress has its rejections before the sender does, and links past them.

@@ -184,6 +184,19 @@ fn send_in_new_session(harness: &mut Harness, session: u64, sequence: u64) -> Re
 }
 
 #[test]
+fn sequence_number_is_rejected_unless_it_fits_the_envelope() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let (flow, sequence, rejection) = (FLOW, 1 << 56, Rejection::OutOfSequence);
+    let answers =
+        [1, 2].map(|session| send_in_new_session(&mut harness, session, sequence + 1 - session));
+    let expected = [
+        RelayEvent::Rejected { flow, sequence, rejection },
+        RelayEvent::Accepted { flow, sequence: sequence - 1 },
+    ];
+    assert_eq!((answers, harness.get_payloads(RECEIVER).len()), (expected, 1));
+}
+
+#[test]
 fn session_that_starts_below_an_earlier_one_is_delivered_or_rejected() {
     for other_count in 0..8 {
         let mut harness = Harness::start(build_single_homed_grant());
@@ -243,7 +256,7 @@ fn withheld_copy_with_a_false_age_is_neither_delivered_again_nor_reported_as_fai
 #[test]
 fn senders_without_a_session_number_are_separate_sessions() {
     let mut harness = Harness::start(build_single_homed_grant());
-    for sequence in [1 << 60, 1 << 50] {
+    for sequence in [1 << 55, 1 << 50] {
         send_in_new_session(&mut harness, 0, sequence);
     }
     assert_eq!(harness.get_payloads(RECEIVER).len(), 2);

@@ -1,5 +1,6 @@
 //! The methods of [`EndpointCore`] for the connections and the timer.
 
+use flatwire_model::envelope::SEQUENCE_BITS;
 use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{ClockPause, NS_PER_MS};
 use rand::Rng;
@@ -213,7 +214,7 @@ impl EndpointCore {
                 {
                     let rank = self.rank_clock.create_rank(
                         now_ns,
-                        self.rng.next_u64() >> 2,
+                        self.rng.next_u64() >> (u64::BITS - SEQUENCE_BITS),
                         self.config.session_kind,
                     );
                     sender.start_session(context, now_ns, start, rank);

@@ -94,17 +94,22 @@ impl LedgerState {
     ) -> Result<(), Rejection> {
         let (archive, network) = self.take_uploaded_network()?;
         let transitional = build_transitional_network(self.get_network(), &network);
-        let mut links = Ledger::new(Arc::new(transitional));
+        let mut links = self.book_all_flows(Ledger::new(Arc::new(transitional)))?;
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
         overbook_circuits(&mut links, &circuits)?;
-        for record in self.iter_flows() {
-            links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
-        }
         let open = self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping);
         let denied = open.filter(|record| !is_permitted(&network, &record.grant));
         let denied_flows = denied.map(|record| record.grant.flow).collect();
         let staged = StagedNetwork { network, links, denied_flows, circuits };
         self.switch_network(archive, staged, released)
+    }
+
+    /// Returns `links` with the routes of every flow, which pass no admission test.
+    fn book_all_flows(&self, mut links: Ledger) -> Result<Ledger, Refusal> {
+        for record in self.iter_flows() {
+            links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
+        }
+        Ok(links)
     }
 
     /// Returns the uploaded archive and its network, if that continues the ledger's identifiers.
@@ -133,7 +138,8 @@ impl LedgerState {
             let open = self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping);
             let kept =
                 open.map(|record| &*record.grant).filter(|grant| is_permitted(&network, grant));
-            version_1::check_network(&self.links, &links, &network, kept)?;
+            let former = self.book_all_flows(version_1::create_ledger(links.network().clone()))?;
+            version_1::check_network(&self.links, &former, &network, kept)?;
         }
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
         // An entry of an earlier release keeps its outcome when it is replayed.
@@ -170,17 +176,15 @@ impl LedgerState {
                 && links.book_routes(&grant.spec, routes, Purpose::Restoration).is_ok();
             !is_kept
         });
-        // Their routes stay booked until their ingresses have stopped.
-        for record in &records {
-            links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
-        }
         records.retain(|record| {
             let is_exempt =
                 is_listed(record) || keeps_bookings && is_permitted(&network, &record.grant);
             record.phase != FlowPhase::Stopping && !is_exempt
         });
         let denied_flows = records.iter().map(|record| record.grant.flow).collect();
-        let links = links.with_network(transitional)?;
+        // The routes of the denied flows stay booked until their ingresses have stopped.
+        let mut links = self.book_all_flows(Ledger::new(transitional))?;
+        overbook_circuits(&mut links, &circuits)?;
         self.switch_network(
             archive,
             StagedNetwork { network, links, denied_flows, circuits },
