@@ -1,7 +1,7 @@
 //! The terms of a flow's end-to-end bound.
 
 use flatwire_model::timing::{
-    CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, HopTiming, INGRESS_ALLOWANCE_NS,
+    CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, HopTiming, INGRESS_ALLOWANCE_NS, LinkLatency,
     compute_status_interval_ns,
 };
 use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Path, Refusal, Route};
@@ -28,7 +28,8 @@ pub fn compute_delay_limit_ns(bound_ns: u64, hop_count: usize) -> u64 {
 pub fn compute_hop_uncertainty_ns(network: &Network, direction: DirectedLinkId) -> u64 {
     let report_age_ns = compute_status_interval_ns(network.get_schedule(direction));
     // The age is charged from the reverse direction's minimum, which has the same floor.
-    HopTiming::new(network, direction).mapping_ns + 2 * CLOCK_DRIFT_PPM * report_age_ns / PPM
+    let latency = LinkLatency::new(network.get_link(direction));
+    latency.compute_age_error_ns() + 2 * CLOCK_DRIFT_PPM * report_age_ns / PPM
 }
 
 /// Returns the largest age uncertainty among the paths of `route`.

@@ -11,6 +11,8 @@ pub const SEND_JITTER_NS: u64 = NS_PER_MS;
 pub const MAX_READ_INTERVAL_NS: u64 = 1_250 * NS_PER_US;
 /// Allowance for the error of the receiver's slot-to-clock mapping.
 pub const FILTER_ERROR_NS: u64 = 50 * NS_PER_US;
+/// Allowance of an age for the drift between a late slot's time and its release, up to 50 ms later.
+pub const AGE_MARGIN_NS: u64 = 10 * NS_PER_US;
 /// What the network stacks of a link's two hosts add to even the fastest cell.
 pub const HOST_LATENCY_NS: u64 = 150 * NS_PER_US;
 /// Resolution of the slack and age fields.
@@ -70,6 +72,11 @@ impl LinkLatency {
     /// Returns the most that mapping a time to the receiver's clock adds.
     pub fn compute_mapping_ns(&self) -> u64 {
         self.filter_excess_ns() + FILTER_ERROR_NS + SLACK_QUANTUM_NS
+    }
+
+    /// Returns the most that the link adds to an age, without the drift since the neighbor's report.
+    pub fn compute_age_error_ns(&self) -> u64 {
+        self.filter_excess_ns() + AGE_MARGIN_NS + SLACK_QUANTUM_NS
     }
 }
 

@@ -13,7 +13,7 @@ mod round_trip_limit;
 
 use drift_estimate::{DriftEstimate, OffsetPair};
 use flatwire_model::timing::{
-    CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_SLEW_PPM, HOST_LATENCY_NS, LinkLatency,
+    AGE_MARGIN_NS, CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_SLEW_PPM, HOST_LATENCY_NS, LinkLatency,
     PAUSE_BACKLOG_NS, SEND_JITTER_NS,
 };
 pub(crate) use offset_correction::CorrectionSums;
@@ -194,7 +194,7 @@ impl ClockFilter {
         let excess_ns = sample_ns - self.minimum_ns;
         (self.peer_time_ns, self.excess_ns) = (slot_time_ns, excess_ns);
         self.expire_evidence();
-        // Every age allows for a small fall.
+        // A smaller fall is jitter, or a pause far below those that a link can show.
         if is_minimum_measured && self.is_settled() && fall_ns > FILTER_ERROR_NS as i64 {
             self.record_fall(fall_ns);
         }
@@ -310,7 +310,7 @@ impl ClockFilter {
         let limit_ns = self.declared.compute_round_trip_ns(latency.floor_ns)
             - latency.least_ns as i64
             + scale_by_ppm(2 * report_interval_ns, 2 * CLOCK_DRIFT_PPM)
-            + 2 * FILTER_ERROR_NS as i64;
+            + (AGE_MARGIN_NS + FILTER_ERROR_NS) as i64;
         (charged_ns - limit_ns).max(0) as u64
     }
 
@@ -325,7 +325,7 @@ impl ClockFilter {
             .max_by_key(|report| report.offset_ns)?;
         let clock_difference_ns =
             self.compute_outbound_ns(report, peer_time_ns) - self.compute_least_outbound_ns();
-        Some(peer_time_ns as i64 - clock_difference_ns - FILTER_ERROR_NS as i64)
+        Some(peer_time_ns as i64 - clock_difference_ns - AGE_MARGIN_NS as i64)
     }
 
     /// Returns an upper bound of the minimum outbound offset at `peer_time_ns`.
@@ -343,7 +343,9 @@ impl ClockFilter {
         let DeclaredDelay { latency, inbound_cell_ns, outbound_cell_ns, .. } = self.declared;
         let least_ns = latency.least_ns as i64;
         // A round trip below twice the least latency disproves it, perhaps for this direction alone.
-        let latency_ns = least_ns.min(self.least_round_trip_ns - least_ns).max(0);
+        // That round trip still contains the inbound cell's serialization.
+        let deficit_ns = (2 * least_ns).saturating_sub(self.least_round_trip_ns).max(0);
+        let latency_ns = (least_ns - deficit_ns - deficit_ns.min(inbound_cell_ns as i64)).max(0);
         // A policed line serializes faster than its capacity, so the round trip must show that time.
         let measured_ns = self.least_round_trip_ns - (latency.floor_ns + inbound_cell_ns) as i64;
         measured_ns.clamp(latency_ns, least_ns + outbound_cell_ns as i64)

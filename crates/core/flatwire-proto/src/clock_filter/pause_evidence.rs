@@ -1,6 +1,6 @@
 //! What one link's latest cells show of a pause of the local clock, until the other links decide.
 
-use flatwire_model::timing::PAUSE_BACKLOG_NS;
+use flatwire_model::timing::{FILTER_ERROR_NS, PAUSE_BACKLOG_NS};
 
 use super::{ClockFilter, MAX_OFFSET_NS, ROUND_TRIP_MARGIN_NS};
 use crate::pause_backlog::MAX_FALSE_PAUSE_NS;
@@ -17,6 +17,8 @@ pub(super) struct PauseEvidence {
     has_step: bool,
     /// The least round trip, without the corrections since the evidence began that have no echo yet.
     round_trip_ns: i64,
+    /// Whether the latest such round trip was negative. The echo of the correction ends that.
+    is_round_trip_negative: bool,
     /// The sum of all corrections when the evidence began.
     start_correction_ns: i64,
     expiry_ns: u64,
@@ -65,9 +67,9 @@ impl ClockFilter {
             + if is_late { self.excess_ns } else { 0 }) as u64
     }
 
-    /// Returns by how much the link's jitter may shorten the pause that its cells show.
+    /// Returns by how much the link's jitter and the filter's error may shorten the pause that its cells show.
     pub(crate) fn get_tolerance_ns(&self) -> u64 {
-        self.floor.get_tolerance_ns() as u64
+        self.floor.get_tolerance_ns() as u64 + FILTER_ERROR_NS
     }
 
     /// Records that the local clock was stopped for `length_ns`.
@@ -130,6 +132,7 @@ impl ClockFilter {
             let settled_ns = evidence.start_correction_ns.max(self.correction.get_echoed_ns());
             let uncorrected_ns = round_trip_ns - (total_ns - settled_ns);
             evidence.round_trip_ns = evidence.round_trip_ns.min(uncorrected_ns);
+            evidence.is_round_trip_negative = uncorrected_ns < 0;
             if evidence.has_step {
                 deficit_ns = fall_ns.max(floor_ns - round_trip_ns);
                 evidence.deficit_ns += self.correction.add_correction(deficit_ns);
@@ -142,7 +145,7 @@ impl ClockFilter {
     /// Notes a sign of a pause. The first one also corrects the part that jitter may hide.
     fn record_step(&mut self, now_ns: u64) {
         if self.start_evidence(now_ns).record_step(now_ns) {
-            self.correction.add_correction(self.floor.get_tolerance_ns());
+            self.correction.add_correction(self.get_tolerance_ns() as i64);
         }
     }
 
@@ -190,8 +193,8 @@ impl ClockFilter {
         }
     }
 
-    /// Returns whether a recent round trip was negative, which no change of the latency explains.
+    /// Returns whether the latest round trip was negative, which no change of the latency explains.
     pub(super) fn has_negative_round_trip(&self) -> bool {
-        self.evidence.is_some_and(|evidence| evidence.round_trip_ns < 0)
+        self.evidence.is_some_and(|evidence| evidence.is_round_trip_negative)
     }
 }

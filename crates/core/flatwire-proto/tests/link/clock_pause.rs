@@ -51,6 +51,17 @@ fn pause_below_the_round_trip_is_added_to_every_age_until_the_neighbors_have_fol
 }
 
 #[test]
+fn ages_are_known_again_one_backlog_time_after_the_echo_of_a_pause() {
+    for (relay, pause_ms) in [(0, 10), (1, 10), (1, 30), (2, 30), (1, 300)] {
+        let mut harness = Harness::connect_line(3);
+        harness.pause_with_clock(relay, pause_ms * MS);
+        harness.run_for((pause_ms + 60) * MS);
+        let bound_ns = harness.send_stream(&[0, 1, 2], 0..100, MS);
+        harness.assert_delivered(2, 100, bound_ns);
+    }
+}
+
+#[test]
 fn one_link_that_gets_faster_is_no_pause() {
     let mut harness = Harness::connect_line(3);
     harness.get_channel(0, 1).extra_latency_ns = -(MS as i64);

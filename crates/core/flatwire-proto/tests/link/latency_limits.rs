@@ -1,7 +1,7 @@
 //! The least, floor and limit latencies: what they add to ages, and when a link leaves service.
 
-use flatwire_model::timing::HopTiming;
-use flatwire_model::{DirectedLinkId, NS_PER_US, Network, Schedule};
+use flatwire_model::timing::LinkLatency;
+use flatwire_model::{NS_PER_US, Network, Schedule};
 use flatwire_proto::LinkState;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -46,7 +46,7 @@ fn measure_age_excess_ns(harness: &mut Harness) -> u64 {
 
 /// Returns the age uncertainty that admission books for the first link.
 fn compute_uncertainty_ns(network: &Network) -> u64 {
-    HopTiming::new(network, DirectedLinkId(0)).mapping_ns + 10 * US
+    LinkLatency::new(&network.links[0]).compute_age_error_ns() + 10 * US
 }
 
 #[track_caller]
