@@ -66,8 +66,13 @@ def write_ladder(
     )
     write_table(
         directory / "relays.csv",
-        "name,site",
-        ((f"s{site}-r{plane}", f"s{site}") for site in sites for plane in planes),
+        "name,site,min_client_latency_ms",
+        # The clients' host is as far from a relay as its neighbors are.
+        (
+            (f"s{site}-r{plane}", f"s{site}", latencies_ms[1])
+            for site in sites
+            for plane in planes
+        ),
     )
     pairs = list(itertools.combinations(planes, 2))
     links = [(f"s{site}-r{a}", f"s{site}-r{b}") for site in sites for a, b in pairs]

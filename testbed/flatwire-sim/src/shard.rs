@@ -53,6 +53,11 @@ impl Environment {
         now_ns + self.options.host_timing.get_local_latency_ns()
     }
 
+    /// Returns the earliest arrival of what `relay` and a client send each other at `now_ns`.
+    fn get_earliest_arrival_ns(&self, now_ns: u64, relay: RelayId) -> u64 {
+        now_ns + self.network.get_relay(relay).min_client_latency_ns
+    }
+
     pub(crate) fn send_to_client(
         &mut self,
         now_ns: u64,
@@ -68,6 +73,7 @@ impl Environment {
             Some(host) => host.send_to_client(now_ns, connection.relay),
             None => self.get_local_arrival_ns(now_ns),
         };
+        let arrival_ns = arrival_ns.max(self.get_earliest_arrival_ns(now_ns, connection.relay));
         self.client_inputs.push_item(arrival_ns, connection, priority, (connection, input));
     }
 }
@@ -172,6 +178,8 @@ impl Shard {
                 Some(host) => host.send_to_relay(now_ns, connection.relay),
                 None => self.environment.get_local_arrival_ns(now_ns),
             };
+            let arrival_ns =
+                arrival_ns.max(self.environment.get_earliest_arrival_ns(now_ns, connection.relay));
             self.update_relay(connection.relay, |relay, _| {
                 relay.push_input(arrival_ns, RelayInput::Client(output))
             });

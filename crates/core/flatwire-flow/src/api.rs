@@ -177,6 +177,10 @@ pub enum RelayEvent {
     Pong {
         client_ns: u64,
         relay_ns: u64,
+        /// No packet between the relay and a client on another host is faster.
+        min_latency_ns: u64,
+        /// What a proxy on the client's host has measured. A relay leaves it unset.
+        proxy_limits: Option<crate::OffsetLimits>,
         has_receiver: Option<bool>,
         has_other_client: Option<bool>,
     },

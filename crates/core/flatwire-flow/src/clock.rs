@@ -6,14 +6,15 @@ use flatwire_model::timing::{
     CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, EPOCH_OFFSET_NS, PAUSE_BACKLOG_NS,
 };
 
+use crate::OffsetLimits;
+
 /// An interval that contains `relay clock - client clock`. Delay only ever widens it, so a stall on
 /// either side cannot make a converted instant look more recent than it is.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClockOffset {
-    lower_ns: i64,
-    upper_ns: i64,
-    /// The client time at which the limits hold without allowance for drift.
-    measured_ns: u64,
+    limits: OffsetLimits,
+    /// The relay's declaration: no packet to or from a client on another host is faster.
+    pub min_latency_ns: u64,
     /// The latest origin that may precede the end of the relay's last pause, and `upper_ns` before it.
     pause: Option<(u64, i64)>,
     /// By how much the relay's notices have lowered `lower_ns` since the last round trip.
@@ -27,11 +28,9 @@ pub(crate) struct ClockOffset {
 impl ClockOffset {
     /// Measures a round trip from `sent_ns` to `received_ns` that the relay stamped with `relay_ns`.
     pub(crate) fn measure(sent_ns: u64, relay_ns: u64, received_ns: u64) -> Self {
-        let drift_ns = compute_drift_ns(sent_ns.abs_diff(received_ns));
         Self {
-            lower_ns: (relay_ns.wrapping_sub(received_ns) as i64).saturating_sub(drift_ns),
-            upper_ns: (relay_ns.wrapping_sub(sent_ns) as i64).saturating_add(drift_ns),
-            measured_ns: received_ns,
+            limits: OffsetLimits::measure(sent_ns, relay_ns, relay_ns, received_ns),
+            min_latency_ns: 0,
             pause: None,
             notified_pause_ns: 0,
             total_pause_ns: 0,
@@ -39,40 +38,45 @@ impl ClockOffset {
         }
     }
 
+    /// Narrows this sample to the `limits` that a proxy has measured, unless they contradict it.
+    pub(crate) fn apply_proxy_limits(&mut self, limits: OffsetLimits) {
+        self.limits = self.limits.intersect(limits).unwrap_or(self.limits);
+    }
+
     /// Intersects with a newer `sample`. If they are disjoint, a clock has exceeded its drift limit
     /// and the sample replaces the interval.
     pub(crate) fn merge(&mut self, sample: Self) {
         let mut sample =
             Self { total_pause_ns: self.total_pause_ns, ..sample.inherit_pause(*self) };
-        let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
+        let (_, upper_ns) = self.get_limits(sample.limits.client_ns);
         // A ping overtakes the messages that were sent during the pause, whose origins may follow it.
         if sample.shows_relay_pause(*self)
             && let Some((pause_ns, _)) = &mut sample.pause
         {
-            let backlog_ns = upper_ns.abs_diff(sample.lower_ns).min(PAUSE_BACKLOG_NS);
+            let backlog_ns = upper_ns.abs_diff(sample.limits.lower_ns).min(PAUSE_BACKLOG_NS);
             *pause_ns = pause_ns.saturating_add(backlog_ns);
         }
-        let (lower_ns, upper_ns) = (lower_ns.max(sample.lower_ns), upper_ns.min(sample.upper_ns));
-        *self = if lower_ns <= upper_ns { Self { lower_ns, upper_ns, ..sample } } else { sample };
+        let limits = sample.limits.intersect(self.limits).unwrap_or(sample.limits);
+        *self = Self { limits, ..sample };
     }
 
     /// Returns this sample with the last pause that it or `earlier` shows of the same relay's clock.
     pub(crate) fn inherit_pause(self, earlier: Self) -> Self {
-        let (_, upper_ns) = earlier.get_limits(self.measured_ns);
-        let relay_ns = self.measured_ns.saturating_add_signed(self.lower_ns);
+        let (_, upper_ns) = earlier.get_limits(self.limits.client_ns);
+        let relay_ns = self.limits.client_ns.saturating_add_signed(self.limits.lower_ns);
         let pause = self.shows_relay_pause(earlier).then_some((relay_ns, upper_ns));
         Self { pause: pause.or(earlier.pause), ..self }
     }
 
     /// Returns whether this sample is below the interval that `earlier` measured.
     fn shows_relay_pause(self, earlier: Self) -> bool {
-        let (lower_ns, _) = earlier.get_limits(self.measured_ns);
-        self.upper_ns < lower_ns.saturating_add_unsigned(earlier.notified_pause_ns)
+        let (lower_ns, _) = earlier.get_limits(self.limits.client_ns);
+        self.limits.upper_ns < lower_ns.saturating_add_unsigned(earlier.notified_pause_ns)
     }
 
     /// Allows for a pause of the relay's clock, in which the client's may have run.
     pub(crate) fn add_relay_pause(&mut self, length_ns: u64) {
-        self.lower_ns = self.lower_ns.saturating_sub_unsigned(length_ns);
+        self.limits.lower_ns = self.limits.lower_ns.saturating_sub_unsigned(length_ns);
         self.notified_pause_ns = self.notified_pause_ns.saturating_add(length_ns);
         self.total_pause_ns = self.total_pause_ns.saturating_add(length_ns);
     }
@@ -90,13 +94,13 @@ impl ClockOffset {
 
     /// Returns whether the client may run on the relay's host, and so shares its pauses.
     pub(crate) fn is_same_clock(&self) -> bool {
-        (self.lower_ns..=self.upper_ns).contains(&(EPOCH_OFFSET_NS as i64))
+        (self.limits.lower_ns..=self.limits.upper_ns).contains(&(EPOCH_OFFSET_NS as i64))
     }
 
     /// Returns the longest pause of the client's clock, if the newer `sample` proves one.
     pub(crate) fn find_client_pause_ns(&self, sample: Self) -> Option<u64> {
-        let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
-        (sample.lower_ns > upper_ns).then(|| sample.upper_ns.abs_diff(lower_ns))
+        let (lower_ns, upper_ns) = self.get_limits(sample.limits.client_ns);
+        (sample.limits.lower_ns > upper_ns).then(|| sample.limits.upper_ns.abs_diff(lower_ns))
     }
 
     /// Returns whether `relay_ns` is yet to come, which proves that the client's clock was stopped.
@@ -125,6 +129,7 @@ impl ClockOffset {
         client_ns
             .saturating_add(self.notified_pause_ns)
             .saturating_add_signed(self.get_limits(client_ns).0)
+            .saturating_add(self.compute_least_latency_ns())
     }
 
     /// The limits are negative for an instant before the zero of the relay's clock.
@@ -138,13 +143,30 @@ impl ClockOffset {
         (relay_ns as i64).saturating_sub(self.get_limits(now_ns).1)
     }
 
+    /// Like [`Self::to_earliest_client_ns`], but relies on the least latency, as an age may.
+    pub(crate) fn to_client_origin_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
+        let earliest_ns = self.to_earliest_client_ns(now_ns, relay_ns);
+        earliest_ns.saturating_add_unsigned(self.compute_least_latency_ns())
+    }
+
     pub(crate) fn to_latest_client_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
         (relay_ns as i64).saturating_sub(self.get_limits(now_ns).0)
     }
 
+    /// Returns by how much each limit is known to miss the offset. A round trip below twice the
+    /// declared latency disproves that, perhaps for one direction alone, or shows a short pause.
+    fn compute_least_latency_ns(&self) -> u64 {
+        let declared_ns = if self.is_same_clock() { 0 } else { self.min_latency_ns };
+        let round_trip_ns = self.limits.upper_ns.abs_diff(self.limits.lower_ns);
+        let measured_ns = round_trip_ns.saturating_sub(self.notified_pause_ns);
+        let deficit_ns = declared_ns.saturating_mul(2).saturating_sub(measured_ns);
+        // The width includes allowances for drift, so the true deficit is larger.
+        declared_ns.saturating_sub(deficit_ns.saturating_mul(2))
+    }
+
     fn get_limits(&self, client_ns: u64) -> (i64, i64) {
-        let drift_ns = compute_drift_ns(client_ns.abs_diff(self.measured_ns));
-        (self.lower_ns.saturating_sub(drift_ns), self.upper_ns.saturating_add(drift_ns))
+        let OffsetLimits { lower_ns, upper_ns, .. } = self.limits.widen_to(client_ns);
+        (lower_ns, upper_ns)
     }
 }
 
@@ -172,6 +194,27 @@ mod tests {
         offset.add_relay_pause(4_000_000_000);
         offset.merge(ClockOffset::measure(1_000_000_000, 7_000_001_000, 1_000_000_100));
         assert!(offset.may_hide_age(1_000_000_200, 7_000_000_500, 40_000_000));
+    }
+
+    /// Returns the microseconds that a sender and a receiver add to an age, after one round trip.
+    fn compute_overstatements_us(offset_ns: u64, [forward_us, return_us]: [u64; 2]) -> [i64; 2] {
+        let now_ns = (forward_us + return_us) * 1_000;
+        let mut offset = ClockOffset::measure(0, offset_ns + forward_us * 1_000, now_ns);
+        offset.min_latency_ns = 300_000;
+        [
+            (offset_ns + now_ns) as i64 - offset.to_earliest_relay_ns(now_ns) as i64,
+            now_ns as i64 - offset.to_client_origin_ns(now_ns, offset_ns + now_ns),
+        ]
+        .map(|excess_ns| excess_ns.div_euclid(1_000))
+    }
+
+    #[test]
+    fn least_latency_counts_unless_the_round_trip_or_a_shared_clock_disproves_it() {
+        let remote_ns = 7_000_000_000;
+        assert_eq!(compute_overstatements_us(remote_ns, [300, 700]), [400, 0]);
+        assert_eq!(compute_overstatements_us(remote_ns, [200, 300]), [199, 99]);
+        assert_eq!(compute_overstatements_us(remote_ns, [50, 60]), [60, 50]);
+        assert_eq!(compute_overstatements_us(EPOCH_OFFSET_NS, [10, 900]), [900, 10]);
     }
 
     proptest! {

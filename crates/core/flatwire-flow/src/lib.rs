@@ -4,9 +4,11 @@ pub mod api;
 mod clock;
 mod endpoint;
 pub mod goose;
+mod offset_limits;
 mod prefetch;
 mod resequencer;
 
 pub use bytes::Bytes;
 pub use endpoint::*;
+pub use offset_limits::{OffsetEstimator, OffsetLimits};
 pub use prefetch::{PREFETCH_BATCH_SIZE, prefetch_entries, prefetch_shared, prefetch_value};

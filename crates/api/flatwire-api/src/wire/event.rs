@@ -1,5 +1,6 @@
 //! Conversion of what a relay sends.
 
+use flatwire_flow::OffsetLimits;
 use flatwire_flow::api::{
     IncomingFlow, IngressStatus, OperationReply, Rejection, RelayEvent, RequestId, RouteHealth,
 };
@@ -13,6 +14,18 @@ use super::proto::event::{
 use super::proto::{self, Empty, event, ingress_status, reply};
 use super::request::REVISION_SHIFT;
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
+
+impl From<OffsetLimits> for event::OffsetLimits {
+    fn from(OffsetLimits { client_ns, lower_ns, upper_ns }: OffsetLimits) -> Self {
+        Self { client_ns, lower_ns, upper_ns }
+    }
+}
+
+impl From<event::OffsetLimits> for OffsetLimits {
+    fn from(event::OffsetLimits { client_ns, lower_ns, upper_ns }: event::OffsetLimits) -> Self {
+        Self { client_ns, lower_ns, upper_ns }
+    }
+}
 
 impl From<RelayEvent> for proto::Event {
     fn from(event: RelayEvent) -> Self {
@@ -30,8 +43,23 @@ impl From<RelayEvent> for proto::Event {
             RelayEvent::Detached { reason } => Kind::Detached(reason),
             RelayEvent::EndpointKey(key) => Kind::EndpointKey(key.to_vec().into()),
             RelayEvent::ClockPaused { length_ns } => Kind::ClockPaused(length_ns),
-            RelayEvent::Pong { client_ns, relay_ns, has_receiver, has_other_client } => {
-                Kind::Pong(Pong { client_ns, relay_ns, has_receiver, has_other_client })
+            RelayEvent::Pong {
+                client_ns,
+                relay_ns,
+                min_latency_ns,
+                proxy_limits,
+                has_receiver,
+                has_other_client,
+            } => {
+                let proxy_limits = proxy_limits.map(Into::into);
+                Kind::Pong(Pong {
+                    client_ns,
+                    relay_ns,
+                    min_latency_ns,
+                    proxy_limits,
+                    has_receiver,
+                    has_other_client,
+                })
             }
             RelayEvent::Reply { request, reply } => {
                 Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
@@ -113,8 +141,23 @@ impl TryFrom<proto::Event> for RelayEvent {
             Kind::Detached(reason) => Self::Detached { reason },
             Kind::EndpointKey(key) => Self::EndpointKey(convert_field(&key[..], "endpoint_key")?),
             Kind::ClockPaused(length_ns) => Self::ClockPaused { length_ns },
-            Kind::Pong(Pong { client_ns, relay_ns, has_receiver, has_other_client }) => {
-                Self::Pong { client_ns, relay_ns, has_receiver, has_other_client }
+            Kind::Pong(Pong {
+                client_ns,
+                relay_ns,
+                min_latency_ns,
+                proxy_limits,
+                has_receiver,
+                has_other_client,
+            }) => {
+                let proxy_limits = proxy_limits.map(Into::into);
+                Self::Pong {
+                    client_ns,
+                    relay_ns,
+                    min_latency_ns,
+                    proxy_limits,
+                    has_receiver,
+                    has_other_client,
+                }
             }
             Kind::Reply(reply) => Self::Reply {
                 request: RequestId(reply.request),

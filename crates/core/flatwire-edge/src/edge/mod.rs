@@ -425,6 +425,8 @@ impl Edge {
                 let pong = RelayEvent::Pong {
                     client_ns,
                     relay_ns: now_ns,
+                    min_latency_ns: context.network.get_relay(context.relay).min_client_latency_ns,
+                    proxy_limits: None,
                     has_receiver,
                     has_other_client,
                 };

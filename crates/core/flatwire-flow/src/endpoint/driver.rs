@@ -78,7 +78,8 @@ impl EndpointCore {
             }
             RelayEvent::Attached { relay, home_count, client_ns, relay_ns, total_pause_ns } => {
                 self.context.set_relay_name(home_index, &relay);
-                self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
+                let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
+                self.context.handle_round_trip(now_ns, home_index, client_ns, sample);
                 let missed_ns = self.context.take_missed_pause_ns(home_index, total_pause_ns);
                 if missed_ns > 0 {
                     self.age_waiting_messages(now_ns, missed_ns);
@@ -89,9 +90,18 @@ impl EndpointCore {
                 self.context.events.push_back(EndpointEvent::Detached { home_index, reason });
                 self.handle_disconnected(now_ns, home_index);
             }
-            RelayEvent::Pong { client_ns, relay_ns, has_receiver, has_other_client } => {
+            RelayEvent::Pong {
+                client_ns,
+                relay_ns,
+                min_latency_ns,
+                proxy_limits,
+                has_receiver,
+                has_other_client,
+            } => {
                 self.context.record_receiver(home_index, has_receiver, has_other_client);
-                let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
+                let mut sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
+                sample.min_latency_ns = min_latency_ns;
+                self.context.apply_proxy_limits(now_ns, home_index, &mut sample, proxy_limits);
                 let offset = self.context.get_offset(home_index);
                 if let Some(length_ns) =
                     offset.and_then(|offset| offset.find_client_pause_ns(sample))
@@ -102,7 +112,7 @@ impl EndpointCore {
                     receiver.inbox.lease.handle_pong(home_index, client_ns);
                     receiver.inbox.handle_timeout(now_ns);
                 }
-                self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
+                self.context.handle_round_trip(now_ns, home_index, client_ns, sample);
             }
             event => {
                 let Some(offset) = self.context.get_offset(home_index) else { return };

@@ -7,8 +7,10 @@ use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_US};
 use rustc_hash::FxBuildHasher;
 
 use super::{EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
+use crate::OffsetLimits;
 use crate::api::{ClientRequest, Priority};
 use crate::clock::ClockOffset;
+use crate::offset_limits::ESTIMATOR_MEMORY_NS;
 
 /// The ping interval once the clock offset is precise. An idle sender sees a power loss within 1 s.
 const SENDER_PING_INTERVAL_NS: u64 = 500 * NS_PER_MS;
@@ -18,11 +20,11 @@ const RECEIVER_PING_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 const MIN_PING_INTERVAL_NS: u64 = 8 * NS_PER_MS;
 /// The clock uncertainty above which the next ping is sent early.
 const TARGET_UNCERTAINTY_NS: u64 = 1_000 * NS_PER_US;
-/// While the offset is less precise, a stream of trips takes a ping along this often. The fastest
-/// recent round trip sets the error of their ages. See `journal/message-ages.md`.
-const TRIP_PING_INTERVAL_NS: u64 = 100 * NS_PER_MS;
-/// The trips since the last ping that make a stream, so that sparse ones add no load.
-const MIN_TRIPS_PER_PING: u8 = 2;
+/// While the offset is less precise and no proxy measures it, a stream of trips takes a ping along at
+/// most this often. The fastest recent round trip sets the error of their ages. See `journal/message-ages.md`.
+const TRIP_PING_INTERVAL_NS: u64 = 20 * NS_PER_MS;
+/// The longest time between two trips of a stream, so that sparse ones add no load.
+const MAX_TRIP_INTERVAL_NS: u64 = 100 * NS_PER_MS;
 /// The time after which an unanswered request is followed by a ping.
 const REPLY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 /// Consecutive reply timeouts after which a home's routes count as out of service.
@@ -40,8 +42,12 @@ pub(super) struct Connection {
     last_ping_ns: u64,
     next_ping_ns: u64,
     ping_interval_ns: u64,
-    /// The trips since the latest ping, or `None` while that is unanswered.
-    trip_count: Option<u8>,
+    /// Whether the latest ping is answered, and no proxy has narrowed its result.
+    allows_trip_ping: bool,
+    last_trip_ns: Option<u64>,
+    has_proxy_limits: bool,
+    /// Until this time, a proxy's limits may rest on round trips from before a pause of the relay.
+    proxy_distrust_end_ns: u64,
     /// Derived from the name of the relay. The endpoints of one process thus ping a relay at the same
     /// instants, which share writes, and different relays at different instants.
     ping_phase_ns: u64,
@@ -66,6 +72,10 @@ impl Connection {
 }
 
 #[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "an endpoint has two homes, which are nearly always connected"
+)]
 pub(super) enum Home {
     /// The driver's first attempt has not finished.
     Connecting,
@@ -153,7 +163,10 @@ impl Context {
             next_ping_ns: u64::MAX,
             reply_timeout_ns: Some(now_ns + REPLY_TIMEOUT_NS),
             ping_interval_ns: MIN_PING_INTERVAL_NS,
-            trip_count: None,
+            allows_trip_ping: false,
+            last_trip_ns: None,
+            has_proxy_limits: false,
+            proxy_distrust_end_ns: 0,
             ping_phase_ns: 0,
             timeout_count: 0,
             has_receiver: None,
@@ -183,22 +196,37 @@ impl Context {
         }
     }
 
+    /// Narrows the `sample` of a home's `Pong` to its `proxy_limits`, unless those may miss a pause.
+    pub(crate) fn apply_proxy_limits(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        sample: &mut ClockOffset,
+        proxy_limits: Option<OffsetLimits>,
+    ) {
+        let Home::Connected(connection) = &mut self.homes[home_index] else { return };
+        let limits = proxy_limits.filter(|_| now_ns >= connection.proxy_distrust_end_ns);
+        connection.has_proxy_limits = limits.is_some();
+        limits.into_iter().for_each(|limits| sample.apply_proxy_limits(limits));
+    }
+
+    /// Adds the `sample` of the ping that was sent at `client_ns`.
     pub(crate) fn handle_round_trip(
         &mut self,
         now_ns: u64,
         home_index: usize,
         client_ns: u64,
-        relay_ns: u64,
+        sample: ClockOffset,
     ) {
         let Home::Connected(connection) = &mut self.homes[home_index] else { return };
-        let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
         let last_offset = &mut self.last_offsets[home_index];
         let first_offset = last_offset.map_or(sample, |earlier| sample.inherit_pause(earlier));
         let offset = connection.offset.get_or_insert(first_offset);
         let length_ns = offset.notified_pause_ns;
         offset.merge(sample);
         *last_offset = Some(*offset);
-        connection.trip_count = (client_ns >= connection.last_ping_ns).then_some(0);
+        connection.allows_trip_ping =
+            client_ns >= connection.last_ping_ns && !connection.has_proxy_limits;
 
         if offset.get_uncertainty_ns(now_ns) <= TARGET_UNCERTAINTY_NS {
             let interval_ns = self.max_ping_interval_ns;
@@ -236,9 +264,14 @@ impl Context {
         if let Some(total_ns) = &mut self.total_pauses_ns[home_index] {
             *total_ns = total_ns.saturating_add(length_ns);
         }
-        if let Home::Connected(Connection { offset: Some(offset), next_ping_ns, .. }) =
-            &mut self.homes[home_index]
+        if let Home::Connected(Connection {
+            offset: Some(offset),
+            next_ping_ns,
+            proxy_distrust_end_ns,
+            ..
+        }) = &mut self.homes[home_index]
         {
+            *proxy_distrust_end_ns = now_ns + ESTIMATOR_MEMORY_NS;
             offset.add_relay_pause(length_ns);
             if length_ns > TARGET_UNCERTAINTY_NS / 2 {
                 *next_ping_ns = now_ns;
@@ -258,11 +291,10 @@ impl Context {
     /// Notes a trip to or from a home, and advances the next ping if the offset is imprecise.
     pub(crate) fn record_trip(&mut self, now_ns: u64, home_index: usize) {
         let Home::Connected(connection) = &mut self.homes[home_index] else { return };
-        let (Some(offset), Some(count)) = (connection.offset, &mut connection.trip_count) else {
-            return;
-        };
-        *count = count.saturating_add(1);
-        if *count >= MIN_TRIPS_PER_PING
+        let Some(offset) = connection.offset else { return };
+        let last_trip_ns = connection.last_trip_ns.replace(now_ns);
+        if connection.allows_trip_ping
+            && last_trip_ns.is_some_and(|last_ns| now_ns < last_ns + MAX_TRIP_INTERVAL_NS)
             && now_ns >= connection.last_ping_ns + TRIP_PING_INTERVAL_NS
             && offset.get_uncertainty_ns(now_ns) > TARGET_UNCERTAINTY_NS
         {
@@ -388,7 +420,7 @@ impl Context {
         if connection.get_timeout_ns() > now_ns {
             return None;
         }
-        (connection.last_ping_ns, connection.trip_count) = (now_ns, None);
+        (connection.last_ping_ns, connection.allows_trip_ping) = (now_ns, false);
         connection.timeout_count +=
             u8::from(connection.reply_timeout_ns.is_some_and(|time_ns| time_ns <= now_ns));
         connection.reply_timeout_ns = Some(now_ns + REPLY_TIMEOUT_NS);
@@ -412,7 +444,7 @@ mod tests {
     use super::*;
 
     /// Returns the number of pings in the last 5 of 10 s. The home answers each after `round_trip_ms`.
-    fn count_pings(trip_interval_ms: u64, round_trip_ms: u64) -> usize {
+    fn count_pings(trip_interval_ms: u64, round_trip_ms: u64, has_proxy: bool) -> usize {
         let mut context = Context::new(1, false);
         context.open_connection(0, 0);
         let mut ping_times_ms = vec![0];
@@ -424,7 +456,10 @@ mod tests {
             for ping_ms in
                 ping_times_ms.iter().filter(|&ping_ms| ping_ms + round_trip_ms == time_ms)
             {
-                context.handle_round_trip(now_ns, 0, ping_ms * NS_PER_MS, now_ns);
+                let mut sample = ClockOffset::measure(ping_ms * NS_PER_MS, now_ns, now_ns);
+                let limits = OffsetLimits { client_ns: now_ns, lower_ns: 0, upper_ns: 1_500_000 };
+                context.apply_proxy_limits(now_ns, 0, &mut sample, has_proxy.then_some(limits));
+                context.handle_round_trip(now_ns, 0, ping_ms * NS_PER_MS, sample);
                 let Home::Connected(connection) = &mut context.homes[0] else { unreachable!() };
                 connection.reply_timeout_ns = None;
             }
@@ -437,9 +472,34 @@ mod tests {
 
     #[test]
     fn only_a_stream_of_trips_with_an_imprecise_offset_adds_pings() {
-        assert_eq!([count_pings(20, 0), count_pings(1_000, 2)], [10, 10]);
-        assert!((40..=50).contains(&count_pings(20, 2)));
+        assert_eq!([count_pings(20, 0, false), count_pings(1_000, 2, false)], [10, 10]);
+        assert_eq!(count_pings(20, 2, true), 10);
+        assert!((110..=125).contains(&count_pings(40, 2, false)));
+        assert!((200..=250).contains(&count_pings(1, 2, false)));
         // A slow home gets no ping before it has answered the previous one.
-        assert!(count_pings(20, 190) <= 5_000 / 190);
+        assert!(count_pings(20, 190, false) <= 5_000 / 190);
+    }
+
+    #[test]
+    fn limits_of_a_proxy_count_unless_they_may_precede_a_pause_of_the_relay() {
+        let mut context = Context::new(1, false);
+        context.open_connection(0, 0);
+        let measure_uncertainty_ms = |context: &mut Context, now_ns: u64, lower_ns: i64| {
+            let mut sample =
+                ClockOffset::measure(now_ns - 4 * NS_PER_MS, now_ns - NS_PER_MS, now_ns);
+            let limits =
+                OffsetLimits { client_ns: now_ns, lower_ns, upper_ns: lower_ns + 1_000_000 };
+            context.apply_proxy_limits(now_ns, 0, &mut sample, Some(limits));
+            context.handle_round_trip(now_ns, 0, 0, sample);
+            sample.get_uncertainty_ns(now_ns) / NS_PER_MS
+        };
+        let start_ns = 10 * NS_PER_MS;
+        assert_eq!(measure_uncertainty_ms(&mut context, start_ns, 0), 1);
+        // The limits are for another clock.
+        assert_eq!(measure_uncertainty_ms(&mut context, start_ns, 9_000_000), 4);
+        context.handle_relay_pause(start_ns, 0, NS_PER_MS);
+        let end_ns = start_ns + ESTIMATOR_MEMORY_NS;
+        assert_eq!(measure_uncertainty_ms(&mut context, end_ns - 1, 0), 4);
+        assert_eq!(measure_uncertainty_ms(&mut context, end_ns, 0), 1);
     }
 }

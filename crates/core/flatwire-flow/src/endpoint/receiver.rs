@@ -265,7 +265,7 @@ impl Receiver {
         if offset.may_hide_age(now_ns, origin_ns, flow.info.bound_ns) {
             return;
         }
-        let origin_ns = offset.to_earliest_client_ns(now_ns, origin_ns);
+        let origin_ns = offset.to_client_origin_ns(now_ns, origin_ns);
         let expiry_ns = flow.info.bound_ns.saturating_add_signed(origin_ns);
         // A message is delivered only before `expiry_ns`, and then it was also sent before.
         let latest_origin_ns = now_ns.min(expiry_ns);
