@@ -6,6 +6,7 @@ mod endpoint;
 pub mod goose;
 mod offset_limits;
 mod prefetch;
+pub mod probe;
 mod resequencer;
 
 pub use bytes::Bytes;

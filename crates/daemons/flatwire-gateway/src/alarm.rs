@@ -43,6 +43,8 @@ pub(crate) enum AlarmKind {
     FlowDegraded,
     FlowDown,
     FlowProtected,
+    PeerLost,
+    PeerFound,
     PartnerLost,
     PartnerFound,
     Active,
@@ -56,6 +58,7 @@ impl AlarmKind {
             Self::FlowProtected
                 | Self::DeviceFound
                 | Self::LanUp
+                | Self::PeerFound
                 | Self::PartnerFound
                 | Self::Active
                 | Self::Standby
@@ -66,7 +69,11 @@ impl AlarmKind {
         self.is_notice()
             || matches!(
                 self,
-                Self::FlowDegraded | Self::FlowDown | Self::LanDown | Self::PartnerLost
+                Self::FlowDegraded
+                    | Self::FlowDown
+                    | Self::LanDown
+                    | Self::PeerLost
+                    | Self::PartnerLost
             )
     }
 }
@@ -106,13 +113,21 @@ pub(crate) struct Alarms {
     message_counts: Family<Labels<2>, Counter>,
     flow_states: Family<Labels<1>, Gauge>,
     lan_states: Family<Labels<1>, Gauge>,
+    health_states: Family<Labels<1>, Gauge>,
     is_active: Gauge,
 }
 
 impl Alarms {
     pub(crate) fn new() -> Arc<Self> {
-        let (history, alarm_counts, message_counts, flow_states, lan_states, is_active) =
-            Default::default();
+        let (
+            history,
+            alarm_counts,
+            message_counts,
+            flow_states,
+            lan_states,
+            health_states,
+            is_active,
+        ) = Default::default();
         let channel = broadcast::Sender::new(HISTORY_CAPACITY);
         Arc::new(Self {
             history,
@@ -121,6 +136,7 @@ impl Alarms {
             message_counts,
             flow_states,
             lan_states,
+            health_states,
             is_active,
         })
     }
@@ -193,6 +209,20 @@ impl Alarms {
         self.lan_states.get_or_create(&[("service", service.into())]).set(is_up.into());
     }
 
+    pub(crate) fn set_health(&self, flow: &str, is_healthy: bool) {
+        self.health_states.get_or_create(&[("service", flow.into())]).set(is_healthy.into());
+    }
+
+    /// Removes the gauges of a flow whose services are gone.
+    pub(crate) fn remove_flow(&self, flow: &str) {
+        self.flow_states.remove(&[("service", flow.into())]);
+        self.health_states.remove(&[("service", flow.into())]);
+    }
+
+    pub(crate) fn remove_lan_state(&self, service: &str) {
+        self.lan_states.remove(&[("service", service.into())]);
+    }
+
     pub(crate) fn build_registry(&self) -> Registry {
         let mut registry = Registry::with_prefix("flatwire_gateway");
         registry.register("alarms", "Alarms by service and kind", self.alarm_counts.clone());
@@ -210,6 +240,11 @@ impl Alarms {
             "lan_up",
             "1 if the service's interface and address work, else 0",
             self.lan_states.clone(),
+        );
+        registry.register(
+            "healthy",
+            "1 if the probes pass, the LAN works and no publisher is silent, else 0",
+            self.health_states.clone(),
         );
         registry.register("active", "1 if active, 0 if standby", self.is_active.clone());
         registry
@@ -252,6 +287,7 @@ impl Alarms {
             AlarmKind::Active => self.is_active.set(1),
             AlarmKind::Standby => {
                 self.flow_states.clear();
+                self.health_states.clear();
                 self.is_active.set(0)
             }
             _ => 0,

@@ -1,65 +1,249 @@
-//! Keeps a service's flow open, and replaces it when the configuration has changed.
+//! The outgoing flow of a group of services. It is kept open, and replaced when the configuration has changed.
 
-use std::sync::Arc;
+use std::fmt::Display;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use flatwire_client::{Client, FlowOptions, FlowSender, OperationError};
-use tokio::time::{sleep, timeout};
+use flatwire_client::{Client, FlowOptions, FlowSender, FlowState, OperationError};
+use flatwire_model::TokenBucket;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::alarm::AlarmKind;
-use crate::uplink::Uplink;
+use crate::alarm::{AlarmKind, Alarms};
+use crate::config::ServiceGroup;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while the old flow carries the traffic.
 const OUTDATED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the gateway looks for the circuit of a new version.
+const CIRCUIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Keeps the flow of `uplink` open with `options`, or else with its old parameters. Never returns.
-pub(crate) async fn maintain_flow(uplink: Arc<Uplink>, client: Client, options: FlowOptions) {
-    client.restrict_destinations(&uplink.service.name, options.destinations.clone());
-    loop {
-        let result = open_flow(&uplink, &client, &options).await;
-        // The interval starts now, so a flow that closes after it is opened again at once.
-        let retry_timer = sleep(RETRY_INTERVAL);
-        let flow_closed = async {
-            uplink.wait_for_close().await;
-            uplink.raise_alarm(AlarmKind::FlowUnavailable, "the flow was closed");
+pub(crate) struct OutgoingFlow {
+    /// Changes with the published services.
+    group: watch::Sender<Arc<ServiceGroup>>,
+    /// The interface or address of a file's service, for the alarms.
+    device: String,
+    alarms: Arc<Alarms>,
+    sender: watch::Sender<Option<Arc<FlowSender>>>,
+    flow_closed: Notify,
+    /// Gives the flow's tokens to those who wait for them, in their order. Its clock starts at `start`.
+    turns: Mutex<TokenBucket>,
+    start: Instant,
+}
+
+impl OutgoingFlow {
+    pub(crate) fn new(group: Arc<ServiceGroup>, alarms: Arc<Alarms>) -> Arc<Self> {
+        let device = group.services.first().filter(|_| !group.is_published);
+        Arc::new(Self {
+            device: device.map(|service| service.device.to_string()).unwrap_or_default(),
+            group: watch::Sender::new(group),
+            alarms,
+            sender: watch::Sender::new(None),
+            flow_closed: Notify::new(),
+            turns: Mutex::default(),
+            start: Instant::now(),
+        })
+    }
+
+    pub(crate) fn get_group(&self) -> Arc<ServiceGroup> {
+        self.group.borrow().clone()
+    }
+
+    pub(crate) fn set_group(&self, group: Arc<ServiceGroup>) {
+        self.group.send_replace(group);
+    }
+
+    pub(crate) fn get_sender(&self) -> Option<Arc<FlowSender>> {
+        self.sender.borrow().clone()
+    }
+
+    pub(crate) fn get_open_sender(&self) -> Option<Arc<FlowSender>> {
+        self.get_sender().filter(|sender| sender.get_state().is_some())
+    }
+
+    /// Returns whether the flow of `sender` has the tokens of all services and of the probes.
+    pub(crate) fn has_all_tokens(&self, sender: &FlowSender) -> bool {
+        let spec = &sender.get_info().spec;
+        self.group.borrow().flow.as_ref().is_some_and(|options| {
+            spec.burst_messages >= options.burst_messages
+                && spec.message_interval_ns <= compute_interval_ns(options)
+        })
+    }
+
+    /// Waits until the flow is open, and its contract allows a message after those of earlier callers.
+    pub(crate) async fn wait_for_capacity(&self) {
+        let _ = self.sender.subscribe().wait_for(Option::is_some).await;
+        let Some(sender) = self.get_sender() else { return };
+        let (spec, now_ns) = (&sender.get_info().spec, self.start.elapsed().as_nanos() as u64);
+        let turn_ns = {
+            let mut turns = self.turns.lock().expect("no holder of the lock panics");
+            let contract = TokenBucket::new(spec.burst_messages, spec.message_interval_ns, 0);
+            // A change of the parameters would forget the turns that are already given.
+            if turns.get_conforming_ns() <= now_ns {
+                turns.set_parameters(now_ns, &contract);
+            }
+            turns.take_token(now_ns)
         };
-        match (result, uplink.get_open_sender()) {
-            (Ok(()), _) => flow_closed.await,
-            (Err(error), None) => uplink.raise_alarm(AlarmKind::FlowUnavailable, error),
-            (Err(_), Some(sender)) if has_options(&sender, &options) => {}
-            (Err(error), Some(_)) => {
-                let detail = format!("the flow keeps its old parameters; the new ones: {error}");
-                uplink.raise_alarm(AlarmKind::FlowOutdated, detail);
-                let _ = timeout(OUTDATED_RETRY_INTERVAL, flow_closed).await;
-                continue;
+        if turn_ns > now_ns {
+            sleep_until(self.start + Duration::from_nanos(turn_ns)).await;
+        }
+        self.get_sender().unwrap_or(sender).wait_for_capacity().await;
+    }
+
+    fn raise_alarm(&self, kind: AlarmKind, detail: impl Display) {
+        self.alarms.raise_for_device(&self.get_group().name, kind, &self.device, detail);
+    }
+
+    pub(crate) fn report_state(&self, state: FlowState) {
+        let (kind, detail) = match state {
+            FlowState::Protected => (AlarmKind::FlowProtected, "every route is in service"),
+            FlowState::Degraded => {
+                (AlarmKind::FlowDegraded, "a route is out of service, or both share a risk")
+            }
+            FlowState::Down => (AlarmKind::FlowDown, "a peer has no route in service"),
+        };
+        let health = self.get_sender().and_then(|sender| sender.get_health());
+        match health.filter(|health| health.state == state && state != FlowState::Down) {
+            Some(health) => self.raise_alarm(
+                kind,
+                format_args!("{detail}; the flow survives {}", health.tolerance),
+            ),
+            None => self.raise_alarm(kind, detail),
+        }
+    }
+
+    pub(crate) fn handle_flow_closed(&self) {
+        self.flow_closed.notify_waiters();
+    }
+
+    /// Waits until the sender has no open flow.
+    async fn wait_for_close(&self) {
+        loop {
+            let flow_closed = self.flow_closed.notified();
+            if self.get_open_sender().is_none() {
+                return self.raise_alarm(AlarmKind::FlowUnavailable, "the flow was closed");
+            }
+            flow_closed.await;
+        }
+    }
+
+    fn set_sender(&self, sender: FlowSender) {
+        let current = self.get_open_sender();
+        let is_new =
+            current.is_none_or(|current| current.get_info().flow != sender.get_info().flow);
+        let state = sender.get_state().unwrap_or(FlowState::Down);
+        self.sender.send_replace(Some(Arc::new(sender)));
+        if is_new {
+            self.report_state(state);
+        }
+    }
+
+    /// Keeps the flow open, unless the group only receives. Never returns otherwise.
+    pub(crate) async fn maintain_flow(self: Arc<Self>, client: Client) {
+        match &*self.get_group() {
+            ServiceGroup { flow: None, .. } => {}
+            ServiceGroup { name, is_published: true, .. } => {
+                self.follow_circuit(&client, name).await
+            }
+            ServiceGroup { name, flow: Some(options), .. } => {
+                self.request_flow(&client, name, options).await
             }
         }
-        retry_timer.await;
+    }
+
+    /// Attaches to the circuit `name`, and again whenever the services need more than its contract.
+    async fn follow_circuit(&self, client: &Client, name: &str) {
+        let mut groups = self.group.subscribe();
+        let mut alarm_time = Instant::now() + OUTDATED_RETRY_INTERVAL;
+        loop {
+            let result = client.attach_flow(name).await.map(|sender| self.set_sender(sender));
+            while self.is_covered() {
+                tokio::select! {
+                    () = self.wait_for_close() => {}
+                    _ = groups.changed() => {}
+                }
+                alarm_time = Instant::now() + OUTDATED_RETRY_INTERVAL;
+            }
+            if Instant::now() >= alarm_time {
+                alarm_time = Instant::now() + OUTDATED_RETRY_INTERVAL;
+                let advice = "see the warnings of flatwire configure";
+                match result {
+                    Err(error) if self.get_open_sender().is_none() => {
+                        let detail =
+                            format_args!("cannot attach to the circuit: {error}; {advice}");
+                        self.raise_alarm(AlarmKind::FlowUnavailable, detail)
+                    }
+                    _ => {
+                        let detail =
+                            format_args!("the circuit is too small for its services; {advice}");
+                        self.raise_alarm(AlarmKind::FlowOutdated, detail)
+                    }
+                }
+            }
+            sleep(CIRCUIT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the flow is open and gives all that the group needs.
+    fn is_covered(&self) -> bool {
+        self.get_open_sender().zip(self.get_group().flow.clone()).is_some_and(
+            |(sender, options)| {
+                let spec = &sender.get_info().spec;
+                options.into_spec(&spec.source).is_ok_and(|required| spec.covers(&required))
+            },
+        )
+    }
+
+    /// Keeps the flow `name` open with `options`, or else with its old parameters.
+    async fn request_flow(&self, client: &Client, name: &str, options: &FlowOptions) {
+        client.restrict_destinations(name, options.destinations.clone());
+        loop {
+            let result = self.open_flow(client, name, options).await;
+            // The interval starts now, so a flow that closes after it is opened again at once.
+            let retry_timer = sleep(RETRY_INTERVAL);
+            match (result, self.get_open_sender()) {
+                (Ok(()), _) => self.wait_for_close().await,
+                (Err(error), None) => self.raise_alarm(AlarmKind::FlowUnavailable, error),
+                (Err(_), Some(sender)) if has_options(&sender, options) => {}
+                (Err(error), Some(_)) => {
+                    let detail =
+                        format!("the flow keeps its old parameters; the new ones: {error}");
+                    self.raise_alarm(AlarmKind::FlowOutdated, detail);
+                    let _ = timeout(OUTDATED_RETRY_INTERVAL, self.wait_for_close()).await;
+                    continue;
+                }
+            }
+            retry_timer.await;
+        }
+    }
+
+    /// Resumes an installed flow that reaches a peer at once, which needs no planner. Then opens the flow
+    /// with `options`, or replaces it.
+    async fn open_flow(
+        &self,
+        client: &Client,
+        name: &str,
+        options: &FlowOptions,
+    ) -> Result<(), OperationError> {
+        if self.get_open_sender().is_none()
+            && let Ok(sender) = client.attach_flow(name).await
+            && sender
+                .get_info()
+                .spec
+                .destinations
+                .iter()
+                .any(|peer| options.destinations.contains(peer))
+        {
+            self.set_sender(sender);
+        }
+        self.set_sender(client.replace_flow(name, options.clone()).await?);
+        Ok(())
     }
 }
 
-/// Resumes an installed flow that reaches a peer at once, which needs no planner. Then opens the flow
-/// with `options`, or replaces it.
-async fn open_flow(
-    uplink: &Uplink,
-    client: &Client,
-    options: &FlowOptions,
-) -> Result<(), OperationError> {
-    let name = &uplink.service.name;
-    if uplink.get_open_sender().is_none()
-        && let Ok(sender) = client.attach_flow(name).await
-        && sender
-            .get_info()
-            .spec
-            .destinations
-            .iter()
-            .any(|peer| options.destinations.contains(peer))
-    {
-        uplink.set_sender(sender);
-    }
-    uplink.set_sender(client.replace_flow(name, options.clone()).await?);
-    Ok(())
+/// Returns the time in which `options` refills one token.
+pub(crate) fn compute_interval_ns(options: &FlowOptions) -> u64 {
+    (1e9 / options.peak_messages_per_second) as u64
 }
 
 fn has_options(sender: &FlowSender, options: &FlowOptions) -> bool {

@@ -9,20 +9,20 @@ use flatwire_client::{
     Client, ConnectError, ConnectOptions, Delivery, EndpointEvent, FlowId, Rejection,
 };
 use socket2::{Domain, Socket, Type};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::alarm::{AlarmKind, Alarms, log_warning};
 use crate::arrival::monitor_clocks;
+use crate::catalog::{Catalog, GroupEntry};
 use crate::config::{Device, GatewayConfig};
-use crate::flow::maintain_flow;
+use crate::flow::OutgoingFlow;
+use crate::group::RunningGroup;
 use crate::lan::LanMonitor;
-use crate::monitor::serve_monitor;
+use crate::monitor::{GroupDirectory, serve_monitor};
 use crate::priority::maintain_priority;
 use crate::receipt::{Injection, report_outcomes};
 use crate::redundancy::{Partner, StandbyCause};
-use crate::service::RunningService;
-use crate::uplink::Uplink;
 
 /// Runs the gateway until an error. It is meant for a single-threaded runtime, on which a message
 /// passes from a device to the relay without waking another thread.
@@ -36,12 +36,17 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     alarms.start_logger(config.syslog_socket.clone())?;
     let lan =
         LanMonitor::start(&config, alarms.clone()).context("cannot monitor the interfaces")?;
+    let catalog = Catalog::default().create_successor(config.list_groups(), &lan);
+    let catalogs = watch::Sender::new(Arc::new(catalog));
+    let directory = GroupDirectory::default();
     tokio::spawn(maintain_priority());
     tokio::spawn(monitor_clocks());
-    tokio::spawn(serve_monitor(config.monitor_address, alarms.clone()));
+    tokio::spawn(serve_monitor(config.monitor_address, alarms.clone(), directory.clone()));
+    let start_services =
+        || Services::start(&config.endpoint, catalogs.subscribe(), &alarms, &directory);
     let Some(redundancy) = config.redundancy.clone() else {
-        let mut services = Services::start(&config, &lan, &alarms);
-        services.activate_services(&config, Duration::ZERO);
+        let mut services = start_services();
+        services.activate_services(Duration::ZERO);
         services.serve(&connect_client(&config).await?).await;
         bail!(
             "another client took over endpoint {:?}; a redundant pair requires [redundancy]",
@@ -52,10 +57,13 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let mut cause = StandbyCause::Started;
     loop {
         alarms.raise(AlarmKind::Standby, cause);
-        let mut services = Services::start(&config, &lan, &alarms);
+        let mut services = start_services();
         let observer_options = ConnectOptions::new(&config.endpoint, config.relays.clone())?;
-        let gap_duration = partner.wait_for_takeover(cause, observer_options).await?;
-        services.activate_services(&config, gap_duration);
+        let gap_duration = tokio::select! {
+            result = partner.wait_for_takeover(cause, observer_options) => result?,
+            never = services.follow_catalogs() => match never {},
+        };
+        services.activate_services(gap_duration);
         let client = Client::start(build_connect_options(&config)?)?;
         cause = tokio::select! {
             () = services.serve(&client) => StandbyCause::Replaced,
@@ -81,54 +89,115 @@ async fn connect_client(config: &GatewayConfig) -> Result<Client, ConnectError> 
     }
 }
 
+/// A group, with the tasks that serve its flows while this gateway is active.
+struct GroupHandle {
+    entry: Arc<GroupEntry>,
+    running: Arc<RunningGroup>,
+    /// The messages that have no outcome yet. Their flow's rate limits their number.
+    outcome_queue: Option<mpsc::UnboundedSender<(Delivery, Injection)>>,
+    tasks: JoinSet<()>,
+}
+
+impl GroupHandle {
+    fn start_flows(&mut self, client: &Client) {
+        let ((queue, injections), receiver) = (mpsc::unbounded_channel(), client.clone());
+        self.outcome_queue = Some(queue);
+        self.tasks.spawn(report_outcomes(injections, move |delivery, is_delivered| {
+            receiver.acknowledge_delivery(delivery, is_delivered)
+        }));
+        self.tasks.spawn(self.running.clone().check_peers());
+        if self.entry.group.flow.is_some() {
+            self.tasks.spawn(self.running.flow.clone().maintain_flow(client.clone()));
+            self.tasks.spawn(self.running.clone().send_probes());
+        }
+    }
+}
+
+impl Drop for GroupHandle {
+    fn drop(&mut self) {
+        self.running.stop_services();
+    }
+}
+
 /// The services of one period on standby, and of the active period after it. Dropping it closes their sockets.
 struct Services {
-    services: HashMap<String, Arc<RunningService>>,
-    /// The messages of each service that have no outcome yet. Their flow's rate limits their number.
-    outcome_queues: HashMap<String, mpsc::UnboundedSender<(Delivery, Injection)>>,
-    tasks: JoinSet<()>,
+    endpoint: Arc<str>,
+    catalogs: watch::Receiver<Arc<Catalog>>,
+    /// By the name of their flows.
+    groups: HashMap<String, GroupHandle>,
+    is_active: bool,
     alarms: Arc<Alarms>,
+    directory: GroupDirectory,
 }
 
 impl Services {
-    /// Opens only the sockets that receive GOOSE frames, which both gateways of a pair can have.
-    fn start(config: &Arc<GatewayConfig>, lan: &LanMonitor, alarms: &Arc<Alarms>) -> Self {
-        let (mut services, mut tasks) = (HashMap::new(), JoinSet::new());
-        for (service, status) in config.services.iter().zip(lan.iter_statuses()) {
-            let running = RunningService::new(service.clone(), status, alarms);
-            if service.selects_frames() {
-                tasks.spawn(running.clone().maintain_adapter(config.clone()));
-            }
-            services.insert(service.name.clone(), running);
-        }
-        Self { services, outcome_queues: HashMap::new(), tasks, alarms: alarms.clone() }
+    fn start(
+        endpoint: &str,
+        catalogs: watch::Receiver<Arc<Catalog>>,
+        alarms: &Arc<Alarms>,
+        directory: &GroupDirectory,
+    ) -> Self {
+        let mut services = Self {
+            endpoint: endpoint.into(),
+            catalogs,
+            groups: HashMap::new(),
+            is_active: false,
+            alarms: alarms.clone(),
+            directory: directory.clone(),
+        };
+        services.apply_catalog(None);
+        services
     }
 
-    /// Opens the other sockets. No gateway may have been active for `gap_duration`.
-    fn activate_services(&mut self, config: &Arc<GatewayConfig>, gap_duration: Duration) {
-        for running in self.services.values() {
-            running.uplink.end_standby(gap_duration);
-            self.tasks.spawn(running.clone().report_lan_losses());
-            if !running.uplink.service.selects_frames() {
-                self.tasks.spawn(running.clone().maintain_adapter(config.clone()));
-            }
+    /// Starts, changes and stops the groups that differ from the latest catalog.
+    fn apply_catalog(&mut self, client: Option<&Client>) {
+        let catalog = self.catalogs.borrow_and_update().clone();
+        for (name, _) in self.groups.extract_if(|name, _| !catalog.0.contains_key(name)) {
+            self.alarms.remove_flow(&name);
         }
+        for (name, entry) in &catalog.0 {
+            if let Some(handle) = self.groups.get_mut(name) {
+                if !Arc::ptr_eq(&std::mem::replace(&mut handle.entry, entry.clone()), entry) {
+                    handle.running.apply_entry(entry);
+                }
+                continue;
+            }
+            let running = RunningGroup::start(entry, self.endpoint.clone(), self.alarms.clone());
+            if self.is_active {
+                running.activate_services(Duration::ZERO);
+            }
+            let mut handle = GroupHandle {
+                entry: entry.clone(),
+                running,
+                outcome_queue: None,
+                tasks: JoinSet::new(),
+            };
+            client.inspect(|client| handle.start_flows(client));
+            self.groups.insert(name.clone(), handle);
+        }
+        let groups = self.groups.values().map(|handle| Arc::downgrade(&handle.running));
+        self.directory.send_replace(groups.collect());
+    }
+
+    async fn follow_catalogs(&mut self) -> std::convert::Infallible {
+        loop {
+            self.catalogs.changed().await.expect("run_gateway holds a sender");
+            self.apply_catalog(None);
+        }
+    }
+
+    /// No gateway may have been active for `gap_duration`.
+    fn activate_services(&mut self, gap_duration: Duration) {
+        self.is_active = true;
+        self.groups.values().for_each(|handle| handle.running.activate_services(gap_duration));
     }
 
     /// Returns when another client has fenced this one.
     async fn serve(&mut self, client: &Client) {
         self.alarms
             .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
-        for (name, service) in &self.services {
-            let ((queue, injections), receiver) = (mpsc::unbounded_channel(), client.clone());
-            self.outcome_queues.insert(name.clone(), queue);
-            self.tasks.spawn(report_outcomes(injections, move |delivery, is_delivered| {
-                receiver.acknowledge_delivery(delivery, is_delivered)
-            }));
-            if let Some(options) = service.uplink.service.flow.clone() {
-                self.tasks.spawn(maintain_flow(service.uplink.clone(), client.clone(), options));
-            }
-        }
+        self.groups.values_mut().for_each(|handle| handle.start_flows(client));
+        let mut catalogs = self.catalogs.clone();
         loop {
             tokio::select! {
                 result = client.forward_message(|delivery| self.dispatch_delivery(delivery)) => {
@@ -140,24 +209,26 @@ impl Services {
                     None | Some(EndpointEvent::FlowEnded { reason: Rejection::Fenced, .. }) => return,
                     Some(event) => self.dispatch_event(event),
                 },
+                Ok(()) = catalogs.changed() => self.apply_catalog(Some(client)),
             }
         }
     }
 
     /// Returns false if no service takes the message, and else `None`, since its outcome follows later.
     fn dispatch_delivery(&self, delivery @ Delivery { flow, .. }: &Delivery) -> Option<bool> {
-        match self
-            .services
-            .get(&flow.name)
-            .filter(|service| service.uplink.service.peers.contains(&flow.source))
-        {
-            Some(service) => {
-                let injection = service.inject_message(delivery);
-                let _ = self.outcome_queues[&flow.name].send((delivery.clone(), injection));
+        let handle = self.groups.get(&flow.name).context("no service has that flow");
+        let result =
+            handle.and_then(|handle| Ok((handle, handle.running.dispatch_delivery(delivery)?)));
+        match result {
+            Ok((handle, injection)) => {
+                let _ = handle.outcome_queue.as_ref()?.send((delivery.clone(), injection));
                 None
             }
-            None => {
-                let detail = format_args!("no service {:?} has peer {:?}", flow.name, flow.source);
+            Err(error) => {
+                let detail = format_args!(
+                    "a message of flow {:?} from {:?}: {error}",
+                    flow.name, flow.source
+                );
                 self.alarms.raise(AlarmKind::MessageUnexpected, detail);
                 Some(false)
             }
@@ -167,10 +238,10 @@ impl Services {
     fn dispatch_event(&self, event: EndpointEvent) {
         match event {
             EndpointEvent::FlowState { flow, state } => {
-                self.iter_uplinks(flow).for_each(|uplink| uplink.report_state(state))
+                self.iter_flows(flow).for_each(|flow| flow.report_state(state))
             }
             EndpointEvent::FlowEnded { flow, .. } => {
-                self.iter_uplinks(flow).for_each(Uplink::handle_flow_closed)
+                self.iter_flows(flow).for_each(OutgoingFlow::handle_flow_closed)
             }
             EndpointEvent::Detached { reason, .. } => {
                 self.alarms.raise(AlarmKind::RelayRefused, reason)
@@ -179,10 +250,10 @@ impl Services {
         }
     }
 
-    fn iter_uplinks(&self, flow: FlowId) -> impl Iterator<Item = &Uplink> {
-        let uplinks = self.services.values().map(|service| &*service.uplink);
-        uplinks.filter(move |uplink| {
-            uplink.get_sender().is_some_and(|sender| sender.get_info().flow == flow)
+    fn iter_flows(&self, id: FlowId) -> impl Iterator<Item = &OutgoingFlow> {
+        let flows = self.groups.values().map(|handle| &*handle.running.flow);
+        flows.filter(move |flow| {
+            flow.get_sender().is_some_and(|sender| sender.get_info().flow == id)
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Watches the interfaces and addresses on which the services and the heartbeats depend.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -22,11 +22,11 @@ use socket2::{Domain, Socket, Type};
 use tokio::sync::watch;
 
 use crate::alarm::{AlarmKind, Alarms};
-use crate::config::{Device, GatewayConfig};
-use crate::goose::InjectedStates;
+use crate::config::{Device, GatewayConfig, Service};
+use crate::goose::{FrameFilter, InjectedStates};
 use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::physical::PhysicalPorts;
-use crate::route::find_prefix_length;
+use crate::route::{find_bridge_port, find_prefix_length};
 
 /// Longest time between two updates if the kernel announces no change.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -86,6 +86,15 @@ struct Port {
 }
 
 impl Port {
+    fn new(service: String, device: Device, fault_weight: u32) -> Arc<Self> {
+        let (state, devices, silence_time) = Default::default();
+        Arc::new(Self { service, device, fault_weight, state, devices, silence_time })
+    }
+
+    fn has_fault(&self) -> bool {
+        self.state.borrow().fault.is_some()
+    }
+
     fn has_silent_device(&self) -> bool {
         self.silence_time.borrow().is_some_and(|time| time.elapsed() < SILENCE_VALIDITY)
     }
@@ -108,14 +117,17 @@ type SilenceTime = watch::Sender<Option<Instant>>;
 /// The MAC addresses of this host's interfaces, by index.
 type HostAddresses = watch::Sender<BTreeMap<u32, [u8; 6]>>;
 
+/// The filters of the services that select frames, with their interfaces.
+type Filters = watch::Sender<Vec<(String, FrameFilter)>>;
+
 /// A service's view of its port.
 #[derive(Clone)]
 pub(crate) struct LanStatus {
     state: watch::Receiver<PortState>,
     /// Whether the devices can be on any interface.
     pub is_wildcard: bool,
-    devices: watch::Sender<KnownDevices>,
-    silence_time: SilenceTime,
+    port: Arc<Port>,
+    filters: Filters,
     frame_window: FrameWindow,
     host_addresses: HostAddresses,
     injected_states: Arc<Mutex<InjectedStates>>,
@@ -131,8 +143,8 @@ impl LanStatus {
             frame_window: Default::default(),
             host_addresses: Default::default(),
             injected_states: Default::default(),
-            devices: Default::default(),
-            silence_time: Default::default(),
+            port: Port::new(String::new(), Device::Udp { listen: None, connect: None }, 0),
+            filters: Default::default(),
             socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
         }
     }
@@ -143,6 +155,14 @@ impl LanStatus {
 
     pub(crate) fn get_fault_count(&self) -> u64 {
         self.state.borrow().fault_count
+    }
+
+    /// Returns whether some service takes `frame` from `interface`.
+    pub(crate) fn is_frame_selected(&self, interface: &str, frame: &[u8]) -> bool {
+        self.filters
+            .borrow()
+            .iter()
+            .any(|(name, filter)| name == interface && filter.matches(frame))
     }
 
     pub(crate) fn is_host_address(&self, address: &[u8; 6]) -> bool {
@@ -202,7 +222,7 @@ impl LanStatus {
 
     /// Records that the device does not answer address resolution, although the kernel may have its address.
     pub(crate) fn record_silent_device(&self, now: Instant) {
-        self.silence_time.send_replace(Some(now));
+        self.port.silence_time.send_replace(Some(now));
     }
 
     /// Records that a GOOSE publisher has announced its next frame within `time_to_live`.
@@ -216,7 +236,7 @@ impl LanStatus {
 
     fn update_devices(&self, change: impl FnOnce(&mut KnownDevices)) {
         if self.is_wildcard {
-            self.devices.send_modify(change);
+            self.port.devices.send_modify(change);
             // The kernel's acknowledgement wakes the monitor's thread.
             let payload = NetlinkPayload::<RouteNetlinkMessage>::Noop;
             let (mut message, mut request) =
@@ -233,8 +253,11 @@ impl LanStatus {
 }
 
 pub(crate) struct LanMonitor {
-    /// Those of the services in their order, and then that of the heartbeats.
-    ports: Vec<Port>,
+    /// Those of the services, and that of the heartbeats.
+    ports: watch::Sender<Arc<[Arc<Port>]>>,
+    /// Held during an update, which must not see a port that another is removing.
+    update_lock: Mutex<()>,
+    filters: Filters,
     frame_window: FrameWindow,
     host_addresses: HostAddresses,
     injected_states: Arc<Mutex<InjectedStates>>,
@@ -249,65 +272,86 @@ impl LanMonitor {
         let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, None)?;
         bind(socket.as_raw_fd(), &NetlinkAddr::new(0, NOTIFICATION_GROUPS as u32))?;
         socket.set_read_timeout(Some(UPDATE_INTERVAL))?;
-        let services = config.services.iter().map(|service| {
-            let fault_weight = if service.carries_trips { TRIP_FAULT_WEIGHT } else { 1 };
-            (service.name.clone(), service.device.clone(), fault_weight)
+        let heartbeats = config.redundancy.iter().map(|pair| {
+            let device = Device::Udp { listen: Some(pair.listen), connect: Some(pair.partner) };
+            Port::new(String::new(), device, 0)
         });
-        let heartbeats = config.redundancy.as_ref().map(|pair| {
-            (
-                String::new(),
-                Device::Udp { listen: Some(pair.listen), connect: Some(pair.partner) },
-                0,
-            )
-        });
-        let create_port = |(service, device, fault_weight)| Port {
-            service,
-            device,
-            fault_weight,
-            state: Default::default(),
-            devices: Default::default(),
-            silence_time: Default::default(),
-        };
-        let ports = services.chain(heartbeats).map(create_port).collect();
         let monitor = Arc::new(Self {
-            ports,
+            ports: watch::Sender::new(heartbeats.collect()),
+            update_lock: Mutex::default(),
+            filters: Default::default(),
             frame_window: Default::default(),
             host_addresses: Default::default(),
             injected_states: Default::default(),
             socket: Arc::new(socket),
             alarms,
         });
-        monitor.update_ports()?;
+        monitor.update_ports(&monitor.get_ports())?;
         let weak_monitor = Arc::downgrade(&monitor);
         std::thread::spawn(move || {
             while let Some(monitor) = weak_monitor.upgrade() {
                 monitor.wait_for_notifications();
-                if let Err(error) = monitor.update_ports() {
-                    let detail = format_args!("cannot list the interfaces: {error}");
-                    monitor.alarms.raise(AlarmKind::DeviceError, detail);
-                }
+                let _guard = monitor.update_lock.lock();
+                monitor.update_or_report(&monitor.get_ports());
             }
         });
         Ok(monitor)
     }
 
-    /// Iterates in the order of the configuration's services.
-    pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = LanStatus> {
-        self.ports.iter().map(|port| LanStatus {
+    /// Returns the status of a new port, which is valid after [`Self::replace_ports`].
+    pub(crate) fn create_status(&self, service: &Service) -> LanStatus {
+        let fault_weight = if service.carries_trips { TRIP_FAULT_WEIGHT } else { 1 };
+        let port = Port::new(service.name.clone(), service.device.clone(), fault_weight);
+        LanStatus {
             state: port.state.subscribe(),
             is_wildcard: port.is_wildcard(),
-            devices: port.devices.clone(),
-            silence_time: port.silence_time.clone(),
+            port,
+            filters: self.filters.clone(),
             frame_window: self.frame_window.clone(),
             host_addresses: self.host_addresses.clone(),
             injected_states: self.injected_states.clone(),
             socket: self.socket.clone(),
-        })
+        }
+    }
+
+    /// Watches the ports of `statuses` in place of those of the present services. It can block.
+    pub(crate) fn replace_ports<'a>(&self, statuses: impl Iterator<Item = &'a LanStatus>) {
+        let (_guard, previous) = (self.update_lock.lock(), self.get_ports());
+        let heartbeats = previous.iter().filter(|port| port.service.is_empty());
+        let ports: Arc<[_]> =
+            statuses.map(|status| &status.port).chain(heartbeats).cloned().collect();
+        let names = HashSet::<_>::from_iter(ports.iter().map(|port| &port.service));
+        for port in previous.iter().filter(|port| !names.contains(&port.service)) {
+            self.alarms.remove_lan_state(&port.service);
+        }
+        self.update_or_report(&ports);
+        let filters = ports.iter().filter_map(|port| match &port.device {
+            Device::Goose { interface, filter } if !filter.groups.is_empty() => {
+                Some((interface.clone(), filter.clone()))
+            }
+            _ => None,
+        });
+        self.filters.send_replace(filters.collect());
+        self.ports.send_replace(ports);
+    }
+
+    fn get_ports(&self) -> Arc<[Arc<Port>]> {
+        self.ports.borrow().clone()
+    }
+
+    fn sum_weights(&self, is_counted: impl Fn(&Port) -> bool) -> u32 {
+        let weights = self.get_ports();
+        let weights = weights.iter().filter(|port| is_counted(port)).map(|port| port.fault_weight);
+        weights.fold(0, u32::saturating_add)
+    }
+
+    fn has_faulty_port(&self, is_counted: impl Fn(&Port) -> bool) -> bool {
+        self.get_ports().iter().any(|port| is_counted(port) && port.has_fault())
     }
 
     /// Returns the sum of the weights of the services whose port has a fault.
     pub(crate) fn get_fault_weight(&self) -> u32 {
-        self.iter_faulty_ports().map(|port| port.fault_weight).sum()
+        self.sum_weights(Port::has_fault)
     }
 
     /// Returns whether every service has lost its port, or one has and so have the heartbeats.
@@ -315,20 +359,20 @@ impl LanMonitor {
     pub(crate) fn is_isolated(&self) -> bool {
         let fault_weight = self.get_fault_weight();
         fault_weight > 0
-            && self.iter_faulty_ports().any(|port| !port.is_wildcard())
-            && (fault_weight == self.ports.iter().map(|port| port.fault_weight).sum::<u32>()
-                || self.iter_faulty_ports().any(|port| port.service.is_empty()))
+            && self.has_faulty_port(|port| !port.is_wildcard())
+            && (fault_weight == self.sum_weights(|_| true)
+                || self.has_faulty_port(|port| port.service.is_empty()))
     }
 
     /// Returns whether the heartbeats have lost their port, and no service is known to use another.
     pub(crate) fn may_be_isolated(&self) -> bool {
-        self.iter_faulty_ports().any(|port| port.service.is_empty()) && !self.has_working_service()
+        self.has_faulty_port(|port| port.service.is_empty()) && !self.has_working_service()
     }
 
     /// Returns whether some service's interface is known and works. That of a wildcard address is
     /// unknown while it has no device.
     pub(crate) fn has_working_service(&self) -> bool {
-        self.ports.iter().filter(|port| !port.service.is_empty()).any(|port| {
+        self.get_ports().iter().filter(|port| !port.service.is_empty()).any(|port| {
             matches!(*port.state.borrow(), PortState { interface: Some(_), fault: None, .. })
         })
     }
@@ -346,15 +390,14 @@ impl LanMonitor {
             Device::TcpConnect(address) => Some(address),
             _ => None,
         };
-        let ports = self.ports.iter().filter(|port| get_device(port).is_some());
-        let weight: u32 = ports.map(|port| port.fault_weight).sum();
+        let weight = self.sum_weights(|port| get_device(port).is_some());
         self.frame_window.borrow().as_ref().is_none_or(|window| window.end <= Instant::now())
-            && 2 * weight > self.ports.iter().map(|port| port.fault_weight).sum()
+            && weight > self.sum_weights(|_| true) / 2
             && self
-                .ports
+                .get_ports()
                 .iter()
                 .filter(|port| !port.has_silent_device())
-                .filter_map(get_device)
+                .filter_map(|port| get_device(port))
                 .all(|device| {
                     let resolution = resolve_neighbor(Ipv4Addr::UNSPECIFIED.into(), device);
                     matches!(resolution, Resolution::Started | Resolution::Unanswered)
@@ -363,11 +406,7 @@ impl LanMonitor {
 
     /// Returns whether the services with a fault outweigh the others.
     pub(crate) fn has_lost_majority(&self) -> bool {
-        2 * self.get_fault_weight() > self.ports.iter().map(|port| port.fault_weight).sum()
-    }
-
-    fn iter_faulty_ports(&self) -> impl Iterator<Item = &Port> {
-        self.ports.iter().filter(|port| port.state.borrow().fault.is_some())
+        self.get_fault_weight() > self.sum_weights(|_| true) / 2
     }
 
     /// Discards the notifications, since any of them only triggers an update.
@@ -377,11 +416,18 @@ impl LanMonitor {
         while self.socket.recv_with_flags(&mut buffer, libc::MSG_DONTWAIT).is_ok() {}
     }
 
-    fn update_ports(&self) -> io::Result<()> {
+    fn update_or_report(&self, ports: &[Arc<Port>]) {
+        if let Err(error) = self.update_ports(ports) {
+            let detail = format_args!("cannot list the interfaces: {error}");
+            self.alarms.raise(AlarmKind::DeviceError, detail);
+        }
+    }
+
+    fn update_ports(&self, ports: &[Arc<Port>]) -> io::Result<()> {
         let table = InterfaceTable::read()?;
         let addresses = table.0.iter().filter_map(|entry| Some((entry.index, entry.mac_address?)));
         self.host_addresses.send_replace(addresses.collect());
-        for port in &self.ports {
+        for port in ports {
             let old_state = port.state.borrow().clone();
             let mut best_route = old_state.best_route.clone();
             let (interface, result) = match self.find_interface(port, &table, &mut best_route) {
@@ -392,11 +438,21 @@ impl LanMonitor {
             let top = interface
                 .as_deref()
                 .and_then(|name| table.find_by_index(if_nametoindex(name).ok()?));
-            let physical =
+            let mut physical =
                 top.map(|top| old_state.physical.resolve(&table, top)).unwrap_or_default();
+            let mut has_lost_port = physical.has_lost_port(&old_state.physical);
+            // Only the port behind which the bridge has learned the `connect` device matters to it.
+            if let Device::Udp { connect: Some(device), .. } | Device::TcpConnect(device) =
+                port.device
+                && (physical.fault.is_some() || has_lost_port)
+                && let Some(index) = find_bridge_port(device)
+                && physical.groups.iter().flatten().any(|other| *other == index)
+            {
+                (physical.fault, has_lost_port) = (None, false);
+            }
             let fault = result.err().map(|error| format!("{error:#}")).or(physical.fault.clone());
             let has_failed = fault.is_some() && old_state.fault.is_none()
-                || interface == old_state.interface && physical.has_lost_port(&old_state.physical);
+                || interface == old_state.interface && has_lost_port;
             let fault_count = old_state.fault_count + u64::from(has_failed);
             let has_controller = top.is_some_and(|top| top.controller.is_some());
             let state =

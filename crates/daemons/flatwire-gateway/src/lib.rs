@@ -6,13 +6,16 @@
 mod alarm;
 mod arrival;
 mod authentication;
+mod catalog;
 mod config;
 mod departure;
 mod device_socket;
 mod flow;
 mod gateway;
 mod goose;
+mod group;
 mod lan;
+mod message;
 mod monitor;
 mod neighbor;
 mod physical;
@@ -24,6 +27,7 @@ mod redundancy;
 mod route;
 mod service;
 mod silence;
+mod supervision;
 mod tcp;
 mod udp;
 mod uplink;
@@ -32,4 +36,7 @@ pub use config::GatewayConfig;
 pub use gateway::run_gateway;
 #[cfg(any(test, fuzzing))]
 pub use goose::fuzz_goose_frame;
+#[cfg(any(test, fuzzing))]
+pub use message::fuzz_gateway_message;
 pub use priority::maintain_priority;
+pub use supervision::ProbeSample;

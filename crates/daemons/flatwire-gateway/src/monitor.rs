@@ -1,21 +1,28 @@
-//! The read-only HTTP interface: Prometheus metrics and the alarm event stream.
+//! The read-only HTTP interface: Prometheus metrics, and the event streams of the alarms and probes.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Path;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::routing::get;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::BroadcastStream;
 
 use crate::alarm::{AlarmKind, Alarms};
+use crate::group::RunningGroup;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The groups that are running.
+pub(crate) type GroupDirectory = watch::Sender<Vec<Weak<RunningGroup>>>;
 
 /// Binds `address`, which may not exist yet. Only the first failure raises an alarm.
 async fn bind_listener(address: SocketAddr, alarms: &Alarms) -> TcpListener {
@@ -33,8 +40,12 @@ async fn bind_listener(address: SocketAddr, alarms: &Alarms) -> TcpListener {
     }
 }
 
-/// Serves `/metrics` and `/alarms`. The stream of a reader that falls behind ends.
-pub(crate) async fn serve_monitor(address: SocketAddr, alarms: Arc<Alarms>) -> std::io::Result<()> {
+/// Serves `/metrics`, `/alarms` and `/probes/NAME`. The stream of a reader that falls behind ends.
+pub(crate) async fn serve_monitor(
+    address: SocketAddr,
+    alarms: Arc<Alarms>,
+    directory: GroupDirectory,
+) -> std::io::Result<()> {
     let listener = bind_listener(address, &alarms).await;
     let registry = Arc::new(alarms.build_registry());
     let get_metrics = async move || {
@@ -50,9 +61,18 @@ pub(crate) async fn serve_monitor(address: SocketAddr, alarms: Arc<Alarms>) -> s
         Sse::new(alarms.map(|alarm| Event::default().json_data(alarm)))
             .keep_alive(KeepAlive::default())
     };
-    axum::serve(
-        listener,
-        Router::new().route("/metrics", get(get_metrics)).route("/alarms", get(get_alarms)),
-    )
-    .await
+    let get_probes = async move |Path(name): Path<String>| {
+        let running = directory.borrow().iter().filter_map(Weak::upgrade).find(|running| {
+            let group = running.flow.get_group();
+            group.name == name || group.services.iter().any(|service| service.name == name)
+        });
+        let receiver = running.ok_or(StatusCode::NOT_FOUND)?.supervision.subscribe_samples();
+        let samples = BroadcastStream::new(receiver).map_while(Result::ok);
+        Ok::<_, StatusCode>(Sse::new(samples.map(|sample| Event::default().json_data(sample))))
+    };
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/alarms", get(get_alarms))
+        .route("/probes/{name}", get(get_probes));
+    axum::serve(listener, router).await
 }

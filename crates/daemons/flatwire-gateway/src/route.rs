@@ -1,7 +1,7 @@
 //! Queries of the kernel's routing and neighbor tables.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use flatwire_sys::ethernet::get_interface_flags;
@@ -66,6 +66,22 @@ pub(crate) fn find_neighbor(
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         Ok(()) if neighbor.link_address.is_some() => Ok(Some(neighbor)),
         _ => Ok(resolves_addresses(neighbor.interface_index)?.then_some(neighbor)),
+    }
+}
+
+/// Returns the index of the bridge port behind which the next hop to `destination` was last heard.
+/// A bridge forgets the addresses of a port that loses its carrier.
+pub(crate) fn find_bridge_port(destination: SocketAddr) -> Option<u32> {
+    let neighbor = find_neighbor(Ipv4Addr::UNSPECIFIED.into(), destination).ok()??;
+    let mut request = NeighbourMessage::default();
+    request.header.family = AddressFamily::Bridge;
+    request.attributes = vec![
+        NeighbourAttribute::LinkLayerAddress(neighbor.link_address?),
+        NeighbourAttribute::Controller(neighbor.interface_index),
+    ];
+    match send_request(RouteNetlinkMessage::GetNeighbour(request), 0).ok()?.pop()? {
+        RouteNetlinkMessage::NewNeighbour(entry) => Some(entry.header.ifindex),
+        _ => None,
     }
 }
 

@@ -10,7 +10,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::alarm::{AlarmKind, Alarms};
-use crate::config::{Device, GatewayConfig, Service};
+use crate::config::{Device, Service};
+use crate::flow::OutgoingFlow;
 use crate::goose::GooseAdapter;
 use crate::lan::LanStatus;
 use crate::presence::PresenceMonitor;
@@ -22,6 +23,7 @@ use crate::uplink::Uplink;
 
 /// Longest time between two checks of a socket, or two attempts to open it.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The sockets of one service.
 pub(crate) trait Adapter: Send + Sync {
@@ -35,6 +37,16 @@ pub(crate) trait Adapter: Send + Sync {
     ) -> Injection;
     /// Reports the losses that only the kernel has seen. Returns false if the socket must be replaced.
     fn check_socket(&self, lan: &LanStatus) -> bool;
+    /// Returns whether `device_silent` holds for a publisher or stream.
+    fn has_silent_sender(&self) -> bool {
+        false
+    }
+    /// Lists the UDP clients for which the peers must have a socket.
+    fn list_clients(&self) -> Vec<u32> {
+        Vec::new()
+    }
+    /// Opens the socket of a UDP `client` of `peer`, to which the device may have kept sending.
+    fn restore_client(self: Arc<Self>, _peer: &str, _client: u32) {}
 }
 
 pub(crate) struct RunningService {
@@ -48,9 +60,14 @@ pub(crate) struct RunningService {
 }
 
 impl RunningService {
-    pub(crate) fn new(service: Service, lan: LanStatus, alarms: &Arc<Alarms>) -> Arc<Self> {
+    pub(crate) fn new(
+        service: Arc<Service>,
+        flow: Arc<OutgoingFlow>,
+        lan: LanStatus,
+        alarms: &Arc<Alarms>,
+    ) -> Arc<Self> {
         let received_count = alarms.get_message_counter(&service.name, "received");
-        let uplink = Uplink::new(service, alarms.clone());
+        let uplink = Uplink::new(service, flow, alarms.clone());
         Arc::new(Self {
             uplink,
             lan,
@@ -60,13 +77,29 @@ impl RunningService {
         })
     }
 
-    /// Passes the message of `delivery` to the LAN.
-    pub(crate) fn inject_message(&self, delivery: &Delivery) -> Injection {
-        let Delivery { flow, payload: message, age_ns, .. } = delivery;
+    pub(crate) fn get_adapter(&self) -> Option<Arc<dyn Adapter>> {
+        self.adapter.borrow().clone()
+    }
+
+    pub(crate) fn has_lan(&self) -> bool {
+        self.lan.is_wildcard || self.lan.get_fault().is_none()
+    }
+
+    /// Returns why the service's traffic may not pass between this gateway and its devices.
+    pub(crate) fn find_fault(&self) -> Option<String> {
+        self.lan.get_fault().or_else(|| match self.get_adapter() {
+            Some(adapter) => adapter.has_silent_sender().then(|| "a sender is silent".into()),
+            None => Some("its socket is not open".into()),
+        })
+    }
+
+    /// Passes `message`, which is the body of `delivery`, to the LAN.
+    pub(crate) fn inject_message(&self, delivery: &Delivery, message: &Bytes) -> Injection {
+        let Delivery { flow, age_ns, .. } = delivery;
         let (now, age) = (Instant::now(), Duration::from_nanos(*age_ns));
         let expiry = now + Duration::from_nanos(flow.bound_ns).saturating_sub(age);
         self.received_count.inc();
-        let Some(adapter) = self.adapter.borrow().clone() else {
+        let Some(adapter) = self.get_adapter() else {
             let cause = self.lan.get_fault().unwrap_or("the socket is not open".into());
             let detail = format_args!("cannot send a peer's message: {cause}");
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
@@ -100,11 +133,11 @@ impl RunningService {
     }
 
     /// Keeps the service's socket open. Never returns.
-    pub(crate) async fn maintain_adapter(self: Arc<Self>, config: Arc<GatewayConfig>) {
-        let mut lan = self.lan.clone();
+    pub(crate) async fn maintain_adapter(self: Arc<Self>, endpoint: Arc<str>) {
+        let (mut lan, mut is_first_attempt) = (self.lan.clone(), true);
         loop {
             let mut tasks = JoinSet::new();
-            match open_adapter(&config, &self.uplink, &self.lan, &mut tasks).await {
+            match open_adapter(&endpoint, &self.uplink, &self.lan, &mut tasks).await {
                 Ok(adapter) => {
                     self.adapter.send_replace(Some(adapter.clone()));
                     while adapter.check_socket(&lan) {
@@ -114,6 +147,10 @@ impl RunningService {
                     tasks.shutdown().await;
                     // Closing a raw socket blocks for an RCU grace period.
                     tokio::task::spawn_blocking(|| drop(adapter));
+                }
+                // The service that this one replaces may not have closed its socket yet.
+                Err(_) if std::mem::take(&mut is_first_attempt) => {
+                    tokio::time::sleep(FIRST_RETRY_INTERVAL).await
                 }
                 Err(error) => {
                     // The monitor may not have recorded the fault yet.
@@ -128,37 +165,20 @@ impl RunningService {
 }
 
 async fn open_adapter(
-    config: &GatewayConfig,
+    endpoint: &str,
     uplink: &Arc<Uplink>,
     lan: &LanStatus,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<Arc<dyn Adapter>> {
     Ok(match &uplink.service.device {
         Device::Goose { interface, filter } => {
-            let interface_filters =
-                config.services.iter().filter_map(|service| match &service.device {
-                    Device::Goose { interface: other, filter } if other == interface => {
-                        Some(filter.clone())
-                    }
-                    _ => None,
-                });
-            let adapter = Arc::new(GooseAdapter::open(
-                interface,
-                filter.clone(),
-                interface_filters.collect(),
-                uplink.clone(),
-            )?);
+            let adapter = Arc::new(GooseAdapter::open(interface, filter.clone(), uplink.clone())?);
             tasks.spawn(adapter.clone().forward_frames(lan.clone()));
             adapter
         }
         &Device::Udp { listen, connect } => {
-            let adapter = Arc::new(UdpAdapter::open(
-                &config.endpoint,
-                listen,
-                connect,
-                uplink.clone(),
-                lan.clone(),
-            )?);
+            let adapter =
+                Arc::new(UdpAdapter::open(endpoint, listen, connect, uplink.clone(), lan.clone())?);
             tasks.spawn(adapter.forward_datagrams());
             adapter
         }

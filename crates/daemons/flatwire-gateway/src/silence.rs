@@ -54,6 +54,10 @@ impl<K: Clone + Eq + Hash + Display> SilenceMonitor<K> {
         senders
     }
 
+    pub(crate) fn has_silent_sender(&self) -> bool {
+        self.silent_senders.values().any(|is_heard| !is_heard)
+    }
+
     /// Raises `device_found` and `device_silent`. It compares the deadlines with the time of the
     /// previous call, so that the messages which waited for a stall of this thread have been read.
     pub(crate) fn report_changes(

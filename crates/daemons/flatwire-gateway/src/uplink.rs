@@ -1,39 +1,55 @@
-//! A service's outgoing flow, and the alarms about it.
+//! A service's use of its outgoing flow, and the alarms about its messages.
 
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use flatwire_client::{Bytes, FlowSender, FlowState, Outcome, PendingMessage, Rejection};
+use flatwire_client::{Bytes, FlowSender, Outcome, PendingMessage, Rejection};
 use flatwire_flow::goose::FrameIdentity;
+use flatwire_model::TokenBucket;
+use flatwire_sys::clock::read_unslewed_time_ns;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{Notify, watch};
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::Service;
+use crate::flow::{OutgoingFlow, compute_interval_ns};
 use crate::recent::{MessageRange, RecentMessages};
 
 pub(crate) struct Uplink {
-    pub service: Service,
+    pub service: Arc<Service>,
+    pub flow: Arc<OutgoingFlow>,
     /// The configured interface or address, for alarms that concern no single device.
     device: Arc<str>,
     alarms: Arc<Alarms>,
-    sender: watch::Sender<Option<Arc<FlowSender>>>,
-    flow_closed: Notify,
+    /// Keeps the datagrams of a published service within its own contract, since it may share its flow.
+    policer: Option<Mutex<TokenBucket>>,
     sent_count: Counter,
     /// The selected frames that the partner should be carrying. `None` once this gateway is active.
     standby_frames: Mutex<Option<RecentMessages>>,
 }
 
 impl Uplink {
-    pub(crate) fn new(service: Service, alarms: Arc<Alarms>) -> Arc<Self> {
+    pub(crate) fn new(
+        service: Arc<Service>,
+        flow: Arc<OutgoingFlow>,
+        alarms: Arc<Alarms>,
+    ) -> Arc<Self> {
+        let policer =
+            service.flow.as_ref().filter(|_| flow.get_group().is_published).map(|options| {
+                Mutex::new(TokenBucket::new(
+                    options.burst_messages,
+                    compute_interval_ns(options),
+                    0,
+                ))
+            });
         let sent_count = alarms.get_message_counter(&service.name, "sent");
         Arc::new(Self {
             device: service.device.to_string().into(),
             service,
             alarms,
-            sender: watch::Sender::new(None),
-            flow_closed: Notify::new(),
+            flow,
+            policer,
             sent_count,
             standby_frames: Mutex::new(Some(RecentMessages::default())),
         })
@@ -94,7 +110,29 @@ impl Uplink {
     }
 
     pub(crate) fn get_sender(&self) -> Option<Arc<FlowSender>> {
-        self.sender.borrow().clone()
+        self.flow.get_sender()
+    }
+
+    /// Like [`Self::send_message`], for a datagram, which must leave the tokens of the flow's other services.
+    pub(crate) fn send_datagram(
+        self: &Arc<Self>,
+        message: Bytes,
+        age: Duration,
+        device: SocketAddr,
+    ) {
+        let origin_ns = read_unslewed_time_ns().saturating_sub(age.as_nanos() as u64);
+        let policer = self.policer.as_ref();
+        if policer.is_none_or(|policer| {
+            policer.lock().expect("no holder of the lock panics").try_take_token(origin_ns)
+        }) {
+            let _ = self.send_message(message, age, device);
+            return;
+        }
+        self.get_sender()
+            .inspect(|sender| sender.report_rejection(&message, age, Rejection::RateExceeded));
+        let detail =
+            "the datagram exceeds the service's burst_messages and peak_messages_per_second";
+        self.raise_device_alarm(AlarmKind::MessageRejected, device, detail);
     }
 
     /// Sends a message that reached this host from `device` `age` ago. Anything but a confirmation
@@ -130,60 +168,6 @@ impl Uplink {
         self.sent_count.inc();
         tokio::spawn(self.clone().report_failure(sender, pending, payload, device, is_held));
         Ok(())
-    }
-
-    /// Waits until the flow is open and its contract allows a message.
-    pub(crate) async fn wait_for_capacity(&self) {
-        let _ = self.sender.subscribe().wait_for(Option::is_some).await;
-        if let Some(sender) = self.get_sender() {
-            sender.wait_for_capacity().await;
-        }
-    }
-
-    pub(crate) fn report_state(&self, state: FlowState) {
-        let (kind, detail) = match state {
-            FlowState::Protected => (AlarmKind::FlowProtected, "every route is in service"),
-            FlowState::Degraded => {
-                (AlarmKind::FlowDegraded, "a route is out of service, or both share a risk")
-            }
-            FlowState::Down => (AlarmKind::FlowDown, "a peer has no route in service"),
-        };
-        let health = self.get_sender().and_then(|sender| sender.get_health());
-        match health.filter(|health| health.state == state && state != FlowState::Down) {
-            Some(health) => self.raise_alarm(
-                kind,
-                format_args!("{detail}; the flow survives {}", health.tolerance),
-            ),
-            None => self.raise_alarm(kind, detail),
-        }
-    }
-
-    pub(crate) fn handle_flow_closed(&self) {
-        self.flow_closed.notify_waiters();
-    }
-
-    /// Waits until the sender has no open flow.
-    pub(crate) async fn wait_for_close(&self) {
-        loop {
-            let flow_closed = self.flow_closed.notified();
-            if self.get_open_sender().is_none() {
-                return;
-            }
-            flow_closed.await;
-        }
-    }
-
-    pub(crate) fn get_open_sender(&self) -> Option<Arc<FlowSender>> {
-        self.get_sender().filter(|sender| sender.get_state().is_some())
-    }
-
-    pub(crate) fn set_sender(&self, sender: FlowSender) {
-        let flow = sender.get_info().flow;
-        if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
-            let state = sender.get_state().unwrap_or(FlowState::Down);
-            self.sender.send_replace(Some(Arc::new(sender)));
-            self.report_state(state);
-        }
     }
 
     async fn report_failure(

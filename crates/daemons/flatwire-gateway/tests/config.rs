@@ -15,7 +15,7 @@ fn describe_config(text: &str) -> Result<String, String> {
 #[test]
 fn profiles_supply_the_parameters_that_are_not_overridden() {
     let description = describe_config(EXAMPLE).unwrap();
-    let expected = "north-pmu: telemetry flow to center-gateway; 100ms, 1485 bytes, burst 4, 120/s, protection relay\n";
+    let expected = "north-pmu: telemetry flow to center-gateway; 100ms, 1490 bytes, burst 5, 122/s, protection relay\n";
     assert!(description.contains(expected), "{description}");
     let windows_text = format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"));
     assert_eq!(
@@ -27,7 +27,7 @@ fn profiles_supply_the_parameters_that_are_not_overridden() {
 #[test]
 fn control_block_count_sizes_a_goose_flow() {
     let text = EXAMPLE.replace("groups =", "control_block_count = 5\ngroups =");
-    assert!(describe_config(&text).unwrap().contains("512 bytes, burst 40, 950/s"));
+    assert!(describe_config(&text).unwrap().contains("512 bytes, burst 41, 960/s"));
 }
 
 #[test]
@@ -37,7 +37,7 @@ fn errors_name_the_line_and_the_cause() {
         ("format_version = 1", "format_version = 2", "line 2: unsupported format_version"),
         (r#"["/run/flatwire/api.sock"]"#, "[]", "line 6: relays must list"),
         ("01:0c:cd", "00:0c:cd", "line 18: group"),
-        ("iec104", "modbus", "line 27: unknown variant"),
+        ("iec104", "profinet", "line 27: unknown variant"),
         (r#"connect = "192.0.2.10:2404""#, "", "line 24: a TCP service requires"),
         (r#"protection = "relay""#, "max_message_bytes = 1", "line 30: max_message_bytes must"),
         (r#"connect = "192.0.2.11"#, r#"listen = "239.1.2.3"#, "line 30: listen must be a unicast"),
@@ -59,8 +59,8 @@ fn flow_table_lists_each_outgoing_flow_as_standing() {
     GatewayConfig::read(file.path()).unwrap().write_flow_table(&mut table).unwrap();
     let expected = "\
 name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,protection,standing
-intertrip,north-gateway,south-gateway;east-gateway,trip,40,512,8,250,full,true
-north-pmu,north-gateway,center-gateway,telemetry,100,1485,4,120,relay,true
+intertrip,north-gateway,south-gateway;east-gateway,trip,40,512,9,260,full,true
+north-pmu,north-gateway,center-gateway,telemetry,100,1490,5,122,relay,true
 \"rtu, north\",north-gateway,center-gateway,control,100,256,12,200,full,true
 north-monitor,north-gateway,center-gateway,other,1000,1024,8,50,full,true
 ";

@@ -113,6 +113,9 @@ impl Outstanding {
         let (Some(name), Message { flow, sequence, .. }) = (&self.trip_name, &self.message) else {
             return;
         };
+        if crate::probe::is_probe(&self.message.payload) {
+            return;
+        }
         for (home_index, attempt) in self.attempts.iter().enumerate() {
             if attempt.answer == Answer::Unsent && context.get_offset(home_index).is_none() {
                 continue;

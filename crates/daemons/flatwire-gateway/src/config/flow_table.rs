@@ -9,10 +9,10 @@ impl GatewayConfig {
     pub fn write_flow_table(&self, output: impl std::io::Write) -> std::io::Result<()> {
         let mut writer = csv::Writer::from_writer(output);
         writer.write_record(Flow::REQUIRED_COLUMNS.iter().chain(&["protection", "standing"]))?;
-        for service in &self.services {
-            let Some(flow) = &service.flow else { continue };
+        for group in self.list_groups() {
+            let Some(flow) = &group.flow else { continue };
             writer.serialize((
-                &service.name,
+                &group.name,
                 &self.endpoint,
                 flow.destinations.join(";"),
                 flow.class,

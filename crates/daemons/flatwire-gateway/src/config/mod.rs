@@ -1,6 +1,7 @@
 //! The gateway's configuration file.
 
 mod flow_table;
+mod group;
 mod profile;
 mod service;
 
@@ -14,9 +15,9 @@ use flatwire_config::{FileError, FormatVersion};
 use serde::Deserialize;
 use toml::Spanned;
 
+pub(crate) use self::group::ServiceGroup;
 #[cfg(test)]
 pub(crate) use self::profile::FlowOverrides;
-pub(crate) use self::profile::Profile;
 pub(crate) use self::service::{Device, Service};
 use self::service::{GooseTable, TcpTable, UdpTable};
 
@@ -69,6 +70,11 @@ impl GatewayConfig {
     pub fn read(path: &Path) -> Result<Self, FileError> {
         Self::validate(read_toml(path)?, path.parent().unwrap_or(path))
             .map_err(|(offset, cause)| locate_error(path, offset, &cause))
+    }
+
+    /// Returns a group for each service of the file.
+    pub(crate) fn list_groups(&self) -> Vec<ServiceGroup> {
+        self.services.iter().cloned().map(ServiceGroup::from_file_service).collect()
     }
 
     fn validate(file: ConfigFile, directory: &Path) -> Result<Self, LocatedError> {
@@ -148,7 +154,7 @@ impl GatewayConfig {
 impl fmt::Display for GatewayConfig {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "endpoint {}", self.endpoint)?;
-        for Service { name, peers, flow, .. } in &self.services {
+        for ServiceGroup { name, peers, flow, .. } in self.list_groups() {
             let peers = peers.join(", ");
             let Some(flow) = flow else {
                 writeln!(formatter, "{name}: receives from {peers}")?;

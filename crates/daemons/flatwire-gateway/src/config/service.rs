@@ -2,38 +2,53 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use flatwire_client::{FlowClass, FlowOptions};
-use flatwire_model::{MAX_DESTINATION_COUNT, validate_name};
+use flatwire_model::{MAX_DESTINATION_COUNT, Profile, Protocol, validate_name};
 use macaddr::MacAddr6;
 use serde::Deserialize;
 
-use super::profile::{FlowOverrides, Profile};
+use super::profile::FlowOverrides;
 use crate::goose::FrameFilter;
+use crate::message::{ServiceId, hash_text};
 
 /// Limits the size of the kernel's packet filter.
 const MAX_GROUP_COUNT: usize = 256;
 const MAX_INTERFACE_NAME_BYTES: usize = 15;
 
-/// One kind of device traffic. Its flows in both directions have its name.
-#[derive(Clone, Debug)]
+/// One kind of device traffic.
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Service {
     pub name: String,
+    pub id: ServiceId,
     pub peers: Vec<String>,
-    /// `None` if the service only receives.
+    /// Its own part of its flow. `None` if it only receives.
     pub flow: Option<FlowOptions>,
     /// Whether the service is GOOSE or has the trip class, even if it only receives.
     pub carries_trips: bool,
     pub profile: Profile,
     pub device: Device,
+    /// The GOOSE frames of its flow that are for this service. `None` selects all.
+    pub incoming: Option<FrameFilter>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Device {
     Goose { interface: String, filter: FrameFilter },
     Udp { listen: Option<SocketAddr>, connect: Option<SocketAddr> },
     TcpListen(SocketAddr),
     TcpConnect(SocketAddr),
+}
+
+impl Device {
+    pub(crate) fn get_protocol(&self) -> Protocol {
+        match self {
+            Self::Goose { .. } => Protocol::Goose,
+            Self::Udp { .. } => Protocol::Udp,
+            Self::TcpListen(_) | Self::TcpConnect(_) => Protocol::Tcp,
+        }
+    }
 }
 
 impl fmt::Display for Device {
@@ -54,12 +69,16 @@ impl Service {
         matches!(self.device, Device::Goose { .. }) && self.flow.is_some()
     }
 
+    pub(crate) fn takes_frame(&self, frame: &[u8]) -> bool {
+        self.incoming.as_ref().is_none_or(|filter| filter.matches(frame))
+    }
+
     /// Returns whether its packets have priority over the host's other traffic on the LAN.
     pub(crate) fn is_urgent(&self) -> bool {
         self.flow.as_ref().is_none_or(|flow| flow.class != FlowClass::Other)
     }
 
-    fn new(
+    pub(super) fn new(
         name: String,
         peers: Vec<String>,
         flow: FlowOptions,
@@ -80,6 +99,8 @@ impl Service {
         }
         let carries_trips = matches!(device, Device::Goose { .. }) || flow.class == FlowClass::Trip;
         Ok(Self {
+            id: hash_text(&name),
+            incoming: None,
             name,
             peers,
             flow: (!is_receive_only).then_some(flow),
@@ -102,6 +123,8 @@ pub(super) struct GooseTable {
     publishers: Vec<String>,
     #[serde(default)]
     control_block_count: u16,
+    max_time_ms: Option<u32>,
+    profile: Option<Profile>,
     #[serde(default)]
     flow: FlowOverrides,
 }
@@ -110,8 +133,9 @@ impl TryFrom<GooseTable> for Service {
     type Error = String;
 
     fn try_from(table: GooseTable) -> Result<Self, String> {
-        let GooseTable { name, peers, interface, groups, publishers, control_block_count, flow } =
+        let GooseTable { name, peers, interface, groups, publishers, control_block_count, .. } =
             table;
+        let profile = table.profile.unwrap_or(Profile::Goose);
         if groups.is_empty() && !publishers.is_empty() {
             return Err("publishers requires groups".into());
         }
@@ -125,14 +149,17 @@ impl TryFrom<GooseTable> for Service {
             groups: parse_addresses(&groups, true)?,
             publishers: parse_addresses(&publishers, false)?,
             control_block_count,
+            max_time: table.max_time_ms.map(|time_ms| Duration::from_millis(time_ms.into())),
+            ..FrameFilter::default()
         };
-        let flow = flow.apply(Profile::Goose, filter.count_devices() as u32, &peers)?;
+        let flow =
+            table.flow.apply(profile, Protocol::Goose, filter.count_devices() as u32, &peers)?;
         Self::new(
             name,
             peers,
             flow,
             groups.is_empty(),
-            Profile::Goose,
+            profile,
             Device::Goose { interface, filter },
         )
     }
@@ -171,7 +198,7 @@ impl TryFrom<UdpTable> for Service {
         if listen.is_none() && connect.is_none() {
             return Err("a UDP service requires listen, connect or both".into());
         }
-        let flow = flow.fit_datagrams().apply(profile, 1, &peers)?;
+        let flow = flow.apply(profile, Protocol::Udp, 1, &peers)?;
         Self::new(name, peers, flow, receive_only, profile, Device::Udp { listen, connect })
     }
 }
@@ -198,7 +225,7 @@ impl TryFrom<TcpTable> for Service {
             _ => return Err("a TCP service requires either listen or connect".into()),
         };
         let peers = vec![table.peer];
-        let flow = table.flow.apply(table.profile, 1, &peers)?;
+        let flow = table.flow.apply(table.profile, Protocol::Tcp, 1, &peers)?;
         Self::new(table.name, peers, flow, false, table.profile, device)
     }
 }

@@ -52,11 +52,20 @@ pub(super) fn parse_frame(frame: &[u8]) -> Option<FrameSummary> {
     Some(FrameSummary { control_block, state_hash })
 }
 
+/// Returns `gocbRef`, unless the PDU of `frame` is malformed or encrypted.
+pub(super) fn parse_reference(frame: &[u8]) -> Option<&[u8]> {
+    find_field(frame, CONTROL_BLOCK_REFERENCE_TAG)
+}
+
+fn find_field(frame: &[u8], expected_tag: u8) -> Option<&[u8]> {
+    let mut fields = find_pdu_fields(split_header(frame)?.1)?;
+    std::iter::from_fn(|| take_element(&mut fields))
+        .find_map(|(tag, value)| (tag == expected_tag).then_some(value))
+}
+
 /// Returns `timeAllowedToLive`, within which the publisher of `frame` sends its next one.
 pub(super) fn parse_time_to_live(frame: &[u8]) -> Option<Duration> {
-    let mut fields = find_pdu_fields(split_header(frame)?.1)?;
-    let (_, value) = std::iter::from_fn(|| take_element(&mut fields))
-        .find(|(tag, _)| *tag == TIME_TO_LIVE_TAG)?;
+    let value = find_field(frame, TIME_TO_LIVE_TAG)?;
     Some(Duration::from_millis(decode_unsigned(value)?.into()))
 }
 

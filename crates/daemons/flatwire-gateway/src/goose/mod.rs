@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
-use flatwire_flow::goose::ADDRESS_BYTES;
+use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
 use flatwire_sys::ethernet::{
     get_bound_interface, get_interface_flags, marks_sent_frames, open_ethernet_socket,
 };
 
 #[cfg(any(test, fuzzing))]
 pub use self::frame::fuzz_goose_frame;
-use self::frame::{FrameSummary, format_address, parse_frame, parse_time_to_live};
+use self::frame::{FrameSummary, format_address, parse_frame, parse_reference, parse_time_to_live};
 pub(crate) use self::injected::InjectedStates;
 use self::publishers::PublisherMonitor;
 use self::scheduler::{Contract, Scheduler, Throttle};
@@ -28,6 +28,7 @@ use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::departure::confirm_departure;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
+use crate::flow::compute_interval_ns;
 use crate::lan::LanStatus;
 use crate::receipt::Injection;
 use crate::service::Adapter;
@@ -38,11 +39,16 @@ const BROADCAST_ADDRESS: [u8; 6] = [0xff; 6];
 const DEFAULT_TIME_TO_LIVE: Duration = Duration::from_secs(10);
 
 /// Selects the frames that leave the LAN.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FrameFilter {
     pub groups: Vec<[u8; 6]>,
     /// Source addresses; empty selects all.
     pub publishers: Vec<[u8; 6]>,
+    pub app_id: Option<u16>,
+    /// `gocbRef`.
+    pub control_block: Option<String>,
+    /// The longest repeat interval of the publishers, if the configuration states it.
+    pub max_time: Option<Duration>,
     /// Zero if the configuration does not state it.
     pub control_block_count: u16,
 }
@@ -64,10 +70,15 @@ impl FrameFilter {
         self.groups.len().max(self.publishers.len()).max(self.control_block_count.into()).max(1)
     }
 
-    fn matches(&self, frame: &[u8]) -> bool {
+    pub(crate) fn matches(&self, frame: &[u8]) -> bool {
         let [destination, source, ..] = frame.as_chunks().0 else { return false };
         self.groups.contains(destination)
             && (self.publishers.is_empty() || self.publishers.contains(source))
+            && self
+                .app_id
+                .is_none_or(|id| split_header(frame).is_some_and(|(other, _)| other == id))
+            && (self.control_block.as_ref())
+                .is_none_or(|reference| parse_reference(frame) == Some(reference.as_bytes()))
     }
 }
 
@@ -80,8 +91,6 @@ pub(crate) struct GooseAdapter {
     socket: DeviceSocket,
     interface: String,
     filter: FrameFilter,
-    /// The filters of all services on this interface.
-    interface_filters: Vec<FrameFilter>,
     taps: Mutex<Taps>,
     publishers: Mutex<PublisherMonitor>,
     uplink: Arc<Uplink>,
@@ -91,7 +100,6 @@ impl GooseAdapter {
     pub(crate) fn open(
         interface: &str,
         filter: FrameFilter,
-        interface_filters: Vec<FrameFilter>,
         uplink: Arc<Uplink>,
     ) -> anyhow::Result<Self> {
         let socket = nix::net::if_::if_nametoindex(interface)
@@ -99,12 +107,15 @@ impl GooseAdapter {
             .and_then(|index| open_ethernet_socket(index, &filter.groups))
             .and_then(|socket| DeviceSocket::new(socket, uplink.service.is_urgent()))
             .with_context(|| format!("cannot open a raw socket on {interface:?}"))?;
-        let publishers = Mutex::new(PublisherMonitor::new(Instant::now(), &filter));
+        let publishers = Mutex::new(PublisherMonitor::new(
+            Instant::now(),
+            &filter,
+            uplink.service.incoming.as_ref(),
+        ));
         Ok(Self {
             socket,
             interface: interface.to_owned(),
             filter,
-            interface_filters,
             taps: Mutex::default(),
             publishers,
             uplink,
@@ -115,6 +126,7 @@ impl GooseAdapter {
     pub(crate) async fn forward_frames(self: Arc<Self>, lan: LanStatus) {
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
+        scheduler.is_shared = self.uplink.flow.get_group().is_published;
         loop {
             let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             let frame = &buffer[..info.length];
@@ -220,8 +232,19 @@ impl GooseAdapter {
             return;
         };
         let spec = &sender.get_info().spec;
-        let contract =
-            Contract { burst_messages: spec.burst_messages, interval_ns: spec.message_interval_ns };
+        // The rest of the flow is for the probes and the other services. An outdated flow has no probes.
+        let contract = match &self.uplink.service.flow {
+            Some(own) if scheduler.is_shared || self.uplink.flow.has_all_tokens(&sender) => {
+                Contract {
+                    burst_messages: own.burst_messages,
+                    interval_ns: compute_interval_ns(own),
+                }
+            }
+            _ => Contract {
+                burst_messages: spec.burst_messages,
+                interval_ns: spec.message_interval_ns,
+            },
+        };
         let result = scheduler.submit_frame(time, contract, summary, send);
         if let Some(count) = scheduler.poll_excess_block_count(contract) {
             let detail = format_args!(
@@ -278,7 +301,7 @@ impl Adapter for GooseAdapter {
                 .raise_alarm(AlarmKind::MessageUnexpected, "the message is not a GOOSE frame");
             return Injection::Complete(false);
         };
-        if self.interface_filters.iter().any(|filter| filter.matches(frame)) {
+        if lan.is_frame_selected(&self.interface, frame) {
             let detail =
                 "a peer's frame matches the local groups and could loop; list the local publishers";
             self.uplink.raise_device_alarm(AlarmKind::MessageUnexpected, control_block, detail);
@@ -304,6 +327,10 @@ impl Adapter for GooseAdapter {
             move || adapter.lock_taps().find_departure(&mut transmission, &sent_frame),
             move |cause| self.report_frame_error(summary, &frame, format_args!("a frame {cause}")),
         )
+    }
+
+    fn has_silent_sender(&self) -> bool {
+        self.lock_publishers().has_silent_sender()
     }
 
     fn check_socket(&self, lan: &LanStatus) -> bool {

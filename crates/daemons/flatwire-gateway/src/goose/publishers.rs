@@ -35,19 +35,46 @@ impl fmt::Display for Sender {
 
 pub(super) struct PublisherMonitor {
     senders: SilenceMonitor<Sender>,
-    /// When each of the configured publishers should have been heard again.
-    deadlines: BTreeMap<[u8; 6], Instant>,
+    /// When each of the configured publishers should have been heard again, if it has been heard.
+    deadlines: BTreeMap<[u8; 6], Option<Instant>>,
+    /// When each of them should first have been heard.
+    first_deadline: Instant,
+    /// Whether the service selects one `gocbRef`, so that a frame from another address is a spare device's.
+    has_one_block: bool,
+    latest_sender: Option<Sender>,
 }
 
 impl PublisherMonitor {
-    pub(super) fn new(now: Instant, filter: &FrameFilter) -> Self {
+    /// `incoming` selects the frames of the peers, if the configuration does.
+    pub(super) fn new(now: Instant, filter: &FrameFilter, incoming: Option<&FrameFilter>) -> Self {
+        let first_deadline = match filter.max_time {
+            Some(max_time) => compute_deadline(now, 2 * max_time),
+            None => now + FIRST_MESSAGE_TIMEOUT,
+        };
         let mut senders = SilenceMonitor::default();
         let groups = filter.groups.iter().copied().map(Sender::Group);
         for sender in groups.chain(filter.publishers.iter().copied().map(Sender::Publisher)) {
-            senders.expect_message(sender, now + FIRST_MESSAGE_TIMEOUT);
+            senders.expect_message(sender, first_deadline);
         }
-        let deadline = compute_deadline(now, USUAL_REPEAT_INTERVAL);
-        Self { senders, deadlines: filter.publishers.iter().map(|&key| (key, deadline)).collect() }
+        Self {
+            senders,
+            deadlines: filter.publishers.iter().map(|&address| (address, None)).collect(),
+            first_deadline,
+            has_one_block: incoming.unwrap_or(filter).control_block.is_some(),
+            latest_sender: None,
+        }
+    }
+
+    fn expect_frame(&mut self, now: Instant, sender: Sender, time_to_live: Option<Duration>) {
+        if let Some(previous) = self.latest_sender.replace(sender).filter(|_| self.has_one_block) {
+            self.senders.end_expectation(&previous);
+        }
+        let deadline = compute_deadline(now, time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
+        self.senders.expect_message(sender, deadline);
+    }
+
+    pub(super) fn has_silent_sender(&self) -> bool {
+        self.senders.has_silent_sender()
     }
 
     /// Records a selected frame of this LAN.
@@ -59,11 +86,10 @@ impl PublisherMonitor {
     ) {
         self.senders.end_expectation(&Sender::Group(block.group));
         self.senders.end_expectation(&Sender::Publisher(block.publisher));
-        let deadline = compute_deadline(now, time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
-        self.senders.expect_message(Sender::Local(block), deadline);
+        self.expect_frame(now, Sender::Local(block), time_to_live);
         if let Some(deadline) = self.deadlines.get_mut(&block.publisher) {
             let interval = time_to_live.unwrap_or(USUAL_REPEAT_INTERVAL);
-            *deadline = compute_deadline(now, interval).max(*deadline);
+            *deadline = Some(compute_deadline(now, interval)).max(*deadline);
         }
     }
 
@@ -73,13 +99,17 @@ impl PublisherMonitor {
         block: ControlBlock,
         time_to_live: Option<Duration>,
     ) {
-        let deadline = compute_deadline(now, time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
-        self.senders.expect_message(Sender::Remote(block), deadline);
+        self.expect_frame(now, Sender::Remote(block), time_to_live);
     }
 
     /// Returns a configured publisher that is overdue at `time`, and so may have been replaced.
     pub(super) fn find_missing_publisher(&self, time: Instant) -> Option<[u8; 6]> {
-        self.deadlines.iter().find(|(_, deadline)| **deadline <= time).map(|(address, _)| *address)
+        let is_overdue =
+            |deadline: &Option<Instant>| deadline.unwrap_or(self.first_deadline) <= time;
+        self.deadlines
+            .iter()
+            .find(|(_, deadline)| is_overdue(deadline))
+            .map(|(address, _)| *address)
     }
 
     pub(super) fn report_changes(&mut self, uplink: &Uplink) {
@@ -111,7 +141,8 @@ mod tests {
         let (start, time_to_live) = (Instant::now(), Duration::from_secs(20));
         let mut monitor = PublisherMonitor::new(
             start,
-            &FrameFilter { groups, publishers, control_block_count: 0 },
+            &FrameFilter { groups, publishers, ..FrameFilter::default() },
+            None,
         );
         monitor.record_local_frame(start, block, Some(time_to_live));
         assert_eq!(monitor.senders.take_silent(start + time_to_live), [Sender::Group([1; 6])]);
@@ -119,5 +150,43 @@ mod tests {
         let end = start + time_to_live + TIME_TO_LIVE_MARGIN;
         assert_eq!(monitor.senders.take_silent(end), [Sender::Local(block)]);
         assert_eq!(monitor.find_missing_publisher(end), Some(block.publisher));
+    }
+
+    #[test]
+    fn publisher_that_was_never_heard_has_twice_its_max_time() {
+        for (max_time_s, timeout_ms) in [(None, 10_000), (Some(1), 2_500), (Some(60), 120_500)] {
+            let (start, max_time) = (Instant::now(), max_time_s.map(Duration::from_secs));
+            let filter =
+                FrameFilter { publishers: vec![[2; 6]], max_time, ..FrameFilter::default() };
+            let mut monitor = PublisherMonitor::new(start, &filter, None);
+            for (time_ms, is_overdue) in [(timeout_ms - 1, false), (timeout_ms, true)] {
+                let time = start + Duration::from_millis(time_ms);
+                assert_eq!(monitor.find_missing_publisher(time).is_some(), is_overdue);
+                assert_eq!(monitor.senders.take_silent(time).len(), usize::from(is_overdue));
+            }
+        }
+    }
+
+    #[test]
+    fn spare_device_replaces_the_publisher_of_a_selected_control_block() {
+        let (start, time_to_live) = (Instant::now(), Duration::from_secs(2));
+        let filter = FrameFilter { control_block: Some("\x01".into()), ..FrameFilter::default() };
+        let mut monitor = PublisherMonitor::new(start, &filter, None);
+        for (publisher, time) in [(1, start), (2, start + time_to_live)] {
+            let block = parse_frame(&build_frame(publisher, 1, 1, 0)).unwrap().control_block;
+            monitor.record_local_frame(time, block, Some(time_to_live));
+        }
+        assert_eq!(monitor.senders.take_silent(start + 2 * time_to_live), []);
+    }
+
+    /// Nothing on the LAN tells a publisher with a long MaxTime from one that is absent.
+    #[test]
+    #[should_panic = "known issue GU3"]
+    fn publisher_with_an_unstated_long_max_time_is_not_silent() {
+        let filter = FrameFilter { publishers: vec![[2; 6]], ..FrameFilter::default() };
+        let start = Instant::now();
+        let mut monitor = PublisherMonitor::new(start, &filter, None);
+        let silent_senders = monitor.senders.take_silent(start + Duration::from_secs(59));
+        assert!(silent_senders.is_empty(), "known issue GU3");
     }
 }

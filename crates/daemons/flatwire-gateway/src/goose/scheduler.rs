@@ -80,6 +80,8 @@ struct BlockState {
 pub(super) struct Scheduler {
     /// The number of devices for which the configuration sizes the flow.
     device_count: usize,
+    /// Whether other services use the flow, so that its policer would admit more than the contract.
+    pub is_shared: bool,
     /// Mirrors the client library's policer.
     flow: TokenBucket,
     blocks: HashMap<ControlBlock, BlockState>,
@@ -123,7 +125,7 @@ impl Scheduler {
             (false, _) => burst - excess_burst,
         };
         self.flow.set_parameters(time_ns, &contract.create_bucket());
-        if reserve > 0 && !self.flow.has_tokens(time_ns, reserve + 1) {
+        if (reserve > 0 || self.is_shared) && !self.flow.has_tokens(time_ns, reserve + 1) {
             return Err(if is_repeat { Throttle::Repeat } else { Throttle::Excess });
         }
         if send() {

@@ -33,6 +33,7 @@ use self::timer::{CHECK_INTERVAL, MAX_ACKNOWLEDGEMENT_DELAY};
 use crate::alarm::AlarmKind;
 use crate::arrival::measure_recent_stall;
 use crate::lan::LanStatus;
+use crate::message::{HEADER_BYTES, Message};
 use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
 use crate::service::Adapter;
@@ -69,7 +70,7 @@ pub(crate) trait MessageSink: Send + Sync + 'static {
         payload: Bytes,
         is_held: impl Fn() -> bool + Send + 'static,
     ) -> Result<(), Rejection>;
-    /// Returns the limit of the open flow, which may be older than the configuration.
+    /// Returns the longest segment on the open flow, which may be older than the configuration.
     fn get_max_message_bytes(&self) -> usize;
     /// Returns whether data that arrived `data_age` ago may have waited for a stall of this thread
     /// that outlasted the flow's bound.
@@ -82,7 +83,7 @@ pub(crate) trait MessageSink: Send + Sync + 'static {
 
 impl MessageSink for Arc<Uplink> {
     async fn wait_for_capacity(&self) {
-        Uplink::wait_for_capacity(self).await;
+        self.flow.wait_for_capacity().await;
     }
 
     fn send_message(
@@ -90,11 +91,14 @@ impl MessageSink for Arc<Uplink> {
         payload: Bytes,
         is_held: impl Fn() -> bool + Send + 'static,
     ) -> Result<(), Rejection> {
-        self.send_holdable_message(payload, Duration::ZERO, self.get_device(), is_held)
+        let message = Message::Segment(self.service.id, payload).encode();
+        self.send_holdable_message(message, Duration::ZERO, self.get_device(), is_held)
     }
 
     fn get_max_message_bytes(&self) -> usize {
-        self.get_sender().map_or(0, |sender| sender.get_info().spec.max_message_bytes as usize)
+        let message_bytes =
+            self.get_sender().map_or(0, |sender| sender.get_info().spec.max_message_bytes);
+        (message_bytes as usize).saturating_sub(HEADER_BYTES)
     }
 
     fn has_stalled(&self, data_age: Duration) -> bool {

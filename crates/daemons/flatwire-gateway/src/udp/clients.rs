@@ -1,21 +1,25 @@
 //! The senders at a `listen` address, and which of them gets each of the peers' datagrams.
+//!
+//! A datagram that names a client goes to that client or to none. The first client gets those that name none.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use super::envelope::{ClientId, Envelope, PRIMARY_CLIENT, hash_text};
+use anyhow::{Context, anyhow, ensure};
+
+use super::envelope::{ClientId, Destination, Envelope};
+use super::requests::Requests;
+use crate::message::hash_text;
 
 /// Most clients that a service remembers. A new one replaces the one that has been idle longest.
 pub(super) const MAX_CLIENT_COUNT: usize = 256;
 /// How long after its last request a client may still get a reply.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long an unanswered request keeps other clients from a device that has only one socket.
-const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Consecutive datagrams for one client which show that the device streams to it.
 const MIN_STREAM_COUNT: u32 = 10;
-/// How long after its first request a client's stream may reach `MIN_STREAM_COUNT`.
-const STREAM_START_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client that sends no longer than this after its first request may have ended.
+const MIN_SENDING_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Client {
@@ -28,6 +32,8 @@ pub(super) struct Client {
     active_time: Instant,
     /// The datagrams for it since its last request. A request does not reset a count of `MIN_STREAM_COUNT`.
     reply_count: u32,
+    /// Whether any datagram has been for it.
+    is_answered: bool,
     /// Whether a datagram for it has failed since its last request.
     is_unreachable: bool,
 }
@@ -37,33 +43,30 @@ impl Client {
         self.reply_count >= MIN_STREAM_COUNT
     }
 
-    /// Returns whether `successor` may get the datagrams that have no header. If it has a stream of
-    /// its own, they are not for it.
+    /// Returns whether `successor` becomes the first client. Behind a firewall that sends no ICMP error,
+    /// a restarted program shows itself only by sending from the same host, while its old port is silent.
     fn yields_to(&self, successor: &Self, now: Instant) -> bool {
-        let is_answered = now >= self.request_time + REPLY_TIMEOUT;
+        let is_silent = now >= self.request_time + REPLY_TIMEOUT;
         if successor.has_stream() {
             false
         } else if successor.address.ip() == self.address.ip() {
-            is_answered && now >= successor.first_request_time + STREAM_START_TIMEOUT
-                || self.is_unreachable
+            let keeps_sending =
+                successor.request_time >= successor.first_request_time + MIN_SENDING_DURATION;
+            self.is_unreachable
+                || is_silent && keeps_sending && !(self.has_stream() && successor.is_answered)
         } else {
-            is_answered && self.is_unreachable
+            is_silent && self.is_unreachable
         }
     }
 }
 
-/// The peer's client that has last sent to a device which is itself a sender at `listen`.
-#[derive(Clone, Copy, Debug)]
-struct Requester {
-    id: ClientId,
-    /// `None` once the device has answered.
-    request_time: Option<Instant>,
-}
-
 #[derive(Default)]
 pub(super) struct ClientTable {
+    /// By the hash of the address.
     clients: BTreeMap<u32, Client>,
-    requester: Option<Requester>,
+    first_key: Option<u32>,
+    /// Those of the peers' clients to the first client, which may be a device.
+    requests: Requests,
 }
 
 impl ClientTable {
@@ -73,7 +76,7 @@ impl ClientTable {
         now: Instant,
         address: SocketAddr,
         local_address: Option<IpAddr>,
-    ) -> Envelope {
+    ) -> anyhow::Result<Envelope> {
         let mut client = Client {
             address,
             local_address,
@@ -81,71 +84,75 @@ impl ClientTable {
             request_time: now,
             active_time: now,
             reply_count: 0,
+            is_answered: false,
             is_unreachable: false,
         };
-        let key = self.select_key(now, &client);
-        if let Some(known) = self.clients.get(&key).filter(|known| known.address == address) {
-            client.first_request_time = known.first_request_time;
+        let key = hash_text(&address.to_string());
+        if let Some(known) = self.clients.get(&key) {
+            ensure!(known.address == address, "its address has the same hash as {}", known.address);
+            (client.first_request_time, client.is_answered) =
+                (known.first_request_time, known.is_answered);
             client.reply_count = if known.has_stream() { known.reply_count } else { 0 };
-        }
-        if self.clients.len() >= MAX_CLIENT_COUNT && !self.clients.contains_key(&key) {
-            let oldest = self.clients.range(1..).min_by_key(|(_, client)| client.active_time);
-            oldest.map(|(key, _)| *key).and_then(|key| self.clients.remove(&key));
+        } else {
+            let is_replaced = |first: &Client| {
+                first.yields_to(&client, now) || now >= first.active_time + REPLY_TIMEOUT
+            };
+            if self.get_first().is_none_or(is_replaced) {
+                self.set_first(key);
+            }
+            self.remove_idle_client();
         }
         self.clients.insert(key, client);
-        let requester = self.requester.as_mut().map(|requester| {
-            requester.request_time = None;
-            requester.id
-        });
-        match requester.filter(|id| id.client != PRIMARY_CLIENT) {
-            Some(id) => Envelope::Reply(id),
-            None if key == PRIMARY_CLIENT => Envelope::Plain,
-            None => Envelope::Request(key),
+        let is_first = self.first_key == Some(key);
+        let requester = if is_first { self.requests.record_reply(now) } else { Ok(None) };
+        let requester = requester.map_err(|_| {
+            anyhow!("it may answer any of several clients; set connect to serve several at once")
+        })?;
+        let destination = requester.map_or(Destination::AllPeers { is_first }, Destination::Client);
+        Ok(Envelope { source: key, destination })
+    }
+
+    fn remove_idle_client(&mut self) {
+        if self.clients.len() >= MAX_CLIENT_COUNT {
+            let others = self.clients.iter().filter(|(key, _)| Some(**key) != self.first_key);
+            let oldest = others.min_by_key(|(_, client)| client.active_time);
+            oldest.map(|(key, _)| *key).and_then(|key| self.clients.remove(&key));
         }
     }
 
-    fn select_key(&self, now: Instant, client: &Client) -> u32 {
-        let Some(primary) = self.clients.get(&PRIMARY_CLIENT) else { return PRIMARY_CLIENT };
-        if primary.address == client.address {
-            return PRIMARY_CLIENT;
-        }
-        let key = hash_text(&client.address.to_string());
-        let is_free = primary.yields_to(client, now) || now >= primary.active_time + REPLY_TIMEOUT;
-        if is_free && !self.clients.contains_key(&key) { PRIMARY_CLIENT } else { key }
+    fn set_first(&mut self, key: u32) {
+        (self.first_key, self.requests) = (Some(key), Requests::default());
     }
 
-    /// Makes the next sender the primary client.
-    pub(super) fn clear(&mut self) {
-        self.clients.clear();
-    }
-
-    /// Returns false if the reply to another of the peers' clients is due, and could go to this one.
-    pub(super) fn admit_requester(&mut self, now: Instant, id: ClientId) -> bool {
-        let is_busy = self.requester.is_some_and(|other| {
-            other.id.client != id.client
-                && other.request_time.is_some_and(|time| now < time + EXCLUSIVE_TIMEOUT)
-        });
-        if !is_busy {
-            self.requester = Some(Requester { id, request_time: Some(now) });
-        }
-        !is_busy
-    }
-
-    /// Returns the recipient of a datagram for `key`.
-    pub(super) fn select_recipient(&mut self, now: Instant, key: u32) -> Option<Client> {
-        if key == PRIMARY_CLIENT {
-            let primary = self.clients.get(&key)?;
-            let successors = self.clients.values().filter(|other| {
-                other.request_time > primary.request_time && primary.yields_to(other, now)
+    /// Returns the client with `key`, or the first one without it. `requester` is the datagram's
+    /// source if that may expect an answer.
+    pub(super) fn select_recipient(
+        &mut self,
+        now: Instant,
+        key: Option<u32>,
+        requester: Option<ClientId>,
+    ) -> anyhow::Result<Client> {
+        if let Some(first) = self.get_first().filter(|_| key.is_none()) {
+            let successors = self.clients.iter().filter(|(_, other)| {
+                other.request_time > first.request_time && first.yields_to(other, now)
             });
-            if let Some(&successor) = successors.max_by_key(|other| other.request_time) {
-                self.clients.insert(key, successor);
+            if let Some((&key, _)) = successors.max_by_key(|(_, other)| other.request_time) {
+                self.set_first(key);
             }
         }
-        let client = self.clients.get_mut(&key)?;
-        client.active_time = now;
+        let key = (key.or(self.first_key))
+            .context("its device has sent no datagram yet, and connect is not set")?;
+        let client = self.clients.get_mut(&key);
+        let client =
+            client.context("its client has sent no datagram since this gateway started")?;
+        ensure!(
+            self.first_key != Some(key)
+                || requester.is_none_or(|id| self.requests.admit_request(now, id)),
+            "the device has yet to answer another client; set connect to serve several at once"
+        );
+        (client.active_time, client.is_answered) = (now, true);
         client.reply_count = client.reply_count.saturating_add(1);
-        Some(*client)
+        Ok(*client)
     }
 
     pub(super) fn record_failure(&mut self, address: SocketAddr) {
@@ -154,8 +161,12 @@ impl ClientTable {
         }
     }
 
-    pub(super) fn get_primary(&self) -> Option<&Client> {
-        self.clients.get(&PRIMARY_CLIENT)
+    pub(super) fn get_first(&self) -> Option<&Client> {
+        self.clients.get(&self.first_key?)
+    }
+
+    pub(super) fn iter_reachable_keys(&self) -> impl Iterator<Item = u32> {
+        self.clients.iter().filter(|(_, client)| !client.is_unreachable).map(|(key, _)| *key)
     }
 
     pub(super) fn has_several_clients(&self) -> bool {
@@ -171,59 +182,84 @@ mod tests {
         ([192, 0, 2, host], port).into()
     }
 
-    fn find_address(table: &mut ClientTable, now: Instant, key: u32) -> Option<SocketAddr> {
-        table.select_recipient(now, key).map(|client| client.address)
+    fn record_request(table: &mut ClientTable, now: Instant, address: SocketAddr) -> Option<u32> {
+        Some(table.record_datagram(now, address, None).unwrap().source)
+    }
+
+    fn find_address(table: &mut ClientTable, now: Instant, key: Option<u32>) -> Option<SocketAddr> {
+        table.select_recipient(now, key, None).ok().map(|client| client.address)
+    }
+
+    #[test]
+    fn reply_reaches_no_other_client_after_a_restart() {
+        let (now, first, second) = (Instant::now(), build_address(1, 1), build_address(1, 2));
+        let key = record_request(&mut ClientTable::default(), now, first);
+        let mut table = ClientTable::default();
+        record_request(&mut table, now, second);
+        assert_eq!(find_address(&mut table, now, key), None);
+        record_request(&mut table, now, first);
+        assert_eq!(find_address(&mut table, now, key), Some(first));
     }
 
     #[test]
     fn stream_stays_with_its_client_beside_any_number_of_others() {
         let (mut table, start, first) =
             (ClientTable::default(), Instant::now(), build_address(1, 1));
-        assert_eq!(table.record_datagram(start, first, None), Envelope::Plain);
+        record_request(&mut table, start, first);
         for port in 1..1_000 {
             let (now, other) = (start + Duration::from_secs(port.into()), build_address(2, port));
-            let Envelope::Request(key) = table.record_datagram(now, other, None) else { panic!() };
+            let key = record_request(&mut table, now, other);
             assert_eq!(find_address(&mut table, now, key), Some(other));
-            assert_eq!(find_address(&mut table, now, PRIMARY_CLIENT), Some(first));
+            assert_eq!(find_address(&mut table, now, None), Some(first));
         }
         assert_eq!(table.clients.len(), MAX_CLIENT_COUNT);
     }
 
     #[test]
-    fn two_streams_to_one_host_stay_with_their_clients() {
-        for delay_ms in [100, 20_000] {
-            let (mut table, start) = (ClientTable::default(), Instant::now());
-            let (first, second, mut second_key) = (build_address(1, 1), build_address(1, 2), None);
-            table.record_datagram(start, first, None);
-            for time_ms in (0..60_000).step_by(100) {
-                let now = start + Duration::from_millis(time_ms);
-                // The second client's request at 40 s stops its stream.
-                if [delay_ms, 40_000].contains(&time_ms) {
-                    let Envelope::Request(key) = table.record_datagram(now, second, None) else {
-                        panic!("the second client became the primary one at {time_ms} ms")
+    fn stream_stays_with_its_client_beside_another_on_its_host() {
+        // The other client sends once, polls, or starts a stream and stops it after 40 s.
+        for (request_interval_ms, reply_interval_ms) in [(60_000, 0), (1_000, 1_000), (40_000, 100)]
+        {
+            for delay_ms in [100, 20_000] {
+                let (mut table, start) = (ClientTable::default(), Instant::now());
+                let (first, second, mut key) = (build_address(1, 1), build_address(1, 2), None);
+                record_request(&mut table, start, first);
+                for time_ms in (0..60_000u64).step_by(100) {
+                    let now = start + Duration::from_millis(time_ms);
+                    let is_due = |interval_ms| {
+                        time_ms >= delay_ms
+                            && (time_ms - delay_ms).checked_rem(interval_ms) == Some(0)
                     };
-                    second_key = (time_ms == delay_ms).then_some(key);
-                }
-                assert_eq!(find_address(&mut table, now, PRIMARY_CLIENT), Some(first), "{time_ms}");
-                if let Some(key) = second_key {
-                    assert_eq!(find_address(&mut table, now, key), Some(second));
+                    if is_due(request_interval_ms) {
+                        key = record_request(&mut table, now, second);
+                    }
+                    assert_eq!(find_address(&mut table, now, None), Some(first), "{time_ms}");
+                    if is_due(reply_interval_ms) {
+                        assert_eq!(find_address(&mut table, now, key), Some(second));
+                    }
                 }
             }
         }
     }
 
     #[test]
-    fn polling_successor_replaces_a_client_that_reports_no_failure() {
-        let (mut table, start) = (ClientTable::default(), Instant::now());
-        let (old, new) = (build_address(1, 1), build_address(1, 2));
-        table.record_datagram(start, old, None);
-        for time_s in 1..20 {
-            let now = start + Duration::from_secs(time_s);
-            if let Envelope::Request(key) = table.record_datagram(now, new, None) {
-                assert_eq!(find_address(&mut table, now, key), Some(new));
+    fn successor_that_keeps_sending_replaces_a_client_that_reports_no_failure() {
+        // A restarted master gets replies, and a restarted concentrator repeats its command.
+        for (is_answered, datagram_count) in [(true, 1), (false, 50)] {
+            let (mut table, start) = (ClientTable::default(), Instant::now());
+            let (old, new) = (build_address(1, 1), build_address(1, 2));
+            record_request(&mut table, start, old);
+            for time_s in 1..20 {
+                let now = start + Duration::from_secs(time_s);
+                let key = record_request(&mut table, now, new);
+                if is_answered {
+                    assert_eq!(find_address(&mut table, now, key), Some(new));
+                }
+                let expected = if time_s < 10 { old } else { new };
+                for _ in 0..datagram_count {
+                    assert_eq!(find_address(&mut table, now, None), Some(expected));
+                }
             }
-            let expected = if time_s < 10 { old } else { new };
-            assert_eq!(find_address(&mut table, now, PRIMARY_CLIENT), Some(expected));
         }
     }
 
@@ -232,32 +268,21 @@ mod tests {
         for (host, has_failed, delay_s, is_replaced) in [
             (1, false, 1, false),
             (1, true, 1, true),
-            (1, false, 10, true),
+            (1, false, 10, false),
             (2, true, 1, false),
             (2, false, 10, false),
             (2, true, 10, true),
         ] {
             let (mut table, start) = (ClientTable::default(), Instant::now());
             let (old, new) = (build_address(1, 1), build_address(host, 2));
-            table.record_datagram(start, old, None);
-            table.record_datagram(start + Duration::from_millis(1), new, None);
+            record_request(&mut table, start, old);
+            record_request(&mut table, start + Duration::from_millis(1), new);
             if has_failed {
                 table.record_failure(old);
             }
             let now = start + Duration::from_secs(delay_s);
             let expected = if is_replaced { new } else { old };
-            assert_eq!(find_address(&mut table, now, PRIMARY_CLIENT), Some(expected));
+            assert_eq!(find_address(&mut table, now, None), Some(expected));
         }
-    }
-
-    #[test]
-    fn device_without_connect_serves_one_request_at_a_time() {
-        let (mut table, now, device) =
-            (ClientTable::default(), Instant::now(), build_address(1, 1));
-        let [first, second] = [PRIMARY_CLIENT, 5].map(|client| ClientId { endpoint: 1, client });
-        assert!(table.admit_requester(now, first) && !table.admit_requester(now, second));
-        assert_eq!(table.record_datagram(now, device, None), Envelope::Plain);
-        assert!(table.admit_requester(now, second) && !table.admit_requester(now, first));
-        assert_eq!(table.record_datagram(now, device, None), Envelope::Reply(second));
     }
 }

@@ -1,75 +1,69 @@
-//! The header that tells the clients of one UDP service apart. A service with one client needs none.
+//! The header that names the client at each end of a datagram.
 
-use aws_lc_rs::digest::{SHA256, digest};
 use flatwire_client::Bytes;
 
-/// A datagram that begins with these bytes always gets a header.
-const MAGIC: [u8; 4] = [0xf1, 0xa7, 0xc1, 0x1e];
-/// The length of `MAGIC`, a tag and a [`ClientId`].
-pub(crate) const HEADER_BYTES: u32 = 13;
-const PLAIN_TAG: u8 = 0;
-const REQUEST_TAG: u8 = 1;
-const REPLY_TAG: u8 = 2;
+const FURTHER_CLIENT_TAG: u8 = 0;
+const FIRST_CLIENT_TAG: u8 = 1;
+const ADDRESSED_TAG: u8 = 2;
 
-/// A client of some gateway. Both parts are hashes, so they outlast a restart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ClientId {
+/// The `client` of a gateway's `connect` device. Any other is the hash of the client's address.
+pub(super) const CONFIGURED_DEVICE: u32 = 0;
+
+/// A client of some gateway. Both parts are hashes, so they outlast a restart of either gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ClientId {
     pub endpoint: u32,
-    /// [`PRIMARY_CLIENT`], or the hash of the client's address.
     pub client: u32,
 }
 
-/// The client whose datagrams have no header.
-pub(super) const PRIMARY_CLIENT: u32 = 0;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Destination {
+    /// The `connect` device or the first client of every peer. `is_first` is whether the source is
+    /// that of its own gateway.
+    AllPeers { is_first: bool },
+    /// Only this client.
+    Client(ClientId),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Envelope {
-    /// From and for a primary client.
-    Plain,
-    /// From this client of the sending gateway.
-    Request(u32),
-    /// Only for this client.
-    Reply(ClientId),
+pub(crate) struct Envelope {
+    /// The client of the sending gateway.
+    pub source: u32,
+    pub destination: Destination,
 }
 
 impl Envelope {
-    pub(super) fn encode(self, datagram: &[u8]) -> Bytes {
-        let (tag, ClientId { endpoint, client }) = match self {
-            Self::Plain if !datagram.starts_with(&MAGIC) => {
-                return Bytes::copy_from_slice(datagram);
+    pub(crate) fn encode(self, datagram: &[u8]) -> Bytes {
+        let (tag, addressee) = match self.destination {
+            Destination::AllPeers { is_first: false } => (FURTHER_CLIENT_TAG, None),
+            Destination::AllPeers { is_first: true } => (FIRST_CLIENT_TAG, None),
+            Destination::Client(id) => {
+                (ADDRESSED_TAG, Some([id.endpoint, id.client].map(u32::to_be_bytes)))
             }
-            Self::Plain => (PLAIN_TAG, ClientId::default()),
-            Self::Request(client) => (REQUEST_TAG, ClientId { endpoint: 0, client }),
-            Self::Reply(id) => (REPLY_TAG, id),
         };
-        [&MAGIC[..], &[tag], &endpoint.to_be_bytes(), &client.to_be_bytes(), datagram]
-            .concat()
-            .into()
+        let addressee = addressee.as_slice().as_flattened().as_flattened();
+        [&[tag][..], &self.source.to_be_bytes(), addressee, datagram].concat().into()
     }
 
     /// Returns the envelope and the datagram.
-    pub(super) fn decode(message: &[u8]) -> (Self, &[u8]) {
-        let split_header = || {
-            let (&tag, rest) = message.strip_prefix(&MAGIC)?.split_first()?;
-            let (&endpoint, rest) = rest.split_first_chunk()?;
-            let (&client, datagram) = rest.split_first_chunk()?;
-            let [endpoint, client] = [endpoint, client].map(u32::from_be_bytes);
-            let envelope = match tag {
-                PLAIN_TAG => Self::Plain,
-                REQUEST_TAG => Self::Request(client),
-                REPLY_TAG => Self::Reply(ClientId { endpoint, client }),
-                _ => return None,
-            };
-            Some((envelope, datagram))
+    pub(crate) fn decode(body: &[u8]) -> Option<(Self, &[u8])> {
+        let (&tag, mut rest) = body.split_first()?;
+        let mut take_word = || {
+            let word;
+            (word, rest) = rest.split_first_chunk()?;
+            Some(u32::from_be_bytes(*word))
         };
-        split_header().unwrap_or((Self::Plain, message))
+        let source = take_word()?;
+        let destination = match tag {
+            FURTHER_CLIENT_TAG => Destination::AllPeers { is_first: false },
+            FIRST_CLIENT_TAG => Destination::AllPeers { is_first: true },
+            ADDRESSED_TAG => {
+                Destination::Client(ClientId { endpoint: take_word()?, client: take_word()? })
+            }
+            _ => return None,
+        };
+        Some((Self { source, destination }, rest))
     }
-}
-
-/// Returns a nonzero hash that is the same on every host and in every release.
-pub(super) fn hash_text(text: &str) -> u32 {
-    let bytes = *digest(&SHA256, text.as_bytes()).as_ref().first_chunk().expect("it has 32 bytes");
-    u32::from_be_bytes(bytes).max(1)
 }
 
 #[cfg(test)]
@@ -77,15 +71,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_datagram_survives_every_envelope() {
-        let reply = Envelope::Reply(ClientId { endpoint: 7, client: 9 });
-        let nested = reply.encode(b"value");
-        assert_eq!(reply.encode(&[]).len(), HEADER_BYTES as usize);
-        for envelope in [Envelope::Plain, Envelope::Request(9), reply] {
-            for datagram in (0..=nested.len()).map(|length| &nested[..length]) {
-                assert_eq!(Envelope::decode(&envelope.encode(datagram)), (envelope, datagram));
-            }
+    fn each_envelope_has_its_documented_bytes_and_fits_the_booking() {
+        let addressee = Destination::Client(ClientId { endpoint: 7, client: 9 });
+        for (destination, expected) in [
+            (Destination::AllPeers { is_first: false }, &b"\0\0\0\0\x05value"[..]),
+            (Destination::AllPeers { is_first: true }, b"\x01\0\0\0\x05value"),
+            (addressee, b"\x02\0\0\0\x05\0\0\0\x07\0\0\0\x09value"),
+        ] {
+            let envelope = Envelope { source: 5, destination };
+            assert_eq!(envelope.encode(b"value"), expected);
+            assert_eq!(Envelope::decode(expected), Some((envelope, &b"value"[..])));
         }
-        assert_eq!(Envelope::Plain.encode(b"value"), b"value"[..]);
+        let envelope_bytes = Envelope { source: 5, destination: addressee }.encode(&[]).len();
+        let header_bytes = crate::message::HEADER_BYTES + envelope_bytes;
+        assert_eq!(header_bytes, flatwire_model::DATAGRAM_HEADER_BYTES as usize);
     }
 }

@@ -1,10 +1,11 @@
 //! UDP datagrams, one message each.
 //!
-//! A gateway without `connect` labels the datagrams of its further clients. The device's gateway
-//! sends those of each client from a socket of its own, and so knows whom a reply is for.
+//! Each datagram names its client. The device's gateway sends those of each client from a socket of
+//! its own, and so knows whom a reply is for.
 
 mod clients;
 mod envelope;
+mod requests;
 mod socket;
 mod streams;
 
@@ -16,19 +17,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use flatwire_client::Bytes;
+use flatwire_model::Profile;
 use tokio::task::JoinSet;
 
 use self::clients::{ClientTable, MAX_CLIENT_COUNT};
-pub(crate) use self::envelope::HEADER_BYTES;
-use self::envelope::{ClientId, Envelope, PRIMARY_CLIENT, hash_text};
+pub(crate) use self::envelope::Envelope;
+use self::envelope::{CONFIGURED_DEVICE, ClientId, Destination};
 use self::socket::DatagramSocket;
 use self::streams::{Sender, StreamMonitor};
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
-use crate::config::Profile;
 use crate::departure::confirm_departure;
 use crate::device_socket::{PACKET_BUFFER_BYTES, PacketInfo};
 use crate::lan::LanStatus;
+use crate::message::{Message, hash_text};
 use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
@@ -112,7 +114,10 @@ impl UdpAdapter {
             connect,
             endpoint: endpoint.to_owned(),
             endpoint_hash: hash_text(endpoint),
-            is_published: matches!(service.profile, Profile::C37118 | Profile::Goose),
+            is_published: matches!(
+                service.profile,
+                Profile::C37118 | Profile::Goose | Profile::GooseCompact
+            ),
             state: Mutex::new(state),
             uplink,
             lan,
@@ -121,28 +126,43 @@ impl UdpAdapter {
 
     /// Sends the datagrams that arrive at the service's own socket to the peers. Never returns.
     pub(crate) fn forward_datagrams(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
-        read_datagrams(Arc::downgrade(self), self.socket.clone(), Envelope::Plain)
+        read_datagrams(
+            Arc::downgrade(self),
+            self.socket.clone(),
+            Destination::AllPeers { is_first: true },
+        )
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
     }
 
-    /// `envelope` is that of the socket at which `datagram` arrived.
-    fn forward_datagram(&self, datagram: &[u8], info: PacketInfo, mut envelope: Envelope) {
+    /// `destination` is that of the socket at which `datagram` arrived.
+    fn forward_datagram(&self, datagram: &[u8], info: PacketInfo, destination: Destination) {
+        let mut envelope = Envelope { source: CONFIGURED_DEVICE, destination };
         let Some(source) = info.source else { return };
         let (mut state, now) = (self.lock_state(), Instant::now());
         let has_flow = self.uplink.service.flow.is_some();
         match self.connect {
             None => {
                 if !has_flow {
-                    state.clients.clear();
+                    state.clients = ClientTable::default();
                 }
                 if state.last_source.replace(source.ip()) != Some(source.ip()) {
                     self.lan.record_device(source);
                     resolve_neighbor(self.local_address, source);
                 }
-                envelope = state.clients.record_datagram(now, source, info.local_address);
+                envelope = match state.clients.record_datagram(now, source, info.local_address) {
+                    Ok(envelope) => envelope,
+                    Err(error) => {
+                        let detail = format_args!("cannot pass on a datagram: {error}");
+                        return self.uplink.raise_device_alarm(
+                            AlarmKind::MessageRejected,
+                            source,
+                            detail,
+                        );
+                    }
+                };
             }
             Some(device) if device.ip().to_canonical() == source.ip().to_canonical() => {
                 state.reply_address = info.local_address;
@@ -156,7 +176,8 @@ impl UdpAdapter {
         if !has_flow {
             return;
         }
-        let _ = self.uplink.send_message(envelope.encode(datagram), info.age, source);
+        let message = Message::Datagram(self.uplink.service.id, envelope.encode(datagram));
+        self.uplink.send_datagram(message.encode(), info.age, source);
         if let Some(streams) = &mut state.streams {
             streams.record_datagram(now, Sender::Device(source.ip()), datagram);
         }
@@ -176,35 +197,33 @@ impl UdpAdapter {
         envelope: Envelope,
     ) -> anyhow::Result<Option<Recipient>> {
         let (mut state, now, service) = (self.lock_state(), Instant::now(), &self.uplink.service);
-        let (requester, key) = match envelope {
-            Envelope::Reply(id) if id.endpoint != self.endpoint_hash => return Ok(None),
-            Envelope::Reply(id) => (None, id.client),
-            Envelope::Request(client) => (Some(client), PRIMARY_CLIENT),
-            Envelope::Plain => (Some(PRIMARY_CLIENT), PRIMARY_CLIENT),
+        let (key, is_first) = match envelope.destination {
+            Destination::Client(id) if id.endpoint != self.endpoint_hash => return Ok(None),
+            Destination::Client(id) => (Some(id.client), false),
+            Destination::AllPeers { is_first } => (None, is_first),
         };
-        let requester = requester
-            .filter(|_| service.flow.is_some())
-            .map(|client| ClientId { endpoint: hash_text(peer), client });
+        let is_configured = envelope.source == CONFIGURED_DEVICE;
+        let source = ClientId { endpoint: hash_text(peer), client: envelope.source };
         if let Some(address) = self.connect {
-            let is_shared = self.is_published || service.peers.len() == 1;
-            let socket = match requester.filter(|id| id.client != PRIMARY_CLIENT || !is_shared) {
-                Some(id) => {
-                    self.open_session(&mut state.sessions, id).context("cannot bind a socket")?
-                }
-                None => self.socket.clone(),
+            // The service's own socket has no client, so what the device sends there is for all peers.
+            let needs_no_session = match service.peers.len() {
+                _ if service.flow.is_none() || key.is_some() => true,
+                1 => is_configured,
+                _ => self.is_published && is_first,
+            };
+            let socket = match needs_no_session {
+                true => self.socket.clone(),
+                false => self
+                    .open_session(&mut state.sessions, source)
+                    .context("cannot bind a socket")?,
             };
             return Ok(Some(Recipient { socket, address, local_address: state.reply_address }));
         }
-        ensure!(
-            requester.is_none_or(|id| self.is_published || state.clients.admit_requester(now, id)),
-            "the device has yet to answer another client; set connect to serve several at once"
-        );
         if state.clients.has_several_clients() {
             self.report_errors(&self.socket, &mut state.clients);
         }
-        let client = state.clients.select_recipient(now, key);
-        let client =
-            client.context("its device has sent no datagram yet, and connect is not set")?;
+        let may_be_request = service.flow.is_some() && !self.is_published && !is_configured;
+        let client = state.clients.select_recipient(now, key, may_be_request.then_some(source))?;
         let (address, local_address) = (client.address, client.local_address);
         Ok(Some(Recipient { socket: self.socket.clone(), address, local_address }))
     }
@@ -227,7 +246,7 @@ impl UdpAdapter {
         let socket =
             DatagramSocket::bind((self.local_address, 0).into(), &label, service.is_urgent())?;
         let (socket, mut reader) = (Arc::new(socket), JoinSet::new());
-        reader.spawn(read_datagrams(Arc::downgrade(self), socket.clone(), Envelope::Reply(id)));
+        reader.spawn(read_datagrams(Arc::downgrade(self), socket.clone(), Destination::Client(id)));
         let session =
             Session { socket: socket.clone(), request_time: Instant::now(), _reader: reader };
         sessions.insert(id, session);
@@ -289,13 +308,13 @@ impl UdpAdapter {
 async fn read_datagrams(
     adapter: Weak<UdpAdapter>,
     socket: Arc<DatagramSocket>,
-    envelope: Envelope,
+    destination: Destination,
 ) {
     let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
     loop {
         let info = socket.socket.receive_packet(&mut buffer, &mut clock).await;
         let Some(adapter) = adapter.upgrade() else { return };
-        adapter.forward_datagram(&buffer[..info.length], info, envelope);
+        adapter.forward_datagram(&buffer[..info.length], info, destination);
     }
 }
 
@@ -307,7 +326,11 @@ impl Adapter for UdpAdapter {
         expiry: Instant,
         lan: &LanStatus,
     ) -> Injection {
-        let (envelope, datagram) = Envelope::decode(message);
+        let Some((envelope, datagram)) = Envelope::decode(message) else {
+            self.uplink
+                .raise_alarm(AlarmKind::MessageUnexpected, "the datagram's header is invalid");
+            return Injection::Complete(false);
+        };
         let recipient = match self.select_recipient(peer, envelope) {
             Ok(Some(recipient)) => recipient,
             Ok(None) => return Injection::Complete(true),
@@ -339,6 +362,27 @@ impl Adapter for UdpAdapter {
         }
     }
 
+    fn list_clients(&self) -> Vec<u32> {
+        self.lock_state().clients.iter_reachable_keys().collect()
+    }
+
+    fn restore_client(self: Arc<Self>, peer: &str, client: u32) {
+        let (sessions, id) =
+            (&mut self.lock_state().sessions, ClientId { endpoint: hash_text(peer), client });
+        if self.connect.is_some()
+            && self.uplink.service.flow.is_some()
+            && sessions.len() < MAX_CLIENT_COUNT
+            && !sessions.contains_key(&id)
+        {
+            // The client's next datagram reports a failure.
+            let _ = self.open_session(sessions, id);
+        }
+    }
+
+    fn has_silent_sender(&self) -> bool {
+        self.lock_state().streams.as_ref().is_some_and(StreamMonitor::has_silent_sender)
+    }
+
     /// Also resolves the device's address ahead of the next datagram.
     fn check_socket(&self, lan: &LanStatus) -> bool {
         let State { clients, sessions, devices, streams, .. } = &mut *self.lock_state();
@@ -350,7 +394,7 @@ impl Adapter for UdpAdapter {
             monitor.check_device(self.local_address, lan, &self.uplink);
             self.connect.is_some() || monitor.has_datagrams()
         });
-        if let Some(client) = clients.get_primary().filter(|_| lan.check_carrier().is_ok()) {
+        if let Some(client) = clients.get_first().filter(|_| lan.check_carrier().is_ok()) {
             resolve_neighbor(self.local_address, client.address);
         }
         if let Some(streams) = streams {

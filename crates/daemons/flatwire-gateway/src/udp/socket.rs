@@ -16,9 +16,9 @@ use nix::sys::socket::{
 };
 use socket2::InterfaceIndexOrAddress;
 
-use super::envelope::hash_text;
 use crate::departure::convert_timestamp;
 use crate::device_socket::{DeviceSocket, convert_address};
+use crate::message::hash_text;
 
 /// Above the range from which Linux chooses a port.
 const DERIVED_PORTS: RangeInclusive<u16> = 61_000..=u16::MAX;

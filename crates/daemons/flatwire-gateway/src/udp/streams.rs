@@ -46,6 +46,10 @@ impl StreamMonitor {
         }
     }
 
+    pub(super) fn has_silent_sender(&self) -> bool {
+        self.senders.has_silent_sender()
+    }
+
     pub(super) fn report_changes(&mut self, uplink: &Uplink) {
         self.senders.report_changes(uplink, |sender| match sender {
             Sender::Any => {

@@ -29,6 +29,9 @@ from testbed import (
     wait_until,
 )
 
+# The messages a second that a trip flow books for its probes.
+PROBE_RATE = 10
+
 
 class GooseLink:
     """A publisher's socket on the west LAN, and the frames that arrive on the east LAN."""
@@ -294,7 +297,7 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it_after_a_close(
         wait_until(
             lambda: (
                 west.count_alarms("flow_outdated")
-                or list_intervals() == [int(1e9 / rate)]
+                or list_intervals() == [int(1e9 / (rate + PROBE_RATE))]
             )
         )
         if not west.count_alarms("flow_outdated"):
@@ -313,7 +316,9 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it_after_a_close(
         # The change fits if an earlier test's flow releases its capacity after the links are filled.
         rate = next(filter(request_rate, range(110, 115)))
         cluster.close_flow("west", SERVICE)
-        wait_until(lambda: list_intervals() == [int(1e9 / rate)], timeout_s=40)
+        wait_until(
+            lambda: list_intervals() == [int(1e9 / (rate + PROBE_RATE))], timeout_s=40
+        )
         frame = build_frame(WEST_GROUP, 0)
         wait_until(lambda: link.raw.send(frame) and frame in link.received)
     finally:

@@ -1,6 +1,6 @@
 """Expected failures for the gateway's rows of the README's known issues."""
 
-import select
+import hashlib
 import socket
 import subprocess
 import time
@@ -8,14 +8,19 @@ import time
 import pytest
 from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
-from test_lan_faults import format_udp
+from test_datagrams import EAST_GROUP, WEST_GROUP, format_goose
+from test_lan_faults import format_udp, wait_for_lan
 from test_pairs import isolate_standby
-from test_udp_clients import exchange_datagram, open_device
+from test_silence import PACKET_QDISC_BYPASS
 
 from testbed import (
     FLATWIRE,
-    PORTS,
+    SOL_PACKET,
     Cluster,
+    build_frame,
+    create_lan,
+    open_raw_socket,
+    run_ip,
     wait_until,
 )
 
@@ -35,7 +40,10 @@ def test_datagram_is_not_confirmed_before_a_cable_fault_is_detected(
     west = start_gateway("west", format_udp("east", connect=connect))
     west.wait_until_protected()
     west.close()
-    command = [FLATWIRE, "send", SERVICE, "command", "--endpoint", "west"]
+    message_file = cluster.directory / "datagram"
+    service_id = hashlib.sha256(SERVICE.encode()).digest()[:4]
+    message_file.write_bytes(b"\x04" + service_id + b"\x01" + bytes(4) + b"command")
+    command = [FLATWIRE, "send", SERVICE, f"--file={message_file}", "--endpoint=west"]
     command += [f"--relay={relay}" for relay in cluster.summary["endpoints"]["west"]]
 
     def is_confirmed() -> bool:
@@ -75,70 +83,34 @@ def test_isolated_standby_returns_the_role_without_publishers_or_devices(
         raise KnownIssueError("a gateway without a LAN kept the role")
 
 
-def check_reply_isolation(
-    device: socket.socket, source: tuple[str, int], other_master: socket.socket
+@pytest.mark.xfail(reason="known issue TE3", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize("bypasses_queue", [False, True])
+def test_frame_of_any_local_publisher_is_sent(
+    start_gateway: StartGateway, bypasses_queue: bool
 ) -> None:
-    """Send replies to `source` for 20 s, and raise KnownIssueError if `other_master` gets one."""
-    deadline = time.monotonic() + 20
-    while time.monotonic() < deadline:
-        device.sendto(b"value", source)
-        if (
-            select.select([other_master], [], [], 0.1)[0]
-            and other_master.recv(16) == b"value"
-        ):
-            raise KnownIssueError("a master got the reply to another master's request")
+    """One bypasses the queueing discipline, and one has a foreign source address on a bridge's port."""
+    [name] = create_lan(1)
+    interface = name if bypasses_queue else f"{name}s"
+    west = start_gateway("west", format_goose(interface, ["east"], WEST_GROUP))
+    west.wait_until_protected()
+    raw = open_raw_socket(interface)
+    raw.setsockopt(SOL_PACKET, PACKET_QDISC_BYPASS, bypasses_queue)
+    for index in range(20):
+        raw.send(build_frame(WEST_GROUP, index))
+        time.sleep(0.1)
+    if not west.read_metric('messages_total.*"sent"'):
+        raise KnownIssueError("no frame of the local publisher was sent")
 
 
-@pytest.mark.xfail(reason="known issue GU1", raises=KnownIssueError, strict=True)
-def test_reply_goes_to_no_other_client_after_a_restart(
+@pytest.mark.xfail(reason="known issue GU3", raises=KnownIssueError, strict=True)
+def test_unplugged_bridge_port_without_a_subscriber_raises_no_alarm(
     start_gateway: StartGateway,
 ) -> None:
-    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
-    table = format_udp("east", listen="{}:{}".format(*listen))
-    start_gateway("east", format_udp("west", connect=connect))
-    west, masters = start_gateway("west", table), [open_device()[0] for _ in range(2)]
-    source = exchange_datagram(masters[0], listen, device, b"first")
-    west.close()
-    start_gateway("west", table)
-    exchange_datagram(masters[1], listen, device, b"second")
-    check_reply_isolation(device, source, masters[1])
-
-
-@pytest.mark.xfail(reason="known issue GU1", raises=KnownIssueError, strict=True)
-def test_reply_of_a_device_without_connect_goes_to_no_other_peer(
-    start_gateway: StartGateway,
-) -> None:
-    addresses = {name: ("127.0.0.1", next(PORTS)) for name in ["east", "west", "west2"]}
-    for name, address in addresses.items():
-        table = format_udp("east", listen="{}:{}".format(*address))
-        peers = '["west", "west2"]' if name == "east" else '["east"]'
-        start_gateway(name, table.replace('["east"]', peers))
-    device, master, other_master = (open_device()[0] for _ in range(3))
-
-    def exchange_request(client: socket.socket, name: str) -> None:
-        """Each gateway must first learn its device's address from a datagram."""
-
-        def try_exchange() -> bool:
-            device.sendto(b"hello", addresses["east"])
-            client.sendto(name.encode(), addresses[name])
-            is_readable = select.select([device], [], [], 0.1)[0]
-            return bool(is_readable) and device.recv(16) == name.encode()
-
-        wait_until(try_exchange)
-
-    exchange_request(other_master, "west2")
-    exchange_request(master, "west")
-    check_reply_isolation(device, addresses["east"], other_master)
-
-
-@pytest.mark.xfail(reason="known issue GU2", raises=KnownIssueError, strict=True)
-def test_idle_peer_that_stops_raises_an_alarm(start_gateway: StartGateway) -> None:
-    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
-    east = start_gateway("east", format_udp("west", connect=connect))
-    west = start_gateway("west", format_udp("east", listen="{}:{}".format(*listen)))
-    exchange_datagram(open_device()[0], listen, device, b"poll")
-    east.close()
-    # An idle TCP connection is reset after 8 s without its peer gateway.
-    time.sleep(10)
-    if not west.count_alarms("device_silent"):
-        raise KnownIssueError("no alarm names the stopped peer")
+    lan = create_lan(2)
+    bridge = lan[0].partition("p")[0]
+    east = start_gateway("east", format_goose(bridge, ["west"], EAST_GROUP))
+    wait_for_lan(east, True)
+    run_ip(f"link set {lan[1]} down")
+    time.sleep(3)
+    if east.count_alarms("lan_down"):
+        raise KnownIssueError("a port that leads to no device raised lan_down")

@@ -6,6 +6,7 @@ A VLAN interface is simulated, and bonds have unit tests, since a test host's ke
 import select
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -14,8 +15,17 @@ from device_host import DeviceHost
 from test_contracts import build_state
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
 from test_lan_faults import LONG_DEADLINE, format_udp, start_pair, wait_for_lan
+from test_udp_clients import exchange_datagram
 
-from testbed import PORTS, build_frame, create_lan, open_raw_socket, run_ip, wait_until
+from testbed import (
+    PORTS,
+    build_frame,
+    create_lan,
+    create_port,
+    open_raw_socket,
+    run_ip,
+    wait_until,
+)
 
 SO_SNDBUFFORCE = 32
 
@@ -175,3 +185,27 @@ def test_address_label_is_not_taken_for_an_interface(
     run_ip(f"address delete {subnet}.3/25 dev {name}")
     host.set_gateway_cable(False)
     assert east.read_alarm("lan_down")["detail"] == f'interface "{name}" has no carrier'
+
+
+def test_unplugged_bridge_port_concerns_only_the_device_behind_it(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    bridge = host.gateway_interface.partition("p")[0]
+    create_port(spare := f"{bridge}p2")
+    run_ip(
+        f"address flush dev {host.gateway_interface}",
+        f"address add {host.gateway_ip}/24 dev {bridge}",
+    )
+    device, listen = host.open_socket(socket.SOCK_DGRAM), ("127.0.0.1", next(PORTS))
+    connect = "{}:{}".format(*device.getsockname())
+    east = start_gateway("east", format_udp("west", connect=connect))
+    start_gateway("west", format_udp("east", listen="{}:{}".format(*listen)))
+    master = socket.socket(type=socket.SOCK_DGRAM)
+    exchange_datagram(master, listen, device, b"first")
+    error_count = east.count_alarms("(?:device_error|lan_down|message_failed)")
+    run_ip(f"link set {spare} down")
+    time.sleep(2.5)
+    exchange_datagram(master, listen, device, b"second")
+    assert east.count_alarms("(?:device_error|lan_down|message_failed)") == error_count
+    host.run_ip(f"link set {host.device_interface} down")
+    east.read_alarm("lan_down", "has no carrier")

@@ -112,3 +112,93 @@ def test_multicast_stream_continues_when_another_program_leaves_its_group(
         member.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, request)
         exchange_datagram(pmu, group, concentrator, b"first")
     exchange_datagram(pmu, group, concentrator, b"second")
+
+
+def check_reply_isolation(
+    device: socket.socket, source: Address, other_master: socket.socket
+) -> None:
+    """Send replies to `source` for 3 s, none of which `other_master` may get."""
+    for _ in range(30):
+        device.sendto(b"value", source)
+        while select.select([other_master], [], [], 0.1)[0]:
+            assert other_master.recv(16) != b"value"
+
+
+def test_reply_goes_to_no_other_client_after_a_restart(
+    start_gateway: StartGateway,
+) -> None:
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    table = format_udp("east", listen="{}:{}".format(*listen))
+    start_gateway("east", format_udp("west", connect=connect))
+    west, masters = start_gateway("west", table), [open_device()[0] for _ in range(2)]
+    source = exchange_datagram(masters[0], listen, device, b"first")
+    west.close()
+    west = start_gateway("west", table)
+    exchange_datagram(masters[1], listen, device, b"second")
+    check_reply_isolation(device, source, masters[1])
+    west.read_alarm("device_error", "since this gateway started")
+    assert exchange_datagram(masters[0], listen, device, b"third") == source
+    exchange_datagram(device, source, masters[0], b"value")
+
+
+def test_stream_goes_to_no_other_client_after_a_restart_of_the_device_gateway(
+    start_gateway: StartGateway,
+) -> None:
+    (pmu, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    east = start_gateway("east", format_udp("west", connect=connect))
+    start_gateway("west", format_udp("east", listen="{}:{}".format(*listen)))
+    clients = [open_device()[0] for _ in range(3)]
+    sources = [
+        exchange_datagram(client, listen, pmu, b"start %d" % index)
+        for index, client in enumerate(clients[:2])
+    ]
+    east.close()
+    start_gateway("east", format_udp("west", connect=connect))
+    exchange_datagram(clients[2], listen, pmu, b"status")
+    for client, source in zip(clients, sources, strict=False):
+        exchange_datagram(pmu, source, client, b"phasor %d" % source[1])
+    assert not select.select(clients[2:], [], [], 0.2)[0]
+
+
+def test_reply_of_a_device_without_connect_goes_to_no_other_peer(
+    start_gateway: StartGateway,
+) -> None:
+    addresses = {name: ("127.0.0.1", next(PORTS)) for name in ["east", "west", "west2"]}
+    for name, address in addresses.items():
+        table = format_udp("east", listen="{}:{}".format(*address))
+        peers = '["west", "west2"]' if name == "east" else '["east"]'
+        start_gateway(name, table.replace('["east"]', peers))
+    device, master, other_master = (open_device()[0] for _ in range(3))
+
+    def exchange_request(client: socket.socket, name: str) -> None:
+        """Each gateway must first learn its device's address from a datagram."""
+
+        def try_exchange() -> bool:
+            device.sendto(b"hello", addresses["east"])
+            client.sendto(name.encode(), addresses[name])
+            is_readable = select.select([device], [], [], 0.1)[0]
+            return bool(is_readable) and device.recv(16) == name.encode()
+
+        wait_until(try_exchange)
+
+    exchange_request(other_master, "west2")
+    exchange_request(master, "west")
+    check_reply_isolation(device, addresses["east"], other_master)
+    exchange_datagram(device, addresses["east"], master, b"last")
+
+
+def test_collector_without_connect_gets_the_datagrams_of_two_senders(
+    start_gateway: StartGateway,
+) -> None:
+    east, west = (("127.0.0.1", next(PORTS)) for _ in range(2))
+    gateways = [
+        start_gateway("east", format_udp("west", listen="{}:{}".format(*east))),
+        start_gateway("west", format_udp("east", listen="{}:{}".format(*west))),
+    ]
+    wait_until(lambda: all(gateway.read_metric("healthy") for gateway in gateways))
+    collector, *senders = (open_device()[0] for _ in range(3))
+    collector.sendto(b"hello", east)
+    wait_until(lambda: gateways[0].read_metric('messages_total.*"sent"'))
+    for index in range(20):
+        senders[index % 2].sendto(b"event %d" % index, west)
+        assert collector.recv(16) == b"event %d" % index

@@ -171,7 +171,9 @@ impl Recorder {
                 ClientRequest::ReportRejection { flow, origin_ns, payload, rejection },
                 Some(&mut Client { endpoint, .. }),
             ) => {
-                if let Some(grant) = self.find_outgoing_grant(endpoint, *flow) {
+                if let Some(grant) = self.find_outgoing_grant(endpoint, *flow)
+                    && !flatwire_flow::probe::is_probe(payload)
+                {
                     let trip = Trip::new(now_ns, grant, *origin_ns, payload);
                     let cause = FailureCause::RejectedBySender(*rejection);
                     let fields = Fields { cause: Some(cause), ..describe_trip(trip, None) };

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use flatwire_flow::api::Rejection;
 use flatwire_flow::goose::FrameIdentity;
+use flatwire_flow::probe::is_probe;
 use flatwire_model::Grant;
 
 /// A message of a trip flow, as it reached this relay. The rows of all its destinations share it.
@@ -15,6 +16,8 @@ pub(super) struct Trip {
     pub origin_ns: u64,
     pub arrival_age_ns: u64,
     pub frame: Option<FrameIdentity>,
+    /// Whether it is a gateway's probe, which has no rows and is not counted.
+    pub is_probe: bool,
     /// Set by the first destination that fails, so that the trip is counted once.
     pub has_failed: AtomicBool,
 }
@@ -27,6 +30,7 @@ impl Trip {
             origin_ns,
             arrival_age_ns: now_ns - origin_ns,
             frame: FrameIdentity::parse(payload),
+            is_probe: is_probe(payload),
             has_failed: AtomicBool::new(false),
         })
     }

@@ -1,7 +1,9 @@
 //! Publishers in virtual time, against the client library's policer.
 
+use flatwire_model::{Profile, Protocol};
+
 use super::*;
-use crate::config::{FlowOverrides, Profile};
+use crate::config::FlowOverrides;
 use crate::goose::frame::parse_frame;
 use crate::goose::frame::tests::build_frame;
 
@@ -37,7 +39,8 @@ fn find_dropped_frames(device_count: u32, frames: Vec<Frame>) -> Vec<Frame> {
 }
 
 fn find_drops_with_profile(device_count: u32, frames: Vec<Frame>) -> Vec<Frame> {
-    let flow = FlowOverrides::default().apply(Profile::Goose, device_count, &[]).unwrap();
+    let flow =
+        FlowOverrides::default().apply(Profile::Goose, Protocol::Goose, device_count, &[]).unwrap();
     find_drops_on_flow(
         device_count,
         flow.burst_messages,
@@ -182,4 +185,27 @@ fn each_control_block_has_a_burst_of_four_or_its_heartbeats_raise_an_alarm() {
         assert_eq!(scheduler.poll_excess_block_count(contract), None);
         assert_eq!((count_drops(1) > 0, count_drops(block_count.into())), (block_count > 2, 0));
     }
+}
+
+/// The flow is admitted before the gateway has heard a control block, and an address can carry any number.
+#[test]
+#[should_panic = "known issue C10"]
+fn control_blocks_that_the_file_does_not_count_keep_their_simultaneous_states() {
+    let frames = publish_simultaneous_states(3, 4).collect();
+    assert!(find_drops_with_profile(1, frames).is_empty(), "known issue C10");
+}
+
+#[test]
+fn service_of_a_shared_flow_takes_no_token_beyond_its_contract() {
+    let contract = Contract { burst_messages: 4, interval_ns: NS_PER_S / 100 };
+    let (mut scheduler, mut sent_count) = (Scheduler::new(1), 0);
+    scheduler.is_shared = true;
+    for (reference, state) in (0..8).flat_map(|reference| [(reference, 0), (reference, 1)]) {
+        let summary = parse_frame(&build_frame(1, reference, state, 0)).unwrap();
+        let _ = scheduler.submit_frame(Duration::from_secs(1), contract, summary, || {
+            sent_count += 1;
+            true
+        });
+    }
+    assert_eq!(sent_count, contract.burst_messages);
 }

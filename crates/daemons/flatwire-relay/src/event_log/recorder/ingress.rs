@@ -58,6 +58,9 @@ impl Recorder {
         }) else {
             return;
         };
+        if trip.is_probe {
+            return;
+        }
         let cause = answer.err().map_or(FailureCause::NoReceipt, FailureCause::RejectedByIngress);
         let has_other_home = has_other_home(&self.network, &trip);
         let is_redundant_copy = answer.is_err()

@@ -97,6 +97,17 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
 }
 
 #[test]
+fn rejected_probe_has_no_row_and_is_no_failed_trip() {
+    let mut recorder = create_recorder();
+    let payload = flatwire_flow::probe::PROBE_PREFIX.to_vec().into();
+    let (flow, rejection) = (FLOW, Rejection::Expired);
+    let report = ClientRequest::ReportRejection { flow, origin_ns: 0, payload, rejection };
+    recorder.handle_request(0, SENDER, &report);
+    assert_eq!(recorder.list_failed_flows(0), []);
+    assert!(recorder.queue.take_entries(EventStream::Trips).is_empty());
+}
+
+#[test]
 fn failed_trips_are_counted_until_the_window_ends() {
     let mut recorder = create_recorder();
     let (flow, payload, rejection) = (FLOW, Default::default(), Rejection::Expired);

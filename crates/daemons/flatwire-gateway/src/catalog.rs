@@ -1,0 +1,45 @@
+//! All services of the gateway: those of its file, and its rows of the published table.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use crate::config::ServiceGroup;
+use crate::lan::{LanMonitor, LanStatus};
+
+/// A group, and the LAN of each of its services.
+pub(crate) struct GroupEntry {
+    pub group: Arc<ServiceGroup>,
+    pub statuses: Vec<LanStatus>,
+}
+
+/// The groups by name. A group or service that has not changed is the same `Arc` in the next catalog,
+/// so the forwarding thread applies a change in a time that depends only on the changed groups.
+#[derive(Default)]
+pub(crate) struct Catalog(pub BTreeMap<String, Arc<GroupEntry>>);
+
+impl Catalog {
+    /// Returns the catalog of `groups`, whose ports `lan` watches from now on. It can block.
+    pub(crate) fn create_successor(&self, groups: Vec<ServiceGroup>, lan: &LanMonitor) -> Self {
+        let entries = self.0.values();
+        let services = entries.flat_map(|entry| entry.group.services.iter().zip(&entry.statuses));
+        let known = HashMap::<_, _>::from_iter(services.map(|pair| (&pair.0.name, pair)));
+        let create_entry = |mut group: ServiceGroup| {
+            if let Some(entry) = self.0.get(&group.name).filter(|entry| *entry.group == group) {
+                return (group.name, entry.clone());
+            }
+            let statuses =
+                group.services.iter_mut().map(|service| match known.get(&service.name) {
+                    Some(&(previous, status)) if previous == service => {
+                        *service = previous.clone();
+                        status.clone()
+                    }
+                    _ => lan.create_status(service),
+                });
+            let statuses = statuses.collect();
+            (group.name.clone(), Arc::new(GroupEntry { group: group.into(), statuses }))
+        };
+        let catalog = Self(groups.into_iter().map(create_entry).collect());
+        lan.replace_ports(catalog.0.values().flat_map(|entry| &entry.statuses));
+        catalog
+    }
+}

@@ -1,0 +1,120 @@
+//! The framing of the messages between gateways.
+//!
+//! A GOOSE frame has no header, so it adds nothing to a trip's booking: its first byte is odd, since its
+//! destination is a multicast address, and its own fields select the service. Any other message starts
+//! with an even type. The answer to a probe is its outcome, which needs no flow in the other direction.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use flatwire_client::Bytes;
+use flatwire_flow::probe::PROBE_PREFIX;
+
+/// The length of the type and the service of a segment or datagram.
+pub(crate) const HEADER_BYTES: usize = 5;
+/// The length of a probe without clients.
+pub(crate) const PROBE_BYTES: usize = PROBE_PREFIX.len() + 8;
+/// The length of each client in a probe.
+pub(crate) const CLIENT_BYTES: usize = 8;
+const SEGMENT_TYPE: u8 = 2;
+const DATAGRAM_TYPE: u8 = 4;
+
+/// The [`hash_text`] of a service's name.
+pub(crate) type ServiceId = u32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Probe {
+    /// One more than in the previous probe of the flow.
+    pub sequence: u32,
+    /// Describes the services that the sender has on the flow.
+    pub digest: u32,
+    /// Some of the sender's UDP clients, whose sockets a restarted gateway must open again.
+    pub clients: Vec<(ServiceId, u32)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Message {
+    Frame(Bytes),
+    Segment(ServiceId, Bytes),
+    /// The bytes are an envelope and a datagram.
+    Datagram(ServiceId, Bytes),
+    Probe(Probe),
+}
+
+impl Message {
+    pub(crate) fn encode(self) -> Bytes {
+        let add_header = |message_type: u8, service: ServiceId, body: Bytes| {
+            [&[message_type][..], &service.to_be_bytes(), &body].concat().into()
+        };
+        match self {
+            Self::Frame(frame) => frame,
+            Self::Segment(service, body) => add_header(SEGMENT_TYPE, service, body),
+            Self::Datagram(service, body) => add_header(DATAGRAM_TYPE, service, body),
+            Self::Probe(Probe { sequence, digest, clients }) => {
+                let words =
+                    [(sequence, digest)].into_iter().chain(clients).flat_map(<[u32; 2]>::from);
+                PROBE_PREFIX.into_iter().chain(words.flat_map(u32::to_be_bytes)).collect()
+            }
+        }
+    }
+
+    pub(crate) fn decode(message: &Bytes) -> Option<Self> {
+        if let Some(body) = message.strip_prefix(&PROBE_PREFIX) {
+            let (pairs, []) = body.as_chunks::<CLIENT_BYTES>() else { return None };
+            let mut pairs = pairs.iter().map(|&pair| u64::from_be_bytes(pair));
+            let split_pair = |pair: u64| ((pair >> 32) as u32, pair as u32);
+            let (sequence, digest) = split_pair(pairs.next()?);
+            let clients = pairs.map(split_pair).collect();
+            return Some(Self::Probe(Probe { sequence, digest, clients }));
+        }
+        let (&message_type, rest) = message.split_first()?;
+        if message_type & 1 == 1 {
+            return Some(Self::Frame(message.clone()));
+        }
+        let (service, body) =
+            (u32::from_be_bytes(*rest.first_chunk()?), message.slice(HEADER_BYTES..));
+        match message_type {
+            SEGMENT_TYPE => Some(Self::Segment(service, body)),
+            DATAGRAM_TYPE => Some(Self::Datagram(service, body)),
+            _ => None,
+        }
+    }
+}
+
+/// Returns a nonzero hash that is the same on every host and in every release.
+pub(crate) fn hash_text(text: &str) -> u32 {
+    let bytes = *digest(&SHA256, text.as_bytes()).as_ref().first_chunk().expect("it has 32 bytes");
+    u32::from_be_bytes(bytes).max(1)
+}
+
+/// The fuzz target: whatever decodes is encoded as the same `bytes`.
+#[cfg(any(test, fuzzing))]
+pub fn fuzz_gateway_message(bytes: &[u8]) {
+    let Some(message) = Message::decode(&Bytes::copy_from_slice(bytes)) else { return };
+    if let Message::Datagram(_, body) = &message
+        && let Some((envelope, datagram)) = crate::udp::Envelope::decode(body)
+    {
+        assert_eq!(envelope.encode(datagram), body);
+    }
+    assert_eq!(message.encode(), bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_message_has_its_documented_bytes() {
+        let (service, body) = (hash_text("rtu"), Bytes::from_static(b"\x01body"));
+        let probe = Probe { sequence: 1, digest: 2, clients: vec![(3, 4)] };
+        for (message, expected) in [
+            (Message::Frame(body.clone()), &b"\x01body"[..]),
+            (Message::Segment(service, body.clone()), b"\x02\x3b\x52\x6b\x8e\x01body"),
+            (Message::Datagram(service, body), b"\x04\x3b\x52\x6b\x8e\x01body"),
+            (Message::Probe(probe), b"\0fwprobe\0\0\0\x01\0\0\0\x02\0\0\0\x03\0\0\0\x04"),
+        ] {
+            let bytes = message.clone().encode();
+            assert_eq!((&bytes[..], Message::decode(&bytes)), (expected, Some(message)));
+            (0..bytes.len()).for_each(|length| fuzz_gateway_message(&bytes[..length]));
+        }
+        assert_eq!(Message::decode(&Bytes::from_static(b"\x06unknown")), None);
+    }
+}

@@ -1,0 +1,333 @@
+//! Probes, with which each end of a flow notices that the other has stopped or has other services.
+//!
+//! The receiving gateway confirms a probe only if it has the same services and a LAN for them. A flow
+//! books its probes, so they take no token of a frame or datagram.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use flatwire_client::{
+    Delivery, FlowClass, FlowSender, FlowState, MessageResult, Outcome, PendingMessage, Rejection,
+};
+use flatwire_model::{PROBES_PER_SECOND, Protocol, TRIP_PROBES_PER_SECOND};
+use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::alarm::AlarmKind;
+use crate::group::RunningGroup;
+use crate::message::{CLIENT_BYTES, Message, PROBE_BYTES, Probe};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(1_000 / PROBES_PER_SECOND as u64);
+/// The interval on a trip flow while someone reads the samples.
+const TEST_INTERVAL: Duration = Duration::from_millis(1_000 / TRIP_PROBES_PER_SECOND as u64);
+/// Consecutive failed probes after which a peer is lost. They must also span two usual intervals.
+const MAX_FAILURE_COUNT: u32 = 3;
+/// Intervals without a probe after which its sender is lost. They are counted, not timed, so that a
+/// stall of this gateway is not taken for one of the peer.
+const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
+/// The probes of a TCP flow take turns with its segments, so a flow has none if they would take over
+/// a tenth of its rate.
+const MAX_TCP_INTERVAL_NS: u64 = PROBE_INTERVAL.as_nanos() as u64 / 10;
+const SAMPLE_QUEUE_CAPACITY: usize = 256;
+
+/// What became of one probe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeSample {
+    /// The endpoint at the other end.
+    pub peer: String,
+    /// Whether this gateway sent the probe, or else received it.
+    pub is_outgoing: bool,
+    /// One more than in the previous probe of that flow.
+    pub sequence: u32,
+    /// `None` if the probe was confirmed.
+    pub failure: Option<String>,
+    /// The time until the outcome of an outgoing probe, or the age of an incoming one.
+    pub latency_us: u64,
+    /// The bound of the flow.
+    pub bound_us: u64,
+    /// Why this gateway does not count the flow as healthy.
+    pub fault: Option<String>,
+}
+
+/// What the probes in both directions show about one peer.
+#[derive(Default)]
+struct Peer {
+    /// The time of the first of the consecutive probes to it that have failed, and their number.
+    failures: Option<(Instant, u32)>,
+    /// Why the probes to it fail, once they have for too long.
+    outgoing_fault: Option<&'static str>,
+    /// The intervals since its last matching probe, if it has sent one or must.
+    silent_count: Option<u32>,
+    is_confirmed: bool,
+    is_reported: bool,
+}
+
+impl Peer {
+    /// Takes the outcome of a probe that was sent at `time`.
+    fn record_outcome(&mut self, time: Instant, outcome: Outcome) {
+        if outcome == Outcome::Confirmed {
+            (self.failures, self.outgoing_fault, self.is_confirmed) = (None, None, true);
+            return;
+        }
+        let (start, count) = self.failures.get_or_insert((time, 0));
+        *count = count.saturating_add(1);
+        if *count >= MAX_FAILURE_COUNT && time >= *start + PROBE_INTERVAL * (MAX_FAILURE_COUNT - 1)
+        {
+            self.outgoing_fault = Some(match outcome {
+                Outcome::NotDelivered => {
+                    "the probes are not_delivered: the peer gateway has stopped, has other services, or has lost its LAN"
+                }
+                _ => {
+                    "the probes are unconfirmed: the peer gateway has stopped or stalls, or the routes lose them"
+                }
+            });
+        }
+    }
+
+    fn get_fault(&self) -> Option<&'static str> {
+        let is_silent = self.silent_count.is_some_and(|count| count >= MAX_SILENT_INTERVAL_COUNT);
+        self.outgoing_fault.or(is_silent.then_some(
+            "no matching probe arrives: the peer gateway has stopped, has other services, or has no route",
+        ))
+    }
+}
+
+pub(crate) struct Supervision {
+    peers: Mutex<BTreeMap<String, Peer>>,
+    samples: broadcast::Sender<ProbeSample>,
+}
+
+impl Supervision {
+    /// With `expects_probes`, each of `peers` must send them from the start.
+    pub(crate) fn new(peers: &[String], expects_probes: bool) -> Self {
+        let create_peer = || Peer { silent_count: expects_probes.then_some(0), ..Peer::default() };
+        Self {
+            peers: Mutex::new(peers.iter().map(|name| (name.clone(), create_peer())).collect()),
+            samples: broadcast::Sender::new(SAMPLE_QUEUE_CAPACITY),
+        }
+    }
+
+    pub(crate) fn subscribe_samples(&self) -> broadcast::Receiver<ProbeSample> {
+        self.samples.subscribe()
+    }
+
+    fn lock_peers(&self) -> MutexGuard<'_, BTreeMap<String, Peer>> {
+        self.peers.lock().expect("no holder of the lock panics")
+    }
+}
+
+/// A probe that awaits its outcomes.
+struct SentProbe {
+    sequence: u32,
+    time: Instant,
+    sender: Arc<FlowSender>,
+}
+
+impl RunningGroup {
+    /// Returns whether `probe` is confirmed.
+    pub(crate) fn handle_probe(&self, delivery: &Delivery, probe: Probe) -> bool {
+        let (peer, [_, expected_digest]) = (&delivery.flow.source, self.get_digests());
+        let failure = if probe.digest == expected_digest {
+            if let Some(state) = self.supervision.lock_peers().get_mut(peer) {
+                (state.silent_count, state.is_confirmed) = (Some(0), true);
+            }
+            (!self.has_lan()).then_some("no service of the flow has its LAN")
+        } else {
+            // The two gateways get a new version at different times, so one such probe is no fault.
+            if let Some(state) = self.supervision.lock_peers().get_mut(peer) {
+                state.silent_count.get_or_insert(0);
+            }
+            Some("the peer gateway has other services on this flow")
+        };
+        for (service, client) in probe.clients {
+            self.restore_client(service, peer, client);
+        }
+        self.publish_sample(|| ProbeSample {
+            peer: peer.clone(),
+            is_outgoing: false,
+            sequence: probe.sequence,
+            failure: failure.map(str::to_owned),
+            latency_us: delivery.age_ns / 1_000,
+            bound_us: delivery.flow.bound_ns / 1_000,
+            fault: self.find_fault(),
+        });
+        failure.is_none()
+    }
+
+    /// Raises `peer_lost` and `peer_found`, and updates the metric of the flow's health. Never returns.
+    pub(crate) async fn check_peers(self: Arc<Self>) {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            for peer in self.supervision.lock_peers().values_mut() {
+                peer.silent_count = peer.silent_count.map(|count| count.saturating_add(1));
+            }
+            self.report_peers();
+        }
+    }
+
+    fn report_peers(&self) {
+        let name = &self.flow.get_group().name;
+        for (endpoint, peer) in self.supervision.lock_peers().iter_mut() {
+            let fault = peer.get_fault();
+            if std::mem::replace(&mut peer.is_reported, fault.is_some()) != fault.is_some() {
+                let kind = if fault.is_some() { AlarmKind::PeerLost } else { AlarmKind::PeerFound };
+                self.alarms.raise_for_device(
+                    name,
+                    kind,
+                    endpoint,
+                    fault.unwrap_or("the probes pass"),
+                );
+            }
+        }
+        self.alarms.set_health(name, self.find_fault().is_none());
+    }
+
+    /// Returns why the traffic of some service may not pass from end to end.
+    fn find_fault(&self) -> Option<String> {
+        let sends = self.flow.get_group().flow.is_some();
+        let state = self.flow.get_sender().and_then(|sender| sender.get_state());
+        if sends && state.is_none_or(|state| state == FlowState::Down) {
+            return Some("the flow is down or not open".into());
+        }
+        let peers = self.supervision.lock_peers();
+        let mut faults = peers.iter().filter_map(|(name, peer)| Some((name, peer.get_fault()?)));
+        if let Some((name, fault)) = faults.next() {
+            return Some(format!("peer {name}: {fault}"));
+        }
+        // Only a peer that sends is known to a service that only receives.
+        let confirmed_count = peers.values().filter(|peer| peer.is_confirmed).count();
+        if confirmed_count < if sends { peers.len() } else { 1 } {
+            return Some("no probe has passed yet".into());
+        }
+        self.find_service_fault()
+    }
+
+    /// Sends the probes, and records their outcomes. Never returns.
+    pub(crate) async fn send_probes(self: Arc<Self>) {
+        let mut pending = VecDeque::<(SentProbe, PendingMessage)>::new();
+        let mut turn = std::pin::pin!(self.wait_for_probe(Instant::now()));
+        let mut sequence: u32 = rand::random();
+        loop {
+            let wait_for_outcomes = async {
+                let Some((_, outcomes)) = pending.front_mut() else {
+                    return std::future::pending().await;
+                };
+                outcomes.await
+            };
+            tokio::select! {
+                result = wait_for_outcomes => {
+                    let (probe, _) = pending.pop_front().expect("its outcomes have just arrived");
+                    self.record_result(probe, result);
+                }
+                () = &mut turn => {
+                    if let Some(sender) = self.find_probe_sender() {
+                        let probe = SentProbe { sequence, time: Instant::now(), sender };
+                        match probe.sender.send_tracked(self.build_probe(&probe)) {
+                            Ok(outcomes) => pending.push_back((probe, outcomes)),
+                            Err(rejection) => self.record_result(probe, Err(rejection)),
+                        }
+                        sequence = sequence.wrapping_add(1);
+                    }
+                    turn.set(self.wait_for_probe(Instant::now()));
+                }
+            }
+        }
+    }
+
+    async fn wait_for_probe(&self, previous_time: Instant) {
+        let group = self.flow.get_group();
+        let is_tested = self.supervision.samples.receiver_count() > 0
+            && group.flow.as_ref().is_some_and(|flow| flow.class == FlowClass::Trip);
+        sleep_until(previous_time + if is_tested { TEST_INTERVAL } else { PROBE_INTERVAL }).await;
+        if group.protocol == Protocol::Tcp && self.find_probe_sender().is_some() {
+            self.flow.wait_for_capacity().await;
+        }
+    }
+
+    /// An outdated flow may have no token for a probe, or only one that a trip needs.
+    fn find_probe_sender(&self) -> Option<Arc<FlowSender>> {
+        self.flow.get_open_sender().filter(|sender| match self.flow.get_group().protocol {
+            Protocol::Tcp => sender.get_info().spec.message_interval_ns <= MAX_TCP_INTERVAL_NS,
+            _ => self.flow.has_all_tokens(sender),
+        })
+    }
+
+    fn build_probe(
+        &self,
+        SentProbe { sequence, sender, .. }: &SentProbe,
+    ) -> flatwire_client::Bytes {
+        let message_bytes = sender.get_info().spec.max_message_bytes as usize;
+        let capacity = message_bytes.saturating_sub(PROBE_BYTES) / CLIENT_BYTES;
+        let clients = self.list_clients();
+        let chunk_index = *sequence as usize % clients.len().div_ceil(capacity.max(1)).max(1);
+        let clients = clients.into_iter().skip(chunk_index * capacity).take(capacity).collect();
+        Message::Probe(Probe { sequence: *sequence, digest: self.get_digests()[0], clients })
+            .encode()
+    }
+
+    /// A rejection says nothing about the peers, and the flow's own alarms give its cause.
+    fn record_result(&self, probe: SentProbe, result: MessageResult) {
+        let info = probe.sender.get_info();
+        for (index, endpoint) in info.spec.destinations.iter().enumerate() {
+            let outcome = result.as_ref().map(|outcomes| outcomes[index]);
+            match (self.supervision.lock_peers().get_mut(endpoint), outcome) {
+                (Some(peer), Ok(outcome)) => peer.record_outcome(probe.time, outcome),
+                (Some(_), Err(_)) => {}
+                (None, _) => continue,
+            }
+            self.publish_sample(|| ProbeSample {
+                peer: endpoint.clone(),
+                is_outgoing: true,
+                sequence: probe.sequence,
+                failure: match outcome {
+                    Ok(Outcome::Confirmed) => None,
+                    Ok(outcome) => Some(outcome.as_str().to_owned()),
+                    Err(rejection) => Some(Rejection::to_string(rejection)),
+                },
+                latency_us: probe.time.elapsed().as_micros() as u64,
+                bound_us: info.bound_ns / 1_000,
+                fault: self.find_fault(),
+            });
+        }
+        if result
+            .is_ok_and(|outcomes| outcomes.iter().any(|&outcome| outcome != Outcome::Confirmed))
+        {
+            self.report_peers();
+        }
+    }
+
+    fn publish_sample(&self, create_sample: impl FnOnce() -> ProbeSample) {
+        if self.supervision.samples.receiver_count() > 0 {
+            let _ = self.supervision.samples.send(create_sample());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The latest outcome of a probe of a 40 ms flow.
+    const OUTCOME_DELAY: Duration = Duration::from_millis(1_040);
+
+    #[test]
+    fn stopped_peer_is_lost_within_3_s_at_either_probe_rate_and_a_short_stall_is_not() {
+        for interval in [PROBE_INTERVAL, TEST_INTERVAL] {
+            let (mut peer, stop) = (Peer::default(), Instant::now());
+            let mut times = (1..).map(|index| stop + interval * index);
+            let time = times.find(|&time| {
+                peer.record_outcome(time, Outcome::Unconfirmed);
+                peer.get_fault().is_some()
+            });
+            let delay = time.unwrap() - stop;
+            assert!(
+                delay > Duration::from_secs(1) && delay + OUTCOME_DELAY < Duration::from_secs(3)
+            );
+            peer.record_outcome(stop + delay, Outcome::Confirmed);
+            assert_eq!(peer.get_fault(), None);
+        }
+        assert!(PROBE_INTERVAL * MAX_SILENT_INTERVAL_COUNT < Duration::from_secs(3));
+    }
+}
