@@ -1,6 +1,7 @@
 //! The senders at a `listen` address, and which of them gets each of the peers' datagrams.
 //!
-//! A datagram that names a client goes to that client or to none. The first client gets those that name none.
+//! A datagram that names a client goes to that client or to none. The first client gets those that name
+//! none, and the unsolicited ones for an earlier first client on its host whose port is closed.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -32,6 +33,10 @@ pub(super) struct Client {
     active_time: Instant,
     /// The datagrams for it since its last request. A request does not reset a count of `MIN_STREAM_COUNT`.
     reply_count: u32,
+    /// Its requests, less the datagrams for it since.
+    unanswered_count: u32,
+    /// Whether it was the first client until its port closed, and another on its host succeeded it.
+    is_superseded: bool,
     /// Whether any datagram has been for it.
     is_answered: bool,
     /// Whether a datagram for it has failed since its last request.
@@ -84,6 +89,8 @@ impl ClientTable {
             request_time: now,
             active_time: now,
             reply_count: 0,
+            unanswered_count: 1,
+            is_superseded: false,
             is_answered: false,
             is_unreachable: false,
         };
@@ -92,13 +99,14 @@ impl ClientTable {
             ensure!(known.address == address, "its address has the same hash as {}", known.address);
             (client.first_request_time, client.is_answered) =
                 (known.first_request_time, known.is_answered);
+            client.unanswered_count = known.unanswered_count.saturating_add(1);
             client.reply_count = if known.has_stream() { known.reply_count } else { 0 };
         } else {
             let is_replaced = |first: &Client| {
                 first.yields_to(&client, now) || now >= first.active_time + REPLY_TIMEOUT
             };
             if self.get_first().is_none_or(is_replaced) {
-                self.set_first(key);
+                self.set_first(key, address);
             }
             self.remove_idle_client();
         }
@@ -120,7 +128,11 @@ impl ClientTable {
         }
     }
 
-    fn set_first(&mut self, key: u32) {
+    fn set_first(&mut self, key: u32, address: SocketAddr) {
+        if let Some(previous) = self.first_key.and_then(|key| self.clients.get_mut(&key)) {
+            previous.is_superseded =
+                previous.is_unreachable && previous.address.ip() == address.ip();
+        }
         (self.first_key, self.requests) = (Some(key), Requests::default());
     }
 
@@ -132,14 +144,26 @@ impl ClientTable {
         key: Option<u32>,
         requester: Option<ClientId>,
     ) -> anyhow::Result<Client> {
-        if let Some(first) = self.get_first().filter(|_| key.is_none()) {
+        if let Some(first) = self
+            .get_first()
+            .filter(|first| key.is_none() || key == self.first_key && first.is_unreachable)
+        {
             let successors = self.clients.iter().filter(|(_, other)| {
                 other.request_time > first.request_time && first.yields_to(other, now)
             });
-            if let Some((&key, _)) = successors.max_by_key(|(_, other)| other.request_time) {
-                self.set_first(key);
+            if let Some((&key, &Client { address, .. })) =
+                successors.max_by_key(|(_, other)| other.request_time)
+            {
+                self.set_first(key, address);
             }
         }
+        let first_ip = self.get_first().map(|first| first.address.ip());
+        let is_unsolicited = |client: &Client| {
+            client.is_superseded
+                && Some(client.address.ip()) == first_ip
+                && (client.unanswered_count == 0 || now >= client.request_time + REPLY_TIMEOUT)
+        };
+        let key = key.filter(|key| !self.clients.get(key).is_some_and(is_unsolicited));
         let key = (key.or(self.first_key))
             .context("its device has sent no datagram yet, and connect is not set")?;
         let client = self.clients.get_mut(&key);
@@ -151,6 +175,7 @@ impl ClientTable {
             "the device has yet to answer another client; set connect to serve several at once"
         );
         (client.active_time, client.is_answered) = (now, true);
+        client.unanswered_count = client.unanswered_count.saturating_sub(1);
         client.reply_count = client.reply_count.saturating_add(1);
         Ok(*client)
     }
@@ -199,6 +224,18 @@ mod tests {
         assert_eq!(find_address(&mut table, now, key), None);
         record_request(&mut table, now, first);
         assert_eq!(find_address(&mut table, now, key), Some(first));
+    }
+
+    #[test]
+    fn restarted_client_gets_the_events_of_its_old_port_but_not_the_replies() {
+        let (mut table, now) = (ClientTable::default(), Instant::now());
+        let (old, new) = (build_address(1, 1), build_address(1, 2));
+        let [key, _] = [old; 2].map(|address| record_request(&mut table, now, address));
+        record_request(&mut table, now + Duration::from_millis(1), new);
+        for expected in [old, old, new] {
+            assert_eq!(find_address(&mut table, now, key), Some(expected));
+            table.record_failure(old);
+        }
     }
 
     #[test]
