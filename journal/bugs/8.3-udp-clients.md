@@ -23,9 +23,9 @@ port instead of the asking one still reaches only the first client. With several
 |---|---|---|
 | Two concentrators on one host each start a stream | After 10 s the second became the first client. It got 47 of the other's 240 frames, and the other got no more, with no alarm | Fixed. A client with a stream of its own is no successor, and a new one on the same host has 2 s to show a stream |
 | A further client's datagram fills an Ethernet frame, as an SNMP bulk reply can | Rejected with an alarm because of the header; 0.8.0 carried it | Fixed. The default `max_message_bytes` is 1,485, which outdates the standing circuits of UDP services |
-| The clients' gateway restarts, and another client sends first | That client got the first one's reply, as on 0.8.0 | Open (GU1). Both use one port at the device, so only a header on every datagram would tell them apart |
-| The device's service has two peers and no `connect` | Each master got the other's replies, 9 of 10, as on 0.8.0 | Open (GU1). A master that polls two devices has the same configuration, and there each datagram must reach both peers |
-| Two senders, and a collector without `connect` that never answers | 10 of 20 datagrams were `not_delivered`, with alarms; 0.8.0 carried 20 | Open. `receive_only` avoids it. To admit them would make the addressee of a slow reply unknown |
+| The clients' gateway restarts, and another client sends first | That client got the first one's reply, as on 0.8.0 | Fixed in 0.10.0 ([GU1](GU1-udp-replies.md)) |
+| The device's service has two peers and no `connect` | Each master got the other's replies, 9 of 10, as on 0.8.0 | The same |
+| Two senders, and a collector without `connect` that never answers | 10 of 20 datagrams were `not_delivered`, with alarms; 0.8.0 carried 20 | The same |
 
 Keeping the first client for as long as it gets datagrams was rejected. A restarted master whose firewall sends no ICMP error would then never get the datagrams of a device that
-sends to a fixed port. For the same reason, a program on the concentrator's host that sends once and starts no stream still takes the stream (GU1).
+sends to a fixed port.

@@ -7,7 +7,7 @@ With five publishers and one storm, another's seventh new state of eight was rej
 `storm_leaves_every_other_control_block_its_whole_share` failed before. Cost: with over four control blocks, one of them can borrow less of the burst; its rate is unchanged.
 
 **Open: more control blocks than the configuration shows.** The default burst is 8 for each group or publisher, and each control block is promised 4.
-`each_control_block_of_one_group_has_a_burst_of_four` is the expected failure. No fix was kept:
+`control_blocks_that_the_file_does_not_count_keep_their_simultaneous_states` is the expected failure. No fix was kept:
 
 | Option | Why not |
 |---|---|

@@ -1,0 +1,30 @@
+# GU1: a UDP client got another's reply or stream
+
+Found by a model tester on 0.9.0, as variants of [8.3](8.3-udp-clients.md).
+
+- **Cause.** The first client's datagrams had no header, so its replies meant "whoever is first now". Every rule for the successor could hand them over.
+- **Rule.** Every datagram names its source, and a reply names its client. A client's name is the hash of its address, so it outlasts a restart of either
+  gateway. A named datagram goes to that client or fails with an alarm. The [framing](../gateway-framing.md) has the bytes.
+
+| Variant | Now | Test |
+|---|---|---|
+| The clients' gateway restarts, and another client sends first | The reply is `not_delivered` | `test_reply_goes_to_no_other_client_after_a_restart` |
+| The device's gateway restarts | Each client has its own port again. The probes list the clients, so a stream resumes with no new request | `test_stream_goes_to_no_other_client_after_a_restart_of_the_device_gateway` |
+| Several peers and no `connect` | The reply names the peer too | `test_reply_of_a_device_without_connect_goes_to_no_other_peer` |
+| A program on the concentrator's host sends once, or polls | It never gets the stream | `stream_stays_with_its_client_beside_another_on_its_host` |
+| A collector without `connect` that never answers (a regression of 0.9.0: 10 of 20) | 20 of 20 | `test_collector_without_connect_gets_the_datagrams_of_two_senders` |
+
+**The collector.** 0.9.0 refused a second client's request so that the addressee of a reply was always known. Now overlapping requests are admitted until the device has shown
+that it answers, and it is the reply that is refused if its addressee is unknown. That also covers a reply that outlasts the 1 s, which used to reach the next client.
+
+| Option | Verdict |
+|---|---|
+| The first client keeps the port of `listen` at the device | Rejected. Its owner is state, which one restart or the other loses |
+| The client's address in the header, so that a stream survives a restart of the clients' gateway | Rejected. A peer could then send to any host of the LAN |
+| Never pass a named datagram to another client | Tried, and `test_restarted_master_gets_unsolicited_datagrams` failed: a device keeps sending events to the port that it learned first. The successor on the same host now gets them, but only after an ICMP error, and none while a reply is due |
+
+**Costs.** A device that accepts only the source port of `listen` needs `connect` at its client's gateway. A master that polls several devices with one datagram needs `connect` at
+the devices' gateways: without it, the order of the datagrams cannot tell that master from a device with two masters.
+
+**What remains unknowable.** A device that sends to a fixed port does not say whom it answers, so the first client gets that. So it does with the first datagram of a device without `connect`
+after the restart of that device's gateway, and with the replies of such a device to several peers that all have `connect`.

@@ -1,0 +1,19 @@
+# GU3: healthy devices raised alarms
+
+Found by a model tester on 0.9.0.
+
+| Case | State | Test |
+|---|---|---|
+| A bridge's unplugged port raised `lan_down` for a `connect` device behind another port | Fixed. The gateway asks the bridge's forwarding table, in which the kernel deletes the entries of a port without carrier. Its own ARP requests keep the entry fresh | `test_unplugged_bridge_port_concerns_only_the_device_behind_it` |
+| Other sources of a group raised `message_rejected` from 2.5 s after the start until a listed publisher was heard | Fixed. One deadline now serves this alarm and `device_silent` | `publisher_that_was_never_heard_has_twice_its_max_time` |
+| A publisher with a MaxTime over 10 s raises `device_silent` once after a start | Fixed if `max_time_ms` states it. Open otherwise | `publisher_with_an_unstated_long_max_time_is_not_silent` is the expected failure |
+| A bridge's unplugged port raises `lan_down` for a GOOSE service, or one with only `listen` | Open | `test_unplugged_bridge_port_without_a_subscriber_raises_no_alarm` is the expected failure |
+
+The open cases were rejected by argument:
+
+| Option | Why not |
+|---|---|
+| Wait 60 s for a publisher's first frame | A mistyped group would stay unreported six times as long, and the 10 s are a promise. Before its first frame, nothing on the LAN states a publisher's MaxTime |
+| Require only the ports on which the bridge has learned an address | A subscriber need never send, and a laptop that was unplugged has sent. A trip for the former would be confirmed, which is [8.2](8.2-physical-port.md) again. Naming the port as `interface` avoids the alarm |
+
+**Cost.** A spare device that is not among `publishers` is now named after 10 s instead of 2.5 s, if the listed one was never heard.
