@@ -99,9 +99,9 @@ impl SlotClock {
         slot_count
     }
 
-    /// Skips the slots whose time has passed, without counting them.
+    /// Skips the slots that would be late at `now_ns`, without counting them.
     pub(crate) fn skip_past_slots(&mut self, now_ns: u64) {
-        let elapsed_ns = now_ns.saturating_sub(self.next_slot.slot_time_ns + SEND_JITTER_NS / 2);
+        let elapsed_ns = now_ns.saturating_sub(self.next_slot.slot_time_ns + SEND_JITTER_NS);
         if elapsed_ns > 0 {
             self.advance_slots(elapsed_ns.div_ceil(self.next_slot.schedule.period_ns()));
         }

@@ -9,12 +9,15 @@ use std::{io, thread};
 use flatwire_crypto::generate_seed;
 use flatwire_model::PortIndex;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
+use flatwire_sys::cpu_claim::CpuClaim;
 use flatwire_sys::memory::prefault_slice;
+use flatwire_sys::thread::get_thread_id;
 use flatwire_sys::udp::CellSocket;
 use rtrb::{Consumer, Producer, PushError, RingBuffer};
 
 use crate::port::Port;
-use crate::scheduling::configure_thread;
+use crate::runner::{Runner, SharedWorker};
+use crate::scheduling::{configure_standby, configure_thread};
 use crate::whole_core::start_whole_core;
 use crate::worker::{Channels, EventCallback, Worker};
 use crate::{PacerLoad, PacerOptions, PacerStatus, RelayClock};
@@ -46,10 +49,13 @@ pub struct PacerHandle {
     status: PacerStatus,
     load: Arc<PacerLoad>,
     is_stopped: Arc<AtomicBool>,
-    thread: Option<thread::JoinHandle<()>>,
+    has_commands: Arc<AtomicBool>,
+    threads: Vec<thread::JoinHandle<()>>,
+    standby_thread_id: Option<i32>,
 }
 
-/// Binds a socket for each of `addresses` and starts a thread that drives `forwarder`.
+/// Binds a socket for each of `addresses` and starts a thread that drives `forwarder`. If that has
+/// real-time priority and a CPU of its own, a standby runs on the calling thread's other CPUs.
 pub fn start_pacer(
     forwarder: Forwarder,
     clock: RelayClock,
@@ -74,34 +80,18 @@ pub fn start_pacer(
         port_updates: port_update_consumer,
         whole_core: None,
     };
-    let stop_flag = Arc::clone(&is_stopped);
-    let (status_sender, status_receiver) = mpsc::channel();
-    let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
-        let start = configure_thread(options).and_then(|(status, claim)| {
-            let whole_core = start_whole_core(status, options.whole_core)?;
-            Ok((status, claim, whole_core))
-        });
-        match start {
-            Ok((status, _cpu_claim, whole_core)) => {
-                let _ = status_sender.send(Ok(status));
-                let mut worker = Worker::new(
-                    forwarder,
-                    clock,
-                    ports,
-                    Channels { whole_core, ..channels },
-                    status.has_priority,
-                    generate_seed(),
-                );
-                while !stop_flag.load(Ordering::Relaxed) {
-                    worker.run_step();
-                }
-            }
-            Err(error) => drop(status_sender.send(Err(error))),
-        }
+    let has_commands = Arc::<AtomicBool>::default();
+    let command_flag = Arc::clone(&has_commands);
+    let (primary, (status, shared)) = start_runner("pacer", &is_stopped, move || {
+        let (status, claim) = configure_thread(options)?;
+        let whole_core = start_whole_core(status, options.whole_core)?;
+        let channels = Channels { whole_core, ..channels };
+        let worker =
+            Worker::new(forwarder, clock, ports, channels, status.has_priority, generate_seed());
+        let shared = SharedWorker::new(worker, command_flag);
+        Ok((Runner::new(Arc::clone(&shared), None), claim, (status, shared)))
     })?;
-    let status = status_receiver.recv().map_err(io::Error::other)??;
-    let thread = Some(thread);
-    Ok(PacerHandle {
+    let mut handle = PacerHandle {
         event_callback,
         commands,
         events,
@@ -110,8 +100,40 @@ pub fn start_pacer(
         status,
         load,
         is_stopped,
-        thread,
-    })
+        has_commands,
+        threads: vec![primary],
+        standby_thread_id: None,
+    };
+    if let Some(cpu) = status.cpu.filter(|_| status.has_own_cpu && status.has_priority) {
+        let (standby, thread_id) = start_runner("pacer-standby", &handle.is_stopped, move || {
+            configure_standby(cpu)?;
+            Ok((Runner::new(shared, Some(generate_seed())), None, get_thread_id()))
+        })?;
+        handle.threads.push(standby);
+        handle.standby_thread_id = Some(thread_id);
+    }
+    Ok(handle)
+}
+
+/// Starts a thread that calls `create_runner` and then runs until `is_stopped`. Returns the third
+/// value of that call.
+fn start_runner<T: Send + 'static>(
+    name: &str,
+    is_stopped: &Arc<AtomicBool>,
+    create_runner: impl FnOnce() -> io::Result<(Runner, Option<CpuClaim>, T)> + Send + 'static,
+) -> io::Result<(thread::JoinHandle<()>, T)> {
+    let (is_stopped, (sender, receiver)) = (Arc::clone(is_stopped), mpsc::channel());
+    let thread =
+        thread::Builder::new().name(name.to_owned()).spawn(move || match create_runner() {
+            Ok((mut runner, _cpu_claim, value)) => {
+                let _ = sender.send(Ok(value));
+                while !is_stopped.load(Ordering::Relaxed) {
+                    runner.run_step();
+                }
+            }
+            Err(error) => drop(sender.send(Err(error))),
+        })?;
+    Ok((thread, receiver.recv().map_err(io::Error::other)??))
 }
 
 impl PacerHandle {
@@ -119,7 +141,9 @@ impl PacerHandle {
     /// once per millisecond.
     #[expect(clippy::result_large_err, reason = "the caller retries with the returned command")]
     pub fn send_command(&mut self, command: ForwarderCommand) -> Result<(), ForwarderCommand> {
-        self.commands.push(command).map_err(|PushError::Full(command)| command)
+        self.commands.push(command).map_err(|PushError::Full(command)| command)?;
+        self.has_commands.store(true, Ordering::Release);
+        Ok(())
     }
 
     /// Returns the next event without waiting.
@@ -144,6 +168,11 @@ impl PacerHandle {
     /// Returns the CPU and priority in effect.
     pub fn status(&self) -> PacerStatus {
         self.status
+    }
+
+    /// Returns the kernel's identifier of the standby thread, which must stay off the pacer's CPU.
+    pub fn get_standby_thread_id(&self) -> Option<i32> {
+        self.standby_thread_id
     }
 
     /// Returns the thread's time accounting.
@@ -171,7 +200,7 @@ impl PacerHandle {
 impl Drop for PacerHandle {
     fn drop(&mut self) {
         self.is_stopped.store(true, Ordering::Relaxed);
-        if let Some(thread) = self.thread.take() {
+        for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
     }

@@ -1,7 +1,7 @@
-//! The real-time thread that drives a [`Forwarder`](flatwire_proto::Forwarder) on UDP sockets.
+//! The real-time threads that drive a [`Forwarder`](flatwire_proto::Forwarder) on UDP sockets.
 //!
-//! The thread blocks on no lock, writes no log and allocates only when links are reconfigured. It
-//! exchanges commands and events with the rest of the relay through two lock-free rings.
+//! They share no lock with other threads, write no log and allocate only when links are reconfigured.
+//! They exchange commands and events with the rest of the relay through two lock-free rings.
 
 mod clock;
 mod handle;
@@ -9,6 +9,7 @@ mod load;
 mod masking;
 mod port;
 mod port_reader;
+mod runner;
 mod scheduling;
 mod sleep_debt;
 #[cfg(test)]

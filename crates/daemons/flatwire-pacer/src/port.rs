@@ -1,5 +1,7 @@
 //! The socket and the send buffer of one link.
 
+use std::sync::Arc;
+
 use flatwire_model::PortIndex;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_proto::{Forwarder, Slot};
@@ -13,20 +15,79 @@ use crate::port_reader::{PortReader, ReadContext};
 /// its slot is due. The rest is for calls that exceed their estimates.
 const TRANSMIT_TIMEOUT_NS: u64 = SEND_JITTER_NS * 8 / 10;
 
+/// The filled slots of one link.
+#[derive(Debug, Default)]
+struct SealedSlots {
+    slots: Vec<Slot>,
+    cells: Vec<u8>,
+}
+
+/// The sole right to send some sealed slots.
+#[derive(Debug)]
+pub(crate) struct SendCall {
+    /// Not empty.
+    sealed: SealedSlots,
+    socket: Arc<CellSocket>,
+    /// The end of the wait for the transmit timestamp.
+    timeout_ns: u64,
+}
+
+/// A [`SendCall`] that was made.
+#[derive(Debug)]
+pub(crate) struct CallResult {
+    sealed: SealedSlots,
+    has_error: bool,
+    /// When the system call was about to start.
+    pub sent_ns: u64,
+    /// When the first cell reached the device, if the driver has reported it.
+    pub transmit_ns: Option<u64>,
+}
+
+impl SendCall {
+    /// Sends the slots in one system call.
+    ///
+    /// While another CPU serves the device's queue, that returns before the cells reach the device.
+    /// The next link's cell would then follow without a gap, so this waits for the transmit timestamp.
+    pub(crate) fn send_cells(self, clock: &RelayClock, batch: &mut ReceiveBatch) -> CallResult {
+        let Self { sealed, socket, timeout_ns } = self;
+        let sent_ns = clock.now_ns();
+        let result = socket.send_cells(&sealed.cells, sealed.slots[0].schedule.cell_bytes.into());
+        #[cfg(test)]
+        crate::virtual_time::record_send_call(sent_ns, &sealed.slots);
+        let mut wall_time_ns = socket.read_transmit_time_ns(batch);
+        while wall_time_ns.is_none() && clock.now_ns() < timeout_ns {
+            wall_time_ns = socket.read_transmit_time_ns(batch);
+        }
+        // The wall clock is read first, so that a stall between the reads shortens no gap.
+        let age_ns = wall_time_ns.map(|time_ns| read_wall_time_ns().checked_sub(time_ns));
+        let to_relay_ns =
+            |age_ns: Option<u64>| age_ns.and_then(|ns| clock.now_ns().checked_sub(ns));
+        let transmit_ns = age_ns.map(|age_ns| to_relay_ns(age_ns).unwrap_or(sent_ns));
+        CallResult { sealed, has_error: result.is_err(), sent_ns, transmit_ns }
+    }
+}
+
+impl CallResult {
+    pub(crate) fn get_port(&self) -> PortIndex {
+        self.sealed.slots[0].port
+    }
+
+    pub(crate) fn compute_lateness_ns(&self) -> u64 {
+        self.sent_ns.saturating_sub(self.sealed.slots[0].slot_time_ns)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Port {
     pub index: PortIndex,
-    /// The slots whose sealed cells wait in `cells`.
-    filled_slots: Vec<Slot>,
-    cells: Vec<u8>,
-    /// Holds each slot but the first until it is appended to `cells`.
+    /// `None` while a [`SendCall`] has them.
+    sealed: Option<SealedSlots>,
+    /// Holds each slot but the first until it is appended to the sealed cells.
     extra_cells: Vec<u8>,
-    socket: CellSocket,
+    socket: Arc<CellSocket>,
     reader: PortReader,
     /// Whether the previous send call had a transmit timestamp in time. Some drivers give none.
     has_timestamps: bool,
-    /// When the first slot of the latest send call was due.
-    prepare_ns: u64,
 }
 
 impl Port {
@@ -35,13 +96,11 @@ impl Port {
         let _ = socket.enable_transmit_timestamps();
         Self {
             index,
-            filled_slots: Vec::new(),
-            cells: Vec::new(),
+            sealed: Some(SealedSlots::default()),
             extra_cells: Vec::new(),
-            socket,
+            socket: socket.into(),
             reader: PortReader::default(),
             has_timestamps: false,
-            prepare_ns: 0,
         }
     }
 
@@ -55,9 +114,16 @@ impl Port {
     pub(crate) fn reserve_buffers(&mut self, slot_count: u64, forwarder: &Forwarder) {
         let slot_bytes =
             forwarder.get_next_slot(self.index).map_or(0, |slot| slot.schedule.slot_bytes());
-        self.filled_slots.reserve(slot_count as usize);
-        self.cells.resize((slot_count * slot_bytes) as usize, 1);
         self.extra_cells.resize(slot_bytes as usize, 1);
+        if let Some(SealedSlots { slots, cells }) = &mut self.sealed {
+            slots.reserve(slot_count as usize);
+            cells.resize((slot_count * slot_bytes) as usize, 1);
+        }
+    }
+
+    /// Returns the next slot to fill, unless the previous one is still in its send call.
+    pub(crate) fn get_next_slot(&self, forwarder: &Forwarder) -> Option<Slot> {
+        self.sealed.as_ref().and(forwarder.get_next_slot(self.index))
     }
 
     /// Fills up to `slot_count` slots that are due at `cutoff_ns`. Their cells must not leave before
@@ -68,15 +134,18 @@ impl Port {
         slot_count: u64,
         forwarder: &mut Forwarder,
     ) {
-        self.filled_slots.extend(forwarder.fill_slot(release_ns, self.index, &mut self.cells));
-        while (1..slot_count).contains(&(self.filled_slots.len() as u64))
+        let Some(SealedSlots { slots, cells }) = &mut self.sealed else { return };
+        slots.extend(forwarder.fill_slot(release_ns, self.index, cells));
+        while (1..slot_count).contains(&(slots.len() as u64))
             && forwarder.get_next_slot(self.index).is_some_and(|slot| slot.prepare_ns <= cutoff_ns)
             && let Some(slot) = forwarder.fill_slot(release_ns, self.index, &mut self.extra_cells)
         {
-            self.filled_slots.push(slot);
-            self.cells.extend_from_slice(&self.extra_cells);
+            slots.push(slot);
+            cells.extend_from_slice(&self.extra_cells);
         }
-        let is_behind = self.filled_slots.last().is_some_and(|slot| {
+        #[cfg(test)]
+        crate::virtual_time::record_fill(slots);
+        let is_behind = slots.last().is_some_and(|slot| {
             release_ns > slot.prepare_ns + slot.schedule.period_ns() + SEND_JITTER_NS
         });
         let inbound_count = slot_count * forwarder.count_inbound_cells_per_slot(self.index);
@@ -97,47 +166,37 @@ impl Port {
         self.reader.discard_saved_budget();
     }
 
-    /// Sends the filled slots in one call and returns the first, unless they have expired.
-    pub(crate) fn send_slots(&mut self, now_ns: u64, forwarder: &mut Forwarder) -> Option<Slot> {
-        if forwarder.discard_expired_slots(now_ns, &self.filled_slots) {
-            self.filled_slots.clear();
+    /// Takes the filled slots, unless they have expired. The call's wait for its transmit timestamp
+    /// leaves `remaining_ns` until the window's last call is due.
+    pub(crate) fn claim_call(
+        &mut self,
+        now_ns: u64,
+        remaining_ns: u64,
+        forwarder: &mut Forwarder,
+    ) -> Option<SendCall> {
+        let slots = &mut self.sealed.as_mut()?.slots;
+        if forwarder.discard_expired_slots(now_ns, slots) {
+            slots.clear();
         }
-        let first_slot = *self.filled_slots.first()?;
-        let result = self.socket.send_cells(&self.cells, first_slot.schedule.cell_bytes.into());
-        for slot in self.filled_slots.drain(..) {
-            forwarder.record_send(&slot, now_ns, result.is_err());
-        }
-        self.prepare_ns = first_slot.prepare_ns;
-        Some(first_slot)
+        let timeout_ns =
+            slots.first()?.prepare_ns + TRANSMIT_TIMEOUT_NS.saturating_sub(remaining_ns);
+        let timeout_ns = if self.has_timestamps { timeout_ns } else { 0 };
+        Some(SendCall { sealed: self.sealed.take()?, socket: Arc::clone(&self.socket), timeout_ns })
     }
 
-    /// Returns when the first cell of the latest send call reached the device, if the driver reports it.
-    ///
-    /// While another CPU serves the device's queue, the call returns before that. The next link's
-    /// cell would then follow without a gap, so this waits for the timestamp. The wait leaves
-    /// `remaining_ns` until the window's last call is due.
-    pub(crate) fn read_transmit_time_ns(
-        &mut self,
-        clock: &RelayClock,
-        batch: &mut ReceiveBatch,
-        remaining_ns: u64,
-    ) -> Option<u64> {
-        let timeout_ns = TRANSMIT_TIMEOUT_NS.saturating_sub(remaining_ns);
-        let deadline_ns = if self.has_timestamps { self.prepare_ns + timeout_ns } else { 0 };
-        let mut wall_time_ns = self.socket.read_transmit_time_ns(batch);
-        while wall_time_ns.is_none() && clock.now_ns() < deadline_ns {
-            wall_time_ns = self.socket.read_transmit_time_ns(batch);
+    /// Records the slots of `result` as sent, and takes its buffers back.
+    pub(crate) fn finish_call(&mut self, mut result: CallResult, forwarder: &mut Forwarder) {
+        for slot in result.sealed.slots.drain(..) {
+            forwarder.record_send(&slot, result.sent_ns, result.has_error);
         }
-        self.has_timestamps = wall_time_ns.is_some();
-        // The wall clock is read first, so that a stall between the reads shortens no gap.
-        let age_ns = read_wall_time_ns().checked_sub(wall_time_ns?)?;
-        clock.now_ns().checked_sub(age_ns)
+        self.has_timestamps = result.transmit_ns.is_some();
+        self.sealed.get_or_insert(result.sealed);
     }
 
     /// Makes the next call wait for a timestamp that `socket`, which has none enabled, never gives.
     #[cfg(test)]
     pub(crate) fn withhold_timestamp(&mut self, socket: CellSocket) {
-        (self.socket, self.has_timestamps) = (socket, true);
+        (self.socket, self.has_timestamps) = (socket.into(), true);
     }
 
     /// Returns whether the latest read may have left cells in the socket.

@@ -7,7 +7,8 @@ use flatwire_sys::cpu_claim::CpuClaim;
 use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::memory::retain_freed_memory;
 use flatwire_sys::thread::{
-    disable_timer_slack, get_affinity, set_affinity, set_realtime_priority, set_time_slice,
+    avoid_cpu, disable_timer_slack, get_affinity, set_affinity, set_realtime_priority,
+    set_time_slice,
 };
 
 use crate::WholeCorePolicy;
@@ -63,6 +64,12 @@ pub(crate) fn configure_thread(
     retain_freed_memory();
     disable_timer_slack()?;
     Ok((PacerStatus { cpu, has_own_cpu, has_priority }, claim))
+}
+
+/// Makes the calling thread the standby of a pacer on `pacer_cpu`. It preempts no other pacer.
+pub(crate) fn configure_standby(pacer_cpu: usize) -> io::Result<()> {
+    avoid_cpu(pacer_cpu)?;
+    set_realtime_priority(REALTIME_PRIORITY - 1)
 }
 
 /// Returns the quietest CPU that no other pacer on this host has claimed. Half of the CPUs stay

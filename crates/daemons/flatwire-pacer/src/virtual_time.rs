@@ -1,11 +1,54 @@
-//! Replaces the host's clocks on a test's thread.
+//! Replaces the host's clocks on a test's thread, and charges them for fills and send calls.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+
+use flatwire_proto::Slot;
 
 /// Each read advances the time by this much, so that a spin ends.
 const READ_COST_NS: u64 = 50;
+/// The time of a send call, and of each cell in it.
+const SEND_CALL_NS: u64 = 6_000;
+const SEND_CELL_NS: u64 = 900;
 
-thread_local!(static TIME_NS: Cell<Option<u64>> = const { Cell::new(None) });
+thread_local! {
+    static TIME_NS: Cell<Option<u64>> = const { Cell::new(None) };
+    static FILL_CELL_NS: Cell<u64> = const { Cell::new(0) };
+    static SENT_SLOTS: RefCell<Vec<SentSlot>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A slot, and the start of its send call.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct SentSlot {
+    pub start_ns: u64,
+    pub slot: Slot,
+}
+
+pub(crate) fn set_time(time_ns: u64) {
+    TIME_NS.set(Some(time_ns));
+}
+
+pub(crate) fn set_fill_cost(cell_ns: u64) {
+    FILL_CELL_NS.set(cell_ns);
+}
+
+/// Returns the slots that were sent since the previous call.
+pub(crate) fn take_sent_slots() -> Vec<SentSlot> {
+    SENT_SLOTS.take()
+}
+
+pub(crate) fn record_fill(slots: &[Slot]) {
+    advance_time(FILL_CELL_NS.get() * count_cells(slots));
+}
+
+pub(crate) fn record_send_call(start_ns: u64, slots: &[Slot]) {
+    SENT_SLOTS
+        .with_borrow_mut(|sent| sent.extend(slots.iter().map(|&slot| SentSlot { start_ns, slot })));
+    advance_time(SEND_CALL_NS + SEND_CELL_NS * count_cells(slots));
+}
+
+fn count_cells(slots: &[Slot]) -> u64 {
+    slots.iter().map(|slot| u64::from(slot.schedule.cells_per_slot)).sum()
+}
 
 /// Advances the calling thread's virtual time. The first call starts it at `duration_ns`.
 pub(crate) fn advance_time(duration_ns: u64) {

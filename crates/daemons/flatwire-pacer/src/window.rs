@@ -91,7 +91,7 @@ pub struct Window {
     extra_read_ns: u64,
     extra_guard_ns: u64,
     /// The shortest period of all links.
-    period_ns: u64,
+    pub period_ns: u64,
     /// The expected fraction of the time for which the pacer runs.
     pub busy_fraction: f64,
 }

@@ -1,28 +1,30 @@
-//! The pacer's loop: sleep, read, fill at the cut-off, release each slot after a secret delay.
+//! The pacer's steps: sleep, read, fill at the cut-off, release each slot after a secret delay.
 //!
 //! Work whose duration depends on the payload lies in the lead and the guard, which last equally
 //! long at any load, or at the start of the sleep.
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::{Arc, OnceLock};
 
 use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{MAX_PORT_COUNT, MIN_BOOKED_RECORD_BYTES};
+use flatwire_model::{MAX_PORT_COUNT, MIN_BOOKED_RECORD_BYTES, NS_PER_MS, PortIndex};
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, estimate_record_bytes};
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
 use crate::masking::MaskingDelay;
-use crate::port::Port;
+use crate::port::{CallResult, Port, SendCall};
 use crate::port_reader::ReadContext;
 use crate::sleep_debt::SleepDebt;
 use crate::whole_core::WholeCore;
 use crate::window::Window;
 use crate::{Activity, PacerLoad, RelayClock};
 
+/// Reads between windows follow a slot time by multiples of this, as the event loop's ticks do.
+const READ_GRID_NS: u64 = NS_PER_MS;
 /// An upper estimate for one call of [`Forwarder::advance_rerouting`].
 const REROUTING_STEP_NS: u64 = 15_000;
 /// An upper estimate for one command. The lead reads none this close to the cut-off.
@@ -55,7 +57,7 @@ pub(crate) struct Channels {
 /// The filled slots of a link that wait for their send call.
 #[derive(Clone, Copy, Debug)]
 struct PendingSend {
-    /// An index into `Worker::ports`.
+    /// An index into `Worker::ports`, which no step changes before the window's last call.
     port_index: usize,
     /// How many of the link's slots are due. The call sends all that the link's capacity allows.
     slot_count: u64,
@@ -67,7 +69,47 @@ struct PendingSend {
     remaining_ns: u64,
 }
 
+/// How the leading thread passes the time until the next step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wait {
+    Sleep(u64),
+    Spin(u64),
+    /// A spin that a new command ends.
+    SpinOrRead(u64),
+}
+
+/// What the worker waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// A read that is not part of a window.
+    Read,
+    /// The read of a busy pacer with a whole core, before its lead starts at `lead_start_ns`.
+    EarlyRead {
+        lead_start_ns: u64,
+    },
+    /// The start of the lead.
+    Lead {
+        is_awake: bool,
+    },
+    Cutoff,
+    /// The release of `pending_sends[index]`.
+    Release {
+        index: usize,
+    },
+    /// The end of the leader's send call.
+    Call {
+        index: usize,
+    },
+}
+
 pub(crate) struct Worker {
+    stage: Stage,
+    /// When the step that ends `stage` is due.
+    due_ns: u64,
+    /// The earliest prepare time of the slots of the current or the coming window.
+    window_ns: u64,
+    /// When the latest read began.
+    read_ns: u64,
     forwarder: Forwarder,
     clock: RelayClock,
     ports: Vec<Port>,
@@ -105,6 +147,10 @@ impl Worker {
         seed: [u8; 32],
     ) -> Self {
         let mut worker = Self {
+            stage: Stage::Read,
+            due_ns: 0,
+            window_ns: 0,
+            read_ns: 0,
             forwarder,
             clock,
             ports,
@@ -127,30 +173,114 @@ impl Worker {
         worker.forwarder.reserve_memory();
         worker.handle_link_change();
         while worker.advance_reservation() {}
+        worker.read_ns = worker.clock.now_ns();
+        worker.plan_sleep();
         worker
     }
 
-    /// Sleeps, and then serves one window or, if that is far off, only reads.
-    pub(crate) fn run_step(&mut self) {
-        if let Some(cutoff_ns) = self.wait_for_cutoff() {
-            let mut ready_ns = cutoff_ns + self.window.guard_ns;
-            self.fill_slots(cutoff_ns);
-            for index in 0..self.pending_sends.len() {
-                ready_ns = self.send_slot(ready_ns, self.pending_sends[index]);
+    pub(crate) fn get_due_ns(&self) -> u64 {
+        self.due_ns
+    }
+
+    /// Returns the slot time of the first window that has not begun. During a window, it is an estimate.
+    pub(crate) fn get_next_window_ns(&self) -> u64 {
+        match self.stage {
+            Stage::Read | Stage::EarlyRead { .. } | Stage::Lead { is_awake: false } => {
+                self.window_ns
             }
+            _ => self.window_ns + self.planned_window.period_ns,
         }
     }
 
-    /// Sleeps and reads. Returns the time of the cut-off if it has come.
-    fn wait_for_cutoff(&mut self) -> Option<u64> {
-        let slots = self.ports.iter().filter_map(|port| self.forwarder.get_next_slot(port.index));
-        let due_ns = slots.map(|slot| slot.prepare_ns).min();
+    pub(crate) fn get_wait(&self) -> Wait {
+        match self.stage {
+            Stage::Read | Stage::EarlyRead { .. } | Stage::Lead { is_awake: false } => {
+                Wait::Sleep(self.due_ns)
+            }
+            Stage::Lead { is_awake: true } | Stage::Release { .. } => Wait::Spin(self.due_ns),
+            Stage::Cutoff if self.clock.now_ns() + COMMAND_MARGIN_NS < self.due_ns => {
+                Wait::SpinOrRead(self.due_ns)
+            }
+            Stage::Cutoff => Wait::Spin(self.due_ns),
+            Stage::Call { .. } => Wait::Spin(0),
+        }
+    }
+
+    /// Does the next step if it is due, or if the caller `has_slept` for it. Returns a call that the
+    /// caller must make and then pass to [`Self::finish_call`].
+    pub(crate) fn advance_stage(&mut self, has_slept: bool) -> Option<SendCall> {
         let now_ns = self.clock.now_ns();
-        let planned_ns = due_ns.unwrap_or(now_ns + 2 * MAX_READ_INTERVAL_NS) + self.shift_ns;
-        let idle_ns = planned_ns.saturating_sub(now_ns + self.lead_ns);
-        let sleep_count = idle_ns.div_ceil(MAX_READ_INTERVAL_NS).max(1);
-        let wake_ns = self.sleep_until_lead(now_ns, idle_ns / sleep_count);
-        if wake_ns > planned_ns + SEND_JITTER_NS {
+        if now_ns < self.due_ns && !(has_slept && matches!(self.get_wait(), Wait::Sleep(_))) {
+            if self.stage == Stage::Cutoff {
+                self.read_commands_until(self.due_ns - COMMAND_MARGIN_NS);
+            }
+            return None;
+        }
+        match self.stage {
+            Stage::Read if now_ns < self.window_ns => {
+                self.read_input(now_ns);
+                self.plan_sleep();
+            }
+            Stage::EarlyRead { lead_start_ns } => {
+                self.read_input(now_ns);
+                (self.stage, self.due_ns) = (Stage::Lead { is_awake: true }, lead_start_ns);
+            }
+            Stage::Read | Stage::Lead { .. } => self.start_lead(now_ns),
+            Stage::Cutoff => self.start_guard(now_ns),
+            Stage::Release { index } => return self.claim_call(index, now_ns),
+            // The other thread has stalled in its call.
+            Stage::Call { index } => self.plan_release(index + 1, now_ns),
+        }
+        None
+    }
+
+    /// Records a send call. If its thread still `is_leading`, the window continues from its end.
+    pub(crate) fn finish_call(&mut self, result: CallResult, is_leading: bool) {
+        // An interrupt before the cell reached the device would otherwise shorten the next gap.
+        let start_ns = result.sent_ns.max(result.transmit_ns.unwrap_or(0));
+        self.channels.load.record_lateness(result.compute_lateness_ns());
+        self.record_activity(Activity::Send, result.sent_ns);
+        if let Some(port) = find_port(&mut self.ports, result.get_port()) {
+            port.finish_call(result, &mut self.forwarder);
+        }
+        if let (Stage::Call { index }, true) = (self.stage, is_leading) {
+            self.plan_release(index + 1, start_ns + self.pending_sends[index].call_ns);
+        } else if matches!(self.get_wait(), Wait::Sleep(_)) {
+            // The other thread has planned that sleep without this link.
+            self.plan_sleep();
+        }
+    }
+
+    /// Plans the wake-up for the next window or, if that is far off, for a read. The first part of the
+    /// sleep has the work that no window has time for.
+    fn plan_sleep(&mut self) {
+        let slots = self.ports.iter().filter_map(|port| port.get_next_slot(&self.forwarder));
+        let prepare_ns = slots.map(|slot| slot.prepare_ns).min();
+        let now_ns = self.clock.now_ns();
+        self.window_ns = prepare_ns.unwrap_or(self.read_ns + 2 * READ_GRID_NS);
+        let unread_ns = self.window_ns.saturating_sub(self.read_ns);
+        let mut wake_ns = (self.window_ns + self.shift_ns).saturating_sub(self.lead_ns).max(now_ns);
+        self.stage = Stage::Lead { is_awake: false };
+        if unread_ns > MAX_READ_INTERVAL_NS && self.window_ns > now_ns + READ_GRID_NS / 2 {
+            let grid_ns = self.window_ns - (unread_ns - 1) / READ_GRID_NS * READ_GRID_NS;
+            (self.stage, wake_ns) = (Stage::Read, (grid_ns + self.shift_ns / 2).max(now_ns));
+        } else if self.channels.whole_core.as_ref().is_some_and(WholeCore::is_active)
+            && let early_ns @ 1.. = self.planned_window.limit_early_read_ns(wake_ns - now_ns)
+        {
+            // Full cells would overrun the shortened lead.
+            self.stage = Stage::EarlyRead { lead_start_ns: wake_ns };
+            wake_ns -= early_ns;
+        }
+        self.reroute_copies(now_ns, wake_ns - now_ns);
+        let end_ns = now_ns + (wake_ns - now_ns) / REROUTING_SLEEP_DIVISOR;
+        while self.is_reserving && self.clock.now_ns() < end_ns {
+            self.is_reserving = self.advance_reservation();
+        }
+        self.due_ns = self.sleep_debt.plan_sleep(now_ns, wake_ns);
+    }
+
+    fn read_after_sleep(&mut self, wake_ns: u64) {
+        if wake_ns > self.window_ns + self.shift_ns + SEND_JITTER_NS {
             // The backlog of a stall would overrun the read, by a time that depends on the load.
             if self.planned_window.max_extra_slot_count == 0 {
                 self.ports.iter_mut().for_each(|port| port.limit_read(&self.forwarder));
@@ -159,47 +289,42 @@ impl Worker {
             }
         }
         self.read_input(wake_ns);
-        if sleep_count > 1 {
-            return None;
-        }
-        self.window = self.planned_window;
-        if wake_ns > planned_ns + SEND_JITTER_NS / 2 {
-            let lateness_ns = wake_ns - (planned_ns - self.shift_ns);
-            self.window = self.window.to_late_window(lateness_ns, self.has_priority);
-        }
-        let cutoff_ns = planned_ns.max(wake_ns + self.window.read_ns);
-        self.read_commands_until(cutoff_ns - COMMAND_MARGIN_NS);
-        let read_ns = self.clock.spin_until(cutoff_ns);
-        if wake_ns < planned_ns {
-            self.read_input(read_ns);
-        } else if !self.has_priority {
-            // Such a window may have no lead, and a limit would starve the slots that it catches up.
-            (0..self.channels.commands.slots()).for_each(|_| _ = self.read_command(read_ns));
-        }
-        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns)
-            + self.shift.sample_dither_ns(self.planned_window.dither_range_ns);
-        self.lead_ns = self.planned_window.lead_ns
-            + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
-        Some(cutoff_ns)
     }
 
-    /// Idles from `now_ns` for `idle_ns`, and returns the time then. A busy pacer with a whole core
-    /// wakes earlier and reads, so that full cells do not overrun its shortened lead.
-    fn sleep_until_lead(&mut self, now_ns: u64, idle_ns: u64) -> u64 {
-        let has_whole_core = self.channels.whole_core.as_ref().is_some_and(WholeCore::is_active);
-        let early_ns =
-            if has_whole_core { self.planned_window.limit_early_read_ns(idle_ns) } else { 0 };
-        self.reroute_copies(now_ns, idle_ns - early_ns);
-        let end_ns = now_ns + (idle_ns - early_ns) / REROUTING_SLEEP_DIVISOR;
-        while self.is_reserving && self.clock.now_ns() < end_ns {
-            self.is_reserving = self.advance_reservation();
+    /// Reads, and plans the cut-off. After a late wake-up, this read is the last, and the fill follows.
+    fn start_lead(&mut self, wake_ns: u64) {
+        let planned_ns = self.window_ns + self.shift_ns;
+        self.read_after_sleep(wake_ns);
+        self.select_window(wake_ns);
+        // The lock is held equally long at any load, so the other thread covers as many stalls.
+        let read_end_ns = wake_ns + self.window.read_ns;
+        (self.stage, self.due_ns) = (Stage::Cutoff, planned_ns.max(read_end_ns));
+        self.read_commands_until(self.due_ns - COMMAND_MARGIN_NS);
+        let now_ns = self.clock.spin_until(read_end_ns);
+        if wake_ns >= planned_ns {
+            if !self.has_priority {
+                // Such a window may have no lead, and a limit would starve the slots that it catches up.
+                (0..self.channels.commands.slots()).for_each(|_| _ = self.read_command(now_ns));
+            }
+            self.fill_slots(self.due_ns);
         }
-        self.clock.sleep_until(self.sleep_debt.plan_sleep(now_ns, now_ns + idle_ns - early_ns));
-        if early_ns == 0 {
-            return self.clock.now_ns();
+    }
+
+    fn select_window(&mut self, now_ns: u64) {
+        self.window = self.planned_window;
+        if now_ns > self.window_ns + self.shift_ns + SEND_JITTER_NS / 2 {
+            self.window = self.window.to_late_window(now_ns - self.window_ns, self.has_priority);
         }
-        self.read_input(self.clock.now_ns());
-        self.clock.spin_until(now_ns + idle_ns)
+    }
+
+    /// Reads the cells that have arrived during the lead, and fills the slots.
+    fn start_guard(&mut self, now_ns: u64) {
+        if now_ns > self.due_ns + self.window.guard_ns {
+            // After a stall in the lead, the guard would no longer cover the work.
+            return self.start_lead(now_ns);
+        }
+        self.read_input(now_ns);
+        self.fill_slots(self.due_ns);
     }
 
     /// Routes spare copies around blocked links in the first part of a sleep of `sleep_ns` from
@@ -214,12 +339,17 @@ impl Worker {
         self.channels.load.add_time(Activity::Receive, now_ns - start_ns);
     }
 
-    /// Fills the slots that are due at `cutoff_ns`, and gives them a secret order and gaps.
+    /// Fills the slots that are due at `cutoff_ns`, gives them a secret order and gaps, and waits for
+    /// the end of the guard.
     fn fill_slots(&mut self, cutoff_ns: u64) {
         let start_ns = self.clock.now_ns();
+        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns)
+            + self.shift.sample_dither_ns(self.planned_window.dither_range_ns);
+        self.lead_ns = self.planned_window.lead_ns
+            + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
         self.pending_sends.clear();
         for (port_index, port) in self.ports.iter().enumerate() {
-            let slot = self.forwarder.get_next_slot(port.index);
+            let slot = port.get_next_slot(&self.forwarder);
             if let Some(slot) = slot.filter(|slot| slot.prepare_ns <= cutoff_ns) {
                 let due_count = 1 + (cutoff_ns - slot.prepare_ns) / slot.schedule.period_ns();
                 let slot_count = due_count.min(1 + self.window.extra_slot_count);
@@ -248,30 +378,38 @@ impl Worker {
             release_ns += send.call_ns;
         }
         self.record_activity(Activity::Fill, start_ns);
+        let ready_ns = cutoff_ns + self.window.guard_ns;
+        self.plan_release(0, ready_ns);
+        if !self.pending_sends.is_empty() {
+            self.clock.spin_until(ready_ns);
+        }
     }
 
-    /// Makes the call of `send` its gap after `ready_ns` or, if that time has passed, its gap after
-    /// now. Returns the planned end of the call.
-    fn send_slot(&mut self, ready_ns: u64, send: PendingSend) -> u64 {
+    /// Plans the call of `pending_sends[index]` its gap after `ready_ns` or, if that time has passed,
+    /// its gap after now. After the last call, plans the sleep.
+    fn plan_release(&mut self, index: usize, ready_ns: u64) {
+        let Some(&PendingSend { gap_ns, .. }) = self.pending_sends.get(index) else {
+            return self.plan_sleep();
+        };
         let now_ns = self.clock.now_ns();
-        let release_ns =
-            send.gap_ns + if now_ns < ready_ns + send.gap_ns { ready_ns } else { now_ns };
-        let sent_ns = self.clock.spin_until(release_ns);
-        if let Some(slot) = self.ports[send.port_index].send_slots(sent_ns, &mut self.forwarder) {
-            self.channels.load.record_lateness(sent_ns.saturating_sub(slot.slot_time_ns));
+        self.stage = Stage::Release { index };
+        self.due_ns = gap_ns + if now_ns < ready_ns + gap_ns { ready_ns } else { now_ns };
+    }
+
+    fn claim_call(&mut self, index: usize, now_ns: u64) -> Option<SendCall> {
+        let send = self.pending_sends[index];
+        let port = &mut self.ports[send.port_index];
+        let call = port.claim_call(now_ns, send.call_ns + send.remaining_ns, &mut self.forwarder);
+        (self.stage, self.due_ns) = (Stage::Call { index }, now_ns + send.call_ns);
+        if call.is_none() {
+            self.plan_release(index + 1, self.due_ns);
         }
-        // An interrupt before the cell reached the device would otherwise shorten the next gap.
-        let transmit_ns = self.ports[send.port_index].read_transmit_time_ns(
-            &self.clock,
-            &mut self.batch,
-            send.call_ns + send.remaining_ns,
-        );
-        self.record_activity(Activity::Send, sent_ns);
-        sent_ns.max(transmit_ns.unwrap_or(0)) + send.call_ns
+        call
     }
 
     /// Passes commands and received cells to the forwarder, and its events to the ring.
     fn read_input(&mut self, now_ns: u64) {
+        self.read_ns = now_ns;
         self.read_commands(now_ns);
         let mut context = ReadContext {
             clock: &self.clock,
@@ -298,7 +436,7 @@ impl Worker {
     fn read_commands(&mut self, now_ns: u64) {
         while let Ok(mut ports) = self.channels.port_updates.pop() {
             for port in &mut ports {
-                if let Some(previous) = self.ports.iter_mut().find(|old| old.index == port.index) {
+                if let Some(previous) = find_port(&mut self.ports, port.index) {
                     port.inherit_state(previous);
                 }
             }
@@ -313,14 +451,13 @@ impl Worker {
         }
     }
 
-    /// Spends the time until `end_ns` on the commands that wait or arrive, in place of spinning.
+    /// Reads the waiting commands, as far as that is possible before `end_ns`.
     fn read_commands_until(&mut self, end_ns: u64) {
         while let now_ns = self.clock.now_ns()
             && now_ns < end_ns
+            && self.read_command(now_ns).is_some()
         {
-            if self.read_command(now_ns).is_some() {
-                self.record_activity(Activity::Receive, now_ns);
-            }
+            self.record_activity(Activity::Receive, now_ns);
         }
     }
 
@@ -371,4 +508,8 @@ impl Worker {
             whole_core.set_busy(self.planned_window.is_shortened);
         }
     }
+}
+
+fn find_port(ports: &mut [Port], index: PortIndex) -> Option<&mut Port> {
+    ports.iter_mut().find(|port| port.index == index)
 }

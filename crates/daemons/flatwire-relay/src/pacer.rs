@@ -60,7 +60,9 @@ impl Pacer {
         }
         let other_cpus = flatwire_sys::thread::get_affinity()?;
         flatwire_sys::thread::move_threads(&earlier_thread_ids, &other_cpus);
-        let placement = ThreadPlacement::record(handle.status(), &earlier_thread_ids)?;
+        let standby_id = handle.get_standby_thread_id();
+        flatwire_sys::thread::move_threads(standby_id.as_slice(), &other_cpus);
+        let placement = ThreadPlacement::record(handle.status(), standby_id, &earlier_thread_ids)?;
         let interface_monitor = monitor.start_thread()?;
         Ok(Self {
             handle,

@@ -15,21 +15,27 @@ const RESOURCE: &str = "pacer scheduling";
 /// The scheduling that the relay's threads had when the pacer started.
 pub(crate) struct ThreadPlacement {
     status: PacerStatus,
-    /// The pacer and its helper.
+    /// The pacer and its helpers.
     pacer_threads: Vec<(i32, ThreadPolicy)>,
+    /// The one of those that runs on `other_cpus`.
+    standby_id: Option<i32>,
     other_cpus: Vec<usize>,
 }
 
 impl ThreadPlacement {
     /// Records the calling thread's cores, and the policy of each thread that is not among
     /// `earlier_thread_ids`.
-    pub(crate) fn record(status: PacerStatus, earlier_thread_ids: &[i32]) -> io::Result<Self> {
+    pub(crate) fn record(
+        status: PacerStatus,
+        standby_id: Option<i32>,
+        earlier_thread_ids: &[i32],
+    ) -> io::Result<Self> {
         let thread_ids = list_thread_ids().into_iter();
         let pacer_threads = thread_ids
             .filter(|thread_id| !earlier_thread_ids.contains(thread_id))
             .map(|thread_id| Ok((thread_id, get_thread_policy(thread_id)?)));
         let pacer_threads = pacer_threads.collect::<io::Result<_>>()?;
-        Ok(Self { status, pacer_threads, other_cpus: get_affinity()? })
+        Ok(Self { status, pacer_threads, standby_id, other_cpus: get_affinity()? })
     }
 
     /// Undoes each change that lets other work delay cells, and keeps a fault while that fails.
@@ -59,7 +65,10 @@ impl ThreadPlacement {
     fn restore_cpus(&self, thread_id: i32) -> io::Result<bool> {
         let Some(cpu) = self.status.cpu else { return Ok(false) };
         let cpus = get_thread_affinity(thread_id)?;
-        let expected = match self.find_pacer_policy(thread_id) {
+        let expected = match self
+            .find_pacer_policy(thread_id)
+            .filter(|_| self.standby_id != Some(thread_id))
+        {
             Some(_) if cpus != [cpu] => &[cpu][..],
             None if cpus.contains(&cpu) && !self.other_cpus.contains(&cpu) => &self.other_cpus,
             _ => return Ok(false),
@@ -98,6 +107,7 @@ mod tests {
         let mut placement = ThreadPlacement {
             status: PacerStatus { cpu: Some(1_023), has_own_cpu: true, has_priority: false },
             pacer_threads: vec![(std::process::id().cast_signed(), ThreadPolicy::NORMAL)],
+            standby_id: None,
             other_cpus: get_affinity().unwrap(),
         };
         let find_fault = || list_faults().into_iter().find(|fault| fault.resource == RESOURCE);

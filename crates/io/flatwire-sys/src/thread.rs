@@ -37,6 +37,11 @@ pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
     set_thread_affinity(CALLING_THREAD.as_raw(), cpus)
 }
 
+/// Returns the kernel's identifier of the thread.
+pub fn get_thread_id() -> i32 {
+    nix::unistd::gettid().as_raw()
+}
+
 /// Lists the present threads of this process.
 pub fn list_thread_ids() -> Vec<i32> {
     let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();

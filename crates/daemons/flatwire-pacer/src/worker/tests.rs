@@ -11,7 +11,7 @@ use flatwire_sys::udp::CellSocket;
 use rtrb::RingBuffer;
 
 use super::*;
-use crate::virtual_time::advance_time;
+use crate::virtual_time::{SentSlot, advance_time, set_fill_cost, take_sent_slots};
 
 const LINK_COUNT: usize = 8;
 /// Two ways to send at least 200,000 cells a second.
@@ -19,21 +19,11 @@ const LONG_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 1_080, cells
 const SHORT_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 250, cells_per_slot: 7 };
 const SLOW_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 5_000, cells_per_slot: 1 };
 /// The time to fill one cell.
-const EMPTY_CELL_NS: u64 = 300;
-const FULL_CELL_NS: u64 = 600;
-/// The time of a send call, and of each cell in it.
-const SEND_CALL_NS: u64 = 6_000;
-const SEND_CELL_NS: u64 = 900;
+pub(crate) const EMPTY_CELL_NS: u64 = 300;
+pub(crate) const FULL_CELL_NS: u64 = 600;
 /// The time to queue one record from the command ring.
 pub(super) const COMMAND_NS: u64 = 200;
 const STALL_INTERVAL_NS: u64 = 50 * NS_PER_MS;
-
-/// A send call's start and its slot's time.
-#[derive(Debug, PartialEq, Eq)]
-struct SendCall {
-    start_ns: u64,
-    slot_time_ns: u64,
-}
 
 fn bind_socket(sink: &UdpSocket) -> CellSocket {
     CellSocket::bind(([127, 0, 0, 1], 0).into(), sink.local_addr().unwrap()).unwrap()
@@ -55,7 +45,11 @@ fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
     create_worker_with_links(schedule, LINK_COUNT, sink)
 }
 
-fn create_worker_with_links(schedule: Schedule, link_count: usize, sink: &UdpSocket) -> Worker {
+pub(crate) fn create_worker_with_links(
+    schedule: Schedule,
+    link_count: usize,
+    sink: &UdpSocket,
+) -> Worker {
     let (network, hub) = (create_network(schedule, link_count), RelayId(0));
     let create_port = |index| Port::new(PortIndex::from_index(index), bind_socket(sink));
     let ports = Vec::from_iter((0..link_count).map(create_port));
@@ -72,29 +66,36 @@ fn create_worker_with_links(schedule: Schedule, link_count: usize, sink: &UdpSoc
     Worker::new(forwarder, clock, ports, channels, true, [2; 32])
 }
 
-/// Runs the phases of one step with their costs, and appends its send calls to `calls`.
-fn simulate_step(worker: &mut Worker, fill_cell_ns: u64, calls: &mut Vec<SendCall>) {
-    let Some(cutoff_ns) = worker.wait_for_cutoff() else { return };
-    let slots = Vec::from_iter(worker.forwarder.iter_slots());
-    let cell_count = u64::from(slots[0].schedule.cells_per_slot);
-    worker.fill_slots(cutoff_ns);
-    let slot_count = worker.pending_sends.iter().map(|send| send.slot_count).sum::<u64>();
-    advance_time(fill_cell_ns * cell_count * slot_count);
-    let mut ready_ns = cutoff_ns + worker.window.guard_ns;
-    for send in worker.pending_sends.clone() {
-        let slot = slots[send.port_index];
-        let next_time_ns = worker.forwarder.get_next_slot(slot.port).unwrap().slot_time_ns;
-        ready_ns = worker.send_slot(ready_ns, send);
-        let slot_times_ns =
-            (slot.slot_time_ns..next_time_ns).step_by(slot.schedule.period_ns() as usize);
-        let start_ns = ready_ns - send.call_ns;
-        calls.extend(slot_times_ns.map(|slot_time_ns| SendCall { start_ns, slot_time_ns }));
-        advance_time(SEND_CALL_NS + SEND_CELL_NS * cell_count * send.slot_count);
+/// Waits for the next step, and does it.
+fn run_stage(worker: &mut Worker) {
+    match worker.get_wait() {
+        Wait::Sleep(time_ns) => worker.clock.sleep_until(time_ns),
+        Wait::Spin(time_ns) | Wait::SpinOrRead(time_ns) => _ = worker.clock.spin_until(time_ns),
+    }
+    if let Some(call) = worker.advance_stage(true) {
+        let result = call.send_cells(&worker.clock, &mut worker.batch);
+        worker.finish_call(result, true);
     }
 }
 
+fn run_until_fill(worker: &mut Worker) {
+    while worker.stage != (Stage::Release { index: 0 }) {
+        run_stage(worker);
+    }
+}
+
+/// Runs one window or one read, and appends its slots to `calls`.
+fn simulate_step(worker: &mut Worker, fill_cell_ns: u64, calls: &mut Vec<SentSlot>) {
+    set_fill_cost(fill_cell_ns);
+    run_stage(worker);
+    while !matches!(worker.get_wait(), Wait::Sleep(_)) {
+        run_stage(worker);
+    }
+    calls.extend(take_sent_slots());
+}
+
 /// Returns the send calls of a relay that has one of `stalls_us` in each [`STALL_INTERVAL_NS`].
-fn simulate_relay(schedule: Schedule, fill_cell_ns: u64, stalls_us: &[u64]) -> Vec<SendCall> {
+fn simulate_relay(schedule: Schedule, fill_cell_ns: u64, stalls_us: &[u64]) -> Vec<SentSlot> {
     simulate_links(schedule, LINK_COUNT, fill_cell_ns, stalls_us)
 }
 
@@ -103,7 +104,7 @@ fn simulate_links(
     link_count: usize,
     fill_cell_ns: u64,
     stalls_us: &[u64],
-) -> Vec<SendCall> {
+) -> Vec<SentSlot> {
     let simulate = || {
         advance_time(NS_PER_S);
         let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -122,8 +123,9 @@ fn simulate_links(
     std::thread::scope(|scope| scope.spawn(simulate).join().unwrap())
 }
 
-fn count_late_calls(calls: &[SendCall]) -> u64 {
-    calls.iter().filter(|call| call.start_ns > call.slot_time_ns + SEND_JITTER_NS).count() as u64
+fn count_late_calls(calls: &[SentSlot]) -> u64 {
+    calls.iter().filter(|call| call.start_ns > call.slot.slot_time_ns + SEND_JITTER_NS).count()
+        as u64
 }
 
 #[test]
@@ -142,8 +144,8 @@ fn copies_are_rerouted_only_in_the_first_part_of_a_sleep() {
     let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut worker = create_worker(Schedule::default(), &sink);
     // No neighbor answers, so this window finds all links blocked.
-    let cutoff_ns = worker.wait_for_cutoff().unwrap();
-    worker.fill_slots(cutoff_ns);
+    simulate_step(&mut worker, 0, &mut Vec::new());
+    let cutoff_ns = worker.clock.now_ns();
     let header = CopyHeader { egress: RelayId(1), priority: CopyPriority::FirstTrip };
     for tag in 0..500_u64 {
         let body = RecordBody::from_iter(tag.to_le_bytes());
@@ -156,13 +158,12 @@ fn copies_are_rerouted_only_in_the_first_part_of_a_sleep() {
         };
         worker.forwarder.handle_command(cutoff_ns, ForwarderCommand::Send(copy));
     }
-    advance_time(NS_PER_MS);
-    worker.fill_slots(worker.clock.now_ns());
+    run_until_fill(&mut worker);
     let start_ns = worker.clock.now_ns();
     worker.reroute_copies(start_ns, REROUTING_STEP_NS + 2 * NS_PER_US);
     assert!(worker.clock.now_ns() < start_ns + NS_PER_US);
     assert!(worker.forwarder.advance_rerouting(start_ns));
-    worker.sleep_until_lead(start_ns, NS_PER_MS / 2);
+    simulate_step(&mut worker, 0, &mut Vec::new());
     assert!(!worker.forwarder.advance_rerouting(start_ns));
 }
 
@@ -173,7 +174,7 @@ fn no_cell_is_early_or_late_without_a_stall() {
         let expected_count = 4 * STALL_INTERVAL_NS / schedule.period_ns() * LINK_COUNT as u64;
         assert!((calls.len() as u64).abs_diff(expected_count) <= 2 * LINK_COUNT as u64);
         assert_eq!(count_late_calls(&calls), 0, "{schedule:?}");
-        assert!(calls.iter().all(|call| call.start_ns >= call.slot_time_ns), "{schedule:?}");
+        assert!(calls.iter().all(|call| call.start_ns >= call.slot.slot_time_ns), "{schedule:?}");
     }
 }
 
@@ -204,7 +205,7 @@ fn only_a_late_pacer_without_priority_omits_its_waits() {
     {
         let mut worker = Worker { has_priority, ..create_worker(Schedule::default(), &sink) };
         advance_time(stall_ns);
-        worker.wait_for_cutoff().unwrap();
+        run_until_fill(&mut worker);
         assert_eq!(worker.window.guard_ns > 0, has_waits, "{has_priority}, {stall_ns}");
     }
 }
@@ -214,16 +215,15 @@ fn a_relay_with_long_periods_reads_between_its_windows() {
     advance_time(NS_PER_S);
     let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut worker = create_worker(SLOW_SLOTS, &sink);
-    for _ in 0..100 {
-        let (start_ns, lead_ns) = (worker.clock.now_ns(), worker.lead_ns);
-        let end_ns = match worker.wait_for_cutoff() {
-            Some(cutoff_ns) => {
-                worker.fill_slots(cutoff_ns);
-                cutoff_ns - lead_ns
-            }
-            None => worker.clock.now_ns(),
-        };
-        assert!(end_ns <= start_ns + MAX_READ_INTERVAL_NS + NS_PER_US);
+    let first_slot_ns = worker.window_ns;
+    for _ in 0..1_000 {
+        let (previous_ns, stage) = (worker.read_ns, worker.stage);
+        run_stage(&mut worker);
+        assert!(worker.read_ns <= previous_ns + MAX_READ_INTERVAL_NS + NS_PER_US);
+        if stage == Stage::Read && worker.read_ns > first_slot_ns {
+            // The event loop's tick follows at half of the grid.
+            assert!((worker.read_ns - first_slot_ns) % READ_GRID_NS < READ_GRID_NS / 4);
+        }
     }
 }
 
@@ -267,12 +267,9 @@ fn slot_that_expires_between_its_fill_and_its_call_is_skipped() {
     simulate_step(&mut worker, FULL_CELL_NS, &mut Vec::new());
     let count_cells = |worker: &Worker| worker.forwarder.get_statistics(PortIndex(0)).unwrap();
     let before = count_cells(&worker);
-    let cutoff_ns = std::iter::repeat_with(|| worker.wait_for_cutoff()).flatten().next().unwrap();
-    worker.fill_slots(cutoff_ns);
+    run_until_fill(&mut worker);
     advance_time(300 * NS_PER_MS);
-    for send in worker.pending_sends.clone() {
-        worker.send_slot(cutoff_ns, send);
-    }
+    simulate_step(&mut worker, FULL_CELL_NS, &mut Vec::new());
     let after = count_cells(&worker);
     assert_eq!(
         (after.sent_cells, after.skipped_slots),
@@ -304,7 +301,7 @@ fn memory_of_new_links_is_reserved_in_a_sleep_and_not_in_a_window() {
     commands.push(ForwarderCommand::SetNetwork(network.into())).unwrap();
     worker.read_input(worker.clock.now_ns());
     assert!(worker.forwarder.advance_reservation());
-    worker.sleep_until_lead(worker.clock.now_ns(), NS_PER_MS / 2);
+    worker.plan_sleep();
     assert!(!worker.forwarder.advance_reservation());
 }
 
@@ -363,6 +360,7 @@ fn no_cell_is_late_after_a_version_has_enlarged_the_slots_of_running_links() {
     let command = ForwarderCommand::SetNetwork(create_network(schedule, 12).into());
     worker.forwarder.handle_command(worker.clock.now_ns(), command);
     worker.handle_link_change();
+    worker.plan_sleep();
     let mut calls = Vec::new();
     while calls.len() < 100 {
         simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
@@ -391,7 +389,7 @@ fn masking_delays_are_bounded_and_differ_between_links() {
     let calls = simulate_relay(SLOW_SLOTS, EMPTY_CELL_NS, &[0; 100]);
     let compute_range_ns =
         |values: &[u64]| values.iter().max().unwrap() - values.iter().min().unwrap();
-    let delays_ns = Vec::from_iter(calls.iter().map(|call| call.start_ns - call.slot_time_ns));
+    let delays_ns = Vec::from_iter(calls.iter().map(|call| call.start_ns - call.slot.slot_time_ns));
     assert!(delays_ns.iter().all(|&delay_ns| delay_ns <= SEND_JITTER_NS));
     let slots = || delays_ns.chunks_exact(LINK_COUNT);
     let first_delays_ns = Vec::from_iter(slots().map(|slot| slot[0]));
@@ -423,11 +421,11 @@ fn link_that_keeps_its_timing_limits_has_no_backlog() {
         worker.ports = vec![Port::new(PortIndex(0), socket)];
         worker.forwarder = Forwarder::new(worker.clock.now_ns(), &network, RelayId(0));
         worker.handle_link_change();
-        (0..20).for_each(|_| worker.run_step());
+        (0..20).for_each(|_| simulate_step(&mut worker, 0, &mut Vec::new()));
         for _ in 0..10 {
             let end_ns = worker.clock.now_ns() + burst_slot_count * inbound.period_ns();
             while worker.clock.now_ns() < end_ns {
-                worker.run_step();
+                simulate_step(&mut worker, 0, &mut Vec::new());
                 assert!(!worker.ports[0].has_backlog(), "{inbound:?}, {outbound:?}");
             }
             for _ in 0..burst_slot_count * u64::from(cells_per_slot) {

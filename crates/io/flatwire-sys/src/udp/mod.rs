@@ -9,7 +9,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
 pub use counter::SendCounter;
 use nix::errno::Errno;
@@ -27,7 +27,7 @@ const QUEUE_PRIORITY: libc::c_int = 6;
 pub struct CellSocket {
     socket: Socket,
     peer: SockAddr,
-    is_gso_enabled: bool,
+    is_gso_enabled: AtomicBool,
     /// The `errno` of the last failed send through any duplicate, or 0.
     send_errno: Arc<AtomicI32>,
     counter: Arc<SendCounter>,
@@ -43,7 +43,7 @@ impl CellSocket {
         let socket = Self {
             socket,
             peer: peer.into(),
-            is_gso_enabled: true,
+            is_gso_enabled: true.into(),
             send_errno: Arc::default(),
             counter: SendCounter::from_addresses(local, peer),
         };
@@ -87,7 +87,7 @@ impl CellSocket {
             peer: peer.into(),
             send_errno,
             counter,
-            ..*self
+            is_gso_enabled: self.is_gso_enabled().into(),
         })
     }
 
@@ -133,7 +133,7 @@ mod tests {
     fn check_transfer(configure_sender: impl FnOnce(&CellSocket)) -> CellSocket {
         let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
         let receiver = CellSocket::bind(any_port, any_port).unwrap();
-        let mut sender = CellSocket::bind(any_port, receiver.local_address().unwrap()).unwrap();
+        let sender = CellSocket::bind(any_port, receiver.local_address().unwrap()).unwrap();
         // Its receive timestamps then come in two forms, which must leave room for the segment size.
         receiver.enable_transmit_timestamps().unwrap();
         configure_sender(&sender);
@@ -173,9 +173,9 @@ mod tests {
         // The kernel refuses the destination port 0 with EINVAL, as it refuses GSO.
         let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
         let socket = CellSocket::bind(any_port, any_port).unwrap();
-        let mut duplicate = socket.duplicate_for_peer(any_port).unwrap();
+        let duplicate = socket.duplicate_for_peer(any_port).unwrap();
         duplicate.send_cells(&[0; 2 * CELL_BYTES], CELL_BYTES).unwrap_err();
-        assert!(duplicate.is_gso_enabled);
+        assert!(duplicate.is_gso_enabled());
         assert_eq!(socket.take_send_error().unwrap().raw_os_error(), Some(libc::EINVAL));
         assert!(socket.take_send_error().is_none());
     }
@@ -186,6 +186,6 @@ mod tests {
         let sender = check_transfer(|sender| {
             sender.set_option(libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
         });
-        assert!(!sender.is_gso_enabled);
+        assert!(!sender.is_gso_enabled());
     }
 }

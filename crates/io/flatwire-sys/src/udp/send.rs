@@ -22,21 +22,21 @@ struct SegmentOption {
 impl CellSocket {
     /// Sends each `cell_bytes` of `cells` as one datagram. If the device refuses GSO, the same call
     /// sends the cells separately, and so do all later calls.
-    pub fn send_cells(&mut self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
+    pub fn send_cells(&self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
         self.send_batches(cells, cell_bytes).inspect_err(|error| {
             self.send_errno.store(error.raw_os_error().unwrap_or(libc::EIO), Ordering::Relaxed)
         })
     }
 
-    fn send_batches(&mut self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
+    fn send_batches(&self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
         let batch_bytes = MAX_SEGMENT_COUNT.min(MAX_UDP_PAYLOAD_BYTES / cell_bytes) * cell_bytes;
         for batch in cells.chunks(batch_bytes) {
-            self.counter.record_batch(batch, cell_bytes, self.is_gso_enabled);
+            self.counter.record_batch(batch, cell_bytes, self.is_gso_enabled());
             if batch.len() == cell_bytes {
                 self.socket.send_to(batch, &self.peer)?;
                 continue;
             }
-            if self.is_gso_enabled {
+            if self.is_gso_enabled() {
                 match self.send_segmented(batch, cell_bytes) {
                     Ok(()) => continue,
                     Err(Errno::EIO | Errno::EINVAL | Errno::EOPNOTSUPP) => {
@@ -47,14 +47,18 @@ impl CellSocket {
             }
             // If this fails too, the cause was not GSO.
             self.send_separately(batch, cell_bytes)?;
-            self.is_gso_enabled = false;
+            self.disable_gso();
         }
         Ok(())
     }
 
     /// Makes every later send pass separate datagrams to the kernel.
-    pub fn disable_gso(&mut self) {
-        self.is_gso_enabled = false;
+    pub fn disable_gso(&self) {
+        self.is_gso_enabled.store(false, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_gso_enabled(&self) -> bool {
+        self.is_gso_enabled.load(Ordering::Relaxed)
     }
 
     fn send_segmented(&self, batch: &[u8], cell_bytes: usize) -> nix::Result<()> {
