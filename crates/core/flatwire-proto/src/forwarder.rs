@@ -471,6 +471,14 @@ impl Forwarder {
         link.map(|link| link.discard_slots(slots)).is_some()
     }
 
+    /// Moves the prepare time of the next slot of `port` to `time_ns`, because earlier cells still wait
+    /// for the line. The link then catches up, or skips slots, as after a stall.
+    pub fn defer_slot(&mut self, port: PortIndex, time_ns: u64) {
+        if let Some(link) = self.links.get_link_mut(port) {
+            link.clock.defer_slot(time_ns);
+        }
+    }
+
     /// Updates the statistics with the real send time of a filled slot and the socket's result.
     pub fn record_send(&mut self, slot: &Slot, sent_ns: u64, has_error: bool) {
         if let Some(link) = self.links.get_link_mut(slot.port) {

@@ -117,6 +117,12 @@ impl SlotClock {
         slot
     }
 
+    /// Notes that the link is busy until `time_ns`, although its capacity does not explain that.
+    pub(crate) fn defer_slot(&mut self, time_ns: u64) {
+        self.busy_until_ns = self.busy_until_ns.max(time_ns);
+        self.advance_slots(0);
+    }
+
     fn advance_slots(&mut self, slot_count: u64) {
         let slot = &mut self.next_slot;
         let period_ns = slot.schedule.period_ns();

@@ -35,6 +35,8 @@ pub struct PortAddress {
     pub local: SocketAddr,
     /// The neighbor's address.
     pub peer: SocketAddr,
+    /// The differentiated services code point of its cells.
+    pub dscp: u8,
 }
 
 /// The owner's end of a running pacer. Dropping it stops the thread.
@@ -186,7 +188,7 @@ impl PacerHandle {
     }
 
     /// Replaces the set of links that have a socket. A socket whose local address remains is kept,
-    /// with its queued cells. After an error nothing has changed.
+    /// with its queued cells. After an error the set is unchanged.
     pub fn set_addresses(&mut self, addresses: &[PortAddress]) -> io::Result<()> {
         let (ports, sockets) = bind_ports(addresses, &self.sockets)?;
         self.port_updates.push(ports).map_err(|_| {
@@ -210,13 +212,14 @@ fn bind_ports(
     addresses: &[PortAddress],
     bound_sockets: &BTreeMap<SocketAddr, CellSocket>,
 ) -> io::Result<(Vec<Port>, BTreeMap<SocketAddr, CellSocket>)> {
-    let bind_port = |&PortAddress { port, local, peer }: &PortAddress| {
+    let bind_port = |&PortAddress { port, local, peer, dscp }: &PortAddress| {
         let socket = match bound_sockets.get(&local) {
             Some(socket) => socket.duplicate_for_peer(peer)?,
             None => CellSocket::bind(local, peer).map_err(|error| {
                 io::Error::new(error.kind(), format!("cannot bind link address {local}: {error}"))
             })?,
         };
+        socket.set_dscp(dscp)?;
         Ok((Port::new(port, socket.duplicate_for_peer(peer)?), (local, socket)))
     };
     addresses.iter().map(bind_port).collect()

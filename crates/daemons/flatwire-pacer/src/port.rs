@@ -14,6 +14,9 @@ use crate::port_reader::{PortReader, ReadContext};
 /// A wait for a transmit timestamp moves the plan of a window's last call to at most this long after
 /// its slot is due. The rest is for calls that exceed their estimates.
 const TRANSMIT_TIMEOUT_NS: u64 = SEND_JITTER_NS * 8 / 10;
+/// After this many periods without a transmit timestamp, the count of queued slots starts again. Some
+/// drivers free a sent packet only at the next send, which looks like a queue once a timestamp is lost.
+const MAX_DEFERRAL_COUNT: u32 = 20;
 
 /// The filled slots of one link.
 #[derive(Debug, Default)]
@@ -88,6 +91,10 @@ pub(crate) struct Port {
     reader: PortReader,
     /// Whether the previous send call had a transmit timestamp in time. Some drivers give none.
     has_timestamps: bool,
+    /// Whether any call had one.
+    is_queue_visible: bool,
+    /// How often the next slot has been deferred.
+    deferral_count: u32,
 }
 
 impl Port {
@@ -101,6 +108,8 @@ impl Port {
             socket: socket.into(),
             reader: PortReader::default(),
             has_timestamps: false,
+            is_queue_visible: false,
+            deferral_count: 0,
         }
     }
 
@@ -124,6 +133,36 @@ impl Port {
     /// Returns the next slot to fill, unless the previous one is still in its send call.
     pub(crate) fn get_next_slot(&self, forwarder: &Forwarder) -> Option<Slot> {
         self.sealed.as_ref().and(forwarder.get_next_slot(self.index))
+    }
+
+    /// Defers the due `slot` to the period after `cutoff_ns` if the interface's queue has enough cells to
+    /// keep the line busy until then. Returns whether it did.
+    ///
+    /// A shaper or line that has lost time needs 19 times as long to drain its queue if it is 95% full.
+    /// Every record would wait behind that queue. In the forwarder, it waits only for earlier deadlines.
+    pub(crate) fn defer_slot(
+        &mut self,
+        slot: &Slot,
+        cutoff_ns: u64,
+        forwarder: &mut Forwarder,
+        batch: &mut ReceiveBatch,
+    ) -> bool {
+        let (schedule, period_ns) = (slot.schedule, slot.schedule.period_ns());
+        let max_count = 1 + SEND_JITTER_NS.div_ceil(period_ns) as usize;
+        let slot_size = [schedule.cells_per_slot, schedule.cell_bytes].map(usize::from);
+        if self.deferral_count == MAX_DEFERRAL_COUNT {
+            self.socket.reset_queued_calls();
+        }
+        if !self.is_queue_visible || !self.socket.has_queued_calls(max_count, slot_size, batch) {
+            self.deferral_count = 0;
+            return false;
+        }
+        self.deferral_count += 1;
+        let period_count = 1 + (cutoff_ns - slot.slot_time_ns) / period_ns;
+        forwarder.defer_slot(self.index, slot.slot_time_ns + period_count * period_ns);
+        let inbound_count = forwarder.count_inbound_cells_per_slot(self.index);
+        self.reader.start_slot(inbound_count, forwarder.count_inbound_burst_cells(self.index));
+        true
     }
 
     /// Fills up to `slot_count` slots that are due at `cutoff_ns`. Their cells must not leave before
@@ -190,6 +229,7 @@ impl Port {
             forwarder.record_send(&slot, result.sent_ns, result.has_error);
         }
         self.has_timestamps = result.transmit_ns.is_some();
+        self.is_queue_visible |= self.has_timestamps;
         self.sealed.get_or_insert(result.sealed);
     }
 

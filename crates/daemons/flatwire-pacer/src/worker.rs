@@ -348,9 +348,11 @@ impl Worker {
         self.lead_ns = self.planned_window.lead_ns
             + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
         self.pending_sends.clear();
-        for (port_index, port) in self.ports.iter().enumerate() {
+        for (port_index, port) in self.ports.iter_mut().enumerate() {
             let slot = port.get_next_slot(&self.forwarder);
-            if let Some(slot) = slot.filter(|slot| slot.prepare_ns <= cutoff_ns) {
+            if let Some(slot) = slot.filter(|slot| slot.prepare_ns <= cutoff_ns)
+                && !port.defer_slot(&slot, cutoff_ns, &mut self.forwarder, &mut self.batch)
+            {
                 let due_count = 1 + (cutoff_ns - slot.prepare_ns) / slot.schedule.period_ns();
                 let slot_count = due_count.min(1 + self.window.extra_slot_count);
                 let call_ns = self.window.compute_call_ns(slot.schedule, slot_count);

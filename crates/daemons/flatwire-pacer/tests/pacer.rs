@@ -82,7 +82,7 @@ fn find_free_addresses() -> [SocketAddr; 2] {
 }
 
 fn get_port_address(addresses: [SocketAddr; 2], side: usize) -> [PortAddress; 1] {
-    [PortAddress { port: PortIndex(0), local: addresses[side], peer: addresses[1 - side] }]
+    [PortAddress { port: PortIndex(0), local: addresses[side], peer: addresses[1 - side], dscp: 0 }]
 }
 
 fn start_pair(addresses: [SocketAddr; 2]) -> [Node; 2] {

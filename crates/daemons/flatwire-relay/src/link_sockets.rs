@@ -45,7 +45,12 @@ pub(crate) fn list_local_links(
         let [forward, reverse] = link.schedules.map(|schedule| schedule.cell_bytes);
         Ok(LocalLink {
             neighbor: neighbor.name.clone(),
-            address: PortAddress { port: network.get_port(direction), local, peer },
+            address: PortAddress {
+                port: network.get_port(direction),
+                local,
+                peer,
+                dscp: link.dscp,
+            },
             listed_peer: link.addresses.map(|ends| ends[direction.to_reverse().to_side()]),
             is_between_sites: neighbor.site != network.get_relay(relay).site,
             cell_bytes: network.get_schedule(direction).cell_bytes,

@@ -49,7 +49,7 @@ impl Node {
     ) -> anyhow::Result<Self> {
         let get_port_address = |direction: &DirectedLinkId| {
             let [local, peer] = get_addresses(*direction);
-            PortAddress { port: network.get_port(*direction), local, peer }
+            PortAddress { port: network.get_port(*direction), local, peer, dscp: 0 }
         };
         let addresses: Vec<_> =
             network.get_relay(relay).ports.iter().map(get_port_address).collect();

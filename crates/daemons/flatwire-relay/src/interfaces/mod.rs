@@ -235,9 +235,7 @@ fn repair_route(
     entries: &StaticEntries,
     runner: &mut command::CommandRunner,
 ) -> anyhow::Result<()> {
-    let check_route = || {
-        route::check_route(link.address.local, link.address.peer.port(), neighbor, interface.index)
-    };
+    let check_route = || route::check_route(link.address, neighbor, interface.index);
     let has_mac = !interface.is_ethernet
         || entries.find_permanent_mac(neighbor.address, &interface.name) == Some(neighbor.mac);
     if check_route().is_err() {

@@ -3,21 +3,22 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, bail, ensure};
+use flatwire_pacer::PortAddress;
 use flatwire_sys::netlink::send_request;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 
 use super::StaticNeighbor;
 
-/// Checks that datagrams from `source` to `port` of `neighbor` leave through its interface, with no gateway.
+/// Checks that the cells of `link` to `neighbor` leave through its interface, with no gateway.
 pub(crate) fn check_route(
-    source: SocketAddr,
-    port: u16,
+    link: PortAddress,
     neighbor: &StaticNeighbor,
     interface_index: u32,
 ) -> anyhow::Result<()> {
     let StaticNeighbor { address, interface, .. } = neighbor;
-    let route = query_route(source, SocketAddr::new(*address, port))
+    let (source, port) = (link.local, link.peer.port());
+    let route = query_route(source, SocketAddr::new(*address, port), link.dscp)
         .with_context(|| format!("no route to {address}"))?;
     let is_direct = route.attributes.contains(&RouteAttribute::Oif(interface_index))
         && !route.attributes.iter().any(|attribute| {
@@ -32,9 +33,14 @@ pub(crate) fn check_route(
     Ok(())
 }
 
-fn query_route(source: SocketAddr, destination: SocketAddr) -> anyhow::Result<RouteMessage> {
+fn query_route(
+    source: SocketAddr,
+    destination: SocketAddr,
+    dscp: u8,
+) -> anyhow::Result<RouteMessage> {
     let mut query = RouteMessage::default();
     query.header.address_family = AddressFamily::Inet;
+    query.header.tos = dscp << 2;
     query.attributes = vec![
         RouteAttribute::Source(source.ip().into()),
         RouteAttribute::Destination(destination.ip().into()),

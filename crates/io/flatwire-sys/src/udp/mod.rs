@@ -9,7 +9,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering};
 
 pub use counter::SendCounter;
 use nix::errno::Errno;
@@ -31,6 +31,8 @@ pub struct CellSocket {
     /// The `errno` of the last failed send through any duplicate, or 0.
     send_errno: Arc<AtomicI32>,
     counter: Arc<SendCounter>,
+    /// The messages sent through this handle, less the transmit timestamps read through it.
+    unconfirmed_count: AtomicUsize,
 }
 
 impl CellSocket {
@@ -45,6 +47,7 @@ impl CellSocket {
             peer: peer.into(),
             is_gso_enabled: true.into(),
             send_errno: Arc::default(),
+            unconfirmed_count: 0.into(),
             counter: SendCounter::from_addresses(local, peer),
         };
         // Probe mode sets "don't fragment", which makes the IPv4 identification field constant, and
@@ -87,8 +90,20 @@ impl CellSocket {
             peer: peer.into(),
             send_errno,
             counter,
+            unconfirmed_count: 0.into(),
             is_gso_enabled: self.is_gso_enabled().into(),
         })
+    }
+
+    /// Marks all later datagrams, of any duplicate, with the code point `dscp` (0 to 63).
+    pub fn set_dscp(&self, dscp: u8) -> io::Result<()> {
+        let (level, name) = match self.peer.is_ipv4() {
+            true => (libc::IPPROTO_IP, libc::IP_TOS),
+            false => (libc::IPPROTO_IPV6, libc::IPV6_TCLASS),
+        };
+        self.set_option(level, name, libc::c_int::from(dscp) << 2)?;
+        // A new `IP_TOS` also replaces the priority.
+        self.set_option(libc::SOL_SOCKET, libc::SO_PRIORITY, QUEUE_PRIORITY)
     }
 
     /// Returns the bound address.
@@ -166,6 +181,14 @@ mod tests {
         });
         let time_ns = sender.read_transmit_time_ns(&mut ReceiveBatch::default()).unwrap();
         assert!((start_ns..=read_wall_time_ns()).contains(&time_ns), "time_ns = {time_ns}");
+    }
+
+    #[test]
+    fn dscp_keeps_the_queue_priority() {
+        let sender = check_transfer(|sender| sender.set_dscp(46).unwrap());
+        let (socket, priority) = (&sender.socket, nix::sys::socket::sockopt::Priority);
+        assert_eq!(socket.tos_v4().unwrap(), 0xb8);
+        assert_eq!(nix::sys::socket::getsockopt(socket, priority), Ok(QUEUE_PRIORITY));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Receiving batches of cells.
 
 use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering;
 use std::{io, ptr};
 
 use arrayvec::ArrayVec;
@@ -105,9 +106,15 @@ impl CellSocket {
         const MAX_COUNT: usize = 2;
         let mut message_count = self.fill_batch(batch, MAX_COUNT, libc::MSG_ERRQUEUE);
         let wall_time_ns = batch.metadata[..message_count].first()?.wall_time_ns;
+        let mut total_count = message_count;
         while message_count == MAX_COUNT {
             message_count = self.fill_batch(batch, MAX_COUNT, libc::MSG_ERRQUEUE);
+            total_count += message_count;
         }
+        // One thread at a time sends and reads the timestamps.
+        let unconfirmed_count = self.unconfirmed_count.load(Ordering::Relaxed);
+        self.unconfirmed_count
+            .store(unconfirmed_count.saturating_sub(total_count), Ordering::Relaxed);
         wall_time_ns
     }
 

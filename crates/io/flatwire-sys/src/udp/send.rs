@@ -6,7 +6,7 @@ use std::{array, io};
 
 use nix::errno::Errno;
 
-use super::{CellSocket, create_header};
+use super::{CellSocket, ReceiveBatch, create_header};
 
 /// Most segments of one GSO call that every kernel accepts.
 const MAX_SEGMENT_COUNT: usize = 64;
@@ -29,11 +29,11 @@ impl CellSocket {
     }
 
     fn send_batches(&self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
-        let batch_bytes = MAX_SEGMENT_COUNT.min(MAX_UDP_PAYLOAD_BYTES / cell_bytes) * cell_bytes;
-        for batch in cells.chunks(batch_bytes) {
+        for batch in cells.chunks(count_batch_cells(cell_bytes) * cell_bytes) {
             self.counter.record_batch(batch, cell_bytes, self.is_gso_enabled());
             if batch.len() == cell_bytes {
                 self.socket.send_to(batch, &self.peer)?;
+                self.unconfirmed_count.fetch_add(1, Ordering::Relaxed);
                 continue;
             }
             if self.is_gso_enabled() {
@@ -50,6 +50,41 @@ impl CellSocket {
             self.disable_gso();
         }
         Ok(())
+    }
+
+    /// Returns whether `call_count` sends of `cell_count` cells each still wait in the interface's queue.
+    /// It relies on transmit timestamps, and makes system calls only if that many are missing.
+    pub fn has_queued_calls(
+        &self,
+        call_count: usize,
+        [cell_count, cell_bytes]: [usize; 2],
+        batch: &mut ReceiveBatch,
+    ) -> bool {
+        let cells_per_message =
+            if self.is_gso_enabled() { count_batch_cells(cell_bytes) } else { 1 };
+        let message_count = call_count * cell_count.div_ceil(cells_per_message);
+        let is_reached = || self.unconfirmed_count.load(Ordering::Relaxed) >= message_count;
+        if is_reached() {
+            self.read_transmit_time_ns(batch);
+        }
+        // A dropped message never gets a timestamp.
+        if is_reached() && self.read_unsent_bytes() == 0 {
+            self.reset_queued_calls();
+        }
+        is_reached()
+    }
+
+    /// Makes [`Self::has_queued_calls`] ignore all earlier sends.
+    pub fn reset_queued_calls(&self) {
+        self.unconfirmed_count.store(0, Ordering::Relaxed);
+    }
+
+    /// Returns the memory of the sent messages that the kernel has not freed, or 0 after an error.
+    fn read_unsent_bytes(&self) -> libc::c_int {
+        let mut byte_count: libc::c_int = 0;
+        // SAFETY: this request, which is `SIOCOUTQ` on a socket, writes one `c_int`.
+        unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+        byte_count
     }
 
     /// Makes every later send pass separate datagrams to the kernel.
@@ -75,7 +110,9 @@ impl CellSocket {
         header.msg_control = (&raw mut option).cast();
         header.msg_controllen = size_of::<SegmentOption>();
         // SAFETY: the address, `vector`, `batch` and `option` outlive the call, which only reads them.
-        Errno::result(unsafe { libc::sendmsg(self.socket.as_raw_fd(), &header, 0) }).map(drop)
+        Errno::result(unsafe { libc::sendmsg(self.socket.as_raw_fd(), &header, 0) })?;
+        self.unconfirmed_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
     }
 
     fn send_separately(&self, batch: &[u8], cell_bytes: usize) -> nix::Result<()> {
@@ -89,6 +126,7 @@ impl CellSocket {
         let sent_count = Errno::result(unsafe {
             libc::sendmmsg(self.socket.as_raw_fd(), headers.as_mut_ptr(), cell_count, 0)
         })?;
+        self.unconfirmed_count.fetch_add(sent_count as usize, Ordering::Relaxed);
         if sent_count as u32 == cell_count { Ok(()) } else { Err(Errno::ENOBUFS) }
     }
 
@@ -98,6 +136,10 @@ impl CellSocket {
         header.msg_hdr.msg_namelen = self.peer.len();
         header
     }
+}
+
+fn count_batch_cells(cell_bytes: usize) -> usize {
+    MAX_SEGMENT_COUNT.min(MAX_UDP_PAYLOAD_BYTES / cell_bytes)
 }
 
 fn create_vector(bytes: &[u8]) -> libc::iovec {

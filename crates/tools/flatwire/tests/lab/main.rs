@@ -4,6 +4,7 @@ mod commands;
 mod concurrency;
 mod faults;
 mod host_traces;
+mod interface_queue;
 mod late_cells;
 mod line_rate;
 mod load;

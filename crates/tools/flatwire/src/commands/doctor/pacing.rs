@@ -67,6 +67,7 @@ pub(crate) fn measure_pacing(
             port: PortIndex(index),
             local,
             peer: socket.local_address()?,
+            dscp: 0,
         });
         sinks.push((socket, Capture::default()));
     }
