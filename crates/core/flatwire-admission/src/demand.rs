@@ -54,7 +54,7 @@ pub struct Traffic {
 impl Traffic {
     /// Describes one of `path_count` paths of a flow whose `spec` is valid.
     pub fn new(spec: &FlowSpec, path_count: usize) -> Self {
-        let iter_bodies = || iter_fragment_body_bytes(spec.max_message_bytes as usize);
+        let iter_bodies = || iter_fragment_body_bytes(spec);
         Self {
             body_bytes: iter_bodies().max().unwrap_or_default(),
             records_per_message: iter_bodies().count() as u64,

@@ -3,12 +3,12 @@
 use arrayvec::ArrayVec;
 use flatwire_crypto::TAG_BYTES;
 use flatwire_model::envelope::{
-    ENVELOPE_BYTES, FIELD_BYTES, FRAGMENT_INDEX_BYTES, FRAGMENT_INDEX_FLAG, MIN_HEADER_BYTES,
-    read_fragment_sequence,
+    ENVELOPE_BYTES, EXTENSION_FLAG, FIELD_BYTES, FRAGMENT_INDEX_BYTES, MIN_HEADER_BYTES,
+    SendTimestamp, TIMESTAMP_BYTES, TIMESTAMP_MARKER, read_fragment_sequence,
 };
 use flatwire_model::{FlowId, NS_PER_MS, NS_PER_US};
 
-pub(crate) const MAX_HEADER_BYTES: usize = MIN_HEADER_BYTES + FRAGMENT_INDEX_BYTES;
+pub(crate) const MAX_HEADER_BYTES: usize = MIN_HEADER_BYTES + TIMESTAMP_BYTES;
 const _: () = assert!(MIN_HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
 const _: () = assert!(flatwire_model::MAX_DESTINATION_COUNT <= 1 << 4);
 
@@ -116,6 +116,8 @@ pub(crate) struct Fragment {
     pub is_last: bool,
     /// Whether no ingress sends the message to the destination's other home.
     pub is_exclusive: bool,
+    /// Set only in the only fragment of a message.
+    pub timestamp: Option<SendTimestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,33 +133,44 @@ pub(crate) struct Header {
 impl Header {
     pub(crate) fn encode(&self) -> ArrayVec<u8, MAX_HEADER_BYTES> {
         let fragment = &self.fragment;
-        let index_byte = Some(fragment.index << 1 | u8::from(fragment.is_last))
-            .filter(|&byte| byte != SOLE_FRAGMENT_BYTE);
+        let index_byte = fragment.index << 1 | u8::from(fragment.is_last);
+        let (extension, extension_bytes) = match fragment.timestamp {
+            _ if index_byte != SOLE_FRAGMENT_BYTE => ([index_byte, 0, 0], FRAGMENT_INDEX_BYTES),
+            Some(timestamp) => {
+                let [_, high, middle, low] = timestamp.to_ticks().to_be_bytes();
+                ([TIMESTAMP_MARKER | high, middle, low], TIMESTAMP_BYTES)
+            }
+            None => ([0; _], 0),
+        };
         let fields = u64::from(self.flow_hint.0) << FLOW_HINT_SHIFT
             | u64::from(fragment.leg_index) << LEG_SHIFT
-            | index_byte.map_or(0, |_| FRAGMENT_INDEX_FLAG)
+            | if extension_bytes > 0 { EXTENSION_FLAG } else { 0 }
             | if fragment.is_exclusive { EXCLUSIVE_FLAG } else { 0 }
             | u64::from(fragment.predecessor.0) << PREDECESSOR_SHIFT
             | (self.kind as u64) << KIND_SHIFT
             | u64::from(self.key_hint.0) << KEY_HINT_SHIFT
             | u64::from(self.nonce);
-        let mut array = [index_byte.unwrap_or(0); MAX_HEADER_BYTES];
+        let mut array = [0; MAX_HEADER_BYTES];
         array[..FIELD_BYTES].copy_from_slice(&fields.to_be_bytes()[1..]);
         array[FIELD_BYTES..MIN_HEADER_BYTES].copy_from_slice(&fragment.sequence.to_be_bytes()[1..]);
+        array[MIN_HEADER_BYTES..].copy_from_slice(&extension);
         let mut bytes = ArrayVec::from(array);
-        bytes.truncate(index_byte.map_or(MIN_HEADER_BYTES, |_| MAX_HEADER_BYTES));
+        bytes.truncate(MIN_HEADER_BYTES + extension_bytes);
         bytes
     }
 
     /// Returns the header of a record's `body` and the bytes after it, unless it is malformed.
     pub(crate) fn decode(body: &[u8]) -> Option<(Self, &[u8])> {
         let fields = u64::from_be_bytes(*body.first_chunk()?) >> 8;
-        let mut remaining = body.get(MIN_HEADER_BYTES..)?;
-        let index_byte = match fields & FRAGMENT_INDEX_FLAG {
-            0 => SOLE_FRAGMENT_BYTE,
-            _ => *remaining
-                .split_off_first()
-                .filter(|&&byte| byte != SOLE_FRAGMENT_BYTE && byte < 1 << 7)?,
+        let (index_byte, timestamp, remaining) = match body.get(MIN_HEADER_BYTES..)? {
+            remaining if fields & EXTENSION_FLAG == 0 => (SOLE_FRAGMENT_BYTE, None, remaining),
+            [SOLE_FRAGMENT_BYTE, ..] => return None,
+            [index_byte @ ..TIMESTAMP_MARKER, remaining @ ..] => (*index_byte, None, remaining),
+            [high, middle, low, remaining @ ..] => {
+                let tick_count = u32::from_be_bytes([0, *high, *middle, *low]);
+                (SOLE_FRAGMENT_BYTE, Some(SendTimestamp::from_ticks(tick_count)), remaining)
+            }
+            _ => return None,
         };
         let header = Self {
             kind: *RecordKind::ALL.get((fields >> KIND_SHIFT) as usize & 3)?,
@@ -173,6 +186,7 @@ impl Header {
                 index: index_byte >> 1,
                 is_last: index_byte & 1 == 1,
                 is_exclusive: fields & EXCLUSIVE_FLAG != 0,
+                timestamp,
             },
         };
         Some((header, remaining))
@@ -207,7 +221,7 @@ mod tests {
             let describe = |bytes: &[u8; MAX_HEADER_BYTES]| {
                 let (Header { flow_hint, fragment, .. }, _) = Header::decode(bytes)?;
                 let predecessor = PredecessorCode::default();
-                Some((flow_hint, Fragment { predecessor, is_exclusive: false, ..fragment }))
+                Some((flow_hint, Fragment { predecessor, is_exclusive: false, timestamp: None, ..fragment }))
             };
             for bit_index in 0..MAX_HEADER_BYTES * 8 {
                 let mut other = bytes;

@@ -180,6 +180,7 @@ mod tests {
             index: 0,
             is_last: true,
             is_exclusive: false,
+            timestamp: None,
         };
         keys.seal(EGRESS, RecordKind::Booked, FLOW, fragment, b"trip")
     }

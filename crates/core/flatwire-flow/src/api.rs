@@ -4,6 +4,7 @@
 //! offset between the clocks from round trips, and converts in the direction that is safe.
 
 use bytes::Bytes;
+use flatwire_model::envelope::SendTimestamp;
 use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowPut, FlowSpec, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
@@ -237,6 +238,8 @@ pub struct Message {
     pub predecessor_distance: u8,
     /// That earlier message was submitted at least this long before this one.
     pub predecessor_gap_ns: u64,
+    /// Lets the receiver bound the age by that of an earlier message. Only trips need it.
+    pub timestamp: Option<SendTimestamp>,
     /// No later than the instant at which the sending application submitted the message.
     pub origin_ns: u64,
     /// Set only in `Deliver`: `origin_ns` may be far too early, and a better copy may follow. The

@@ -5,6 +5,7 @@ mod clock;
 mod endpoint;
 pub mod goose;
 mod offset_limits;
+mod origin_filter;
 mod prefetch;
 pub mod probe;
 mod resequencer;

@@ -1,22 +1,63 @@
 //! Sizes and rate of the end-to-end sealed fragments that carry a flow's messages.
 
+use crate::{FlowClass, FlowSpec, NS_PER_US};
+
 /// Most message bytes in one fragment. A trip or alarm of up to this size is one record.
 pub const MAX_FRAGMENT_PAYLOAD_BYTES: usize = 256;
 /// Bytes that sealing adds to a fragment: key selector, nonce, flow, sequence number and tag.
 pub const ENVELOPE_BYTES: usize = 30;
 /// Further bytes for the fragment index, if a message has several fragments.
 pub const FRAGMENT_INDEX_BYTES: usize = 1;
+/// Further bytes for the [`SendTimestamp`] of a trip.
+pub const TIMESTAMP_BYTES: usize = 3;
 /// Bytes of the header's bit fields, which precede the sequence number.
 pub const FIELD_BYTES: usize = 7;
 /// The width of a sequence number. An ingress rejects larger numbers.
 pub const SEQUENCE_BITS: u32 = 56;
-/// Bytes of a header without a fragment index.
+/// Bytes of a header without a fragment index or a timestamp.
 pub const MIN_HEADER_BYTES: usize = FIELD_BYTES + SEQUENCE_BITS as usize / 8;
-/// The bit of the fields that announces a fragment index after the sequence number.
-pub const FRAGMENT_INDEX_FLAG: u64 = 1 << 33;
+/// The bit of the fields that announces a fragment index or a timestamp after the sequence number.
+pub const EXTENSION_FLAG: u64 = 1 << 33;
+/// Set in the first byte of a timestamp, and in no fragment index.
+pub const TIMESTAMP_MARKER: u8 = 1 << 7;
 /// How much faster than its contract a flow may enter the overlay, so that a conforming sender is
 /// never policed because of clock drift.
 pub const RATE_TOLERANCE_PPM: u64 = 500;
+
+/// The time at which a message's age was zero, on the sender's clock. It wraps after 134 s, and
+/// serves only to compare two messages of one session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SendTimestamp(u32);
+
+impl SendTimestamp {
+    const TICK_NS: u64 = 16 * NS_PER_US;
+    const TICK_COUNT: u32 = 1 << (8 * TIMESTAMP_BYTES - 1);
+
+    /// Rounds `time_ns` down to a tick.
+    pub fn from_ns(time_ns: i64) -> Self {
+        Self::from_ticks(time_ns.div_euclid(Self::TICK_NS as i64) as u32)
+    }
+
+    /// Takes the low 23 bits of `tick_count`.
+    pub fn from_ticks(tick_count: u32) -> Self {
+        Self(tick_count % Self::TICK_COUNT)
+    }
+
+    /// Returns the 23 bits.
+    pub fn to_ticks(self) -> u32 {
+        self.0
+    }
+
+    /// Returns the least time on the sender's clock since `earlier`, which must not be later.
+    pub fn compute_interval_ns(self, earlier: Self) -> i64 {
+        (i64::from(self.0.wrapping_sub(earlier.0) % Self::TICK_COUNT) - 1) * Self::TICK_NS as i64
+    }
+}
+
+/// Returns whether the envelopes of a flow have room for a [`SendTimestamp`].
+pub fn has_timestamps(spec: &FlowSpec) -> bool {
+    spec.class == FlowClass::Trip && count_fragments(spec.max_message_bytes as usize) == 1
+}
 
 /// Returns the size into which every message of a flow is cut.
 pub fn compute_fragment_payload_bytes(max_message_bytes: usize) -> usize {
@@ -24,10 +65,13 @@ pub fn compute_fragment_payload_bytes(max_message_bytes: usize) -> usize {
 }
 
 /// Iterates over upper limits of the record body sizes that carry a flow's largest message.
-pub fn iter_fragment_body_bytes(max_message_bytes: usize) -> impl Iterator<Item = usize> {
+pub fn iter_fragment_body_bytes(spec: &FlowSpec) -> impl Iterator<Item = usize> + use<> {
+    let max_message_bytes = spec.max_message_bytes as usize;
     let fragment_count = count_fragments(max_message_bytes);
-    let envelope_bytes = ENVELOPE_BYTES + if fragment_count > 1 { FRAGMENT_INDEX_BYTES } else { 0 };
-    let body_bytes = envelope_bytes + compute_fragment_payload_bytes(max_message_bytes);
+    let body_bytes = ENVELOPE_BYTES
+        + if fragment_count > 1 { FRAGMENT_INDEX_BYTES } else { 0 }
+        + if has_timestamps(spec) { TIMESTAMP_BYTES } else { 0 }
+        + compute_fragment_payload_bytes(max_message_bytes);
     std::iter::repeat_n(body_bytes, fragment_count)
 }
 
@@ -40,9 +84,9 @@ pub fn compute_policed_interval_ns(message_interval_ns: u64) -> u64 {
 /// hint, leg, fragment index and sequence number. Returns `None` if `body` is shorter than an envelope's header.
 pub fn compute_fragment_key(body: &[u8]) -> Option<u64> {
     let fields = u64::from_be_bytes(*body.first_chunk()?) >> 8;
-    let has_index = fields & FRAGMENT_INDEX_FLAG != 0;
-    let index_byte = if has_index { *body.get(MIN_HEADER_BYTES)? } else { 0 };
-    let fields = (fields / FRAGMENT_INDEX_FLAG) << 8 | u64::from(index_byte);
+    let is_index = |byte: &&u8| fields & EXTENSION_FLAG != 0 && **byte < TIMESTAMP_MARKER;
+    let index = body.get(MIN_HEADER_BYTES).filter(is_index).map_or(0, |&byte| byte + 1);
+    let fields = (fields / (2 * EXTENSION_FLAG)) << 8 | u64::from(index);
     Some(read_fragment_sequence(body)? ^ fields.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(32))
 }
 

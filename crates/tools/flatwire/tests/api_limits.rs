@@ -138,6 +138,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
             sequence,
             predecessor_distance: 0,
             predecessor_gap_ns: 0,
+            timestamp: None,
             is_provisional: false,
             age_excess_ns: None,
             included_pause_ns: 0,

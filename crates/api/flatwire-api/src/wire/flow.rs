@@ -1,6 +1,7 @@
 //! Conversion of messages, flow descriptions and refusals.
 
 use flatwire_flow::api::{AdvertisedReceiver, FlowInfo, Message, RouteInfo};
+use flatwire_model::envelope::SendTimestamp;
 use flatwire_model::{
     FaultTolerance, FlowHealth, FlowId, FlowSpec, MAX_DESTINATION_COUNT, Refusal, RelayId,
 };
@@ -15,6 +16,7 @@ impl From<Message> for proto::Message {
             sequence: message.sequence,
             predecessor_distance: message.predecessor_distance.into(),
             predecessor_gap_ns: message.predecessor_gap_ns,
+            timestamp: message.timestamp.map(SendTimestamp::to_ticks),
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
             age_excess_ns: message.age_excess_ns,
@@ -40,6 +42,7 @@ impl TryFrom<proto::Message> for Message {
             // A smaller distance than the true one is safe.
             predecessor_distance: message.predecessor_distance.try_into().unwrap_or(u8::MAX),
             predecessor_gap_ns: message.predecessor_gap_ns,
+            timestamp: message.timestamp.map(SendTimestamp::from_ticks),
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
             age_excess_ns: message.age_excess_ns,

@@ -28,7 +28,7 @@ fn run_greedy_sender(spec: &FlowSpec, spacing_ns: u64) -> Vec<Record> {
     while arrival_ns < HORIZON_NS {
         arrival_ns += interval_ns.saturating_sub(credit_ns);
         credit_ns = credit_ns.saturating_sub(interval_ns);
-        for body_bytes in iter_fragment_body_bytes(spec.max_message_bytes as usize) {
+        for body_bytes in iter_fragment_body_bytes(spec) {
             let start_ns = arrival_ns.max(next_start_ns);
             next_start_ns = start_ns + spacing_ns;
             let bytes = compute_record_bytes(body_bytes, 1) as u64;

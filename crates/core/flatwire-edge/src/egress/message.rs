@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use flatwire_flow::prefetch_value;
-use flatwire_model::envelope::compute_fragment_payload_bytes;
+use flatwire_model::envelope::{SendTimestamp, compute_fragment_payload_bytes};
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 
 use crate::envelope::{Fragment, PredecessorCode};
@@ -42,6 +42,7 @@ pub(super) struct EgressMessage {
     /// The relay's total pause time when `origin_ns` was set.
     pub included_pause_ns: u64,
     pub predecessor: PredecessorCode,
+    pub timestamp: Option<SendTimestamp>,
     /// The time of the first fragment.
     pub arrival_ns: u64,
     /// The receiver session at the time of the first fragment.

@@ -223,6 +223,7 @@ impl Egress {
                 included_pause_ns: context.clock_pauses.get_total_ns(),
                 arrival_ns: now_ns,
                 predecessor: fragment.predecessor,
+                timestamp: fragment.timestamp,
                 receiver_session: self
                     .subscriptions
                     .get(&destination)

@@ -454,6 +454,7 @@ impl Egress {
             sequence,
             predecessor_distance,
             predecessor_gap_ns: message.predecessor.get_gap_ns(),
+            timestamp: message.timestamp,
             origin_ns,
             included_pause_ns: context.get_included_pause_ns(connection, origin_ns),
             is_provisional,

@@ -188,6 +188,7 @@ pub(super) fn iter_fragments(
             index: index as u8,
             is_last: range.end == payload_bytes,
             is_exclusive: message.find_named_home(leg_index as u8).is_some(),
+            timestamp: message.timestamp.filter(|_| grant.has_timestamps),
         };
         (fragment, range)
     })

@@ -42,6 +42,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         sequence,
         predecessor_distance: 1,
         predecessor_gap_ns: 0,
+        timestamp: None,
         is_provisional: false,
         age_excess_ns: None,
         included_pause_ns: 0,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
+use flatwire_model::envelope::SendTimestamp;
 use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_US};
 use rustc_hash::FxBuildHasher;
 
@@ -95,6 +96,8 @@ pub(super) struct Context {
     last_offsets: [Option<ClockOffset>; MAX_HOME_COUNT],
     /// The sum of the pauses that each home has stated, once it has been attached.
     total_pauses_ns: [Option<u64>; MAX_HOME_COUNT],
+    /// The sum of all homes' `ClockPaused` events.
+    notified_pause_ns: u64,
 }
 
 impl Context {
@@ -109,6 +112,7 @@ impl Context {
             max_ping_interval_ns,
             last_offsets: [None; _],
             total_pauses_ns: [None; _],
+            notified_pause_ns: 0,
         }
     }
 
@@ -261,6 +265,7 @@ impl Context {
 
     /// Widens the offset of a home by a pause of its clock. The next round trip confirms the pause.
     pub(crate) fn handle_relay_pause(&mut self, now_ns: u64, home_index: usize, length_ns: u64) {
+        self.notified_pause_ns = self.notified_pause_ns.wrapping_add(length_ns);
         if let Some(total_ns) = &mut self.total_pauses_ns[home_index] {
             *total_ns = total_ns.saturating_add(length_ns);
         }
@@ -277,6 +282,12 @@ impl Context {
                 *next_ping_ns = now_ns;
             }
         }
+    }
+
+    /// Returns the timestamp of a message from `origin_ns`. A message that a home took before it noticed a pause
+    /// looks that much younger, so later timestamps omit the pause, and inherit no such age.
+    pub(crate) fn create_timestamp(&self, origin_ns: u64) -> SendTimestamp {
+        SendTimestamp::from_ns(origin_ns.wrapping_sub(self.notified_pause_ns) as i64)
     }
 
     /// Distrusts every clock offset until a ping, which is sent now, has measured it again.

@@ -163,6 +163,8 @@ impl Outcomes {
                 sequence,
                 predecessor_distance,
                 predecessor_gap_ns,
+                timestamp: (info.spec.class == FlowClass::Trip)
+                    .then(|| context.create_timestamp(now_ns)),
                 origin_ns: now_ns,
                 is_provisional: false,
                 age_excess_ns: None,

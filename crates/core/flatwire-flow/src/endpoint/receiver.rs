@@ -19,6 +19,7 @@ use super::rank::{FenceResponse, LocalRank};
 use super::{EndpointEvent, MAX_HOME_COUNT};
 use crate::api::{ClientRequest, IncomingFlow, Message, SessionRank};
 use crate::clock::{ClockOffset, compute_drift_ns};
+use crate::origin_filter::{OriginFilter, OriginSample};
 use crate::resequencer::{Arrival, NameOrder, Resequencer};
 use crate::{prefetch_entries, prefetch_shared};
 
@@ -33,11 +34,14 @@ struct Flow {
     home_mask: u8,
     retention_ns: u64,
     listing: Listing,
+    origin_filter: OriginFilter,
 }
 
 impl Flow {
     /// Returns the timer that removes the flow if no other home has announced it.
     fn remove_home(&mut self, home_index: usize) -> Option<Reverse<(u64, Timer)>> {
+        // A new connection does not show a pause of this clock since the last one.
+        self.origin_filter = OriginFilter::default();
         let was_last = self.home_mask == 1 << home_index;
         self.home_mask &= !(1 << home_index);
         was_last.then(|| Reverse((self.retention_ns, Timer::Remove { flow: self.info.flow })))
@@ -212,6 +216,7 @@ impl Receiver {
                 home_mask: 0,
                 retention_ns: 0,
                 listing: Listing::default(),
+                origin_filter: OriginFilter::default(),
             }));
             flows.len() - 1
         });
@@ -249,6 +254,7 @@ impl Receiver {
             sequence,
             predecessor_distance,
             predecessor_gap_ns,
+            timestamp,
             origin_ns,
             is_provisional,
             age_excess_ns,
@@ -266,6 +272,13 @@ impl Receiver {
             return;
         }
         let origin_ns = offset.to_client_origin_ns(now_ns, origin_ns);
+        let total_pause_ns = self.inbox.clock_pauses.get_total_ns();
+        // A message that allows for a pause may have overtaken its notice.
+        let gain_ns = timestamp.filter(|_| included_pause_ns == 0).map_or(0, |timestamp| {
+            let sample = OriginSample { sequence, timestamp, origin_ns, total_pause_ns };
+            flow.origin_filter.add_sample(sample)
+        });
+        let origin_ns = origin_ns.saturating_add_unsigned(gain_ns);
         let expiry_ns = flow.info.bound_ns.saturating_add_signed(origin_ns);
         // A message is delivered only before `expiry_ns`, and then it was also sent before.
         let latest_origin_ns = now_ns.min(expiry_ns);
@@ -278,12 +291,10 @@ impl Receiver {
             expiry_ns,
             is_exclusive: origin_ns >= exclusive_ns,
             is_provisional,
-            max_age_error_ns: age_excess_ns
-                .map(|excess_ns| excess_ns.saturating_add(self.age_error_ns + uncertainty_ns)),
-            included_pause_ns: offset.convert_included_pause_ns(
-                included_pause_ns,
-                self.inbox.clock_pauses.get_total_ns(),
-            ),
+            max_age_error_ns: age_excess_ns.map(|excess_ns| {
+                excess_ns.saturating_add(self.age_error_ns + uncertainty_ns).saturating_sub(gain_ns)
+            }),
+            included_pause_ns: offset.convert_included_pause_ns(included_pause_ns, total_pause_ns),
             payload,
         };
         // A copy that looks expired only because of an imprecise clock offset must not preempt the

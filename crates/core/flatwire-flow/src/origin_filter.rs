@@ -1,0 +1,127 @@
+//! Bounds the age of a trip by the ages of its session's earlier trips.
+//!
+//! Each copy's origin is a lower bound, whose error depends on its path and on the moment. The sender's
+//! timestamps give the least time between two messages, so the best recent bound holds for later
+//! messages too. It loses only the drift of the two clients' clocks. See `journal/message-ages.md`.
+
+use flatwire_model::NS_PER_MS;
+use flatwire_model::envelope::SendTimestamp;
+
+use crate::api::SESSION_RADIUS;
+use crate::clock::compute_drift_ns;
+
+/// A larger gain may come from a clock fault that nobody has noticed, so it ends the use of its reference.
+const MAX_GAIN_NS: i64 = 2 * NS_PER_MS as i64;
+
+/// What one copy shows of its message's origin.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OriginSample {
+    pub sequence: u64,
+    pub timestamp: SendTimestamp,
+    /// No later than the origin, on the receiver's clock.
+    pub origin_ns: i64,
+    /// The sum of the known pauses of the receiver's clock when the copy arrived.
+    pub total_pause_ns: u64,
+}
+
+/// The best recent sample of one flow.
+#[derive(Debug, Default)]
+pub(crate) struct OriginFilter {
+    reference: Option<OriginSample>,
+}
+
+impl OriginFilter {
+    /// Returns by how much the origin is known to follow `sample.origin_ns`.
+    pub(crate) fn add_sample(&mut self, sample: OriginSample) -> u64 {
+        if let Some(reference) = self.reference
+            && reference.total_pause_ns == sample.total_pause_ns
+            && reference.sequence.abs_diff(sample.sequence) < SESSION_RADIUS
+        {
+            // The sender's clock may have been stopped between the two, so a bound holds only forward.
+            if sample.sequence < reference.sequence {
+                return 0;
+            }
+            let interval_ns = sample.timestamp.compute_interval_ns(reference.timestamp);
+            let least_ns = interval_ns - compute_drift_ns(interval_ns.unsigned_abs());
+            let gain_ns =
+                reference.origin_ns.saturating_add(least_ns).saturating_sub(sample.origin_ns);
+            if (0..=MAX_GAIN_NS).contains(&gain_ns) {
+                return gain_ns as u64;
+            }
+        }
+        self.reference = Some(sample);
+        0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const MS: i64 = NS_PER_MS as i64;
+
+    /// Creates the sample of a message that is sent at `sequence` times 40 ms, and is overstated by `error_us`.
+    fn create_sample(sequence: u64, error_us: i64) -> OriginSample {
+        let time_ns = sequence as i64 * 40 * MS;
+        let (timestamp, origin_ns) = (SendTimestamp::from_ns(time_ns), time_ns - error_us * 1_000);
+        OriginSample { sequence, timestamp, origin_ns, total_pause_ns: 0 }
+    }
+
+    fn compute_gain_us(reference: OriginSample, sample: OriginSample) -> u64 {
+        let mut filter = OriginFilter::default();
+        filter.add_sample(reference);
+        filter.add_sample(sample) / 1_000
+    }
+
+    #[test]
+    fn later_message_gains_the_difference_less_drift_and_rounding() {
+        assert_eq!(compute_gain_us(create_sample(5, 2_000), create_sample(30, 3_500)), 1_284);
+        // The timestamps wrap in between.
+        assert_eq!(
+            compute_gain_us(create_sample(3_350, 2_000), create_sample(3_375, 3_500)),
+            1_284
+        );
+    }
+
+    #[test]
+    fn reference_serves_no_earlier_message_no_other_session_and_none_after_a_pause() {
+        let (reference, sample) = (create_sample(5, 2_000), create_sample(6, 3_000));
+        let samples = [
+            create_sample(4, 3_000),
+            OriginSample { sequence: 5 + SESSION_RADIUS, ..sample },
+            OriginSample { total_pause_ns: 1, ..sample },
+        ];
+        assert_eq!(samples.map(|sample| compute_gain_us(reference, sample)), [0; 3]);
+    }
+
+    #[test]
+    fn age_that_is_far_too_low_affects_no_later_message() {
+        let mut filter = OriginFilter::default();
+        filter.add_sample(create_sample(0, -2_000));
+        assert!((1..1_000).all(|sequence| filter.add_sample(create_sample(sequence, 1_000)) == 0));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+        #[test]
+        fn no_origin_is_too_late_under_drift_reordering_and_pauses_of_the_sender(
+            drift_ppm in -199i64..=199,
+            messages in prop::collection::vec((0..3_000 * MS, 0u32..12, prop_oneof![4 => Just(0), 1 => 0..3 * MS], 0..2 * MS), 1..40),
+            indices in prop::collection::vec(0usize..4, 40),
+        ) {
+            let (mut time_ns, mut lost_ns) = (0, 0);
+            let mut copies = Vec::from_iter((0..).zip(messages).map(|(sequence, (gap_ns, shift, pause_ns, error_ns))| {
+                (time_ns, lost_ns) = (time_ns + (gap_ns >> shift) + pause_ns, lost_ns + pause_ns);
+                let timestamp = SendTimestamp::from_ns(time_ns + time_ns * drift_ppm / 1_000_000 - lost_ns);
+                (time_ns, OriginSample { sequence, timestamp, origin_ns: time_ns - error_ns, total_pause_ns: 0 })
+            }));
+            let mut filter = OriginFilter::default();
+            for index in indices.into_iter().take(copies.len()) {
+                let (true_ns, sample) = copies.remove(index.min(copies.len() - 1));
+                prop_assert!(sample.origin_ns + filter.add_sample(sample) as i64 <= true_ns);
+            }
+        }
+    }
+}
