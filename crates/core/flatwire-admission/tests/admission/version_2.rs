@@ -32,7 +32,7 @@ fn adoption_has_the_old_supply_unless_the_circuits_need_more() {
         let shared = Arc::new(network.clone());
         let mut ledger = create_adoption_ledger(shared.clone(), &network);
         assert_eq!(fill(&mut ledger), expected_count);
-        // Today's records have 137 bytes.
-        assert_eq!(fill(&mut Ledger::new(shared)), 56);
+        // Today's records have 140 bytes.
+        assert_eq!(fill(&mut Ledger::new(shared)), 55);
     }
 }
