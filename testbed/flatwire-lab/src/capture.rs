@@ -9,9 +9,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use etherparse::PacketBuilder;
+use etherparse::{Ipv4HeaderSlice, PacketBuilder};
 use flatwire_model::{DirectedLinkId, Network};
 use flatwire_report::captures::write_senders;
+use pcap_file::DataLink;
 use pcap_file::pcap::{PcapHeader, PcapPacket, PcapTsResolution, PcapWriter};
 use socket2::Socket;
 
@@ -46,6 +47,8 @@ impl DatagramTap {
 pub(crate) enum CaptureSource {
     /// A packet socket on the far end of the sender's veth pair.
     Interface(Socket),
+    /// A packet socket that returns only the first bytes of each IPv4 packet.
+    IpHeaders(Socket),
     /// The emulator's UDP socket. The headers are synthesized from `addresses`, and the spacing from
     /// the link's capacity.
     Emulator { batches: mpsc::Receiver<DatagramBatch>, addresses: [SocketAddrV4; 2] },
@@ -76,7 +79,12 @@ impl Captures {
             senders.extend(
                 network.get_link(direction).addresses.map(|ends| (name, ends[direction.to_side()])),
             );
-            let (writer, cores) = (create_writer(&path, snapshot_bytes)?, cores.to_vec());
+            let link_type = match source {
+                CaptureSource::IpHeaders(_) => DataLink::IPV4,
+                _ => DataLink::ETHERNET,
+            };
+            let (writer, cores) =
+                (create_writer(&path, link_type, snapshot_bytes)?, cores.to_vec());
             let line = LineSpacer::new(network.get_link(direction).capacity_bps);
             threads.spawn_thread("capture", move |stop_flag| {
                 configure_thread(ThreadRole::Ordinary, &cores);
@@ -96,9 +104,14 @@ impl Captures {
 
 type Writer = PcapWriter<BufWriter<File>>;
 
-pub(crate) fn create_writer(path: &Path, snapshot_bytes: u16) -> anyhow::Result<Writer> {
+pub(crate) fn create_writer(
+    path: &Path,
+    datalink: DataLink,
+    snapshot_bytes: u16,
+) -> anyhow::Result<Writer> {
     let file = File::create(path).with_context(|| path.display().to_string())?;
     let header = PcapHeader {
+        datalink,
         snaplen: snapshot_bytes.into(),
         ts_resolution: PcapTsResolution::NanoSecond,
         endianness: pcap_file::Endianness::native(),
@@ -116,20 +129,26 @@ fn write_capture(
     let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
     let mut initial_overflow_count = None;
     let mut is_last_round = false;
-    if let CaptureSource::Interface(socket) = source {
+    if let CaptureSource::Interface(socket) | CaptureSource::IpHeaders(socket) = source {
         while receive_packet(socket, &mut [0]).is_some() {}
     }
     while !is_last_round {
         std::thread::sleep(POLL_INTERVAL);
         is_last_round = stop_flag.is_set();
         match source {
-            CaptureSource::Interface(socket) => {
+            CaptureSource::Interface(socket) | CaptureSource::IpHeaders(socket) => {
                 while let Some(frame) = receive_packet(socket, &mut buffer) {
                     // The socket may have dropped frames before the capture started.
                     let drop_count = frame.overflow_count
                         - *initial_overflow_count.get_or_insert(frame.overflow_count);
                     ensure!(drop_count == 0, "the capture socket dropped {drop_count} packets");
-                    write_frame(&mut writer, frame.timestamp_ns, frame.data.len(), frame.data)?;
+                    let wire_bytes = match source {
+                        CaptureSource::IpHeaders(_) => {
+                            Ipv4HeaderSlice::from_slice(frame.data)?.total_len().into()
+                        }
+                        _ => frame.data.len(),
+                    };
+                    write_frame(&mut writer, frame.timestamp_ns, wire_bytes, frame.data)?;
                 }
             }
             CaptureSource::Emulator { batches, addresses } => {

@@ -2,6 +2,8 @@
 
 use flatwire_model::{NS_PER_S, NS_PER_US, PACKET_OVERHEAD_BYTES};
 
+/// Ethernet checksum, preamble and inter-frame gap, which the kernel's packet length omits.
+pub(crate) const ETHERNET_FRAMING_BYTES: u64 = 24;
 /// A packet may start this long before the line is free. That covers the latency of a kernel timer,
 /// which would otherwise reduce the rate, and leaves the relay's own spacing visible on a fast line.
 const MAX_LEAD_NS: u64 = 125 * NS_PER_US;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use flatwire_audit::capture::{Schedule, Window};
+use flatwire_audit::capture::{CaptureReport, Schedule, Window, audit_capture_with_outages};
 use flatwire_leak::{Evidence, LinkEnd, Trace};
 use flatwire_scenario::FileError;
 
@@ -23,6 +23,28 @@ pub fn reduce_capture_files(
         Trace::new(name.to_owned(), *schedule, capture.cells)
     })?;
     Ok(Evidence::new(&Vec::from_iter(traces.into_values()), end, windows))
+}
+
+/// Checks each `A__B.pcap` of `paths` against its schedule, and reduces its first `block_count`
+/// windows. All were captured at their receivers, and their senders ran throughout.
+pub fn reduce_received_captures(
+    paths: &[PathBuf],
+    schedules: &BTreeMap<String, Schedule>,
+    windows: &[Window],
+    block_count: usize,
+) -> Result<(BTreeMap<String, CaptureReport>, Evidence), FileError> {
+    let span_ns =
+        windows.first().zip(windows.last()).map(|(first, last)| first.start_ns..last.end_ns);
+    let links = map_capture_files(paths, schedules, &[], |name, mut capture, schedule| {
+        capture
+            .cells
+            .retain(|cell| span_ns.as_ref().is_some_and(|span| span.contains(&cell.time_ns)));
+        let (report, _) = audit_capture_with_outages(&capture, schedule, windows, Some(&[]));
+        (report, Trace::new(name.to_owned(), *schedule, capture.cells))
+    })?;
+    let (reports, traces): (_, Vec<_>) =
+        links.into_iter().map(|(name, (report, trace))| ((name, report), trace)).unzip();
+    Ok((reports, Evidence::new(&traces, LinkEnd::Receiver, &windows[..block_count])))
 }
 
 /// Writes `evidence` to `path`.

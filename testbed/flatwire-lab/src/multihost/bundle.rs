@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::deadlines::extend_long_trips;
 use super::hosts::{Host, assign_endpoints, assign_relays, list_host_indices, read_hosts};
+use super::observer::select_observed_directions;
 use crate::options::ClusterOptions;
 use crate::run::{find_busiest_directions, plan_with_overrides};
 use crate::wiring::{LinkEnds, Wiring, declare_min_latency, select_emulated_links};
@@ -73,6 +74,14 @@ pub struct BundleArguments {
     /// Capture one direction each of the N links that carry the most flows
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub capture: usize,
+    /// Capture N directions at their far ends, busiest leased lines first, and test them for one size,
+    /// one rate and a leak. Needs root on the hosts
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub observe: usize,
+    /// Let each host's kernel limit the links that leave it to their capacities. Needs root and
+    /// iproute2 on the hosts, and replaces their interface's default queueing discipline during the run
+    #[arg(long)]
+    pub limit_line_rates: bool,
     /// A schedule.csv whose rows replace the chosen schedules of their directions
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,
@@ -91,6 +100,10 @@ pub(super) struct Layout {
     pub relay_hosts: Vec<usize>,
     pub endpoint_hosts: Vec<usize>,
     pub captured_directions: Vec<DirectedLinkId>,
+    #[serde(default)]
+    pub observed_directions: Vec<DirectedLinkId>,
+    #[serde(default)]
+    pub limits_line_rates: bool,
     schedules: Vec<[Schedule; 2]>,
     circuits: CircuitTable,
     pub network_latency_ns: u64,
@@ -146,16 +159,21 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
     let plan = plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
     let directory = &arguments.output_directory;
     scenario.write(&directory.join("scenario"))?;
+    let directions = find_busiest_directions(&plan, usize::MAX);
     let layout = Layout {
         format_version: FormatVersion,
+        observed_directions: select_observed_directions(
+            &scenario,
+            &relay_hosts,
+            directions.clone(),
+            arguments.observe,
+        ),
+        limits_line_rates: arguments.limit_line_rates,
         id: rand::random(),
         endpoint_hosts: assign_endpoints(&scenario.network, &hosts, &relay_hosts),
         hosts,
         relay_hosts,
-        captured_directions: select_one_per_link(
-            find_busiest_directions(&plan, usize::MAX),
-            arguments.capture,
-        ),
+        captured_directions: select_one_per_link(directions, arguments.capture),
         schedules: scenario.network.links.iter().map(|link| link.schedules).collect(),
         circuits: scenario.network.circuits.clone(),
         network_latency_ns,
@@ -217,7 +235,7 @@ fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<Credential>
     Ok(Credential { fingerprint, principal })
 }
 
-fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let text = flatwire_scenario::table::read_text(path)?;
     serde_json::from_str(&text).with_context(|| path.display().to_string())
 }

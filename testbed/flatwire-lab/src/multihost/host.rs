@@ -19,6 +19,8 @@ use indicatif::ProgressBar;
 use super::bundle::{Bundle, LOAD_IDENTITY, RELAY_IDENTITY, get_identity_files};
 use super::echo::{EchoService, Peer};
 use super::journal::{Journal, Record};
+use super::line_rates::LineRates;
+use super::observer::{Observer, reduce_captures};
 use super::proxies::start_proxies;
 use crate::clock::{get_time_until, read_clock_ns, sleep_until};
 use crate::cluster::{Cluster, raise_file_limit};
@@ -86,13 +88,26 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
     let mut sync_thread = start_journal_sync(run.journal.clone())?;
     let echo = run.start_echo_service()?;
     let wiring = run.bundle.create_wiring(&run.addresses, run.host);
+    let (layout, scenario) = (&run.bundle.layout, &run.bundle.scenario);
+    let apply_line_rates = || LineRates::apply(&scenario.network, &wiring, run.addresses[run.host]);
+    let _line_rates = layout.limits_line_rates.then(apply_line_rates).transpose()?;
+    // A capture that a power loss has interrupted cannot be tested.
+    let directions = if run.attempt == 0 { &layout.observed_directions[..] } else { &[] };
+    let observer = Observer::start(
+        &scenario.network,
+        &wiring,
+        directions,
+        run.work_directory.join("observer"),
+    )?;
     let cluster =
         Cluster::launch(run.bundle.scenario.clone(), run.create_cluster_options()?, wiring).await?;
     let mut proxies =
         start_proxies(run.list_proxies(&cluster), cluster.get_options().allows_realtime)?;
     run.journal.append_record(&Record::Launched { time_ns: read_clock_ns() })?;
     run.journal.sync_to_disk()?;
-    let mut run_info = run.replay_share(&cluster, &echo, progress).await?.run_info;
+    let Recording { start_ns, mut run_info, .. } =
+        run.replay_share(&cluster, &echo, progress).await?;
+    let capture_directory = observer.map(Observer::stop_captures).transpose()?;
     run_info.details["round_trips"] = serde_json::to_value(echo.finish()?)?;
     let mut probe = run_info.timer_probe.take().unwrap_or_default();
     if cluster.get_options().captured_directions.is_empty() {
@@ -105,7 +120,11 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
     progress.finish_and_clear();
     run.journal.sync_to_disk()?;
     tokio::time::sleep(STOP_DELAY).await;
-    proxies.stop_threads().into_iter().collect()
+    proxies.stop_threads().into_iter().collect::<anyhow::Result<()>>()?;
+    drop(cluster);
+    capture_directory.map_or(Ok(()), |directory| {
+        reduce_captures(scenario, start_ns, &directory, &run.output_directory)
+    })
 }
 
 fn start_journal_sync(journal: Arc<Journal>) -> std::io::Result<ThreadGroup<anyhow::Result<()>>> {

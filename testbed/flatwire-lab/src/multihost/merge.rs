@@ -10,11 +10,13 @@ use flatwire_report::captures::{list_captures, read_senders, write_senders};
 use flatwire_report::{CoreProbe, RelayTiming, Report, RunInfo};
 use flatwire_scenario::FileError;
 use flatwire_scenario::table::write_table;
+use pcap_file::DataLink;
 use pcap_file::pcap::PcapReader;
 
 use super::bundle::Bundle;
 use super::incarnation::{Incarnation, read_incarnations};
 use super::lost_hosts::{LostHost, find_lost_hosts};
+use super::observer::merge_observations;
 use super::outages::derive_outside_faults;
 use crate::capture::{create_writer, write_frame};
 use crate::run::recording::write_stalls;
@@ -58,13 +60,18 @@ pub fn merge_results(arguments: &MergeArguments) -> anyhow::Result<Report> {
     });
     write_stalls(output_directory, probes)?;
     write_slow_exchanges(&bundle, &incarnations, output_directory)?;
-    let run_info = RunInfo {
+    let mut run_info = RunInfo {
         lost_hosts: lost_hosts
             .iter()
             .map(|host| host.format_description(&bundle, start_ns))
             .collect(),
         ..merge_run_info(&bundle, &incarnations, reference)
     };
+    if let count @ 1.. = bundle.layout.observed_directions.len() {
+        let directories = incarnations.iter().map(|incarnation| &*incarnation.directory);
+        let checks = merge_observations(&bundle.scenario, count, directories, output_directory)?;
+        run_info.checks.extend(checks);
+    }
     incarnations.extend(lost_hosts.iter().map(LostHost::to_incarnation));
     let mut observations = derive_outside_faults(&bundle, &incarnations);
     observations.retain(|fault| fault.time_ns < end_ns);
@@ -142,7 +149,7 @@ fn merge_captures(incarnations: &[Incarnation], directory: &Path) -> anyhow::Res
     }
     for (destination, sources) in parts {
         std::fs::create_dir_all(directory)?;
-        let mut writer = create_writer(&destination, u16::MAX)?;
+        let mut writer = create_writer(&destination, DataLink::ETHERNET, u16::MAX)?;
         for (path, incarnation) in sources {
             let start_ns = incarnation.agreed_start_ns;
             let converted_start_ns = incarnation.timebase.convert_time(start_ns);

@@ -64,7 +64,7 @@ pub(crate) fn write_stalls<'a>(
     write_table(&output_directory.join("stalls.csv"), &["host", "start_ns", "end_ns"], rows)
 }
 
-fn create_windows(manifest: &Manifest, start_ns: u64) -> Vec<WindowRow> {
+pub(crate) fn create_windows(manifest: &Manifest, start_ns: u64) -> Vec<WindowRow> {
     let Manifest { duration_s, storm_start_s, storm_end_s, ref leak_blocks } = *manifest;
     let origin_s = start_ns as f64 / 1e9;
     let blocks = (0..)

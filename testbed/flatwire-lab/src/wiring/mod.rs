@@ -10,6 +10,7 @@ use flatwire_config::LinkOverride;
 use flatwire_model::{DirectedLinkId, Link, LinkId, NS_PER_US, Network, RelayId};
 use flatwire_scenario::{FaultAction, Scenario};
 pub use namespace::Namespace;
+pub(crate) use namespace::run_batch;
 pub(crate) use veth::Namespaces;
 
 use crate::options::{ClusterOptions, NetworkMode};

@@ -45,18 +45,20 @@ impl Namespace {
 
     /// Runs the lines of `script` with `program -batch`, where `program` is `ip` or `tc`.
     pub fn run_batch(&self, program: &str, script: &str) -> anyhow::Result<()> {
-        let mut input = tempfile::tempfile()?;
-        input.write_all(script.as_bytes())?;
-        input.rewind()?;
-        let output = self.run_inside(|| {
-            let result = Command::new(program).args(["-batch", "-"]).stdin(input).output();
-            result
-                .with_context(|| format!("cannot run `{program}`: --network netns needs iproute2"))
-        })?;
-        let message = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`{program} -batch` failed: {}", message.trim());
-        Ok(())
+        self.run_inside(|| run_batch(program, script))
     }
+}
+
+/// Like [`Namespace::run_batch`], in the calling thread's namespace.
+pub(crate) fn run_batch(program: &str, script: &str) -> anyhow::Result<()> {
+    let mut input = tempfile::tempfile()?;
+    input.write_all(script.as_bytes())?;
+    input.rewind()?;
+    let output = Command::new(program).args(["-batch", "-"]).stdin(input).output();
+    let output = output.with_context(|| format!("cannot run `{program}`: install iproute2"))?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`{program} -batch` failed: {}", message.trim());
+    Ok(())
 }
 
 fn run_on_new_thread<T: Send>(body: impl FnOnce() -> T + Send) -> T {

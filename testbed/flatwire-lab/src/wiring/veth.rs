@@ -12,12 +12,10 @@ use nix::libc;
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use super::{LinkEnds, Namespace, derive_mac_address};
-use crate::line::compute_burst_bytes;
+use crate::line::{ETHERNET_FRAMING_BYTES, compute_burst_bytes};
 use crate::receive::configure_receiver;
 
 const LINK_PORT: u16 = 4_790;
-/// Ethernet checksum, preamble and inter-frame gap, which the kernel's packet length omits.
-const FRAMING_BYTES: u64 = 24;
 
 /// Gives each link a /29 of 10.0.0.0/8.
 pub(super) fn allocate_addresses(is_emulated: &[bool]) -> Vec<LinkEnds> {
@@ -141,7 +139,7 @@ fn format_interface_setup(interface: &str, addresses: [SocketAddrV4; 2]) -> Stri
 fn format_rate_limit(network: &Network, direction: DirectedLinkId) -> String {
     let capacity_bps = network.get_link(direction).capacity_bps;
     format!(
-        "qdisc add dev {} root stab overhead {FRAMING_BYTES} tbf rate {capacity_bps}bit burst {} latency 100ms\n",
+        "qdisc add dev {} root stab overhead {ETHERNET_FRAMING_BYTES} tbf rate {capacity_bps}bit burst {} latency 100ms\n",
         format_relay_interface(direction),
         compute_burst_bytes(network.get_schedule(direction).cell_bytes, capacity_bps),
     )
