@@ -242,6 +242,31 @@ def test_result_of_a_function_is_confirmed_only_if_the_task_gets_it(
     assert outcomes == ["unconfirmed" if is_cancelled else "confirmed"]
 
 
+class DiscardedButConfirmedError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    reason="known issue A8", raises=DiscardedButConfirmedError, strict=True
+)
+def test_field_that_a_cancelled_function_returns_is_not_confirmed(sender, receiver):
+    flow = open_trip_flow(sender, "returned-field", deadline_ms=2000)
+    assert_delivery(flow, receiver, b"first")
+    executor = ThreadPoolExecutor()
+
+    async def cancel_after_receive():
+        future = asyncio.get_running_loop().run_in_executor(
+            executor, lambda: receiver.receive().payload
+        )
+        pending = flow.send(b"OPEN")
+        executor.shutdown()
+        assert future.cancel()
+        return pending
+
+    if asyncio.run(cancel_after_receive()).wait_for_outcomes() == ["confirmed"]:
+        raise DiscardedButConfirmedError
+
+
 def test_message_that_a_running_function_drops_unread_is_confirmed(sender, receiver):
     flow = open_trip_flow(sender, "dropped", deadline_ms=4000)
     assert_delivery(flow, receiver, b"first")
