@@ -6,6 +6,7 @@ mod demo;
 mod doctor;
 mod endpoint;
 mod lab;
+mod link;
 mod manual;
 mod operate;
 mod plan;
@@ -37,6 +38,9 @@ pub(crate) enum Command {
     Setup(setup::Command),
     #[command(flatten)]
     Doctor(doctor::Command),
+    /// Examine a link before a relay uses it
+    #[command(subcommand)]
+    Link(link::Command),
     #[command(flatten)]
     Operate(operate::Command),
     #[command(flatten)]
@@ -68,6 +72,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Audit(command) => audit::run_command(command),
         Command::Lab(command) => lab::run_command(command),
         Command::Doctor(command) => doctor::run_command(command),
+        Command::Link(command) => link::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Manual(command) => manual::run_command(command),
         Command::Bench(command) => bench::run_command(command),
     }
