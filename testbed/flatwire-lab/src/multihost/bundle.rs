@@ -20,8 +20,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::deadlines::extend_long_trips;
-use super::hosts::{Host, assign_endpoints, assign_relays, list_host_indices, read_hosts};
+use super::hosts::{Host, HostRole, list_host_indices, read_hosts};
 use super::observer::select_observed_directions;
+use super::placement::{assign_clients, assign_relays, match_hosts_to_schedules};
 use crate::options::ClusterOptions;
 use crate::run::{find_busiest_directions, plan_with_overrides};
 use crate::wiring::{LinkEnds, Wiring, declare_min_latency, select_emulated_links};
@@ -38,7 +39,7 @@ const PORTS_PER_LINK: usize = 4;
 pub struct BundleArguments {
     /// The scenario directory
     pub scenario: PathBuf,
-    /// CSV with the columns address and, optionally, role (relays or load)
+    /// CSV with the columns address and, optionally, role (relays, load or planner) and cores
     #[arg(long, value_name = "FILE")]
     pub hosts: PathBuf,
     /// Receives the bundle, which holds the private keys of every node
@@ -64,10 +65,10 @@ pub struct BundleArguments {
     /// Also emulate, and so rate-limit, the links that need no added latency or loss
     #[arg(long)]
     pub emulate_all_links: bool,
-    /// Run the planners on the load hosts, which reach each relay through a proxy. This is the layout
-    /// that hides the load from the relays' hosts; each relay then costs a load host 4,000 packets a second
+    /// Connect the load hosts to the relays without proxies, and run each planner with its relay.
+    /// That saves the proxies' packets, but the links then show the load
     #[arg(long)]
-    pub paced_attachments: bool,
+    pub no_proxies: bool,
     /// The first of the consecutive ports that the hosts use
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u16).range(1..))]
     pub first_port: u16,
@@ -99,16 +100,14 @@ pub(super) struct Layout {
     pub hosts: Vec<Host>,
     pub relay_hosts: Vec<usize>,
     pub endpoint_hosts: Vec<usize>,
+    planner_hosts: Vec<usize>,
     pub captured_directions: Vec<DirectedLinkId>,
-    #[serde(default)]
     pub observed_directions: Vec<DirectedLinkId>,
-    #[serde(default)]
     pub limits_line_rates: bool,
     schedules: Vec<[Schedule; 2]>,
     circuits: CircuitTable,
     pub network_latency_ns: u64,
     emulates_all_links: bool,
-    #[serde(default)]
     pub has_paced_attachments: bool,
     first_port: u16,
     load_credential: Credential,
@@ -122,10 +121,8 @@ type Secrets = Vec<(PathBuf, String)>;
 pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Flow>)> {
     let mut scenario = Scenario::read(&arguments.scenario)?;
     let hosts = read_hosts(&arguments.hosts)?;
-    ensure!(
-        !arguments.paced_attachments || hosts.iter().any(|host| host.is_load_host),
-        "--paced-attachments needs a host with the role load"
-    );
+    let has_paced_attachments =
+        !arguments.no_proxies && hosts.iter().any(|host| host.role != HostRole::Relays);
     let network = &mut scenario.network;
     let port_count = (1 + PORTS_PER_LINK * network.links.len()).max(network.relays.len());
     let first_port = arguments.first_port;
@@ -133,7 +130,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
         usize::from(first_port) + port_count <= 1 << 16,
         "--first-port {first_port} leaves fewer than {port_count} ports"
     );
-    let relay_hosts = assign_relays(network, &hosts);
+    let mut relay_hosts = assign_relays(network, &hosts);
     let network_latency_ns = u64::from(arguments.network_latency_us) * 1_000;
     for link in &mut network.links {
         let [first_host, second_host] = link.relays.map(|relay| relay_hosts[relay.to_index()]);
@@ -159,6 +156,9 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
     let plan = plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
     let directory = &arguments.output_directory;
     scenario.write(&directory.join("scenario"))?;
+    match_hosts_to_schedules(&scenario.network, &hosts, &mut relay_hosts);
+    let [endpoint_hosts, planner_hosts] =
+        assign_clients(&scenario, &hosts, &relay_hosts, has_paced_attachments);
     let directions = find_busiest_directions(&plan, usize::MAX);
     let layout = Layout {
         format_version: FormatVersion,
@@ -170,7 +170,8 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
         ),
         limits_line_rates: arguments.limit_line_rates,
         id: rand::random(),
-        endpoint_hosts: assign_endpoints(&scenario.network, &hosts, &relay_hosts),
+        endpoint_hosts,
+        planner_hosts,
         hosts,
         relay_hosts,
         captured_directions: select_one_per_link(directions, arguments.capture),
@@ -178,7 +179,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
         circuits: scenario.network.circuits.clone(),
         network_latency_ns,
         emulates_all_links: arguments.emulate_all_links,
-        has_paced_attachments: arguments.paced_attachments,
+        has_paced_attachments,
         first_port,
         load_credential: write_secrets(&scenario, &directory.join("secrets.json"))?,
     };
@@ -291,21 +292,18 @@ impl Bundle {
         self.layout.relay_hosts[relay.to_index()]
     }
 
-    /// A planner behind a proxy shares the load host of the endpoints whose first home is its relay.
     pub(crate) fn get_node_host(&self, node: NodeId) -> usize {
-        let relay = self.scenario.network.get_host_relay(node);
-        if self.layout.has_paced_attachments && node != NodeId::Relay(relay) {
-            let load_hosts = list_host_indices(&self.layout.hosts, true);
-            return load_hosts[relay.to_index() % load_hosts.len()];
+        match node {
+            NodeId::Relay(relay) => self.get_relay_host(relay),
+            NodeId::Planner(planner) => self.layout.planner_hosts[planner.to_index()],
         }
-        self.get_relay_host(relay)
     }
 
     /// Returns the hosts whose clocks the others measure, in order of preference.
     pub(crate) fn list_reference_hosts(&self) -> Vec<usize> {
-        let hosts = [true, false]
+        let hosts = [HostRole::Load, HostRole::Relays]
             .into_iter()
-            .flat_map(|is_load_host| list_host_indices(&self.layout.hosts, is_load_host));
+            .flat_map(|role| list_host_indices(&self.layout.hosts, role));
         hosts.take(REFERENCE_HOST_COUNT).collect()
     }
 

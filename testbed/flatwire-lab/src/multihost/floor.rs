@@ -12,7 +12,7 @@ use flatwire_sys::clock::{read_wall_time_ns, sleep_for};
 use flatwire_sys::thread;
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
-use super::hosts::{Host, list_host_indices, read_hosts};
+use super::hosts::{Host, HostRole, list_host_indices, read_hosts};
 use crate::cores::{ThreadRole, configure_thread};
 
 const CELL_BYTES: usize = 1_400;
@@ -44,7 +44,8 @@ pub struct FloorArguments {
 /// Returns the hosts in the order of their indices in a recording.
 fn read_ladder_hosts(arguments: &FloorArguments) -> anyhow::Result<Vec<Host>> {
     let hosts = read_hosts(&arguments.hosts)?;
-    let [relay_hosts, load_hosts] = [false, true].map(|is_load| list_host_indices(&hosts, is_load));
+    let [relay_hosts, load_hosts] =
+        [HostRole::Relays, HostRole::Load].map(|role| list_host_indices(&hosts, role));
     ensure!(
         relay_hosts.len() == RELAY_HOST_COUNT && load_hosts.len() <= 1,
         "{}: expected {RELAY_HOST_COUNT} hosts for relays and at most one load host, found {} and {}",

@@ -50,6 +50,10 @@ pub struct HostArguments {
     /// How long before the start time the initial flows are opened. Every host must be up by then
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     pub open_lead_time: u32,
+    /// Start the relays and planners this long before the start time, and not at once. With the same
+    /// value on every host, the report's cold start is that of the whole grid
+    #[arg(long, value_name = "SECONDS")]
+    pub launch_lead_time: Option<u32>,
     /// Receives this host's journal, captures and logs
     #[arg(long, value_name = "DIR")]
     pub output_directory: PathBuf,
@@ -99,6 +103,9 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
         directions,
         run.work_directory.join("observer"),
     )?;
+    if let Some(lead_s) = arguments.launch_lead_time {
+        sleep_until(run.agreed_start_ns.saturating_sub(u64::from(lead_s) * NS_PER_S)).await;
+    }
     let cluster =
         Cluster::launch(run.bundle.scenario.clone(), run.create_cluster_options()?, wiring).await?;
     let mut proxies =
@@ -205,6 +212,8 @@ impl<'a> HostRun<'a> {
             .zip(&bundle.layout.endpoint_hosts)
             .filter(|(_, host)| **host == self.host);
         let homes = endpoints.flat_map(|(endpoint, _)| endpoint.home_relays.iter().copied());
+        let planners = self.list_local_planners().into_iter();
+        let homes = homes.chain(planners.map(|planner| network.planners[planner.to_index()].relay));
         for host in neighbors.chain(homes).map(|relay| bundle.get_relay_host(relay)) {
             peers.entry(host).or_insert_with(|| create_peer(host)).is_neighbor = true;
         }

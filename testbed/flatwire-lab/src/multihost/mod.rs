@@ -14,6 +14,7 @@ mod lost_hosts;
 mod merge;
 mod observer;
 mod outages;
+mod placement;
 mod proxies;
 mod round_trips;
 mod timebase;

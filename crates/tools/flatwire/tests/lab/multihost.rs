@@ -1,9 +1,10 @@
 //! `lab bundle`, `lab host` and `lab merge`, with loopback addresses as the hosts.
 
 use std::path::{Path, PathBuf};
-use std::process::{Child, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, SystemTime};
 
+use flatwire_lab::Namespace;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -28,7 +29,7 @@ struct HostsRun {
 
 impl HostsRun {
     fn start(fault_rows: &str) -> Self {
-        Self::start_with(fault_rows, &[])
+        Self::start_with(fault_rows, &["--no-proxies"])
     }
 
     fn start_with(fault_rows: &str, bundle_arguments: &[&str]) -> Self {
@@ -152,13 +153,85 @@ fn nodes_of_a_host_without_a_journal_count_as_crashed() {
 #[test]
 #[ignore = "waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
 fn load_host_runs_the_planners_and_endpoints_behind_proxies() {
-    let mut run = HostsRun::start_with("", &["--paced-attachments"]);
+    let mut run = HostsRun::start_with("", &[]);
     let (_, history) = run.wait_and_merge();
     assert!(history.contains("delivered"));
     for (host, planner) in (0..4).flat_map(|host| (0..3).map(move |planner| (host, planner))) {
         let ledger = format!("{}-host{host}/planner-{planner}/state/ledger.redb", run.start_time);
         assert_eq!(run.scenario.path().join(&ledger).exists(), host == 0, "{ledger}");
     }
+}
+
+#[test]
+#[ignore = "needs root, and waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
+fn hosts_limit_their_lines_and_observe_the_far_ends() {
+    let scenario = write_loaded_scenario("2,crash_relay,b2,");
+    let get_path = |name| scenario.path().join(name);
+    let hosts = [(); 2].map(|()| Namespace::create().unwrap());
+    let pair = format!("link add line type veth peer name line netns {}\n", hosts[1].format_path());
+    hosts[0].run_batch("ip", &pair).unwrap();
+    for (index, host) in hosts.iter().enumerate() {
+        let setup = "link set lo up\nlink set line up gso_max_segs 1\naddress add dev line";
+        host.run_batch("ip", &format!("{setup} 10.0.0.{}/24\n", index + 1)).unwrap();
+    }
+    std::fs::write(get_path("hosts.csv"), "address\n10.0.0.1\n10.0.0.2\n").unwrap();
+    let output = create_lab_command("bundle", scenario.path(), &get_path("bundle"))
+        .args(["--observe=5", "--limit-line-rates", "--capture=0", "--hosts"])
+        .arg(get_path("hosts.csv"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let start_time = SystemTime::now() + PREPARATION_TIME;
+    let start_time_s = start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
+    let stalls = StallProbe::start();
+    let children = [0, 1].map(|index| {
+        let mut command = create_lab_command("host", &get_path("bundle"), &get_path("results"));
+        command
+            .args([format!("--host=10.0.0.{}", index + 1), format!("--start-time={start_time_s}")])
+            .args(["--launch-lead-time=12", "--share-cores", "--work-directory"])
+            .arg(scenario.path());
+        hosts[index].run_inside(|| Ok(command.spawn()?)).unwrap()
+    });
+    let show_classes = || {
+        let run_tc =
+            || Ok(Command::new("tc").args(["-s", "class", "show", "dev", "line"]).output()?);
+        String::from_utf8(hosts[0].run_inside(run_tc).unwrap().stdout).unwrap()
+    };
+    std::thread::sleep(start_time.duration_since(SystemTime::now()).unwrap());
+    let classes = show_classes();
+    assert!(
+        classes.matches("class htb").count() == 4 && !classes.contains("Sent 0 bytes"),
+        "{classes}"
+    );
+    for mut child in children {
+        assert!(child.wait().unwrap().success());
+    }
+    assert_eq!(show_classes(), "");
+
+    let merge_results = || {
+        let mut command = create_lab_command("merge", &get_path("bundle"), &get_path("merged"));
+        command.arg(get_path("results")).output().unwrap()
+    };
+    let report = read_safe_report(&merge_results(), &get_path("merged"), &stalls);
+    let detail = report["run"]["checks"][0]["detail"].as_str().unwrap();
+    assert!(detail.starts_with("5 of 5 directions were captured"), "{detail}");
+    let observer = std::fs::read(get_path("merged/observer.json")).unwrap();
+    for (name, capture) in
+        serde_json::from_slice::<Value>(&observer).unwrap()["captures"].as_object().unwrap()
+    {
+        assert!(
+            !name.starts_with("b2__") && capture["total"]["cell_count"].as_u64() > Some(0),
+            "{name}"
+        );
+        assert_eq!(
+            [&capture["wrong_size_count"], &capture["foreign_packet_count"]],
+            [0, 0],
+            "{name}"
+        );
+    }
+    std::fs::remove_file(get_path("results").join(format!("{start_time_s}-host0-0/evidence")))
+        .unwrap();
+    assert_eq!(merge_results().status.code(), Some(1));
 }
 
 /// Asserts that none of the 4 initial flows was requested before its share of the default lead time.

@@ -1,0 +1,174 @@
+//! The assignment of relays, endpoints and planners to hosts.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{EndpointId, Network, RelayId, SiteId};
+use flatwire_scenario::Scenario;
+
+use super::hosts::{Host, HostRole, list_host_indices};
+
+/// The messages a second that cost a load host about as much as one paced attachment.
+const MESSAGE_RATE_PER_ATTACHMENT: f64 = 1_000.0;
+
+/// Returns the host of each relay. Sites stay whole unless there are more hosts than sites.
+pub(super) fn assign_relays(network: &Network, hosts: &[Host]) -> Vec<usize> {
+    let mut loads = Vec::from_iter(
+        list_host_indices(hosts, HostRole::Relays).into_iter().map(|host| (0, host)),
+    );
+    let keeps_sites_whole = loads.len() <= network.sites.len();
+    let mut groups = vec![Vec::new(); network.relays.len().max(network.sites.len())];
+    for (index, relay) in network.relays.iter().enumerate() {
+        groups[if keeps_sites_whole { relay.site.to_index() } else { index }].push(index);
+    }
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let mut relay_hosts = vec![0; network.relays.len()];
+    for group in groups {
+        let (relay_count, host) = loads.iter_mut().min().expect("a host runs relays");
+        *relay_count += group.len();
+        group.into_iter().for_each(|relay_index| relay_hosts[relay_index] = *host);
+    }
+    relay_hosts
+}
+
+/// Exchanges the hosts of `relay_hosts`, so that those with the most cells a second have the most
+/// cores. Relays that share a host still do, and equal hosts keep their order.
+pub(super) fn match_hosts_to_schedules(
+    network: &Network,
+    hosts: &[Host],
+    relay_hosts: &mut [usize],
+) {
+    let mut cell_rates = vec![0.0; hosts.len()];
+    for direction in network.iter_directions() {
+        for relay in [network.get_sender(direction), network.get_receiver(direction)] {
+            cell_rates[relay_hosts[relay.to_index()]] +=
+                network.get_schedule(direction).cells_per_second();
+        }
+    }
+    let mut by_cores = list_host_indices(hosts, HostRole::Relays);
+    let mut by_rate = by_cores.clone();
+    by_cores.sort_by_key(|&host| Reverse(hosts[host].core_count));
+    by_rate.sort_by(|&left, &right| cell_rates[right].total_cmp(&cell_rates[left]));
+    let mut replacements = BTreeMap::new();
+    for equal_hosts in
+        by_cores.chunk_by(|&left, &right| hosts[left].core_count == hosts[right].core_count)
+    {
+        let previous_hosts = BTreeSet::from_iter(by_rate.drain(..equal_hosts.len()));
+        replacements.extend(previous_hosts.into_iter().zip(equal_hosts.iter().copied()));
+    }
+    relay_hosts.iter_mut().for_each(|host| *host = replacements[host]);
+}
+
+/// Returns the load host of each site that has endpoints or a planner, or nothing without load hosts.
+/// A site stays whole, so each relay needs one attachment. The busiest sites get the most cores.
+fn assign_sites(scenario: &Scenario, hosts: &[Host]) -> BTreeMap<SiteId, usize> {
+    let network = &scenario.network;
+    let homes = network.endpoints.iter().flat_map(|endpoint| &endpoint.home_relays);
+    let mut weights = BTreeMap::<SiteId, f64>::new();
+    for &relay in BTreeSet::from_iter(homes) {
+        *weights.entry(network.get_relay(relay).site).or_default() += MESSAGE_RATE_PER_ATTACHMENT;
+    }
+    for planner in &network.planners {
+        weights.entry(network.get_relay(planner.relay).site).or_default();
+    }
+    for message in &scenario.messages {
+        let spec = &scenario.flows[message.flow_index as usize].spec;
+        for &endpoint in std::iter::once(&spec.source).chain(&spec.destinations) {
+            let site = network.get_relay(get_first_home(network, endpoint)).site;
+            *weights.entry(site).or_default() += 1.0 / scenario.manifest.duration_s;
+        }
+    }
+    let mut sites = Vec::from_iter(weights);
+    sites.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let mut loads = Vec::from_iter(
+        list_host_indices(hosts, HostRole::Load).into_iter().map(|host| (host, 0.0)),
+    );
+    let assignments = sites.into_iter().filter_map(|(site, weight)| {
+        let compute_share =
+            |&(host, load): &(usize, f64)| (load + weight) / f64::from(hosts[host].core_count);
+        let (host, load) = loads
+            .iter_mut()
+            .min_by(|left, right| compute_share(left).total_cmp(&compute_share(right)))?;
+        *load += weight;
+        Some((site, *host))
+    });
+    assignments.collect()
+}
+
+fn get_first_home(network: &Network, endpoint: EndpointId) -> RelayId {
+    network.get_endpoint(endpoint).home_relays[0]
+}
+
+/// Returns the host of each endpoint and of each planner. An endpoint runs on the load host of its
+/// first home's site, or else with that home. Without proxies, a planner runs with its relay.
+pub(super) fn assign_clients(
+    scenario: &Scenario,
+    hosts: &[Host],
+    relay_hosts: &[usize],
+    has_proxies: bool,
+) -> [Vec<usize>; 2] {
+    let (network, site_hosts) = (&scenario.network, assign_sites(scenario, hosts));
+    let get_client_host = |relay: RelayId| {
+        *site_hosts.get(&network.get_relay(relay).site).unwrap_or(&relay_hosts[relay.to_index()])
+    };
+    let mut planner_hosts = list_host_indices(hosts, HostRole::Planner).into_iter().cycle();
+    let planners = network.planners.iter().map(|planner| match has_proxies {
+        true => planner_hosts.next().unwrap_or_else(|| get_client_host(planner.relay)),
+        false => relay_hosts[planner.relay.to_index()],
+    });
+    let homes = network.endpoints.iter().map(|endpoint| endpoint.home_relays[0]);
+    [homes.map(get_client_host).collect(), planners.collect()]
+}
+
+#[cfg(test)]
+mod tests {
+    use HostRole::{Load, Planner, Relays};
+
+    use super::*;
+    use crate::create_ladder_scenario;
+
+    fn create_hosts(roles: &[HostRole]) -> Vec<Host> {
+        roles.iter().map(|&role| Host { address: String::new(), role, core_count: 2 }).collect()
+    }
+
+    #[test]
+    fn sites_stay_whole_and_load_hosts_take_every_endpoint() {
+        let (scenario, hosts) = (create_ladder_scenario(2), create_hosts(&[Load, Relays, Relays]));
+        let relay_hosts = assign_relays(&scenario.network, &hosts);
+        assert_eq!(relay_hosts, [1, 1, 2, 2, 1, 1]);
+        assert_eq!(assign_clients(&scenario, &hosts, &relay_hosts, true), [vec![0; 8], vec![0; 3]]);
+        assert_eq!(assign_clients(&scenario, &hosts, &relay_hosts, false)[1], [1, 2, 1]);
+    }
+
+    #[test]
+    fn enough_hosts_run_one_relay_each_with_its_endpoints() {
+        let (scenario, hosts) = (create_ladder_scenario(2), create_hosts(&[Relays; 6]));
+        let relay_hosts = assign_relays(&scenario.network, &hosts);
+        assert_eq!(relay_hosts, [0, 1, 2, 3, 4, 5]);
+        let [endpoint_hosts, _] = assign_clients(&scenario, &hosts, &relay_hosts, false);
+        assert_eq!(endpoint_hosts, [0, 1, 2, 3, 4, 5, 0, 4]);
+    }
+
+    #[test]
+    fn each_site_and_each_planner_gets_a_host_of_its_own() {
+        let scenario = create_ladder_scenario(2);
+        let hosts = create_hosts(&[Relays, Load, Load, Load, Planner, Planner, Planner]);
+        let [endpoint_hosts, planner_hosts] = assign_clients(&scenario, &hosts, &[0; 6], true);
+        assert_eq!(endpoint_hosts, [1, 1, 2, 2, 3, 3, 1, 3]);
+        assert_eq!(planner_hosts, [4, 5, 6]);
+    }
+
+    #[test]
+    fn the_busiest_relays_get_the_most_cores_and_the_others_keep_their_order() {
+        let (mut network, mut hosts) =
+            (create_ladder_scenario(2).network, create_hosts(&[Relays; 6]));
+        let direction = network.find_direction(RelayId(2), RelayId(3)).unwrap();
+        network.links[direction.to_link().to_index()].schedules[0].cells_per_slot = 100;
+        let mut relay_hosts = assign_relays(&network, &hosts);
+        match_hosts_to_schedules(&network, &hosts, &mut relay_hosts);
+        assert_eq!(relay_hosts, [0, 1, 2, 3, 4, 5]);
+        hosts[4..].iter_mut().for_each(|host| host.core_count = 4);
+        match_hosts_to_schedules(&network, &hosts, &mut relay_hosts);
+        assert_eq!(relay_hosts, [0, 1, 4, 5, 2, 3]);
+    }
+}
