@@ -231,7 +231,8 @@ fn hosts_limit_their_lines_and_observe_the_far_ends() {
     }
     std::fs::remove_file(get_path("results").join(format!("{start_time_s}-host0-0/evidence")))
         .unwrap();
-    assert_eq!(merge_results().status.code(), Some(1));
+    let report = read_safe_report(&merge_results(), &get_path("merged"), &stalls);
+    assert_eq!(report["run"]["checks"][0]["has_passed"], false);
 }
 
 /// Asserts that none of the 4 initial flows was requested before its share of the default lead time.
