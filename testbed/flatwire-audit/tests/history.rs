@@ -135,6 +135,20 @@ fn correct_history_passes() {
 }
 
 #[test]
+fn only_the_crash_of_every_home_counts_a_miss_as_homeless_and_excludes_a_down_flow() {
+    for (fault, expected) in [("crash_relay d", (1, 0)), ("crash_relay b", (0, 1))] {
+        let mut run = Run::new();
+        run.fail_message(0);
+        run.add_event(7_000, Event::Fault, fault);
+        run.add_event(7_100, Event::Down, "");
+        run.fail_message(3);
+        let trips = run.audit_history().get_class("trip");
+        assert_eq!((trips.missed_without_home_count, trips.down_flow_count), expected, "{fault}");
+        assert_eq!((trips.missed_count, trips.eight_hop_conforming_count), (2, 0));
+    }
+}
+
+#[test]
 fn weaker_grants_are_detected() {
     for (expected, decision) in [
         (BoundAboveDeadline, create_grant(41, Protection::Full, PATHS)),

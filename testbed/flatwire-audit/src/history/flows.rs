@@ -1,6 +1,6 @@
 //! Checks the admission and the state changes of one flow.
 
-use super::faults::{Element, FaultTimeline};
+use super::faults::{Cause, Element, FaultTimeline};
 use super::input::{Event, Flow, Protection};
 use super::owed::{CONVERGENCE_NS, LegSurvival};
 use super::records::{FlowRecord, Grant, HistoryAuditor};
@@ -28,6 +28,17 @@ impl FlowAudit<'_> {
     pub(crate) fn analyze_legs(&self) -> Vec<LegSurvival<'_>> {
         let Some(grant) = &self.record.grant else { return Vec::new() };
         (0..grant.legs.len()).map(|index| LegSurvival::new(self, grant, index)).collect()
+    }
+
+    /// Returns whether all home relays of the source, or of a destination, were crashed at `time_ns`.
+    pub(crate) fn has_lost_all_homes(&self, time_ns: u64) -> bool {
+        let is_crashed = |&relay: &usize| {
+            let mut impairments = self.timeline.get_impairments(Element::Relay(relay)).iter();
+            impairments.any(|other| other.cause == Cause::Crash && other.time_ns.contains(&time_ns))
+        };
+        let mut endpoints = std::iter::once(&self.flow.source).chain(&self.flow.destinations);
+        endpoints
+            .any(|&index| self.auditor.scenario.endpoints[index].home_relays.iter().all(is_crashed))
     }
 
     pub(crate) fn check_flow(&self, violations: &mut Violations, statistics: &mut Statistics<'_>) {
@@ -61,6 +72,8 @@ impl FlowAudit<'_> {
         let final_state = self.flow.close_time_ns.is_none().then(|| self.get_state(u64::MAX));
         class.report.unrestored_flow_count +=
             u64::from(final_state.is_some_and(|state| state != Event::Protected));
+        class.report.down_flow_count +=
+            u64::from(final_state == Some(Event::Down) && !self.has_lost_all_homes(u64::MAX - 1));
         if final_state == Some(Event::Down)
             && let Some(&(down_ns, _)) = self.record.state_changes.last()
             && self.analyze_legs().iter().all(|leg| leg.has_usable_route(down_ns))

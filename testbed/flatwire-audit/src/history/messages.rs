@@ -6,6 +6,7 @@ use super::flows::FlowAudit;
 use super::input::{Flow, Message};
 use super::records::{DestinationRecord, Observation, Outcome};
 use super::report::MissCause;
+use super::routes::Leg;
 use super::statistics::{LatencySample, Statistics};
 use super::violation::{ViolationKind, Violations};
 
@@ -60,6 +61,10 @@ impl Transfer {
     }
 }
 
+fn is_long_leg(leg: &Leg) -> bool {
+    leg.paths.iter().all(|path| path.links.len() >= LONG_PATH_HOP_COUNT)
+}
+
 impl FlowAudit<'_> {
     pub(crate) fn check_messages(
         &self,
@@ -71,6 +76,7 @@ impl FlowAudit<'_> {
         let mut delayed_contract = Contract { ..contract };
         let mut last_delivery_rows = vec![0; self.flow.destinations.len()];
         let mut rejecting_since_ns = None;
+        let has_long_leg = self.record.grant.iter().flat_map(|grant| &grant.legs).any(is_long_leg);
         for &message_index in &self.record.offered_messages {
             let message = &self.auditor.scenario.messages[message_index];
             let record = &self.auditor.messages[message_index];
@@ -115,6 +121,13 @@ impl FlowAudit<'_> {
             statistics.add_offer(message, offer.time_ns - self.replay_start_ns);
             if is_conforming {
                 statistics.add_conforming(message_index, is_owed_everywhere, miss_cause);
+                let report = &mut statistics.get_class_mut(&self.flow.class).report;
+                let (is_missed, end_ns) =
+                    (miss_cause.is_some(), offer.time_ns + self.get_bound_ns());
+                report.eight_hop_conforming_count += u64::from(has_long_leg);
+                report.eight_hop_missed_count += u64::from(has_long_leg && is_missed);
+                report.missed_without_home_count +=
+                    u64::from(is_missed && self.has_lost_all_homes(end_ns));
             } else if miss_cause.is_some() {
                 statistics.get_class_mut(&self.flow.class).report.failed_nonconforming_count += 1;
             }
@@ -219,16 +232,15 @@ impl FlowAudit<'_> {
         transfer: &Transfer,
     ) -> Option<LatencySample> {
         let latency_ns = transfer.get_latency_ns()?;
-        let paths = &self.record.grant.as_ref()?.legs[leg_index].paths;
-        let is_long = paths.iter().all(|path| path.links.len() >= LONG_PATH_HOP_COUNT);
-        let propagation_ns = paths.iter().map(|path| path.propagation_ns).min();
+        let leg = &self.record.grant.as_ref()?.legs[leg_index];
+        let propagation_ns = leg.paths.iter().map(|path| path.propagation_ns).min();
         let (crashes_ns, offered_ns) = (&self.timeline.crash_times_ns, transfer.offer.time_ns);
         let crash_count = crashes_ns.partition_point(|&ns| ns <= offered_ns + latency_ns);
         let last_crash_ns = crashes_ns[..crash_count].last();
         Some(LatencySample {
             message_index,
             latency_ns,
-            eight_hop_propagation_ns: propagation_ns.filter(|_| is_long),
+            eight_hop_propagation_ns: propagation_ns.filter(|_| is_long_leg(leg)),
             is_after_crash: last_crash_ns
                 .is_some_and(|&ns| offered_ns.saturating_sub(ns) < NS_PER_S),
         })

@@ -56,6 +56,12 @@ pub struct ClassReport {
     pub failed_nonconforming_count: u64,
     /// The missed messages, by cause.
     pub miss_counts: BTreeMap<MissCause, u64>,
+    /// The missed messages whose source or destination had lost all of its home relays to crashes.
+    pub missed_without_home_count: u64,
+    /// Conforming messages of flows whose shortest admitted path to a destination has at least 8 hops.
+    pub eight_hop_conforming_count: u64,
+    /// Those of them that were missed.
+    pub eight_hop_missed_count: u64,
     /// Conforming messages for which a route to every destination is known to have survived.
     pub owed_count: u64,
     /// From `offered` to `delivered`.
@@ -78,6 +84,8 @@ pub struct ClassReport {
     pub restoration_time: Quantiles,
     /// Flows that were open and not `protected` at the end.
     pub unrestored_flow_count: u64,
+    /// Those of them that were `down`, although each end still had a home relay.
+    pub down_flow_count: u64,
 }
 
 /// The load of one interval of [`HistoryReport::bin_ns`].

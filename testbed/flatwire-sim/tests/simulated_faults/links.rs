@@ -107,6 +107,7 @@ fn send_trips_over_eight_hops(line: &Link) {
     let result = grid.run_checked();
     assert_no_missed_trip(&result);
     assert_eq!(result.history.get_class("trip").eight_hop_latency.sample_count, 400);
+    assert_eq!(result.history.get_class("trip").eight_hop_conforming_count, 400);
     assert_eq!(result.counters.overdue_records, 0);
 }
 
