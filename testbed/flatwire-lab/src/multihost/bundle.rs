@@ -55,6 +55,9 @@ pub struct BundleArguments {
     /// Upper limit of the one-way latency of the fastest cells between two hosts
     #[arg(long, value_name = "US")]
     pub network_floor_latency_us: Option<u32>,
+    /// The largest IP packet between two hosts, which becomes the mtu of the links between them
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(576..))]
+    pub network_mtu: Option<u16>,
     /// Lower limit on the capacity of a link between two hosts. A faster link serializes a slot
     /// sooner, which makes up for some of the latency between hosts
     #[arg(long, value_name = "BPS", default_value_t = 0)]
@@ -138,6 +141,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
             declare_min_latency(link, 0);
         } else {
             link.capacity_bps = link.capacity_bps.max(arguments.min_capacity_bps);
+            link.mtu = arguments.network_mtu.or(link.mtu);
             link.latency_ns = link.latency_ns.max(network_latency_ns);
             declare_min_latency(link, network_latency_ns);
             link.min_latency_ns +=

@@ -82,7 +82,13 @@ impl Observer {
         for &direction in directions {
             if wiring.local_relays.contains(&network.get_receiver(direction)) {
                 let (ends, side) = (wiring.get_ends(direction), direction.to_side());
-                let [destination, source] = ends.get_packet_addresses(1 - side);
+                // The cells are captured where they enter the host, before any emulator on it.
+                let [source, destination] = if ends.is_emulator_local {
+                    ends.get_packet_addresses(side)
+                } else {
+                    let [destination, source] = ends.get_packet_addresses(1 - side);
+                    [source, destination]
+                };
                 let socket = open_udp_capture_socket(destination)
                     .context("cannot open a packet socket: --observe needs root on the hosts")?;
                 sources.push((direction, CaptureSource::IpHeaders(socket)));
