@@ -29,3 +29,22 @@ fn stall_that_outlasts_the_measurement_fails_the_cell_rate() {
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["findings"][0]["severity"], "failure", "{report}");
 }
+
+#[test]
+fn two_doctors_measure_their_limits_against_each_other() {
+    let ip = format!("127.238.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
+    let children = [[4_800, 4_900], [4_900, 4_800]].map(|[local_port, peer_port]| {
+        Command::new(env!("CARGO_BIN_EXE_flatwire"))
+            .args(["doctor", "--duration-s", "1", "--cells-per-second", "4000", "--json"])
+            .args([format!("--local={ip}:{local_port}"), format!("--peer={ip}:{peer_port}")])
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap()
+    });
+    for output in children.map(|child| child.wait_with_output().unwrap()) {
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let limits: flatwire_model::HostLimits =
+            serde_json::from_value(report["limits"].clone()).unwrap();
+        assert!(limits.to_array().iter().all(|&limit| limit > Some(0)), "{report}");
+    }
+}

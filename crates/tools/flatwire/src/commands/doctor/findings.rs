@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 
 use flatwire_audit::capture::{CaptureReport, MAX_SCHEDULE_ERROR_NS};
-use flatwire_model::DEFAULT_SPEED_PERCENT;
+use flatwire_model::{DEFAULT_SPEED_PERCENT, HostLimits};
 use flatwire_pacer::PacerStatus;
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
@@ -85,6 +85,16 @@ pub(crate) fn check_speed(speed_percent: u64) -> Finding {
         "speed_percent {speed_percent}, which relays.csv {advice} state; the default is {DEFAULT_SPEED_PERCENT}"
     );
     Finding { check: "host speed", severity, detail }
+}
+
+/// States the values for `relays.csv`.
+pub(crate) fn describe_limits(limits: HostLimits, has_peer: bool) -> Finding {
+    let columns = HostLimits::NAMES.into_iter().zip(limits.to_array());
+    let values =
+        Vec::from_iter(columns.filter_map(|(name, limit)| Some(format!("{name} {}", limit?))));
+    let caveat = "; loopback omits the cost of the interface, which --peer includes";
+    let detail = format!("{}{}", values.join(", "), if has_peer { "" } else { caveat });
+    Finding { check: "host limits", severity: Severity::Ok, detail }
 }
 
 /// Warns with `remedy` unless the host has the capability.

@@ -13,11 +13,14 @@ use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 const LINK_COUNT: usize = 4;
 const LINK_CAPACITY_BPS: u64 = 10_000_000_000;
 
-/// Creates a network in which relay 0 has [`LINK_COUNT`] links with `schedule`.
-fn create_star_network(schedule: Schedule) -> anyhow::Result<Network> {
+/// Creates a network in which relay 0 has `link_count` links with `schedule`.
+pub(super) fn create_star_network(
+    link_count: usize,
+    schedule: Schedule,
+) -> anyhow::Result<Network> {
     let mut network = Network::default();
     let hub = network.add_relay("hub", SiteId(0))?;
-    for index in 0..LINK_COUNT {
+    for index in 0..link_count {
         let neighbor = network.add_relay(&index.to_string(), SiteId(0))?;
         network.add_link(Link {
             schedules: [schedule; 2],
@@ -71,7 +74,8 @@ pub(crate) fn measure_pacing(
         });
         sinks.push((socket, Capture::default()));
     }
-    let (clock, network) = (RelayClock::new(), Arc::new(create_star_network(schedule)?));
+    let (clock, network) =
+        (RelayClock::new(), Arc::new(create_star_network(LINK_COUNT, schedule)?));
     let forwarder = Forwarder::new(clock.now_ns(), &network, RelayId(0));
     let pacer = start_pacer(forwarder, clock, &addresses, PacerOptions::default())?;
     pacer.status().cpu.map(flatwire_sys::thread::avoid_cpu).transpose()?;
