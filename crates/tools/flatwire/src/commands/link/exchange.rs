@@ -86,7 +86,7 @@ pub(super) fn measure_link(
     peer: SocketAddr,
     duration: Duration,
 ) -> anyhow::Result<Measurement> {
-    let mut socket =
+    let socket =
         CellSocket::bind(local, peer).with_context(|| format!("cannot bind --local {local}"))?;
     let (mut inbound, mut batch) = (Inbound::default(), ReceiveBatch::default());
     let (start, mut summary, mut completion) = (Instant::now(), None, None);
