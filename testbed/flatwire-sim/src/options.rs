@@ -31,6 +31,11 @@ impl HostTiming {
     }
 }
 
+fn parse_core_count(text: &str) -> Result<f64, String> {
+    let core_count = text.parse().ok().filter(|core_count| (0.1..=1_000.0).contains(core_count));
+    core_count.ok_or_else(|| "expected a number from 0.1 to 1000".to_owned())
+}
+
 /// What determines a run, besides the scenario.
 #[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize)]
 pub struct SimulationOptions {
@@ -43,6 +48,9 @@ pub struct SimulationOptions {
     /// Virtual time that the leader needs for one route search
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     pub search_time_us: u16,
+    /// Pause each planner for its measured CPU time on this many cores; such a run cannot be replayed
+    #[arg(long, value_name = "CORES", value_parser = parse_core_count)]
+    pub planner_cores: Option<f64>,
     /// Drop every spare copy at its ingress, to measure the booked routes alone
     #[arg(long)]
     pub no_spare_copies: bool,

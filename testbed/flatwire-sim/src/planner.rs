@@ -8,6 +8,7 @@ use flatwire_config::SignedNetwork;
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{ControlDatagram, NS_PER_MS, Network, PlannerId, RelayId};
 use flatwire_planner::{Backup, PlannerHandle, PlannerOptions, Storage, start_planner};
+use flatwire_sys::priority::read_cpu_time;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
@@ -28,9 +29,24 @@ struct Process {
     clock_ns: u64,
     /// The latest version that the relay has passed on.
     informed_version: u64,
+    /// See [`SimulationOptions::planner_cores`].
+    core_count: Option<f64>,
+    /// The CPU time on those cores that no tick or pause has covered yet.
+    uncharged_ns: u64,
 }
 
 impl Process {
+    /// Runs a tick, and returns the pause that its CPU time adds.
+    fn run_charged_tick(&mut self, now_ns: u64) -> u64 {
+        let start = self.core_count.map(|core_count| (core_count, read_cpu_time()));
+        self.run_tick(now_ns);
+        let Some((core_count, start)) = start else { return 0 };
+        let cpu_ns = (read_cpu_time() - start).div_f64(core_count).as_nanos() as u64;
+        let excess_ns = (self.uncharged_ns + cpu_ns).saturating_sub(TICK_NS);
+        self.uncharged_ns = excess_ns % TICK_NS;
+        excess_ns - self.uncharged_ns
+    }
+
     /// Advances the clock to `now_ns`, then runs the tasks until all are idle.
     fn run_tick(&mut self, now_ns: u64) {
         let pause = Duration::from_nanos(now_ns.saturating_sub(self.clock_ns));
@@ -131,6 +147,8 @@ impl PlannerHost {
             runtime,
             clock_ns: now_ns,
             informed_version: 0,
+            core_count: simulation.planner_cores,
+            uncharged_ns: 0,
         });
         self.wake_ns = now_ns;
     }
@@ -214,7 +232,7 @@ impl PlannerHost {
     pub(crate) fn run_tick(&mut self, now_ns: u64, mut send_datagram: impl FnMut(ControlDatagram)) {
         let Some(process) = &mut self.process else { return };
         let _span = tracing::info_span!("planner", id = self.id.0, now_ns).entered();
-        process.run_tick(now_ns);
+        let pause_ns = process.run_charged_tick(now_ns);
         while let Ok(datagram) = process.outbound.try_recv() {
             if !self.is_partitioned {
                 send_datagram(datagram);
@@ -225,6 +243,6 @@ impl PlannerHost {
             "planner {} stopped by itself at {now_ns} ns",
             self.id
         );
-        self.wake_ns = process.clock_ns;
+        self.wake_ns = process.clock_ns + pause_ns;
     }
 }

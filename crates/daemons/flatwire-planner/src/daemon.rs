@@ -36,6 +36,18 @@ pub struct RoleStatus {
     pub term: u64,
 }
 
+/// Returns the builder of the runtime on which the daemon runs its planner.
+pub fn create_runtime_builder() -> tokio::runtime::Builder {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(RUNTIME_THREAD_COUNT).enable_all();
+    builder
+}
+
+/// Returns the default `search_thread_count`, which leaves half of the cores to the local relay.
+pub fn select_search_thread_count() -> io::Result<usize> {
+    Ok((std::thread::available_parallelism()?.get() / 2).min(MAX_DEFAULT_SEARCH_THREAD_COUNT))
+}
+
 /// Runs the planner of `config` until SIGTERM or SIGINT. The boot rule does not wait for the
 /// planners named in `lost_planner_names`.
 pub fn run_planner(
@@ -48,8 +60,7 @@ pub fn run_planner(
     let status_file = config.node.state_directory.join(STATUS_FILE_NAME);
     loop {
         write_status(&status_file, &RoleStatus::default())?;
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
+        let runtime = create_runtime_builder().build()?;
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
@@ -173,11 +184,8 @@ fn load_options(
     let id = find_planner(network, &config.node.name)?;
     let private_key = load_planner_key(&config.node, network, id)?.to_private_key();
     let lost_planners = lost_planner_names.iter().map(|name| find_planner(network, name));
-    // The local relay needs cores too.
-    let default_thread_count =
-        (std::thread::available_parallelism()?.get() / 2).min(MAX_DEFAULT_SEARCH_THREAD_COUNT);
     Ok(PlannerOptions {
-        search_thread_count: config.search_thread_count.or(Some(default_thread_count)),
+        search_thread_count: config.search_thread_count.or(Some(select_search_thread_count()?)),
         lost_planners: lost_planners.collect::<Result<BTreeSet<_>, _>>()?,
         node_config: Some(config.node.clone()),
         ..PlannerOptions::new(id, network.clone(), private_key, flatwire_crypto::generate_seed())

@@ -25,7 +25,9 @@ mod storage;
 
 pub use backup::Backup;
 pub use creation::{RestoredFlows, initialize_ledger, restore_ledger};
-pub use daemon::{RoleStatus, STATUS_FILE_NAME, run_planner};
+pub use daemon::{
+    RoleStatus, STATUS_FILE_NAME, create_runtime_builder, run_planner, select_search_thread_count,
+};
 pub use error::PlannerError;
 pub use ledger::{FlowPhase, FlowRecord, LedgerState};
 pub use node::{PlannerHandle, PlannerOptions, SimulatedWriteTimes, start_planner};

@@ -47,7 +47,8 @@ async fn measure_utilization(timer: impl Future) -> f64 {
     read_cpu_time().saturating_sub(start_cpu_time).div_duration_f64(start.elapsed())
 }
 
-fn read_cpu_time() -> Duration {
+/// Returns the CPU time of the calling thread.
+pub fn read_cpu_time() -> Duration {
     let time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
     time.expect("Linux provides CLOCK_THREAD_CPUTIME_ID").into()
 }

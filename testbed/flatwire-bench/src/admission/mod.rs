@@ -39,7 +39,7 @@ pub struct Arguments {
     /// Opens outstanding while those flows are opened
     #[arg(long, value_name = "N", default_value = "4096")]
     pub concurrency: NonZeroUsize,
-    /// Duration of each storm of 2,000 setups a second
+    /// Duration of each storm
     #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = clap::value_parser!(u16).range(2..))]
     pub storm_seconds: u16,
     /// Also measure the CPU time of storms with these setups a second

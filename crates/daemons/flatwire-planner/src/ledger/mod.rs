@@ -146,6 +146,11 @@ impl LedgerState {
         self.trip_flows.iter().filter_map(|flow| self.get_flow(*flow))
     }
 
+    /// Counts the flows that hold capacity, or that a relay may still have installed.
+    pub fn count_records(&self) -> usize {
+        self.flows.len()
+    }
+
     /// Counts the flows that are booked or active.
     pub fn count_open_flows(&self) -> usize {
         let replaced_count: usize = self.replaced_circuits.values().map(BTreeSet::len).sum();

@@ -23,6 +23,10 @@ impl<V: Clone> PagedMap<V> {
         self.pages.get(&(key >> PAGE_BITS))?.get(&key)
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.pages.values().map(|page| page.len()).sum()
+    }
+
     pub(crate) fn get_mut(&mut self, key: u64) -> Option<&mut V> {
         Arc::make_mut(self.pages.get_mut(&(key >> PAGE_BITS))?).get_mut(&key)
     }

@@ -1,9 +1,12 @@
 //! `flatwire bench admission`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use flatwire_bench::admission::{Arguments, OpenSummary, Report, run_benchmark};
+use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
+use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
 
 use crate::output::{print_json, print_table};
 
@@ -13,14 +16,78 @@ pub(crate) enum Command {
     Admission {
         #[command(flatten)]
         arguments: Arguments,
+        #[command(flatten)]
+        grid: GridArguments,
         /// Print one JSON object
         #[arg(long)]
         json: bool,
     },
 }
 
+#[derive(clap::Args)]
+pub(crate) struct GridArguments {
+    /// Measure only the planners, on a generated grid of N relays whose control layers are joined in memory
+    #[arg(long, value_name = "N", conflicts_with_all = ["flows", "concurrency", "cpu_rates", "overload_opens", "search_threads", "log_directory", "etcd"])]
+    relays: Option<usize>,
+    /// Seed of that grid
+    #[arg(long, default_value_t = 1, requires = "relays")]
+    seed: u64,
+    /// Setups a second of each storm on that grid
+    #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "2000,10000", requires = "relays", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    rates: Vec<u32>,
+}
+
+fn measure_grid(
+    relay_count: usize,
+    GridArguments { seed, rates, .. }: GridArguments,
+    storm_duration: Duration,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    eprintln!("planning a grid of {relay_count} relays");
+    let options = GenerateOptions { relay_count, seed, duration_s: 10.0, ..Default::default() };
+    let mut scenario = generate_scenario(&options)?;
+    plan_schedules(&mut scenario, &PlanArguments::default().to_options())?;
+    eprintln!("running the storms");
+    let Scenario { network, flows, .. } = scenario;
+    let storms = flatwire_planner_bench::run_benchmark(network, &flows, &rates, storm_duration)?;
+    if json {
+        print_json(&serde_json::json!({ "storms": storms }))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let header = [
+        "SETUPS A SECOND",
+        "GRANTED",
+        "REFUSED",
+        "OVERLOADED",
+        "P50 MS",
+        "P99 MS",
+        "LEADER US",
+        "FOLLOWER US",
+        "DATAGRAMS",
+    ];
+    let rows = storms.iter().map(|storm| {
+        [
+            storm.setups_per_second.to_string(),
+            storm.granted_count.to_string(),
+            storm.refused_count.to_string(),
+            storm.overloaded_count.to_string(),
+            storm.p50_ms.to_string(),
+            storm.p99_ms.to_string(),
+            storm.leader_cpu_us.to_string(),
+            storm.follower_cpu_us.to_string(),
+            storm.leader_datagram_count.to_string(),
+        ]
+    });
+    print_table(header, rows)?;
+    Ok(ExitCode::SUCCESS)
+}
+
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    let Command::Admission { arguments, json } = command;
+    let Command::Admission { arguments, grid, json } = command;
+    if let Some(relay_count) = grid.relays {
+        let storm_duration = Duration::from_secs(arguments.storm_seconds.into());
+        return measure_grid(relay_count, grid, storm_duration, json);
+    }
     let report =
         flatwire_lab::run_until_interrupted(run_benchmark(std::env::current_exe()?, &arguments))?
             .context("the benchmark was interrupted")?;
