@@ -79,8 +79,10 @@ pub fn run_benchmark(
     relays.run_setups(setups.collect());
     let open_flow_count = planners.count_open_flows();
 
-    let run_storm = |(storm_index, &rate): (usize, &u32)| {
-        let setups = list_setups(&transient, storm_index, rate, duration)?;
+    let mut first_index = 0;
+    let run_storm = |&rate: &u32| {
+        let setups = list_setups(&transient, first_index, rate, duration)?;
+        first_index += setups.len();
         let (setup_count, start_usage) = (setups.len() as f64, planners.read_cpu_times_ns());
         let leader = planners.find_leader()?;
         let start_datagram_count = relays.count_datagrams(leader);
@@ -101,12 +103,13 @@ pub fn run_benchmark(
             ..summarize_answers(rate, &answers)
         })
     };
-    rates.iter().enumerate().map(run_storm).collect()
+    rates.iter().map(run_storm).collect()
 }
 
+/// Lists the setups of one storm, which continues at `first_index` in an endless repetition of `flows`.
 fn list_setups(
     flows: &[&Flow],
-    storm_index: usize,
+    first_index: usize,
     rate: u32,
     duration: Duration,
 ) -> anyhow::Result<Vec<Setup>> {
@@ -115,8 +118,8 @@ fn list_setups(
         .context("the scenario has no short-lived flow")?;
     let scenario_rate = flows.len() as f64 * 1e9 / (last_ns - first_ns).max(1) as f64;
     let time_scale = scenario_rate / f64::from(rate);
-    let setups = (0..).zip(flows.iter().cycle()).map(|(index, flow)| Setup {
-        name: format!("storm-{storm_index}-{index}"),
+    let setups = (0..).zip(flows.iter().cycle().skip(first_index)).map(|(index, flow)| Setup {
+        name: format!("storm-{}", first_index as u64 + index),
         spec: flow.spec.clone(),
         offset_ns: index * NS_PER_S / u64::from(rate),
         lifetime_ns: (flow.close_time_ns)

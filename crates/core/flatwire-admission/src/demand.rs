@@ -13,6 +13,9 @@ pub(crate) const PPM: u64 = 1_000_000;
 /// The grid interval that holds every window longer than the last grid point.
 pub(crate) const TAIL_INDEX: usize = BUDGET_COUNT - 1;
 
+/// Up to this many records, enumerating them is faster than finding the steps of their staircase.
+const MAX_ENUMERATED_RECORD_COUNT: u64 = 128;
+
 const TABLE_LENGTH: usize = (BUDGET_GRID_NS[TAIL_INDEX] / BUDGET_GRID_NS[0]) as usize;
 /// The grid interval of each multiple of the smallest grid step, up to the last grid point.
 static INTERVAL_TABLE: [u8; TABLE_LENGTH] = {
@@ -193,10 +196,39 @@ impl HopDemand {
         })
     }
 
-    /// Returns the bytes that are due within each grid interval.
-    pub(crate) fn compute_due_bytes(&self, budget_index: usize) -> [u64; BUDGET_COUNT] {
+    /// Returns the bytes that are due within each grid interval, up to `u32::MAX`.
+    pub(crate) fn compute_due_bytes(&self, budget_index: usize) -> [u32; BUDGET_COUNT] {
+        let tail_count = self.count_tail_records();
+        if tail_count <= MAX_ENUMERATED_RECORD_COUNT {
+            self.sum_due_records(budget_index, tail_count)
+        } else {
+            self.fill_due_steps(budget_index)
+        }
+    }
+
+    fn fill_due_steps(&self, budget_index: usize) -> [u32; BUDGET_COUNT] {
         let mut due_bytes = [0; BUDGET_COUNT];
-        self.iter_steps(budget_index).for_each(|(indices, bytes)| due_bytes[indices].fill(bytes));
+        for (indices, bytes) in self.iter_steps(budget_index) {
+            due_bytes[indices].fill(bytes.try_into().unwrap_or(u32::MAX));
+        }
+        due_bytes
+    }
+
+    /// Like [`Self::fill_due_steps`], by adding each record from the interval in which it is due. No
+    /// record's interval depends on another's, so the divisions overlap.
+    fn sum_due_records(&self, budget_index: usize, tail_count: u64) -> [u32; BUDGET_COUNT] {
+        let (mut due_bytes, record_bytes) = ([0; BUDGET_COUNT], self.record_bytes as u32);
+        for record_index in 0..tail_count {
+            let due_ns =
+                BUDGET_GRID_NS[budget_index].saturating_add(self.compute_span_ns(record_index));
+            due_bytes[find_interval(due_ns)] = (record_index as u32 + 1) * record_bytes;
+        }
+        let mut sum = 0;
+        for bytes in &mut due_bytes[budget_index..] {
+            sum = sum.max(*bytes);
+            *bytes = sum;
+        }
+        due_bytes[TAIL_INDEX] = tail_count as u32 * record_bytes;
         due_bytes
     }
 
@@ -223,6 +255,32 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn enumerated_records_give_the_steps_of_the_staircase() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+        for _ in 0..20_000 {
+            let traffic = Traffic {
+                body_bytes: random.random_range(31..=287),
+                records_per_message: random.random_range(1..=5),
+                burst_messages: random.random_range(1..=9),
+                message_interval_ns: NS_PER_MS * random.random_range(1..=999)
+                    / [1, 3, 100][random.random_range(0..3)],
+                path_count: random.random_range(1..=4),
+                bound_ns: random.random_range(10..=4_000) * NS_PER_MS,
+            };
+            let max_spacing_ns = traffic.compute_max_spacing_ns();
+            let spacings_ns = [0, random.random_range(0..=max_spacing_ns), max_spacing_ns];
+            let spacing_ns = spacings_ns[random.random_range(0..3)];
+            let demand = HopDemand::new(traffic, spacing_ns, random.random_range(0..16), 16);
+            let budget_index = random.random_range(0..BUDGET_COUNT);
+            assert_eq!(
+                demand.compute_due_bytes(budget_index),
+                demand.fill_due_steps(budget_index),
+                "{demand:?}, budget_index {budget_index}"
+            );
+        }
+    }
 
     #[test]
     fn burst_and_rate_bound_every_step_of_the_staircase() {

@@ -82,6 +82,19 @@ impl Ledger {
         &self.topology.network
     }
 
+    /// Returns a function that computes the tables which searches on this ledger and its clones would
+    /// otherwise compute on first use. It may run on another thread.
+    pub fn create_search_preparation(&self) -> impl FnOnce() + Send + use<> {
+        let topology = self.topology.clone();
+        move || {
+            topology.get_reserves();
+            let endpoints = topology.network.endpoints.iter();
+            for &home in endpoints.flat_map(|endpoint| &endpoint.home_relays) {
+                topology.get_distances(home);
+            }
+        }
+    }
+
     /// Returns the ledger with the same demand on a later version of the network, or names a link
     /// or relay whose new schedule or speed does not cover its demand.
     /// [`check_bound`](crate::check_bound) returns whether a grant's bound survives the change.

@@ -47,6 +47,7 @@ pub use repair::home_move::find_home_move;
 pub use repair::{
     Repair, find_repair, find_repair_for_clients, has_idle_repair, needs_client_homes, needs_repair,
 };
+pub use search::reuse::reuse_routes;
 pub use search::{
     Placement, find_best_protection, find_placement, find_placement_from, find_restored_placement,
     refit_routes,

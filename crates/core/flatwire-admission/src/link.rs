@@ -11,7 +11,8 @@ use crate::price::Pricing;
 use crate::reserve::ReplacementReserve;
 
 /// The part of each link's supply that only trips and replacement routes may use.
-pub const RESERVED_PERCENT: u64 = 10;
+pub const RESERVED_PERCENT: u64 = 100 / RESERVED_DIVISOR as u64;
+const RESERVED_DIVISOR: u32 = 10;
 /// The cap on the summed rate, which keeps busy periods finite.
 pub const MAX_RATE_PERCENT: u64 = 90;
 
@@ -29,7 +30,7 @@ pub(crate) enum Share {
 }
 
 impl Share {
-    const ALL: [Self; 4] = [Self::Unreserved, Self::Whole, Self::Extensible, Self::NewTrip];
+    const COUNT: usize = Self::NewTrip as usize + 1;
 
     /// Returns whether a booking may take the capacity that a later flow's record needs to block others.
     pub(crate) fn may_fill_link(self) -> bool {
@@ -44,13 +45,18 @@ impl Share {
     }
 }
 
-/// Tables that only the search reads. They are computed on first use after each change.
+/// The free capacity within one [`Share`]. Only the search reads it. It is computed on first use after each change.
 #[derive(Clone, Debug)]
-pub(crate) struct Profile {
-    /// For each [`Share`], the least free bytes in this grid interval and all later ones.
-    headroom_bytes: [[u32; BUDGET_COUNT]; Share::ALL.len()],
+struct Headroom {
     /// The largest record that can block every booked demand without making it late.
     max_record_bytes: u64,
+    /// The least free bytes in this grid interval and all later ones.
+    bytes: [u32; BUDGET_COUNT],
+}
+
+/// The prices of a link. Only the search reads them. They are computed on first use after each change.
+#[derive(Clone, Debug)]
+pub(crate) struct Profile {
     /// The price of one byte that is due from this grid interval on.
     pub prices: [f32; BUDGET_COUNT],
     /// The largest ratio of demand to supply.
@@ -74,6 +80,7 @@ pub(crate) struct LinkLedger {
     record_sizes: RecordSizes,
     blocking_bytes: [u16; BUDGET_COUNT],
     reserve: Option<Arc<ReplacementReserve>>,
+    headrooms: [OnceLock<Box<Headroom>>; Share::COUNT],
     profile: OnceLock<Profile>,
 }
 
@@ -107,14 +114,15 @@ impl LinkLedger {
             record_sizes: RecordSizes::default(),
             blocking_bytes: [0; BUDGET_COUNT],
             reserve: None,
+            headrooms: Default::default(),
             profile: OnceLock::new(),
         }
     }
 
     pub(crate) fn covers_demand_of(&self, other: &Self) -> bool {
+        let is_covered = |index| other.get_needed_bytes(index) <= self.supply_bytes[index];
         other.demand_bytes_per_second <= self.compute_rate_limit(Share::Whole)
-            && (0..BUDGET_COUNT)
-                .all(|index| other.get_needed_bytes(index) <= self.supply_bytes[index])
+            && (0..BUDGET_COUNT).fold(true, |all, index| all & is_covered(index))
     }
 
     /// Returns the least supply for the booked demand of the grid interval `index`.
@@ -135,6 +143,7 @@ impl LinkLedger {
             record_sizes: other.record_sizes.clone(),
             blocking_bytes: other.blocking_bytes,
             reserve: None,
+            headrooms: Default::default(),
             profile: OnceLock::new(),
             ..*self
         })
@@ -154,7 +163,7 @@ impl LinkLedger {
 
     pub(crate) fn set_reserve(&mut self, reserve: Option<Arc<ReplacementReserve>>) {
         self.reserve = reserve;
-        self.profile.take();
+        self.clear_search_tables();
     }
 
     fn find_reserve(&self, share: Share) -> Option<&ReplacementReserve> {
@@ -169,23 +178,32 @@ impl LinkLedger {
             })
     }
 
-    fn compute_free_bytes(&self, index: usize, share: Share) -> u64 {
-        let supply_bytes = u64::from(self.supply_bytes[index]);
-        let unblocked_bytes = supply_bytes.saturating_sub(self.blocking_bytes[index].into());
-        let reserved_bytes = if share.may_fill_link() { 0 } else { MAX_BLOCKING_BYTES as u64 };
+    /// Returns the bytes that a booking within `share` may add to each grid interval. The loops have no
+    /// branch, so that they compile to vector instructions.
+    fn compute_free_bytes(&self, share: Share) -> [u32; BUDGET_COUNT] {
+        let reserved_bytes = if share.may_fill_link() { 0 } else { MAX_BLOCKING_BYTES as u32 };
         let replacement_bytes =
-            self.find_reserve(share).map_or(0, |reserve| reserve.due_bytes[index]);
-        (share.scale_supply(unblocked_bytes).min(supply_bytes.saturating_sub(reserved_bytes)))
-            .min(unblocked_bytes.saturating_sub(replacement_bytes))
-            .saturating_sub(self.demand_bytes[index].into())
+            self.find_reserve(share).map_or(&[0; BUDGET_COUNT], |reserve| &reserve.due_bytes);
+        let reserved_mask = if share == Share::Unreserved { u32::MAX } else { 0 };
+        let mut free_bytes = [0; BUDGET_COUNT];
+        for (index, free_bytes) in free_bytes.iter_mut().enumerate() {
+            let supply_bytes = self.supply_bytes[index];
+            let unblocked_bytes = supply_bytes.saturating_sub(self.blocking_bytes[index].into());
+            let share_bytes =
+                unblocked_bytes - (unblocked_bytes.div_ceil(RESERVED_DIVISOR) & reserved_mask);
+            *free_bytes = (share_bytes.min(supply_bytes.saturating_sub(reserved_bytes)))
+                .min(unblocked_bytes.saturating_sub(replacement_bytes[index]))
+                .saturating_sub(self.demand_bytes[index]);
+        }
+        free_bytes
     }
 
     /// Returns the largest record that can block the demand of the first `interval_count` intervals.
     fn compute_max_record_bytes(&self, interval_count: usize) -> u64 {
-        (self.supply_bytes.iter().zip(&self.demand_bytes).take(interval_count))
-            .filter(|&(_, &due)| due > 0)
-            .map(|(supply, &due)| u64::from(supply.saturating_sub(due)) + 1)
-            .fold(u64::MAX, u64::min)
+        let intervals = self.supply_bytes[..interval_count].iter().zip(&self.demand_bytes);
+        let free_bytes = intervals
+            .map(|(supply, &due)| if due > 0 { supply.saturating_sub(due) } else { u32::MAX });
+        u64::from(free_bytes.fold(u32::MAX, u32::min)) + 1
     }
 
     /// Returns whether a record of any size can block the booked demand.
@@ -202,10 +220,25 @@ impl LinkLedger {
         share: Share,
     ) -> bool {
         self.has_free_rate(bytes_per_second, share)
-            && record_bytes <= self.profile().max_record_bytes
+            && record_bytes <= self.get_headroom(share).max_record_bytes
     }
 
-    /// The admission test. Adds `demand` and returns true if it passes.
+    /// The admission test.
+    fn admits_due_bytes(
+        &self,
+        demand: &HopDemand,
+        due_bytes: &[u32; BUDGET_COUNT],
+        budget_index: usize,
+        share: Share,
+    ) -> bool {
+        // No bytes are due before `budget_index`.
+        let intervals = due_bytes.iter().zip(self.compute_free_bytes(share));
+        self.has_free_rate(demand.compute_bytes_per_second(), share)
+            && demand.record_bytes <= self.compute_max_record_bytes(budget_index)
+            && intervals.fold(true, |fits, (&due, free)| fits & (due <= free))
+    }
+
+    /// Adds `demand` and returns true if it passes the admission test.
     pub(crate) fn try_add_demand(
         &mut self,
         demand: &HopDemand,
@@ -213,43 +246,54 @@ impl LinkLedger {
         share: Share,
     ) -> bool {
         let due_bytes = demand.compute_due_bytes(budget_index);
-        let is_admitted = self.has_free_rate(demand.compute_bytes_per_second(), share)
-            && demand.record_bytes <= self.compute_max_record_bytes(budget_index)
-            && (budget_index..BUDGET_COUNT)
-                .all(|index| due_bytes[index] <= self.compute_free_bytes(index, share));
+        let is_admitted = self.admits_due_bytes(demand, &due_bytes, budget_index, share);
         if is_admitted {
-            self.record_sizes.add_path(budget_index, demand.record_bytes);
-            self.update_demand(demand, &due_bytes, u64::checked_add);
+            self.add_due_bytes(demand, &due_bytes, budget_index);
         }
         is_admitted
     }
 
     /// Adds `demand` without the admission test.
     pub(crate) fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
-        self.record_sizes.add_path(budget_index, demand.record_bytes);
-        self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_add);
+        self.add_due_bytes(demand, &demand.compute_due_bytes(budget_index), budget_index);
+    }
+
+    fn add_due_bytes(
+        &mut self,
+        demand: &HopDemand,
+        due_bytes: &[u32; BUDGET_COUNT],
+        budget_index: usize,
+    ) {
+        self.record_sizes.add_path(budget_index, demand.record_bytes, &mut self.blocking_bytes);
+        self.update_demand(demand, due_bytes, u32::wrapping_add, u64::checked_add);
     }
 
     /// Subtracts a demand that was added before.
     pub(crate) fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
-        self.record_sizes.remove_path(budget_index, demand.record_bytes);
-        self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_sub);
+        self.record_sizes.remove_path(budget_index, demand.record_bytes, &mut self.blocking_bytes);
+        let due_bytes = demand.compute_due_bytes(budget_index);
+        self.update_demand(demand, &due_bytes, u32::wrapping_sub, u64::checked_sub);
     }
 
     fn update_demand(
         &mut self,
         demand: &HopDemand,
-        due_bytes: &[u64; BUDGET_COUNT],
-        operation: impl Fn(u64, u64) -> Option<u64>,
+        due_bytes: &[u32; BUDGET_COUNT],
+        combine_bytes: impl Fn(u32, u32) -> u32,
+        combine_totals: impl Fn(u64, u64) -> Option<u64>,
     ) {
-        let update = |sum, term| operation(sum, term).expect("released demand was not booked");
         for (sum, &bytes) in self.demand_bytes.iter_mut().zip(due_bytes) {
-            *sum = update((*sum).into(), bytes) as u32;
+            *sum = combine_bytes(*sum, bytes);
         }
+        let update = |sum, term| combine_totals(sum, term).expect("released demand was not booked");
         self.demand_bytes_per_second =
             update(self.demand_bytes_per_second, demand.compute_bytes_per_second());
         self.burst_bytes = update(self.burst_bytes, demand.compute_burst_bytes());
-        self.blocking_bytes = self.record_sizes.compute_blocking_bytes();
+        self.clear_search_tables();
+    }
+
+    fn clear_search_tables(&mut self) {
+        self.headrooms.iter_mut().for_each(|headroom| drop(headroom.take()));
         self.profile.take();
     }
 
@@ -268,12 +312,12 @@ impl LinkLedger {
 
     /// Returns whether `bytes` are free in the grid interval `index` and all later ones.
     pub(crate) fn has_free_bytes(&self, bytes: u64, index: usize, share: Share) -> bool {
-        bytes <= self.profile().headroom_bytes[share as usize][index].into()
+        bytes <= self.get_headroom(share).bytes[index].into()
     }
 
     /// Returns the first grid interval from which `bytes` are free in every interval.
     pub(crate) fn find_free_interval(&self, bytes: u64, share: Share) -> Option<usize> {
-        let headroom = &self.profile().headroom_bytes[share as usize];
+        let headroom = &self.get_headroom(share).bytes;
         // The result is usually small, so a scan touches fewer cache lines than a bisection.
         let mut index = 0;
         for chunk in headroom.chunks(16) {
@@ -294,7 +338,7 @@ impl LinkLedger {
 
     /// Like [`Self::find_least_budget`], before rounding up to the grid.
     pub(crate) fn find_least_budget_ns(&self, demand: &HopDemand, share: Share) -> Option<u64> {
-        let headroom = &self.profile().headroom_bytes[share as usize];
+        let headroom = &self.get_headroom(share).bytes;
         let count_free_records = |index: usize| u64::from(headroom[index]) / demand.record_bytes;
         let tail_count = demand.count_tail_records();
         let tail_bytes = tail_count * demand.record_bytes;
@@ -335,31 +379,33 @@ impl LinkLedger {
         self.profile.get_or_init(|| self.compute_profile())
     }
 
-    fn compute_profile(&self) -> Profile {
-        let headroom_bytes = Share::ALL.map(|share| {
-            let mut headroom: [u32; BUDGET_COUNT] =
-                std::array::from_fn(|index| self.compute_free_bytes(index, share) as u32);
-            for index in (0..TAIL_INDEX).rev() {
-                headroom[index] = headroom[index].min(headroom[index + 1]);
+    fn get_headroom(&self, share: Share) -> &Headroom {
+        self.headrooms[share as usize].get_or_init(|| {
+            let (mut bytes, mut least_bytes) = (self.compute_free_bytes(share), u32::MAX);
+            for free_bytes in bytes.iter_mut().rev() {
+                least_bytes = least_bytes.min(*free_bytes);
+                *free_bytes = least_bytes;
             }
-            headroom
-        });
-        let mut profile = Profile {
-            headroom_bytes,
-            max_record_bytes: self.compute_max_record_bytes(BUDGET_COUNT),
-            prices: [0.0; BUDGET_COUNT],
-            utilization: 0.0,
-        };
-        let mut price = 0.0;
-        for index in (0..BUDGET_COUNT).rev() {
+            let max_record_bytes = self.compute_max_record_bytes(BUDGET_COUNT);
+            Box::new(Headroom { max_record_bytes, bytes })
+        })
+    }
+
+    fn compute_profile(&self) -> Profile {
+        let (mut byte_shares, mut utilizations) = ([0.0; BUDGET_COUNT], [0.0; BUDGET_COUNT]);
+        for index in 0..BUDGET_COUNT {
             let unblocked_bytes =
                 self.supply_bytes[index].saturating_sub(self.blocking_bytes[index].into());
-            let byte_share = 1.0 / unblocked_bytes.max(1) as f32;
-            let utilization = self.demand_bytes[index] as f32 * byte_share;
-            price += self.pricing.compute_window_price(index, utilization) * byte_share;
-            profile.prices[index] = price;
-            profile.utilization = profile.utilization.max(utilization);
+            byte_shares[index] = 1.0 / unblocked_bytes.max(1) as f32;
+            utilizations[index] = self.demand_bytes[index] as f32 * byte_shares[index];
         }
-        profile
+        let (mut prices, mut sum) = (self.pricing.compute_window_prices(&utilizations), 0.0);
+        for (price, byte_share) in prices.iter_mut().zip(byte_shares).rev() {
+            sum += *price * byte_share;
+            *price = sum;
+        }
+        // Floats that are not negative have the order of their bits.
+        let utilization = utilizations.iter().map(|value| value.to_bits()).fold(0, u32::max);
+        Profile { prices, utilization: f32::from_bits(utilization) }
     }
 }

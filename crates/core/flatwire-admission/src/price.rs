@@ -49,11 +49,23 @@ impl Pricing {
         }
     }
 
+    /// Returns the price of the whole supply of each grid interval.
+    pub(crate) fn compute_window_prices(
+        self,
+        utilizations: &[f32; BUDGET_COUNT],
+    ) -> [f32; BUDGET_COUNT] {
+        let mut prices = *utilizations;
+        for (index, price) in prices.iter_mut().enumerate() {
+            *price = self.compute_window_price(index, *price);
+        }
+        prices
+    }
+
     /// Returns the price of the whole supply of the grid interval `index`. It is steep at every
     /// `utilization`, so the fullest link of a path gets most of the slack long before it is full.
     #[inline]
     pub(crate) fn compute_window_price(self, index: usize, utilization: f32) -> f32 {
-        let compute_ratio = |limit_ns| (BUDGET_GRID_NS[index] as f32 / limit_ns as f32).min(1.0);
+        let compute_ratio = |limit_ns| (WINDOWS_NS[index] / limit_ns as f32).min(1.0);
         // The cap keeps the price of an overbooked link finite.
         let utilization = utilization.min(2.0);
         let price = match self {
@@ -75,6 +87,17 @@ impl Pricing {
         INTERVAL_WEIGHTS[index] * price
     }
 }
+
+/// [`BUDGET_GRID_NS`] as floats. Converting a `u64` takes no vector instruction.
+const WINDOWS_NS: [f32; BUDGET_COUNT] = {
+    let mut windows_ns = [0.0; BUDGET_COUNT];
+    let mut index = 0;
+    while index < BUDGET_COUNT {
+        windows_ns[index] = BUDGET_GRID_NS[index] as f32;
+        index += 1;
+    }
+    windows_ns
+};
 
 /// The width of each grid interval on a logarithmic scale.
 const INTERVAL_WEIGHTS: [f32; BUDGET_COUNT] = {

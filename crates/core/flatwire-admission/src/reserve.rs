@@ -13,7 +13,7 @@ use crate::{Ledger, Outages};
 /// The most that the replacement routes for any one failure demand from one link direction.
 #[derive(Clone, Debug)]
 pub(crate) struct ReplacementReserve {
-    pub due_bytes: [u64; BUDGET_COUNT],
+    pub due_bytes: [u32; BUDGET_COUNT],
     pub bytes_per_second: u64,
     /// The failures that have a replacement route here.
     failures: Vec<Failure>,
@@ -28,10 +28,12 @@ impl ReplacementReserve {
 
     /// Makes the reserve cover `demands`, which are those of `failure` with their budget indices.
     fn add_failure(&mut self, failure: Failure, demands: &[(HopDemand, usize)]) {
-        let mut sums = [0; BUDGET_COUNT];
+        let mut sums = [0_u32; BUDGET_COUNT];
         for (demand, budget_index) in demands {
             let due_bytes = demand.compute_due_bytes(*budget_index);
-            sums.iter_mut().zip(due_bytes).for_each(|(sum, bytes)| *sum += bytes);
+            sums.iter_mut()
+                .zip(due_bytes)
+                .for_each(|(sum, bytes)| *sum = sum.saturating_add(bytes));
         }
         self.due_bytes.iter_mut().zip(sums).for_each(|(max, sum)| *max = sum.max(*max));
         let rate = demands.iter().map(|(demand, _)| demand.compute_bytes_per_second()).sum();
@@ -68,11 +70,7 @@ impl Ledger {
     /// on which a failure among `outages` has replacements keeps no room, since those are booked then.
     pub fn reserve_replacements(&mut self, outages: &Outages) {
         let network = &self.topology.network;
-        let reserves = self.topology.reserves.get_or_init(|| {
-            let circuits = network.circuits.iter_circuits();
-            compute_reserves(circuits.map(|circuit| (circuit.spec, circuit.replacements)))
-        });
-        for (direction, reserve) in reserves {
+        for (direction, reserve) in self.topology.get_reserves() {
             let is_free = !reserve
                 .failures
                 .iter()

@@ -11,7 +11,7 @@ use pathfinding::directed::dijkstra::dijkstra_all;
 
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::link::LinkLedger;
-use crate::reserve::ReplacementReserves;
+use crate::reserve::{ReplacementReserves, compute_reserves};
 
 /// Returns whether `direction` joins two sites. Only the cover of such links is paid for.
 pub fn is_leased(network: &Network, direction: DirectedLinkId) -> bool {
@@ -153,6 +153,14 @@ impl Topology {
             distances: vec![OnceLock::new(); network.relays.len()],
             network,
         }
+    }
+
+    /// Returns the room for the planned replacements of the network's circuits, computed on first use.
+    pub(crate) fn get_reserves(&self) -> &ReplacementReserves {
+        self.reserves.get_or_init(|| {
+            let circuits = self.network.circuits.iter_circuits();
+            compute_reserves(circuits.map(|circuit| (circuit.spec, circuit.replacements)))
+        })
     }
 
     /// Returns the distance from each relay to `target`, computed on first use.

@@ -52,6 +52,14 @@ impl Executor {
         }
     }
 
+    /// Starts `work` without waiting for it, unless there are no threads.
+    pub(crate) fn run_in_background(&self, work: impl FnOnce() + Send + 'static) {
+        match self.pool {
+            Some(_) => drop(tokio::task::spawn_blocking(work)),
+            None => work(),
+        }
+    }
+
     /// Runs `work` on a thread of the pool, from which [`Self::map_items`] has the least overhead.
     pub(crate) async fn run_in_pool<T: Send + 'static>(
         self,

@@ -6,6 +6,7 @@ mod disjoint;
 mod frontier;
 pub(crate) mod paths;
 mod refusal;
+pub(crate) mod reuse;
 pub(crate) mod routes;
 mod split;
 pub(crate) mod terminals;

@@ -12,6 +12,7 @@ mod oracle;
 mod planning;
 mod receipts;
 mod repair;
+mod reuse;
 mod routes;
 mod scarcity;
 mod setups;

@@ -287,7 +287,11 @@ impl Transport {
                 return Some(datagram);
             }
             self.dirty_peers.pop_last();
+            peer.free_idle_memory(self.context.local);
             let timer_ns = peer.poll_timeout();
+            if timer_ns == peer.timer_ns {
+                continue;
+            }
             if let Some(previous_ns) = std::mem::replace(&mut peer.timer_ns, timer_ns) {
                 self.timers.remove(&(previous_ns, id));
             }

@@ -74,10 +74,16 @@ impl Outbox {
         self.deadlines.remove(&(message.deadline_ns, message_id));
         self.queued_bytes -= message.body.len() + MESSAGE_OVERHEAD_BYTES;
         if self.entries.is_empty() {
-            // Frees the collections: most of a relay's channels are idle.
-            *self = Self { next_message_id: self.next_message_id, ..Self::default() };
+            self.unsent.clear();
         }
         message.request
+    }
+
+    /// Frees the collections if no message is queued.
+    pub(crate) fn free_idle_memory(&mut self) {
+        if self.entries.is_empty() {
+            *self = Self { next_message_id: self.next_message_id, ..Self::default() };
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -212,6 +212,17 @@ impl Peer {
         })
     }
 
+    /// Frees the memory of idle channels between two relays, since most of a relay's are idle. Those of a
+    /// planner carry a message for each setup.
+    pub(crate) fn free_idle_memory(&mut self, local: NodeId) {
+        if let (NodeId::Relay(_), NodeId::Relay(_)) = (local, self.id) {
+            for channel in self.channels.iter_mut().flatten() {
+                channel.outbox.free_idle_memory();
+                channel.recovery.free_idle_memory();
+            }
+        }
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let channels = self.channels.iter().flatten().map(|channel| channel.poll_timeout());
         crate::find_earliest(channels.chain([self.sessions.poll_timeout()]))

@@ -70,6 +70,10 @@ impl Recovery {
                 (self.progress_ns, self.probe_count) = (now_ns, 0);
             }
         }
+    }
+
+    /// Frees the collection if no packet is in flight.
+    pub(crate) fn free_idle_memory(&mut self) {
         if self.in_flight.is_empty() {
             self.in_flight = BTreeMap::new();
         }

@@ -15,6 +15,8 @@ const TASKS_PER_THREAD: usize = 4;
 const MIN_PARALLEL_LINK_COUNT: usize = 64;
 /// Waking the pool's threads, which then spin, costs more CPU time than this many searches.
 const MAX_INLINE_TASK_COUNT: usize = 8;
+/// This many opens on cached routes take as long as one search.
+const CACHED_TASKS_PER_SEARCH: usize = 8;
 /// A job starts no further task of a list after this time, since a new repair waits for the job.
 const LIST_TIME_LIMIT: Duration = Duration::from_millis(4);
 
@@ -42,8 +44,11 @@ impl SearchJob {
     /// Runs the job on the threads of `executor`, or else takes its simulated search time.
     pub(crate) async fn run(self, executor: Executor) -> SearchOutput {
         let search_time = executor.simulated_search_time;
-        let task_count: usize = self.task_lists.iter().map(Vec::len).sum();
-        let output = if task_count <= MAX_INLINE_TASK_COUNT && self.move_task.is_none() {
+        let get_weight =
+            |task: &SearchTask| if task.has_cached_routes() { 1 } else { CACHED_TASKS_PER_SEARCH };
+        let weight: usize = self.task_lists.iter().flatten().map(get_weight).sum();
+        let is_small = weight <= MAX_INLINE_TASK_COUNT * CACHED_TASKS_PER_SEARCH;
+        let output = if is_small && self.move_task.is_none() {
             self.run_searches(&executor, false)
         } else {
             let is_parallel = self.ledger.network().links.len() >= MIN_PARALLEL_LINK_COUNT;
@@ -87,13 +92,28 @@ impl SearchOutput {
     ) -> usize {
         let Self { ledger, results, .. } = self;
         let other_thread_count = if is_parallel { executor.count_threads() - 1 } else { 0 };
+        let max_search_count = 1 + other_thread_count * TASKS_PER_THREAD;
+        let max_round_length = 1 + other_thread_count * TASKS_PER_THREAD * CACHED_TASKS_PER_SEARCH;
         let (start, mut searched_count) = (executor.has_threads().then(Instant::now), 0);
-        for chunk in tasks.chunks(1 + other_thread_count * TASKS_PER_THREAD) {
-            let candidates = executor.map_items(chunk, |task| task.search_routes(ledger, outages));
-            for (task, candidate) in chunk.iter().zip(candidates) {
+        while let Some(first) = tasks.get(searched_count) {
+            // An open on cached routes overtakes the searches of its round, so a round has one class.
+            let round = tasks[searched_count..].iter().take(max_round_length);
+            let mut searches = Vec::new();
+            for task in round.take_while(|task| task.get_open_class() == first.get_open_class()) {
+                searched_count += 1;
+                match task.book_cached_routes(ledger, outages) {
+                    Some(result) => results.push(result),
+                    None => searches.push(task),
+                }
+                if searches.len() == max_search_count {
+                    break;
+                }
+            }
+            let candidates =
+                executor.map_items(&searches, |task| task.search_routes(ledger, outages));
+            for (task, candidate) in searches.iter().zip(candidates) {
                 results.push(task.book_candidate(ledger, outages, candidate));
             }
-            searched_count += chunk.len();
             let simulated_time = executor.simulated_search_time * searched_count as u32;
             if start.map_or(simulated_time, |start| start.elapsed()) >= LIST_TIME_LIMIT {
                 break;
@@ -153,7 +173,7 @@ pub(super) mod tests {
             results: Vec::new(),
             skipped_tasks: Vec::new(),
         };
-        let tasks: Vec<_> = (0..400).map(|_| SearchTask::Open(open.clone())).collect();
+        let tasks: Vec<_> = (0..400).map(|_| SearchTask::Open(open.clone(), None)).collect();
         let executor = Executor::with_threads(8);
         while output.results.len() < tasks.len() {
             output.search_list(

@@ -18,6 +18,7 @@ mod release;
 mod repair;
 mod repair_states;
 mod retired_routes;
+mod route_cache;
 mod scan;
 mod search;
 mod sequencer;
@@ -48,6 +49,7 @@ pub(crate) use presence::{CLIENT_QUERY_TIMEOUT_NS, MAX_QUERY_CLIENT_COUNT};
 use proposals::{Continuation, Proposals};
 pub(crate) use registration::PageRequest;
 use repair::RepairQueue;
+pub(crate) use route_cache::RouteCache;
 use search::{SearchResult, SearchTask};
 use sequencer::Sequencer;
 
@@ -67,6 +69,7 @@ pub(crate) struct Context<'a> {
     pub outages: &'a Arc<Outages>,
     /// The time at which `outages` last changed.
     pub outage_change_ns: u64,
+    pub route_cache: &'a RouteCache,
 }
 
 impl Context<'_> {
@@ -277,7 +280,7 @@ impl Leader {
         self.sequencer.return_ledger(output.ledger);
         for task in output.skipped_tasks.into_iter().rev() {
             match task {
-                SearchTask::Open(open) => self.sequencer.requeue_open(open),
+                SearchTask::Open(open, _) => self.sequencer.requeue_open(open),
                 SearchTask::Repair(task) => self.repairs.requeue_flow(context, &task.grant),
             }
         }

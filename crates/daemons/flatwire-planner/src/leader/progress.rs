@@ -414,6 +414,9 @@ impl Progress {
             return None;
         }
         let mut wait_ns = if self.is_installed(context) { 0 } else { SLOW_RELAY_TIMEOUT_NS };
+        if !self.check_deadline(context, self.last_acknowledgement_ns + wait_ns) {
+            return None;
+        }
         let vacated_routes = record.list_vacated_routes();
         if !vacated_routes.is_empty() {
             // Evaluated again when the timer expires, since later admissions lengthen the hold.

@@ -91,7 +91,11 @@ impl RepairQueue {
         if !self.is_in_progress(flow) {
             self.settling.remove_flow(flow);
         }
-        self.check_flow(context, flow);
+        // The routes of a new flow are those that were checked at its booking, and by each later scan.
+        let is_new = context.state.get_flow(flow).is_some_and(FlowRecord::is_first_revision);
+        if !is_new || self.states.get_state(flow).is_some() {
+            self.check_flow(context, flow);
+        }
     }
 
     /// Queues `flow`, which has changed, if it needs new routes.
@@ -106,8 +110,8 @@ impl RepairQueue {
     fn check_record(&mut self, context: &Context, record: &FlowRecord) {
         let key = create_repair_key(&record.grant);
         let (network, grant) = (context.state.get_network(), &record.grant);
-        let state = assess_flow(network, grant, |route| context.is_in_service(route)).state;
-        if record.phase == FlowPhase::Active && state != FlowState::Protected {
+        let assess = || assess_flow(network, grant, |route| context.is_in_service(route)).state;
+        if record.phase == FlowPhase::Active && assess() != FlowState::Protected {
             self.impaired.insert(grant.flow);
         } else {
             self.impaired.remove(&grant.flow);

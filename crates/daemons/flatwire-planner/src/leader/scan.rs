@@ -14,6 +14,9 @@ use crate::ledger::FlowRecord;
 const QUIET_TIME_NS: u64 = 15 * NS_PER_MS;
 const MAX_SCAN_DELAY_NS: u64 = 60 * NS_PER_MS;
 const STEP_FLOW_COUNT: usize = 2_048;
+/// While every link is in service, as after most elections, the scan leaves most of the time to setups.
+const IDLE_STEP_FLOW_COUNT: usize = 256;
+const IDLE_STEP_INTERVAL_NS: u64 = 4 * NS_PER_MS;
 
 #[derive(Default)]
 pub(super) struct Scanner {
@@ -26,6 +29,7 @@ pub(super) struct Scanner {
     cursor: Option<FlowId>,
     /// The number of times that the cursor has yet to reach the end of the ledger.
     remaining_pass_count: u8,
+    next_step_ns: u64,
 }
 
 impl Scanner {
@@ -39,11 +43,17 @@ impl Scanner {
         if is_starting {
             (self.first_change_ns, self.outages) = (None, context.outages.clone());
             self.remaining_pass_count = 1 + u8::from(self.cursor.is_some());
+            self.next_step_ns = 0;
         }
         let mut records = Vec::new();
-        if self.remaining_pass_count > 0 {
-            records.extend(context.state.iter_flows_after(self.cursor).take(STEP_FLOW_COUNT));
-            self.cursor = records.get(STEP_FLOW_COUNT - 1).map(|record| record.grant.flow);
+        if self.remaining_pass_count > 0 && self.next_step_ns <= context.now_ns {
+            let mut flow_count = STEP_FLOW_COUNT;
+            if self.outages.directions.is_empty() {
+                flow_count = IDLE_STEP_FLOW_COUNT;
+                self.next_step_ns = context.now_ns + IDLE_STEP_INTERVAL_NS;
+            }
+            records.extend(context.state.iter_flows_after(self.cursor).take(flow_count));
+            self.cursor = records.get(flow_count - 1).map(|record| record.grant.flow);
             self.remaining_pass_count -= u8::from(self.cursor.is_none());
         }
         if is_starting {
@@ -53,6 +63,7 @@ impl Scanner {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        if self.remaining_pass_count > 0 { Some(0) } else { self.next_scan_ns }
+        let step_ns = (self.remaining_pass_count > 0).then_some(self.next_step_ns);
+        step_ns.into_iter().chain(self.next_scan_ns).min()
     }
 }

@@ -6,7 +6,7 @@ use flatwire_admission::{
     ClientHomes, Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome,
     check_bound, find_fallback_repair, find_home_move, find_moves, find_placement_from,
     find_planned_repair, find_repair_for_clients, has_idle_repair, keeps_homes_in_service,
-    needs_client_homes,
+    needs_client_homes, reuse_routes,
 };
 use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Leg, Refusal, Route};
 
@@ -26,7 +26,8 @@ pub(super) struct QueuedOpen {
 }
 
 pub(super) enum SearchTask {
-    Open(QueuedOpen),
+    /// With an earlier grant whose routes may fit.
+    Open(QueuedOpen, Option<Arc<Grant>>),
     Repair(RepairTask),
 }
 
@@ -162,9 +163,31 @@ impl RepairTask {
 }
 
 impl SearchTask {
+    /// Returns the class of an open. Repairs have none.
+    pub(crate) fn get_open_class(&self) -> Option<FlowClass> {
+        if let Self::Open(open, _) = self { Some(open.spec.class) } else { None }
+    }
+
+    pub(crate) fn has_cached_routes(&self) -> bool {
+        matches!(self, Self::Open(_, Some(_)))
+    }
+
+    /// Books an open on its cached routes, if it has some and they fit.
+    pub(crate) fn book_cached_routes(
+        &self,
+        ledger: &mut Ledger,
+        outages: &Outages,
+    ) -> Option<SearchResult> {
+        let Self::Open(open, Some(grant)) = self else { return None };
+        let clients = ClientHomes::Known(open.sole_homes.clone());
+        let placement = reuse_routes(ledger, outages, &open.spec, &clients, &grant.legs[0].routes)?;
+        let result = SearchResult::Placed(open.clone(), placement);
+        result.book_routes(ledger).is_ok().then_some(result)
+    }
+
     pub(crate) fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
         match self {
-            Self::Open(open) => {
+            Self::Open(open, _) => {
                 let clients = ClientHomes::Known(open.sole_homes.clone());
                 match find_placement_from(ledger, outages, &open.spec, &clients) {
                     Ok(placement) => SearchResult::Placed(open.clone(), placement),
@@ -191,7 +214,7 @@ impl SearchTask {
 
     fn create_failure(&self, refusal: Refusal) -> SearchResult {
         match self {
-            Self::Open(open) => SearchResult::Refused(open.clone(), refusal),
+            Self::Open(open, _) => SearchResult::Refused(open.clone(), refusal),
             Self::Repair(task) => {
                 SearchResult::Unrepaired(task.grant.clone(), RepairFailure::Capacity)
             }

@@ -14,7 +14,12 @@ use super::search::{MoveTask, QueuedOpen, SearchTask};
 use crate::epoch;
 use crate::ledger::Reservation;
 
-const MAX_JOB_OPEN_COUNT: usize = 512;
+/// A job takes back the opens for which it has no time, so more would only be copied.
+const MAX_JOB_OPEN_COUNT: usize = 128;
+/// A job starts for this many released reservations alone.
+const MAX_RELEASED_COUNT: usize = 512;
+/// One open in this many ignores the route cache, so that a detour does not outlast its congestion.
+const CACHE_REFRESH_INTERVAL: u64 = 64;
 /// The number of queued opens at which further trips and alarms are refused.
 const MAX_URGENT_QUEUE_LENGTH: usize = 65_536;
 /// The number of queued opens at which further flows of the other classes are refused.
@@ -48,6 +53,7 @@ pub(super) struct Sequencer {
     next_move_ns: u64,
     next_alarm_move_ns: u64,
     move_timer_ns: Option<u64>,
+    open_task_count: u64,
     next_revision: u64,
     max_skipped_revision: u64,
 }
@@ -66,6 +72,7 @@ impl Sequencer {
             next_move_ns: 0,
             next_alarm_move_ns: 0,
             move_timer_ns: None,
+            open_task_count: 0,
             next_revision,
             max_skipped_revision: next_revision + MAX_SKIPPED_REVISION_COUNT,
         }
@@ -223,7 +230,13 @@ impl Sequencer {
         let mut open_tasks = Vec::new();
         for (_, queue) in self.queues.range_mut(..=last_class) {
             let open_count = queue.len().min(MAX_JOB_OPEN_COUNT - open_tasks.len());
-            open_tasks.extend(queue.drain(..open_count).map(SearchTask::Open));
+            open_tasks.extend(queue.drain(..open_count).map(|open| {
+                self.open_task_count += 1;
+                let (network, cache) = (context.state.get_network(), context.route_cache);
+                let grant = cache.find_grant(network, context.outages, &open.spec);
+                let is_refresh = self.open_task_count.is_multiple_of(CACHE_REFRESH_INTERVAL);
+                SearchTask::Open(open, grant.filter(|_| !is_refresh).cloned())
+            }));
         }
         let task_lists = [repair_tasks, open_tasks];
         let may_move = last_class != FlowClass::Trip;
@@ -231,7 +244,7 @@ impl Sequencer {
         let is_idle = (may_move || repairs.has_urgent_flows(context))
             && move_task.is_none()
             && task_lists.iter().all(Vec::is_empty);
-        if is_idle && self.released.len() < MAX_JOB_OPEN_COUNT {
+        if is_idle && self.released.len() < MAX_RELEASED_COUNT {
             return None;
         }
         let released = std::mem::take(&mut self.released);

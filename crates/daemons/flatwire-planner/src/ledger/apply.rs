@@ -3,7 +3,6 @@
 use std::mem;
 use std::sync::Arc;
 
-use flatwire_admission::Purpose;
 use flatwire_model::{FlowId, Grant, Leg, Refusal, RelayId, Route};
 
 use super::divergence::compute_route_digest;
@@ -183,17 +182,15 @@ impl LedgerState {
         grant: &Grant,
         routes: Vec<&Route>,
     ) -> Result<(), Refusal> {
-        let booking =
-            self.links.book_routes(&grant.spec, routes.iter().copied(), Purpose::Restoration);
-        let Err(refusal) = booking else { return Ok(()) };
-        if self.links.check_supply(routes.iter().copied()).is_ok() {
+        self.links.overbook_routes(&grant.spec, routes.iter().copied())?;
+        if let Err(refusal) = self.links.check_supply(routes) {
             tracing::error!(
                 flow = grant.name,
                 %refusal,
                 "a committed flow fails this release's admission test; it stays booked, but bounds on the link may not hold until flows close or its schedule grows"
             );
         }
-        self.links.overbook_routes(&grant.spec, routes)
+        Ok(())
     }
 
     /// Returns the relays that must hold `grant`.

@@ -16,6 +16,8 @@ const KEY_LABEL: &[u8] = b"flatwire ledger version";
 struct Keys {
     private_key: PrivateKey,
     shared_keys: BTreeMap<PlannerId, SymmetricKey>,
+    /// All requests between two log entries carry the same proof.
+    last_proof: Option<(LedgerVersion, VersionProof)>,
 }
 
 /// The key that this planner shares with each planner, itself included. Clones share them.
@@ -32,7 +34,7 @@ fn compute_tag(key: &SymmetricKey, version: LedgerVersion) -> [u8; 4] {
 
 impl VersionKeys {
     pub(crate) fn new(id: PlannerId, network: &Network, private_key: PrivateKey) -> Self {
-        let keys = Keys { private_key, shared_keys: BTreeMap::new() };
+        let keys = Keys { private_key, shared_keys: BTreeMap::new(), last_proof: None };
         let version_keys = Self { id, keys: Arc::new(Mutex::new(keys)) };
         version_keys.set_network(network, None);
         version_keys
@@ -46,14 +48,18 @@ impl VersionKeys {
             let public_key = &network.planners[id.to_index()].public_key;
             (id, private_key.derive_shared_key(public_key, KEY_LABEL))
         }));
-        *keys = Keys { private_key, shared_keys };
+        *keys = Keys { private_key, shared_keys, last_proof: None };
     }
 
     /// Attests that `version` is committed.
     pub(crate) fn create_proof(&self, version: LedgerVersion) -> VersionProof {
-        let keys = self.keys.lock();
-        let tags = keys.shared_keys.iter().map(|(&id, key)| (id, compute_tag(key, version)));
-        VersionProof { leader: self.id, tags: tags.collect() }
+        let Keys { shared_keys, last_proof, .. } = &mut *self.keys.lock();
+        last_proof.take_if(|(last_version, _)| *last_version != version);
+        let (_, proof) = last_proof.get_or_insert_with(|| {
+            let tags = shared_keys.iter().map(|(&id, key)| (id, compute_tag(key, version)));
+            (version, VersionProof { leader: self.id, tags: tags.collect() })
+        });
+        proof.clone()
     }
 
     /// Returns whether a planner has created `proof` for `version`.

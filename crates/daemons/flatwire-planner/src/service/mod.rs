@@ -37,7 +37,7 @@ use crate::boot::BootGate;
 use crate::clock::Clock;
 use crate::epoch::FirstFlow;
 use crate::executor::Executor;
-use crate::leader::{Context, PageRequest, Requester, Submission};
+use crate::leader::{Context, PageRequest, Requester, RouteCache, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
 use crate::raft::{HintKind, LeaderId, Reachability, Replica, SharedReplica};
@@ -82,6 +82,7 @@ pub(crate) struct Service {
     /// The ledger's network as of the previous turn.
     network: Arc<Network>,
     link_state: LinkState,
+    route_cache: RouteCache,
     status: PlannerStatus,
     tenure: Option<Tenure>,
     /// That of the latest tenure.
@@ -97,6 +98,7 @@ impl Service {
             resources,
             network: Arc::default(),
             link_state: LinkState::default(),
+            route_cache: RouteCache::default(),
             status: PlannerStatus::default(),
             tenure: None,
             last_leader_id: None,
@@ -162,6 +164,11 @@ impl Service {
             requests.filter_map(|request| self.serve_locally(now_ns, request)).collect();
         self.link_state.expire_recent_outages(now_ns);
         let outages = self.link_state.outages.clone();
+        // The context borrows the cache while `self` changes.
+        let mut route_cache = std::mem::take(&mut self.route_cache);
+        for (_, applied) in &applied_batches {
+            route_cache.insert_batch(&self.network, &outages, applied);
+        }
         let version_keys = self.resources.rpc.version_keys.clone();
         let context = Context {
             now_ns,
@@ -171,6 +178,7 @@ impl Service {
             version_keys: &version_keys,
             outages: &outages,
             outage_change_ns: self.link_state.change_ns,
+            route_cache: &route_cache,
         };
         if let Some(tenure) = &mut self.tenure {
             tenure.first_index_after_boot = replica.first_index_after_boot;
@@ -203,6 +211,7 @@ impl Service {
             tenure.flush_outputs(&context);
         }
         self.publish_status(&context);
+        self.route_cache = route_cache;
     }
 
     fn update_network(&mut self, now_ns: u64, state: &LedgerState) {
@@ -210,6 +219,11 @@ impl Service {
         if !Arc::ptr_eq(network, &self.network) {
             self.network = network.clone();
             self.link_state.derive_outages(now_ns, network);
+            self.route_cache = RouteCache::from_circuits(state);
+            // A follower must be able to search as soon as it leads.
+            self.resources
+                .executor
+                .run_in_background(state.get_links().create_search_preparation());
             let Resources { id, node_config, rpc, .. } = &self.resources;
             // The ledger's version may be outdated. The daemon reports a missing key of the latest.
             let key =

@@ -84,6 +84,7 @@ fn plan_for_report(state: &LedgerState, relay: RelayId, grants: &[Arc<Grant>]) -
     let version_keys =
         &crate::raft::VersionKeys::new(Default::default(), state.get_network(), private_key);
     let context = Context {
+        route_cache: &Default::default(),
         version_keys,
         now_ns: 0,
         unix_time_ms: 0,
