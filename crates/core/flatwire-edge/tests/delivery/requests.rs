@@ -324,6 +324,19 @@ fn failure_after_the_commit_of_a_new_flow_is_a_state_event() {
 }
 
 #[test]
+#[should_panic(expected = "known issue K9")]
+fn open_of_a_new_flow_never_returns_a_degraded_one() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let sender = open_new_flow(&mut harness, |harness| harness.set_down_links(&[(0, 2)]));
+    harness.run_ms(5_000);
+    let state = harness.iter_events(sender).find_map(|event| match event {
+        EndpointEvent::Opened { result: Ok(info), .. } => Some(info.health.state),
+        _ => None,
+    });
+    assert_ne!(state, Some(flatwire_model::FlowState::Degraded), "known issue K9");
+}
+
+#[test]
 fn restarted_sender_regains_a_degraded_flow_without_a_repair() {
     let mut harness = Harness::start(build_single_homed_grant());
     harness.set_down_links(&[(0, 2)]);
