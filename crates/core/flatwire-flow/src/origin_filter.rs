@@ -10,8 +10,8 @@ use flatwire_model::envelope::SendTimestamp;
 use crate::api::SESSION_RADIUS;
 use crate::clock::compute_drift_ns;
 
-/// A larger gain may come from a clock fault that nobody has noticed, so it ends the use of its reference.
-const MAX_GAIN_NS: i64 = 2 * NS_PER_MS as i64;
+/// Limits the gain of a copy whose own error has no known limit.
+const MAX_GAIN_NS: u64 = 4 * NS_PER_MS;
 
 /// What one copy shows of its message's origin.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +31,9 @@ pub(crate) struct OriginFilter {
 }
 
 impl OriginFilter {
-    /// Returns by how much the origin is known to follow `sample.origin_ns`.
-    pub(crate) fn add_sample(&mut self, sample: OriginSample) -> u64 {
+    /// Returns by how much the origin is known to follow `sample.origin_ns`. A gain above the sample's
+    /// `max_error_ns` may come from a clock fault that nobody has noticed, so it ends the reference's use.
+    pub(crate) fn add_sample(&mut self, sample: OriginSample, max_error_ns: Option<u64>) -> u64 {
         if let Some(reference) = self.reference
             && reference.total_pause_ns == sample.total_pause_ns
             && reference.sequence.abs_diff(sample.sequence) < SESSION_RADIUS
@@ -45,7 +46,8 @@ impl OriginFilter {
             let least_ns = interval_ns - compute_drift_ns(interval_ns.unsigned_abs());
             let gain_ns =
                 reference.origin_ns.saturating_add(least_ns).saturating_sub(sample.origin_ns);
-            if (0..=MAX_GAIN_NS).contains(&gain_ns) {
+            let max_gain_ns = max_error_ns.unwrap_or(u64::MAX).min(MAX_GAIN_NS);
+            if (0..=max_gain_ns as i64).contains(&gain_ns) {
                 return gain_ns as u64;
             }
         }
@@ -71,8 +73,8 @@ mod tests {
 
     fn compute_gain_us(reference: OriginSample, sample: OriginSample) -> u64 {
         let mut filter = OriginFilter::default();
-        filter.add_sample(reference);
-        filter.add_sample(sample) / 1_000
+        filter.add_sample(reference, None);
+        filter.add_sample(sample, None) / 1_000
     }
 
     #[test]
@@ -97,10 +99,13 @@ mod tests {
     }
 
     #[test]
-    fn age_that_is_far_too_low_affects_no_later_message() {
-        let mut filter = OriginFilter::default();
-        filter.add_sample(create_sample(0, -2_000));
-        assert!((1..1_000).all(|sequence| filter.add_sample(create_sample(sequence, 1_000)) == 0));
+    fn age_that_a_later_copy_refutes_affects_no_message() {
+        for (error_us, max_error_ns) in [(-4_000, None), (-600, Some(1_000_000))] {
+            let mut filter = OriginFilter::default();
+            filter.add_sample(create_sample(0, error_us), max_error_ns);
+            let mut samples = (1..1_000).map(|sequence| create_sample(sequence, 500));
+            assert!(samples.all(|sample| filter.add_sample(sample, max_error_ns) == 0));
+        }
     }
 
     proptest! {
@@ -120,7 +125,7 @@ mod tests {
             let mut filter = OriginFilter::default();
             for index in indices.into_iter().take(copies.len()) {
                 let (true_ns, sample) = copies.remove(index.min(copies.len() - 1));
-                prop_assert!(sample.origin_ns + filter.add_sample(sample) as i64 <= true_ns);
+                prop_assert!(sample.origin_ns + filter.add_sample(sample, None) as i64 <= true_ns);
             }
         }
     }

@@ -54,9 +54,9 @@ impl SendTimestamp {
     }
 }
 
-/// Returns whether the envelopes of a flow have room for a [`SendTimestamp`].
-pub fn has_timestamps(spec: &FlowSpec) -> bool {
-    spec.class == FlowClass::Trip && count_fragments(spec.max_message_bytes as usize) == 1
+/// Returns the largest message that fits in one booked record of a flow together with a [`SendTimestamp`].
+pub fn compute_max_timestamped_bytes(spec: &FlowSpec) -> Option<usize> {
+    iter_fragment_body_bytes(spec).next()?.checked_sub(ENVELOPE_BYTES + TIMESTAMP_BYTES)
 }
 
 /// Returns the size into which every message of a flow is cut.
@@ -68,10 +68,13 @@ pub fn compute_fragment_payload_bytes(max_message_bytes: usize) -> usize {
 pub fn iter_fragment_body_bytes(spec: &FlowSpec) -> impl Iterator<Item = usize> + use<> {
     let max_message_bytes = spec.max_message_bytes as usize;
     let fragment_count = count_fragments(max_message_bytes);
-    let body_bytes = ENVELOPE_BYTES
-        + if fragment_count > 1 { FRAGMENT_INDEX_BYTES } else { 0 }
-        + if has_timestamps(spec) { TIMESTAMP_BYTES } else { 0 }
-        + compute_fragment_payload_bytes(max_message_bytes);
+    let extension_bytes = match (fragment_count, spec.class) {
+        (1, FlowClass::Trip) => TIMESTAMP_BYTES,
+        (1, _) => 0,
+        _ => FRAGMENT_INDEX_BYTES,
+    };
+    let body_bytes =
+        ENVELOPE_BYTES + extension_bytes + compute_fragment_payload_bytes(max_message_bytes);
     std::iter::repeat_n(body_bytes, fragment_count)
 }
 

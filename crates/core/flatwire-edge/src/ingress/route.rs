@@ -188,7 +188,9 @@ pub(super) fn iter_fragments(
             index: index as u8,
             is_last: range.end == payload_bytes,
             is_exclusive: message.find_named_home(leg_index as u8).is_some(),
-            timestamp: message.timestamp.filter(|_| grant.has_timestamps),
+            timestamp: message
+                .timestamp
+                .filter(|_| Some(payload_bytes) <= grant.max_timestamped_bytes),
         };
         (fragment, range)
     })

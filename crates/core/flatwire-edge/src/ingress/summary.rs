@@ -1,6 +1,6 @@
 //! The part of a grant that the message path reads.
 
-use flatwire_model::envelope::has_timestamps;
+use flatwire_model::envelope::compute_max_timestamped_bytes;
 use flatwire_model::{FlowId, Grant, RelayId};
 use smallvec::SmallVec;
 
@@ -15,7 +15,7 @@ pub(super) struct GrantSummary {
     pub identity: FlowIdentity,
     pub bound_ns: u64,
     pub max_message_bytes: usize,
-    pub has_timestamps: bool,
+    pub max_timestamped_bytes: Option<usize>,
     pub leg_count: usize,
     /// The leg index and egress of each route that starts at this relay, and then those that only
     /// its spare copies can reach.
@@ -45,7 +45,7 @@ impl GrantSummary {
             identity: FlowIdentity::from_grant(&context.network, grant),
             bound_ns: grant.bound_ns,
             max_message_bytes: grant.spec.max_message_bytes as usize,
-            has_timestamps: has_timestamps(&grant.spec),
+            max_timestamped_bytes: compute_max_timestamped_bytes(&grant.spec),
             leg_count: grant.legs.len(),
             routes,
         }

@@ -19,5 +19,6 @@ mod routes;
 mod sender;
 mod sessions;
 mod slow_receiver;
+mod stream_ages;
 mod succession;
 mod unnamed_messages;

@@ -272,17 +272,19 @@ impl Receiver {
             return;
         }
         let origin_ns = offset.to_client_origin_ns(now_ns, origin_ns);
+        let uncertainty_ns = offset.get_uncertainty_ns(now_ns);
+        let max_error_ns = if is_provisional { age_excess_ns } else { Some(0) }
+            .map(|excess_ns| excess_ns.saturating_add(self.age_error_ns + uncertainty_ns));
         let total_pause_ns = self.inbox.clock_pauses.get_total_ns();
         // A message that allows for a pause may have overtaken its notice.
         let gain_ns = timestamp.filter(|_| included_pause_ns == 0).map_or(0, |timestamp| {
             let sample = OriginSample { sequence, timestamp, origin_ns, total_pause_ns };
-            flow.origin_filter.add_sample(sample)
+            flow.origin_filter.add_sample(sample, max_error_ns)
         });
         let origin_ns = origin_ns.saturating_add_unsigned(gain_ns);
         let expiry_ns = flow.info.bound_ns.saturating_add_signed(origin_ns);
         // A message is delivered only before `expiry_ns`, and then it was also sent before.
         let latest_origin_ns = now_ns.min(expiry_ns);
-        let uncertainty_ns = offset.get_uncertainty_ns(now_ns);
         let arrival = Arrival {
             sequence,
             predecessor_distance,
@@ -291,9 +293,7 @@ impl Receiver {
             expiry_ns,
             is_exclusive: origin_ns >= exclusive_ns,
             is_provisional,
-            max_age_error_ns: age_excess_ns.map(|excess_ns| {
-                excess_ns.saturating_add(self.age_error_ns + uncertainty_ns).saturating_sub(gain_ns)
-            }),
+            max_age_error_ns: max_error_ns.map(|error_ns| error_ns - gain_ns),
             included_pause_ns: offset.convert_included_pause_ns(included_pause_ns, total_pause_ns),
             payload,
         };
