@@ -16,13 +16,16 @@ prepare_suite() {
     install_packages iproute2 nftables
     mkdir -p "$source_directory"
     git archive "$previous_release" | tar --extract --directory "$source_directory"
+    CARGO_TARGET_DIR=$PWD/target/python-client create_environment ./crates/api/flatwire-python
     export CARGO_TARGET_DIR=$source_directory/target CARGO_PROFILE_RELEASE_LTO=false
     cargo build --quiet --locked --release --manifest-path "$source_directory/Cargo.toml"
-    create_environment "$source_directory/crates/api/flatwire-python"
+    "$suite_directory/venv/bin/pip" install --quiet --disable-pip-version-check --upgrade \
+        --target "$source_directory/client" "$source_directory/crates/api/flatwire-python"
 }
 
 run_suite() {
     rm -rf "$suite_directory/output"
+    export FLATWIRE_OLD_CLIENT=$source_directory/client
     "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans upgrade upgrade-restore downgrade \
         --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
 }

@@ -20,6 +20,8 @@ from grid import EXTRA_SENDERS, write_scenario
 from record import Record
 
 BINARY = os.environ.get("FLATWIRE", "target/release/flatwire")
+# The directory with the Python client of the previous release, for the upgrade plans.
+OLD_CLIENT = os.environ.get("FLATWIRE_OLD_CLIENT", "")
 SUPERVISOR = ["setpriv", "--pdeathsig", "KILL"]
 EXIT_TIMEOUT_S = 30
 RECOVERY_TIMEOUT_S = 40
@@ -113,6 +115,27 @@ class Cluster:
             raise RuntimeError(f"node {node} has no network namespace of its own")
         return ["nsenter", f"--net={path}"]
 
+    def get_python_command(self) -> list[str]:
+        """Return the interpreter, with the client of the release on which the home relays start."""
+        is_old = self.binaries["a1"] != BINARY
+        return [*(["env", f"PYTHONPATH={OLD_CLIENT}"] * is_old), sys.executable, "-B"]
+
+    def run_flow_tool(
+        self, endpoint: str, *arguments: str, python: list[str] | None = None
+    ) -> Any:
+        """Run a command of flow_tool.py as `endpoint`, and return its result."""
+        output = run_command(
+            *(python or self.get_python_command()),
+            Path(__file__).with_name("flow_tool.py"),
+            endpoint,
+            json.dumps(self.summary["endpoints"][endpoint]),
+            *arguments,
+        )
+        return json.loads(output)
+
+    def list_running_clients(self) -> list[str]:
+        return [name for name in self.pidfds if name not in self.nodes]
+
     def record_action(self, action: str, node: str, **fields: Any) -> None:
         self.record.append_event(
             "action",
@@ -138,7 +161,7 @@ class Cluster:
                 "extra_load.py" if node in EXTRA_SENDERS else "endpoint.py"
             )
             command = [
-                sys.executable,
+                *self.get_python_command(),
                 script,
                 self.directory,
                 node,

@@ -32,8 +32,7 @@ def compute_digest(payload: bytes) -> str:
 
 
 def list_survived_failures(flow: flatwire.Flow) -> list[str]:
-    """The upgrade plans use the previous release's client, which lacks `Flow.survives`."""
-    return sorted(getattr(flow, "survives", []))
+    return sorted(flow.survives)
 
 
 class Endpoint:

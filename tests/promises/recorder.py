@@ -13,7 +13,7 @@ from urllib.request import urlopen
 import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import Plan, apply_fault
-from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
+from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
 from plans import FIRST_BOOT_PLAN, PLANS
 from record import Record, get_flow_states, list_confirmed_flows, select_events
 
@@ -118,13 +118,7 @@ def close_all_flows(cluster: Cluster) -> None:
             )
             cluster.record.append_event("cleanup")
             for name in SENDERS:
-                with flatwire.Client(
-                    name,
-                    cluster.summary["endpoints"][name],
-                    timeout_s=RECOVERY_TIMEOUT_S,
-                ) as client:
-                    for flow in client.list_flows():
-                        client.close_flow(flow.name)
+                cluster.run_flow_tool(name, "close", "")
             for _ in range(RECOVERY_TIMEOUT_S):
                 time.sleep(1)
                 if set(record_reservations(cluster, url).values()) == {0}:
@@ -138,25 +132,10 @@ def record_capacity(cluster: Cluster) -> None:
 
     Unlike the metrics, this also shows capacity that only the leader's route search holds.
     """
-    sockets = cluster.summary["endpoints"]["dual-sender"]
-    spec = create_spec(["dual-receiver"], "control", 100, 250)
-    with flatwire.Client(
-        "dual-sender", sockets, timeout_s=RECOVERY_TIMEOUT_S
-    ) as client:
-        for flow_count in itertools.count():
-            try:
-                client.open_flow(f"probe-{flow_count}", **spec)
-            except flatwire.RefusedError as error:
-                cluster.record.append_event(
-                    "capacity",
-                    flow_count=flow_count,
-                    reason=str(error),
-                    binary=cluster.binaries["a1"],
-                )
-                break
-        record_ledger(cluster, "a2")
-        for index in range(flow_count):
-            client.close_flow(f"probe-{index}")
+    capacity = cluster.run_flow_tool("dual-sender", "fill")
+    cluster.record.append_event("capacity", **capacity, binary=cluster.binaries["a1"])
+    record_ledger(cluster, "a2")
+    cluster.run_flow_tool("dual-sender", "close", "probe-")
 
 
 def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> None:

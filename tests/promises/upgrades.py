@@ -2,6 +2,7 @@
 
 import json
 import signal
+from collections.abc import Callable
 from itertools import product
 from pathlib import Path
 
@@ -84,13 +85,35 @@ def wait_for_mismatch(cluster: Cluster, relay: str, resource: str) -> None:
     wait_until_empty(list_missing_faults)
 
 
+def stop_grid(cluster: Cluster) -> Callable[[], None]:
+    """Stop all nodes and clients, and return the function that starts them with `cluster.binaries`."""
+    start_clients = apply_fault(cluster, "terminate", cluster.list_running_clients())
+    start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
+
+    def start_grid() -> None:
+        start_nodes()
+        start_clients()
+
+    return start_grid
+
+
+def assert_client_is_refused(cluster: Cluster, python: list[str]) -> None:
+    message = "the previous release's client was attached"
+    try:
+        cluster.run_flow_tool("dual-sender", "close", "none", python=python)
+    except AssertionError as error:
+        message = str(error)
+    assert "Rebuild the program" in message, message
+
+
 def upgrade_grid(cluster: Cluster, stale_nodes: dict[str, tuple[str, str]]) -> Plan:
     """Stop all nodes and start them on this release.
 
     Each key of `stale_nodes` first starts on the previous release. Its value is the relay
     and the resource whose fault must name the mismatch.
     """
-    start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
+    old_python = cluster.get_python_command()
+    start_nodes = stop_grid(cluster)
     old_logs = read_event_logs(cluster, cluster.initial_binary)
     cluster.binaries |= dict.fromkeys(cluster.nodes.keys() - stale_nodes, BINARY)
     yield Fault("stop the grid", has_quorum=False, duration_s=0)
@@ -103,6 +126,7 @@ def upgrade_grid(cluster: Cluster, stale_nodes: dict[str, tuple[str, str]]) -> P
     yield None
     yield from run_without_fault("new release")
     assert_files_are_intact(cluster, old_logs)
+    assert_client_is_refused(cluster, old_python)
 
 
 def kill_leader(cluster: Cluster) -> Plan:
@@ -126,16 +150,16 @@ def plan_upgrade_after_storm(cluster: Cluster) -> Plan:
     """Upgrade ledgers that have a snapshot and a cut log, and copy one to an empty disk."""
     yield from start_setup_storm(cluster)
     yield from upgrade_grid(cluster, {})
-    # The old client repeats its closes at the other home. That of 0.3.0 identifies a close only
-    # while it holds the `Flow`, which one-shot-sender does and setup-sender does not.
+    # A client repeats its closes at the other home. one-shot-sender holds the `Flow` that it closes,
+    # and setup-sender does not.
     for relay in ["a1", "a2"] * 2:
-        fault = Fault("home of an old client", DUAL_HOMED, duration_s=0.7)
+        fault = Fault("home of a client", DUAL_HOMED, duration_s=0.7)
         yield from inject_fault(cluster, "pause", [relay], fault)
     cluster.kill_node("setup-sender", signal.SIGTERM)
     cluster.start_node("one-shot-sender")
     yield from run_without_fault("one-shot flows")
     for relay in ["a1", "a2"] * 4:
-        fault = Fault("home of an old client", DUAL_HOMED, duration_s=0.7)
+        fault = Fault("home of a client", DUAL_HOMED, duration_s=0.7)
         yield from inject_fault(cluster, "pause", [relay], fault)
     cluster.kill_node("one-shot-sender", signal.SIGTERM)
     fault = Fault("follower", ALL_ENDPOINTS)
@@ -152,11 +176,12 @@ def plan_backup_restore(cluster: Cluster) -> Plan:
     config = f"--config={cluster.nodes[sort_planners(cluster)[0]]['config_file']}"
     run_command(cluster.initial_binary, "planner", "backup", backup_file, config)
     start_planners = apply_fault(cluster, "wipe", cluster.planners)
+    start_receivers = apply_fault(cluster, "terminate", cluster.list_running_clients())
     start_relays = apply_fault(cluster, "terminate", cluster.relays)
     cluster.binaries = dict.fromkeys(cluster.nodes, BINARY)
     run_command(BINARY, "planner", "restore", backup_file, config)
     yield Fault("restore", has_quorum=False, duration_s=0)
-    for start_nodes in [start_relays, start_planners, start_senders]:
+    for start_nodes in [start_relays, start_planners, start_receivers, start_senders]:
         start_nodes()
     yield None
     yield from kill_leader(cluster)
@@ -175,12 +200,12 @@ def plan_downgrade(cluster: Cluster) -> Plan:
     network_file = Path(cluster.summary["network_file"])
     old_network = network_file.read_bytes()
     cluster.binaries = dict.fromkeys(cluster.nodes, BINARY)
-    apply_fault(cluster, "terminate", list(cluster.nodes))()
+    stop_grid(cluster)()
     yield Fault("upgrade", duration_s=0)
     list_permanent_flows(cluster)
     publish_version(cluster, Version(max_message_bytes=16000), may_be_refused=True)
     yield Fault("new release", duration_s=3)
-    start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
+    start_nodes = stop_grid(cluster)
     cluster.binaries = dict.fromkeys(cluster.nodes, cluster.initial_binary)
     network_file.write_bytes(old_network)
     for node, name in product(cluster.nodes, ["network.toml", "ledger.redb"]):

@@ -2,13 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use flatwire_flow::timers::{ADVERTISEMENT_INTERVAL_NS, ADVERTISEMENT_LIFETIME_NS};
 use flatwire_model::{EndpointId, RelayId};
 
-use crate::egress::REFRESH_INTERVAL_NS;
 use crate::peer::AdvertisedSession;
-
-/// Removes the advertisements that their egress could not withdraw.
-const LIFETIME_NS: u64 = 3 * REFRESH_INTERVAL_NS;
 
 #[derive(Default)]
 pub(crate) struct AdvertisedReceivers {
@@ -28,9 +25,9 @@ impl AdvertisedReceivers {
         let mut has_changed = false;
         for (endpoint, session) in sessions {
             let previous = match session {
-                Some(session) => {
-                    self.sessions.insert((endpoint, egress), (session, now_ns + LIFETIME_NS))
-                }
+                Some(session) => self
+                    .sessions
+                    .insert((endpoint, egress), (session, now_ns + ADVERTISEMENT_LIFETIME_NS)),
                 None => self.sessions.remove(&(endpoint, egress)),
             };
             has_changed |= previous.map(|(previous, _)| previous) != session;
@@ -56,7 +53,7 @@ impl AdvertisedReceivers {
         if now_ns < self.expiry_check_ns {
             return false;
         }
-        self.expiry_check_ns = now_ns + REFRESH_INTERVAL_NS;
+        self.expiry_check_ns = now_ns + ADVERTISEMENT_INTERVAL_NS;
         self.sessions.extract_if(.., |_, (_, expiry_ns)| *expiry_ns <= now_ns).count() > 0
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use flatwire_control::messages::encode;
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{
     AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, FlowId, Grant, NS_PER_S,
@@ -13,7 +14,7 @@ use rustc_hash::FxHashSet;
 use crate::advertised_receivers::AdvertisedReceivers;
 use crate::endpoint_keys::EndpointKeys;
 use crate::keys::MessageKeys;
-use crate::peer::FlowLeg;
+use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 
 /// How long past the bound a message, or a removed flow, is retained for its outcome.
@@ -85,6 +86,40 @@ impl Context {
             _ => Priority::Normal,
         };
         self.outputs.push_back(EdgeOutput::Event { connection, event, priority });
+    }
+
+    pub(crate) fn send_peer_message(&mut self, peer: RelayId, message: &PeerMessage) {
+        self.outputs.push_back(EdgeOutput::PeerMessage { peer, body: encode(message) });
+    }
+
+    /// Sends each relay its list, in as many messages as that needs.
+    pub(crate) fn send_lists<T: Clone>(
+        &mut self,
+        lists: BTreeMap<RelayId, Vec<T>>,
+        create_message: impl Fn(Vec<T>) -> PeerMessage,
+    ) {
+        for (peer, list) in lists {
+            for chunk in list.chunks(MAX_MESSAGE_SESSION_COUNT) {
+                self.send_peer_message(peer, &create_message(chunk.to_vec()));
+            }
+        }
+    }
+
+    /// Sends each of `endpoints` to its other home, if that is reachable.
+    pub(crate) fn send_endpoint_lists(
+        &mut self,
+        endpoints: impl IntoIterator<Item = EndpointId>,
+        create_message: fn(Vec<EndpointId>) -> PeerMessage,
+    ) {
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for endpoint in endpoints {
+            if let Some(peer) = self.find_other_home(endpoint)
+                && self.can_reach_relay(peer)
+            {
+                lists.entry(peer).or_default().push(endpoint);
+            }
+        }
+        self.send_lists(lists, create_message);
     }
 
     pub(crate) fn send_endpoint_key(&mut self, client: Client) {

@@ -1,10 +1,8 @@
-//! Binds a flow identifier to names, so that two flows with one identifier exchange no message,
-//! and identifies the sessions that state no number.
+//! Binds a flow identifier to names, so that two flows with one identifier exchange no message.
 
 use flatwire_control::messages::encode;
 use flatwire_crypto::compute_short_digest;
-use flatwire_flow::api::SessionRank;
-use flatwire_model::{EndpointId, FlowId, Grant, Network, RelayId};
+use flatwire_model::{EndpointId, FlowId, Grant, Network};
 
 use crate::describe::get_endpoint_name;
 
@@ -33,12 +31,4 @@ impl FlowIdentity {
 /// Returns whether two grants with one identifier are versions of one flow.
 pub(crate) fn is_same_flow(first: &Grant, second: &Grant) -> bool {
     first.name == second.name && first.spec == second.spec
-}
-
-/// Gives a session without a number one that holds for its start at `relay`, and for no other home.
-pub(crate) fn identify_session(relay: RelayId, mut rank: SessionRank) -> SessionRank {
-    if (rank.generation, rank.session) == (0, 0) {
-        rank.session = compute_short_digest(&encode(&(relay, rank.started_ns)));
-    }
-    rank
 }

@@ -3,6 +3,7 @@
 mod advertised_receivers;
 mod age_error;
 mod context;
+mod deadline;
 mod describe;
 mod edge;
 mod egress;

@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::{EndpointId, FlowId, NS_PER_MS, NS_PER_S};
 
-/// For this long after its disconnection, a client may be restarting, and keeps its flows at this home.
-pub(crate) const RECONNECTION_TIMEOUT_NS: u64 = 4 * NS_PER_S;
 pub(crate) const QUERY_INTERVAL_NS: u64 = NS_PER_S;
 /// Least time from one query to the one that an event causes.
 const MIN_QUERY_INTERVAL_NS: u64 = 200 * NS_PER_MS;

@@ -6,7 +6,7 @@ use flatwire_model::{OutboundRecord, RelayId};
 use serde::{Deserialize, Serialize};
 
 /// Identifies a client connection. Within a boot, an endpoint's later connection has a higher one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
 /// An output of [`Edge::poll_output`](crate::Edge::poll_output).

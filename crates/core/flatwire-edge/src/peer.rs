@@ -2,16 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_control::messages::{OperationToken, encode};
+use flatwire_control::messages::OperationToken;
 use flatwire_flow::api::SessionRank;
-use flatwire_model::{EndpointId, FlowId, RelayId};
+use flatwire_model::{EndpointId, FlowId};
 use serde::{Deserialize, Serialize};
 
-use crate::EdgeOutput;
-use crate::context::Context;
 use crate::receipt::WireReceipt;
 
-/// Most sessions in one `ReceiverQuery`, `Receivers`, `Claims` or `Leases`.
+/// Most entries in the list of one message.
 pub(crate) const MAX_MESSAGE_SESSION_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -50,8 +48,6 @@ pub(crate) enum PeerMessage {
     PresenceQuery(Vec<EndpointId>),
     /// Answers `PresenceQuery`, unless there are none.
     PresenceReport(Vec<EndpointId>),
-    /// Passes between the two homes of sources.
-    Leases(LeaseMessage),
     /// Asks an egress which of these legs it accepts from the sending ingress.
     LegQuery(Vec<FlowLeg>),
     /// Answers `LegQuery` for each of its legs.
@@ -69,43 +65,6 @@ pub(crate) enum PeerMessage {
 pub(crate) type FlowLeg = (FlowId, u8);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum LeaseMessage {
-    /// Asks that the messages of each leg that name no receiver go only to one egress. `None` releases the lease.
-    Request { sent_ns: u64, legs: Vec<(FlowLeg, Option<EgressPreference>)> },
-    /// Lists the granted legs of the request from `sent_ns`.
-    Grant { sent_ns: u64, legs: Vec<FlowLeg> },
-}
-
-/// The fields of an `AdvertisedReceiver` by which two ingresses choose between theirs. The greater wins.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct EgressPreference {
-    pub is_live: bool,
-    pub has_route: bool,
-    pub egress: RelayId,
-}
-
-/// Sends each of `endpoints` to its other home, if that is reachable.
-pub(crate) fn send_endpoint_lists(
-    context: &mut Context,
-    endpoints: impl IntoIterator<Item = EndpointId>,
-    create_message: fn(Vec<EndpointId>) -> PeerMessage,
-) {
-    let mut lists = BTreeMap::<_, Vec<_>>::new();
-    for endpoint in endpoints {
-        if let Some(peer) = context.find_other_home(endpoint)
-            && context.can_reach_relay(peer)
-        {
-            lists.entry(peer).or_default().push(endpoint);
-        }
-    }
-    for (peer, endpoints) in lists {
-        for chunk in endpoints.chunks(MAX_MESSAGE_SESSION_COUNT) {
-            context.outputs.push_back(create_message(chunk.to_vec()).to_output(peer));
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
 pub(crate) enum ClaimMessage {
     /// Names sender sessions.
     Report { sent_ns: u64, claims: Vec<ReportedClaim> },
@@ -120,12 +79,6 @@ pub(crate) struct ReportedClaim {
     pub name: Option<String>,
     /// Its `started_ns` is relative to the message.
     pub rank: SessionRank,
-}
-
-impl PeerMessage {
-    pub(crate) fn to_output(&self, peer: RelayId) -> EdgeOutput {
-        EdgeOutput::PeerMessage { peer, body: encode(self) }
-    }
 }
 
 /// The state of a receiver, and the fields of its [`SessionRank`] that depend on no clock.
@@ -146,7 +99,7 @@ pub(crate) struct ReceiverReport {
     pub other_receiver: OtherReceiver,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum OtherReceiver {
     /// Its `started_ns` is relative to the time of the report.
     Connected(SessionRank),

@@ -4,29 +4,36 @@
 //! offset between the clocks from round trips, and converts in the direction that is safe.
 
 use bytes::Bytes;
-use flatwire_model::envelope::SendTimestamp;
+use flatwire_model::envelope::{SEQUENCE_BITS, SendTimestamp};
 use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowPut, FlowSpec, Refusal, RelayId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::Outcome;
 
 /// The version of this protocol.
-pub const PROTOCOL_VERSION: u32 = 1;
-/// Sender sessions start at random 56-bit sequence numbers, so numbers this close share a session.
+pub const PROTOCOL_VERSION: u32 = 2;
+/// Sender sessions start at pseudorandom 56-bit sequence numbers, so numbers this close share a session.
 pub const SESSION_RADIUS: u64 = 1 << 24;
 /// Sender sessions of one flow that a receiver retains regardless of age.
-pub const RETAINED_SESSION_COUNT: usize = 4;
+pub(crate) const RETAINED_SESSION_COUNT: usize = 4;
 /// Most sender sessions of one flow that have unexpired messages at the same time.
-pub const MAX_SESSION_COUNT: usize = 1_024;
+pub(crate) const MAX_SESSION_COUNT: usize = 1_024;
+/// Most messages of one sender session: those of 14 years at the highest rate that a relay admits.
+pub const MAX_SESSION_MESSAGE_COUNT: u64 = 1 << 46;
 /// Most ranges in one [`ClientRequest::Acknowledge`].
 pub const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1_024;
+
+/// The highest [`SessionRank::generation`] that a relay accepts, so that a later session can exceed it.
+pub const MAX_GENERATION: u64 = 9_000_000_000_000_000_000;
 
 /// Matches a reply to its operation. The client chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
 /// Decides between two sessions before their starts do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SessionKind {
     /// The later session wins.
     #[default]
@@ -38,11 +45,11 @@ pub enum SessionKind {
 }
 
 /// Identifies a sender or receiver session, and orders it among those of its flow or endpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SessionRank {
-    /// From 1. A client raises it to replace a session that started earlier. With 0 it never does.
+    /// Initially the wall clock in milliseconds. A client raises it to replace a session that started earlier.
     pub generation: u64,
-    /// Random.
+    /// Differs between any two sessions.
     pub session: u64,
     /// No earlier than the start of the session. Negative before the zero of the relay's clock.
     pub started_ns: i64,
@@ -51,14 +58,10 @@ pub struct SessionRank {
 }
 
 impl SessionRank {
-    /// Returns whether this session wins against `other`. Unless a generation is 0 or the maximum, the result
-    /// depends on no clock, so all homes agree on it.
+    /// Returns whether this session wins against `other`. The result depends on no clock, so all homes agree on it.
     pub fn outranks(self, other: Self) -> bool {
         if self.yields_to(other) || other.yields_to(self) {
             return other.yields_to(self);
-        }
-        if !(self.can_raise_generation() && other.can_raise_generation()) {
-            return self.started_ns > other.started_ns;
         }
         (self.generation, self.session) > (other.generation, other.session)
     }
@@ -73,13 +76,11 @@ impl SessionRank {
         self.outranks(candidate) && (is_connected || !candidate.yields_to(self))
     }
 
-    /// Returns this rank if `loser` can outrank it with a higher generation.
-    pub fn to_rival(self, loser: Self) -> Option<Self> {
-        (self.can_raise_generation() && loser.can_raise_generation()).then_some(self)
-    }
-
-    fn can_raise_generation(self) -> bool {
-        (1..u64::MAX).contains(&self.generation)
+    /// Returns the sequence number of a sender session's first message. A receiver tells sessions apart
+    /// by their sequence numbers, so this spreads even similar values of `session` evenly.
+    pub fn get_first_sequence(self) -> u64 {
+        ChaCha8Rng::seed_from_u64(self.session).next_u64()
+            % ((1 << SEQUENCE_BITS) - MAX_SESSION_MESSAGE_COUNT)
     }
 }
 
@@ -116,27 +117,23 @@ pub enum ClientRequest {
     /// Answered with one [`RelayEvent::Reply`].
     Operation { request: RequestId, operation: FlowOperation },
     /// Starts or resumes a sender session. Of two sessions on any flows of one name, the higher `rank`
-    /// fences the other. With `follows_circuits`, the client gets [`RelayEvent::Replaced`].
+    /// fences the other.
     /// `names` is empty, or has the flow's name and then its destinations. A flow with other names
     /// is absent for this session. With `is_sole_home`, the relay passes the claim on to the other home.
     /// With `awaits_forwarding`, it then reports [`RelayEvent::ClaimForwarded`].
-    /// With `names_receivers`, the sender sets [`Message::receivers`]. Otherwise its homes agree on them.
     Claim {
         flow: FlowId,
         rank: SessionRank,
         names: Vec<String>,
         is_sole_home: bool,
-        names_receivers: bool,
         awaits_forwarding: bool,
-        follows_circuits: bool,
     },
     /// Ends this connection's claim. The flow stays open.
     Release { flow: FlowId },
     /// Answered with [`RelayEvent::Accepted`] or [`RelayEvent::Rejected`]. Idempotent.
     Send(Message),
     /// Starts or resumes the endpoint's receiver session, with the fencing rule of `Claim`.
-    /// Without `confirms_subscription`, the answer waits for the exchange between the homes.
-    Subscribe { rank: SessionRank, confirms_subscription: bool },
+    Subscribe { rank: SessionRank },
     /// The other home has answered a ping that followed this one's `Subscribed`, and has served no
     /// other session after `exclusive_ns`. It spares the receiver the wait for the homes' own exchange.
     ConfirmSubscription { exclusive_ns: u64 },
@@ -194,7 +191,14 @@ pub enum RelayEvent {
     /// Answers `Claim`. A message from `drained_ns` on is ordered after those that earlier sessions
     /// of the flow's name sent through this relay, and the flow's token bucket is full at `bucket_full_ns`.
     /// `predecessor_bound_ns` is the largest bound of the name's other flows that the other home may have served.
-    Claimed { flow: FlowId, drained_ns: u64, bucket_full_ns: u64, predecessor_bound_ns: u64 },
+    /// The session numbers its messages from `first_sequence` on.
+    Claimed {
+        flow: FlowId,
+        first_sequence: u64,
+        drained_ns: u64,
+        bucket_full_ns: u64,
+        predecessor_bound_ns: u64,
+    },
     /// The circuit `successor` has taken the name of the claimed `flow`, which the leader closes soon.
     Replaced { flow: FlowId, successor: Box<FlowInfo> },
     /// The other home has acknowledged the claim and fenced its own sender, or there is no path to it.
@@ -203,7 +207,7 @@ pub enum RelayEvent {
     Status { flow: FlowId, status: IngressStatus },
     /// Another sender session owns the flow. A session that started after `rival` repeats its
     /// `Claim` with a higher generation.
-    SenderFenced { flow: FlowId, rival: Option<SessionRank> },
+    SenderFenced { flow: FlowId, rival: SessionRank },
     /// The message has left on this ingress's routes.
     Accepted { flow: FlowId, sequence: u64 },
     /// This request put no copy of the message on any route.
@@ -218,7 +222,7 @@ pub enum RelayEvent {
     /// `exclusive_ns`. Without a path to that home, the value is the time of the subscription.
     OtherHomeChecked { exclusive_ns: u64 },
     /// Another receiver session owns the endpoint. `rival` is as in `SenderFenced`.
-    ReceiverFenced { rival: Option<SessionRank> },
+    ReceiverFenced { rival: SessionRank },
     /// Precedes the flow's first `Deliver` on a connection.
     IncomingFlow(IncomingFlow),
     /// No `Deliver` of the flow follows.
@@ -228,11 +232,11 @@ pub enum RelayEvent {
 }
 
 /// A message on either API hop.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Message {
     /// The flow that carries it.
     pub flow: FlowId,
-    /// Consecutive within a sender session, from a random start.
+    /// Consecutive within a sender session, from [`SessionRank::get_first_sequence`] on.
     pub sequence: u64,
     /// `sequence` less that of the latest earlier message that may still be delivered; 0 if none.
     pub predecessor_distance: u8,
@@ -384,7 +388,7 @@ pub enum OperationReply {
 /// A grant, with names in place of identifiers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowInfo {
-    /// Identifies this generation of the flow.
+    /// A name gets another identifier at each open after a close, and at each replacement.
     pub flow: FlowId,
     /// Unique among the open flows of its source.
     pub name: String,
@@ -417,7 +421,7 @@ pub struct RouteInfo {
 /// A flow's description for its receivers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IncomingFlow {
-    /// Identifies this generation of the flow.
+    /// A name gets another identifier at each open after a close, and at each replacement.
     pub flow: FlowId,
     /// The name that the sender gave it.
     pub name: String,
@@ -493,19 +497,7 @@ pub enum Rejection {
     /// The message could no longer meet its bound.
     #[error("the message was older than the flow's bound when it reached the ingress")]
     Expired,
-    /// The client skipped or reused a sequence number, or exceeded its 56 bits.
-    #[error("the sequence number does not follow the session's previous one, or exceeds 56 bits")]
+    /// The client reused a sequence number, or did not start at the session's first one.
+    #[error("the sequence number does not follow the session's previous one or its first_sequence")]
     OutOfSequence,
-    /// The message could reach two receivers, and the sender's homes have not agreed on one. A client
-    /// gets it as `NoRoute`, with this text as its `detail`.
-    #[error(
-        "the destination's homes may serve different receivers, and the sender's homes cannot agree on one; upgrade the client library, or copy `receivers` from `status` into `send`"
-    )]
-    UnnamedReceiver,
-    /// A receiver would take the message for a duplicate. A client gets it as `OutOfSequence`, with this
-    /// text as its `detail`.
-    #[error(
-        "`sequence` is less than 2^24 below the last one of an earlier session; start each session at a random 56-bit number"
-    )]
-    OverlappingSession,
 }

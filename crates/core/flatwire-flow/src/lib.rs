@@ -9,6 +9,7 @@ mod origin_filter;
 mod prefetch;
 pub mod probe;
 mod resequencer;
+pub mod timers;
 
 pub use bytes::Bytes;
 pub use endpoint::*;

@@ -40,7 +40,7 @@ impl RawClient {
 
     fn create_rank(&self) -> SessionRank {
         SessionRank {
-            generation: 0,
+            generation: 1 << 60,
             session: 1,
             started_ns: self.get_relay_ns() as i64,
             kind: Default::default(),
@@ -85,10 +85,11 @@ async fn malformed_requests_end_only_their_own_stream() {
         (vec![Request { kind: None }], Code::InvalidArgument),
         (vec![ping.clone(); 65], Code::InvalidArgument),
         (vec![ping], Code::PermissionDenied),
-        (vec![create_attach(2, "scada").into()], Code::PermissionDenied),
-        (vec![create_attach(1, "unknown").into()], Code::PermissionDenied),
-        (vec![create_attach(1, "breaker").into()], Code::PermissionDenied),
-        (vec![create_attach(1, &"x".repeat(5 << 20)).into()], Code::OutOfRange),
+        (vec![create_attach(PROTOCOL_VERSION + 1, "scada").into()], Code::PermissionDenied),
+        (vec![create_attach(1, "scada").into()], Code::PermissionDenied),
+        (vec![create_attach(PROTOCOL_VERSION, "unknown").into()], Code::PermissionDenied),
+        (vec![create_attach(PROTOCOL_VERSION, "breaker").into()], Code::PermissionDenied),
+        (vec![create_attach(PROTOCOL_VERSION, &"x".repeat(5 << 20)).into()], Code::OutOfRange),
     ];
     for (requests, expected_code) in cases {
         let mut events = client
@@ -125,14 +126,12 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
                 rank: client.create_rank(),
                 names: Vec::new(),
                 is_sole_home: false,
-                names_receivers: false,
                 awaits_forwarding: false,
-                follows_circuits: false,
             },
             Priority::Normal,
         )
         .unwrap();
-    for sequence in 0..MESSAGE_COUNT as u64 {
+    for sequence in (client.create_rank().get_first_sequence()..).take(MESSAGE_COUNT) {
         let message = Message {
             flow,
             sequence,
@@ -170,10 +169,7 @@ async fn client_that_stops_reading_is_detached() {
     let mut client = RawClient::attach(&ring, 2, "meter").await;
     client
         .requests
-        .send_item(
-            ClientRequest::Subscribe { rank: client.create_rank(), confirms_subscription: true },
-            Priority::Normal,
-        )
+        .send_item(ClientRequest::Subscribe { rank: client.create_rank() }, Priority::Normal)
         .unwrap();
     let options = FlowOptions {
         class: FlowClass::Telemetry,
@@ -233,8 +229,7 @@ async fn admitted_burst_above_16_mib_does_not_detach_its_receiver() {
     const MIN_DELIVERY_COUNT: usize = 1_100;
     let ring = Ring::start().await;
     let mut client = RawClient::attach(&ring, 2, "meter").await;
-    let subscribe =
-        ClientRequest::Subscribe { rank: client.create_rank(), confirms_subscription: true };
+    let subscribe = ClientRequest::Subscribe { rank: client.create_rank() };
     client.requests.send_item(subscribe, Priority::Normal).unwrap();
     let options = FlowOptions {
         protection: Protection::None,

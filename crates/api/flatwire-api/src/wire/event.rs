@@ -2,17 +2,15 @@
 
 use flatwire_flow::OffsetLimits;
 use flatwire_flow::api::{
-    IncomingFlow, IngressStatus, OperationReply, Rejection, RelayEvent, RequestId, RouteHealth,
+    IncomingFlow, IngressStatus, OperationReply, RelayEvent, RequestId, RouteHealth,
 };
 use flatwire_model::FlowId;
-use flatwire_model::FlowState;
 
 use super::flow::decode_health;
 use super::proto::event::{
     Accepted, Attached, ClaimForwarded, Claimed, Outranked, Pong, Receipt, Rejected, Replaced,
 };
 use super::proto::{self, Empty, event, ingress_status, reply};
-use super::request::REVISION_SHIFT;
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
 
 impl From<OffsetLimits> for event::OffsetLimits {
@@ -64,14 +62,19 @@ impl From<RelayEvent> for proto::Event {
             RelayEvent::Reply { request, reply } => {
                 Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
             }
-            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns } => {
-                Kind::Claimed(Claimed {
-                    flow: flow.0,
-                    drained_ns,
-                    bucket_full_ns,
-                    predecessor_bound_ns,
-                })
-            }
+            RelayEvent::Claimed {
+                flow,
+                first_sequence,
+                drained_ns,
+                bucket_full_ns,
+                predecessor_bound_ns,
+            } => Kind::Claimed(Claimed {
+                flow: flow.0,
+                first_sequence,
+                drained_ns,
+                bucket_full_ns,
+                predecessor_bound_ns,
+            }),
             RelayEvent::Replaced { flow, successor } => Kind::Replaced(Box::new(Replaced {
                 flow: flow.0,
                 successor: Some((*successor).into()),
@@ -82,22 +85,14 @@ impl From<RelayEvent> for proto::Event {
             RelayEvent::Status { flow, status } => {
                 Kind::Status(proto::IngressStatus { flow: flow.0, kind: Some(status.into()) })
             }
-            RelayEvent::SenderFenced { flow, rival: None } => Kind::SenderFenced(flow.0),
             RelayEvent::SenderFenced { flow, rival } => {
-                Kind::Outranked(Outranked { flow: Some(flow.0), rival: rival.map(Into::into) })
+                Kind::Outranked(Outranked { flow: Some(flow.0), rival: Some(rival.into()) })
             }
             RelayEvent::Accepted { flow, sequence } => {
                 Kind::Accepted(Accepted { flow: flow.0, sequence })
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
-                let detail = (Rejection::from_wire(rejection.to_wire()) != Ok(rejection))
-                    .then(|| rejection.to_string());
-                Kind::Rejected(Rejected {
-                    flow: flow.0,
-                    sequence,
-                    rejection: rejection.to_wire(),
-                    detail,
-                })
+                Kind::Rejected(Rejected { flow: flow.0, sequence, rejection: rejection.to_wire() })
             }
             RelayEvent::Receipt { flow, sequence, leg_index, verdict } => Kind::Receipt(Receipt {
                 flow: flow.0,
@@ -107,9 +102,8 @@ impl From<RelayEvent> for proto::Event {
             }),
             RelayEvent::AgeError { length_ns } => Kind::AgeError(length_ns),
             RelayEvent::Subscribed { exclusive_ns } => Kind::Subscribed(exclusive_ns),
-            RelayEvent::ReceiverFenced { rival: None } => Kind::ReceiverFenced(Empty {}),
             RelayEvent::ReceiverFenced { rival } => {
-                Kind::Outranked(Outranked { flow: None, rival: rival.map(Into::into) })
+                Kind::Outranked(Outranked { flow: None, rival: Some(rival.into()) })
             }
             RelayEvent::OtherHomeChecked { exclusive_ns } => Kind::OtherHomeChecked(exclusive_ns),
             RelayEvent::IncomingFlow(IncomingFlow { flow, name, source, class, bound_ns }) => {
@@ -163,14 +157,19 @@ impl TryFrom<proto::Event> for RelayEvent {
                 request: RequestId(reply.request),
                 reply: require_field(reply.kind, "Reply.kind")?.try_into()?,
             },
-            Kind::Claimed(Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns }) => {
-                Self::Claimed {
-                    flow: FlowId(flow),
-                    drained_ns,
-                    bucket_full_ns,
-                    predecessor_bound_ns,
-                }
-            }
+            Kind::Claimed(Claimed {
+                flow,
+                first_sequence,
+                drained_ns,
+                bucket_full_ns,
+                predecessor_bound_ns,
+            }) => Self::Claimed {
+                flow: FlowId(flow),
+                first_sequence,
+                drained_ns,
+                bucket_full_ns,
+                predecessor_bound_ns,
+            },
             Kind::Replaced(replaced) => Self::Replaced {
                 flow: FlowId(replaced.flow),
                 successor: Box::new(
@@ -184,11 +183,10 @@ impl TryFrom<proto::Event> for RelayEvent {
                 flow: FlowId(status.flow),
                 status: require_field(status.kind, "IngressStatus.kind")?.try_into()?,
             },
-            Kind::SenderFenced(flow) => Self::SenderFenced { flow: FlowId(flow), rival: None },
             Kind::Accepted(Accepted { flow, sequence }) => {
                 Self::Accepted { flow: FlowId(flow), sequence }
             }
-            Kind::Rejected(Rejected { flow, sequence, rejection, .. }) => Self::Rejected {
+            Kind::Rejected(Rejected { flow, sequence, rejection }) => Self::Rejected {
                 flow: FlowId(flow),
                 sequence,
                 rejection: WireEnum::from_wire(rejection)?,
@@ -201,9 +199,8 @@ impl TryFrom<proto::Event> for RelayEvent {
             },
             Kind::AgeError(length_ns) => Self::AgeError { length_ns },
             Kind::Subscribed(exclusive_ns) => Self::Subscribed { exclusive_ns },
-            Kind::ReceiverFenced(_) => Self::ReceiverFenced { rival: None },
             Kind::Outranked(Outranked { flow, rival }) => {
-                let rival = Some(require_field(rival, "Outranked.rival")?.into());
+                let rival = require_field(rival, "Outranked.rival")?.into();
                 match flow {
                     Some(flow) => Self::SenderFenced { flow: FlowId(flow), rival },
                     None => Self::ReceiverFenced { rival },
@@ -231,7 +228,7 @@ impl From<OperationReply> for reply::Kind {
         match reply {
             OperationReply::Granted(info) => Self::Granted(Box::new((*info).into())),
             OperationReply::Refused(refusal) => Self::Refused(refusal.into()),
-            OperationReply::StaleRevision(revision) => Self::StaleEpoch(revision << REVISION_SHIFT),
+            OperationReply::StaleRevision(revision) => Self::StaleRevision(revision),
             OperationReply::NotFound => Self::NotFound(Empty {}),
             OperationReply::Closed { was_open } => Self::Closed(was_open),
             OperationReply::Listed { flows, has_more } => {
@@ -250,7 +247,7 @@ impl TryFrom<reply::Kind> for OperationReply {
         Ok(match kind {
             Kind::Granted(info) => Self::Granted(Box::new((*info).try_into()?)),
             Kind::Refused(refusal) => Self::Refused(refusal.try_into()?),
-            Kind::StaleEpoch(epoch) => Self::StaleRevision(epoch >> REVISION_SHIFT),
+            Kind::StaleRevision(revision) => Self::StaleRevision(revision),
             Kind::NotFound(_) => Self::NotFound,
             Kind::Closed(was_open) => Self::Closed { was_open },
             Kind::Listed(page) => {
@@ -269,7 +266,6 @@ impl From<IngressStatus> for ingress_status::Kind {
             IngressStatus::Accepting(health) => Self::Accepting(ingress_status::RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,
-                shares_home: health.flow_health.state == FlowState::Degraded,
                 flow_health: Some(health.flow_health.into()),
                 local_health: Some(health.local_health.into()),
                 local_route_counts: encode_all(health.local_route_counts),
@@ -290,7 +286,7 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
             |counts| decode_all(counts).map_err(|_| DecodeError::Field("route_counts"));
         Ok(match kind {
             Kind::Starting(_) => Self::Starting,
-            Kind::Absent(_) | Kind::Closed(_) => Self::Absent,
+            Kind::Absent(_) => Self::Absent,
             Kind::Accepting(health) => Self::Accepting(RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,
@@ -302,23 +298,5 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
                 default_receivers: decode_all(health.default_receivers)?.into(),
             }),
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rejection_without_a_wire_value_has_its_remedy_in_the_detail() {
-        for (rejection, expected) in [
-            (Rejection::UnnamedReceiver, proto::Rejection::NoRoute),
-            (Rejection::OverlappingSession, proto::Rejection::OutOfSequence),
-        ] {
-            let event = RelayEvent::Rejected { flow: FlowId(1), sequence: 2, rejection };
-            let detail = Some(rejection.to_string());
-            let expected = Rejected { flow: 1, sequence: 2, rejection: expected.into(), detail };
-            assert_eq!(proto::Event::from(event).kind, Some(event::Kind::Rejected(expected)));
-        }
     }
 }

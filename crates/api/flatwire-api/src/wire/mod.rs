@@ -78,12 +78,11 @@ trait WireEnum: Sized {
 }
 
 macro_rules! map_enum {
-    ($native:ty, $wire:ident, [$($variant:ident),+] $(, $alias:ident => $target:ident)*) => {
+    ($native:ty, $wire:ident, [$($variant:ident),+]) => {
         impl WireEnum for $native {
             fn to_wire(self) -> i32 {
                 match self {
                     $(Self::$variant => proto::$wire::$variant.into(),)+
-                    $(Self::$alias => proto::$wire::$target.into(),)*
                 }
             }
 
@@ -114,8 +113,5 @@ map_enum!(
         NoRoute,
         Expired,
         OutOfSequence
-    ],
-    // The senders that get these may fail on an unknown value.
-    UnnamedReceiver => NoRoute,
-    OverlappingSession => OutOfSequence
+    ]
 );

@@ -25,27 +25,9 @@ impl From<ClientRequest> for proto::Request {
                 request: request.0,
                 kind: Some(operation.into()),
             }),
-            ClientRequest::Claim {
-                flow,
-                rank,
-                names,
-                is_sole_home,
-                names_receivers,
-                awaits_forwarding,
-                follows_circuits,
-            } => {
-                let (session, started_ns, rank) = encode_rank(rank);
-                Kind::Claim(Claim {
-                    flow: flow.0,
-                    session,
-                    started_ns,
-                    rank,
-                    names,
-                    is_sole_home,
-                    names_receivers,
-                    awaits_forwarding,
-                    follows_circuits,
-                })
+            ClientRequest::Claim { flow, rank, names, is_sole_home, awaits_forwarding } => {
+                let (flow, rank) = (flow.0, Some(rank.into()));
+                Kind::Claim(Claim { flow, rank, names, is_sole_home, awaits_forwarding })
             }
             ClientRequest::GetEndpointKey => Kind::GetEndpointKey(proto::Empty {}),
             ClientRequest::ConfirmPause { length_ns } => Kind::ConfirmPause(length_ns),
@@ -55,9 +37,8 @@ impl From<ClientRequest> for proto::Request {
                 Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection })
             }
             ClientRequest::Send(message) => Kind::Send(message.into()),
-            ClientRequest::Subscribe { rank, confirms_subscription } => {
-                let (session, started_ns, rank) = encode_rank(rank);
-                Kind::Subscribe(Subscribe { session, started_ns, rank, confirms_subscription })
+            ClientRequest::Subscribe { rank } => {
+                Kind::Subscribe(Subscribe { rank: Some(rank.into()) })
             }
             ClientRequest::Acknowledge(ranges) => {
                 Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges), ..Default::default() })
@@ -89,27 +70,9 @@ impl TryFrom<proto::Request> for ClientRequest {
                 request: RequestId(operation.request),
                 operation: require_field(operation.kind, "Operation.kind")?.try_into()?,
             },
-            Kind::Claim(Claim {
-                flow,
-                session,
-                started_ns,
-                rank,
-                names,
-                is_sole_home,
-                names_receivers,
-                awaits_forwarding,
-                follows_circuits,
-            }) => {
-                let rank = decode_rank(session, started_ns, rank);
-                Self::Claim {
-                    flow: FlowId(flow),
-                    rank,
-                    names,
-                    is_sole_home,
-                    names_receivers,
-                    awaits_forwarding,
-                    follows_circuits,
-                }
+            Kind::Claim(Claim { flow, rank, names, is_sole_home, awaits_forwarding }) => {
+                let (flow, rank) = (FlowId(flow), require_field(rank, "Claim.rank")?.into());
+                Self::Claim { flow, rank, names, is_sole_home, awaits_forwarding }
             }
             Kind::GetEndpointKey(_) => Self::GetEndpointKey,
             Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },
@@ -119,11 +82,8 @@ impl TryFrom<proto::Request> for ClientRequest {
                 Self::ReportRejection { flow, origin_ns, payload, rejection }
             }
             Kind::Send(message) => Self::Send(message.try_into()?),
-            Kind::Subscribe(Subscribe { session, started_ns, rank, confirms_subscription }) => {
-                Self::Subscribe {
-                    rank: decode_rank(session, started_ns, rank),
-                    confirms_subscription,
-                }
+            Kind::Subscribe(Subscribe { rank }) => {
+                Self::Subscribe { rank: require_field(rank, "Subscribe.rank")?.into() }
             }
             Kind::Acknowledge(Acknowledge { ranges, outcome_report: Some(report), .. })
                 if ranges.is_empty() =>
@@ -172,19 +132,6 @@ impl TryFrom<request::OutcomeReport> for OutcomeReport {
     }
 }
 
-/// Returns the fields `session`, `started_ns` and `rank` of a request.
-fn encode_rank(rank: SessionRank) -> (u64, u64, Option<proto::Rank>) {
-    (rank.session, rank.started_ns.max(0) as u64, Some(rank.into()))
-}
-
-fn decode_rank(session: u64, started_ns: u64, rank: Option<proto::Rank>) -> SessionRank {
-    let started_ns = i64::try_from(started_ns).unwrap_or(i64::MAX);
-    rank.map_or(
-        SessionRank { generation: 0, session, started_ns, kind: SessionKind::Ordinary },
-        Into::into,
-    )
-}
-
 impl From<SessionRank> for proto::Rank {
     fn from(SessionRank { generation, session, started_ns, kind }: SessionRank) -> Self {
         let kind = match kind {
@@ -207,26 +154,33 @@ impl From<proto::Rank> for SessionRank {
     }
 }
 
-/// The field `epoch` has the revision above this many bits. A client that has abandoned puts counts them below.
-pub(super) const REVISION_SHIFT: u32 = 10;
-
-fn decode_epoch(epoch: u64) -> ExpectedRevision {
-    let cancels_puts = !epoch.is_multiple_of(1 << REVISION_SHIFT);
-    ExpectedRevision { revision: epoch >> REVISION_SHIFT, cancels_puts }
-}
-
 impl From<FlowPut<String>> for operation::Kind {
     fn from(FlowPut { name, change, expected, request_id, is_sole_home }: FlowPut<String>) -> Self {
-        let epoch = expected.revision << REVISION_SHIFT | u64::from(expected.cancels_puts);
+        let ExpectedRevision { revision, cancels_puts } = expected;
         let replaces_flow = matches!(change, FlowChange::Replace(_));
         match change {
             FlowChange::Open(spec) | FlowChange::Replace(spec) => {
                 let (spec, open_id) = (Some(spec.into()), request_id);
-                Self::Open(Open { name, spec, epoch, open_id, is_sole_home, replaces_flow })
+                Self::Open(Open {
+                    name,
+                    spec,
+                    revision,
+                    cancels_puts,
+                    open_id,
+                    is_sole_home,
+                    replaces_flow,
+                })
             }
             FlowChange::Close(flow) => {
                 let (flow, has_other_home) = (flow.map(|flow| flow.0), !is_sole_home);
-                Self::Close(Close { name, flow, epoch, close_id: request_id, has_other_home })
+                Self::Close(Close {
+                    name,
+                    flow,
+                    revision,
+                    cancels_puts,
+                    close_id: request_id,
+                    has_other_home,
+                })
             }
         }
     }
@@ -250,17 +204,28 @@ impl TryFrom<operation::Kind> for FlowOperation {
     fn try_from(kind: operation::Kind) -> Result<Self, DecodeError> {
         use operation::Kind;
         Ok(match kind {
-            Kind::Open(Open { name, spec, epoch, open_id, is_sole_home, replaces_flow }) => {
+            Kind::Open(Open {
+                name,
+                spec,
+                revision,
+                cancels_puts,
+                open_id,
+                is_sole_home,
+                replaces_flow,
+            }) => {
                 let create_change =
                     if replaces_flow { FlowChange::Replace } else { FlowChange::Open };
-                let (change, expected) = (create_change(decode_spec(spec)?), decode_epoch(epoch));
+                let (change, expected) = (
+                    create_change(decode_spec(spec)?),
+                    ExpectedRevision { revision, cancels_puts },
+                );
                 Self::Put(FlowPut { name, change, expected, request_id: open_id, is_sole_home })
             }
-            Kind::Close(Close { name, flow, epoch, close_id, has_other_home }) => {
+            Kind::Close(Close { name, flow, revision, cancels_puts, close_id, has_other_home }) => {
                 Self::Put(FlowPut {
                     name,
                     change: FlowChange::Close(flow.map(FlowId)),
-                    expected: decode_epoch(epoch),
+                    expected: ExpectedRevision { revision, cancels_puts },
                     request_id: close_id,
                     is_sole_home: !has_other_home,
                 })

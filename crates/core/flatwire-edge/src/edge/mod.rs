@@ -9,7 +9,9 @@ use std::sync::Arc;
 use flatwire_control::messages::{ClientKey, Instruction, Presence, decode, encode};
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_crypto::PrivateKey;
-use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
+use flatwire_flow::api::{
+    ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, MAX_GENERATION, PROTOCOL_VERSION, RelayEvent,
+};
 use flatwire_model::{
     AdminState, AgeExcess, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId,
 };
@@ -18,10 +20,9 @@ use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress, IngressLegs};
 use crate::endpoint_keys::EndpointKeys;
 use crate::envelope::RecordKind;
-use crate::identity::identify_session;
-use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
+use crate::ingress::{Ingress, LocalFragment};
 use crate::operations::Operations;
-use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+use crate::peer::{FlowLeg, PeerMessage};
 use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus, FlowLatency};
 
@@ -168,9 +169,6 @@ impl Edge {
                     ingress.handle_receipts(context, now_ns, peer, &receipts);
                 }
                 Some(PeerMessage::ReceiverQuery { sent_ns, sessions }) => {
-                    sessions
-                        .iter()
-                        .for_each(|entry| egress.schedule_presence_query(now_ns, entry.0));
                     egress.handle_receiver_query(context, now_ns, peer, sent_ns, sessions)
                 }
                 Some(PeerMessage::ReceiverReports { sent_ns, reports }) => {
@@ -196,9 +194,6 @@ impl Edge {
                 Some(PeerMessage::LegQuery(legs)) => egress.handle_leg_query(context, peer, legs),
                 Some(PeerMessage::LegReport(legs)) => {
                     ingress.handle_leg_report(context, now_ns, peer, legs)
-                }
-                Some(PeerMessage::Leases(message)) => {
-                    ingress.handle_lease_message(context, now_ns, peer, message)
                 }
                 Some(PeerMessage::PresenceQuery(endpoints)) => {
                     egress.handle_presence_query(context, now_ns, peer, endpoints)
@@ -246,23 +241,14 @@ impl Edge {
     fn notify_ingresses(
         &mut self,
         now_ns: u64,
-        legs: IngressLegs,
+        mut legs: IngressLegs,
         create_message: fn(Vec<FlowLeg>) -> PeerMessage,
     ) {
-        for (peer, legs) in legs {
-            for message in
-                legs.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec).map(create_message)
-            {
-                if peer == self.context.relay {
-                    self.handle_control(
-                        now_ns,
-                        EdgeInput::PeerMessage { peer, body: encode(&message) },
-                    );
-                } else {
-                    self.context.outputs.push_back(message.to_output(peer));
-                }
-            }
+        let peer = self.context.relay;
+        if let Some(message) = legs.remove(&peer).map(create_message) {
+            self.handle_control(now_ns, EdgeInput::PeerMessage { peer, body: encode(&message) });
         }
+        self.context.send_lists(legs, create_message);
     }
 
     /// Returns the routes to `endpoint` to service if its receiver has returned to this home.
@@ -372,7 +358,9 @@ impl Edge {
         };
         if protocol_version != PROTOCOL_VERSION {
             return Err(format!(
-                "protocol version {protocol_version} is not supported; the relay has version {PROTOCOL_VERSION}"
+                "protocol version {protocol_version} is not supported; the relay has version {PROTOCOL_VERSION}. \
+                 Rebuild the program with the client library of the relay's release, or adapt its gRPC \
+                 requests as CHANGELOG.md describes"
             ));
         }
         let network = &self.context.network;
@@ -440,18 +428,13 @@ impl Edge {
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }
-            ClientRequest::Claim {
-                flow,
-                rank,
-                names,
-                is_sole_home,
-                names_receivers,
-                awaits_forwarding,
-                follows_circuits,
-            } => {
-                let rank = identify_session(context.relay, rank);
-                let request = ClaimRequest { flow, rank, names, names_receivers, follows_circuits };
-                ingress.handle_claim(context, now_ns, client, request)?;
+            ClientRequest::Claim { rank, .. } | ClientRequest::Subscribe { rank }
+                if rank.generation > MAX_GENERATION =>
+            {
+                return Err(format!("the generation of a rank must not exceed {MAX_GENERATION}"));
+            }
+            ClientRequest::Claim { flow, rank, names, is_sole_home, awaits_forwarding } => {
+                ingress.handle_claim(context, now_ns, client, flow, rank, &names)?;
                 if is_sole_home {
                     ingress.forward_claim(
                         context,
@@ -490,9 +473,8 @@ impl Edge {
                     egress.handle_fragment(context, now_ns, arrival, &payload);
                 }
             }
-            ClientRequest::Subscribe { rank, confirms_subscription } => {
-                let rank = identify_session(context.relay, rank);
-                egress.handle_subscribe(context, now_ns, client, rank, confirms_subscription);
+            ClientRequest::Subscribe { rank } => {
+                egress.handle_subscribe(context, now_ns, client, rank);
                 self.report_served_legs(now_ns, client.endpoint)
             }
             ClientRequest::ConfirmSubscription { exclusive_ns } => {

@@ -6,19 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_flow::api::{SessionKind, SessionRank};
-use flatwire_model::{EndpointId, NS_PER_MS, NS_PER_S, RelayId};
+use flatwire_flow::timers::{ADVERTISEMENT_INTERVAL_NS, BATCH_DELAY_NS, PEER_RETRY_INTERVAL_NS};
+use flatwire_model::{EndpointId, RelayId};
 
 use super::Egress;
+use super::receiver_session::ReceiverState;
 use crate::context::Context;
-use crate::peer::{AdvertisedSession, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
-
-/// The interval of the updates during a partition. The first is this late too, so that it does not
-/// compete with the repairs after a crash.
-const UPDATE_INTERVAL_NS: u64 = 200 * NS_PER_MS;
-/// How long a change during a partition waits for others.
-const UPDATE_DELAY_NS: u64 = 5 * NS_PER_MS;
-/// The interval at which unchanged advertisements are repeated.
-pub(crate) const REFRESH_INTERVAL_NS: u64 = 2 * NS_PER_S;
+use crate::deadline::Deadline;
+use crate::peer::{AdvertisedSession, PeerMessage};
 
 #[derive(Default)]
 pub(super) struct Advertisements {
@@ -28,7 +23,7 @@ pub(super) struct Advertisements {
     sessions: BTreeMap<(RelayId, EndpointId), Option<AdvertisedSession>>,
     /// Whether the latest update found a destination whose other home has not answered.
     is_partitioned: bool,
-    update_ns: Option<u64>,
+    pub deadline: Deadline,
     refresh_ns: u64,
 }
 
@@ -41,12 +36,9 @@ impl Advertisements {
 
     pub(crate) fn schedule_update(&mut self, now_ns: u64) {
         let is_active = self.is_partitioned || !self.sessions.is_empty();
-        let delay_ns = if is_active { UPDATE_DELAY_NS } else { UPDATE_INTERVAL_NS };
-        self.update_ns = Some(self.update_ns.unwrap_or(u64::MAX).min(now_ns + delay_ns));
-    }
-
-    pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        self.update_ns
+        // The first update must not compete with the repairs after a crash.
+        let delay_ns = if is_active { BATCH_DELAY_NS } else { PEER_RETRY_INTERVAL_NS };
+        self.deadline.advance_to(now_ns + delay_ns);
     }
 }
 
@@ -54,13 +46,13 @@ impl Egress {
     /// Returns whether the advertisements to this relay's own ingress have changed.
     pub(crate) fn send_due_advertisements(&mut self, context: &mut Context, now_ns: u64) -> bool {
         let state = &mut self.advertisements;
-        if state.update_ns.take_if(|update_ns| *update_ns <= now_ns).is_none() {
+        if !state.deadline.take_expiry(now_ns) {
             return false;
         }
         let mut previous = std::mem::take(&mut state.sessions);
         let is_refresh_due = state.refresh_ns <= now_ns;
         if is_refresh_due {
-            state.refresh_ns = now_ns + REFRESH_INTERVAL_NS;
+            state.refresh_ns = now_ns + ADVERTISEMENT_INTERVAL_NS;
         }
         let mut changes = BTreeMap::<_, Vec<_>>::new();
         state.is_partitioned = false;
@@ -69,18 +61,22 @@ impl Egress {
                 context.find_other_home(endpoint).is_none_or(|peer| context.can_reach_relay(peer));
             state.is_partitioned |= !is_reachable;
             // A session that is not live may still resume, and then takes what has arrived for it.
-            let Some(subscription) = self.subscriptions.get(&endpoint) else { continue };
-            let (is_live, is_confirmed) =
-                (subscription.is_live(now_ns), subscription.confirmed_ns.is_some());
+            let Some(subscription) =
+                self.subscriptions.get(&endpoint).filter(|found| found.exists())
+            else {
+                continue;
+            };
+            let own = &subscription.session;
+            let (is_live, is_confirmed) = (subscription.is_live(now_ns), own.is_confirmed());
             let awaits_answer = is_live && !is_confirmed;
             state.is_partitioned |= awaits_answer;
             let is_overdue = awaits_answer
-                && !subscription.has_rival
-                && subscription.subscribed_ns + UPDATE_INTERVAL_NS <= now_ns;
+                && own.state != ReceiverState::Contested
+                && own.subscribed_ns + PEER_RETRY_INTERVAL_NS <= now_ns;
             if is_reachable && !is_overdue {
                 continue;
             }
-            let SessionRank { generation, session, kind, .. } = subscription.rank;
+            let SessionRank { generation, session, kind, .. } = own.rank;
             // The senders then prefer the other home's receiver, which may be protected.
             let generation = if kind == SessionKind::Yielding { 0 } else { generation };
             let session = Some(AdvertisedSession { is_live, is_confirmed, generation, session });
@@ -98,13 +94,11 @@ impl Egress {
                 state.sessions.insert((ingress, endpoint), None);
             }
         }
-        state.update_ns = state.is_partitioned.then_some(now_ns + UPDATE_INTERVAL_NS);
-        let local_changes = changes.remove(&context.relay).unwrap_or_default();
-        for (ingress, sessions) in changes {
-            for chunk in sessions.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec) {
-                context.outputs.push_back(PeerMessage::Receivers(chunk).to_output(ingress));
-            }
+        if state.is_partitioned {
+            state.deadline.advance_to(now_ns + PEER_RETRY_INTERVAL_NS);
         }
+        let local_changes = changes.remove(&context.relay).unwrap_or_default();
+        context.send_lists(changes, PeerMessage::Receivers);
         context.advertised_receivers.update_sessions(now_ns, context.relay, local_changes)
     }
 }

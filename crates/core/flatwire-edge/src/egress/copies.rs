@@ -9,8 +9,6 @@ use super::table::{EgressFlow, MessageKey};
 use super::{Egress, Timer};
 use crate::context::Context;
 
-/// A new receiver session drops what looks older than its start, plus at most its predecessor's lease.
-const SESSION_START_NS: u64 = 900 * NS_PER_MS;
 /// How long after an acknowledgement the booked copy may arrive and make a further receipt unnecessary.
 const BOOKED_WAIT_NS: u64 = 50 * NS_PER_MS;
 
@@ -59,37 +57,6 @@ impl EgressFlow {
     /// Returns whether a copy with this origin leaves the receiver as much time as a booked record.
     pub(crate) fn is_copy_fresh(&self, now_ns: u64, origin_ns: u64) -> bool {
         origin_ns + self.bound_ns > now_ns + EGRESS_ALLOWANCE_NS
-    }
-
-    /// Returns whether only a spare copy has supplied a message, and a receiver that ignores
-    /// `is_provisional` could fail an owed message because of that copy's age.
-    pub(crate) fn is_copy_unsafe(
-        &mut self,
-        context: &mut Context,
-        now_ns: u64,
-        session_start_ns: i64,
-        (destination, _, sequence): MessageKey,
-    ) -> bool {
-        let Some(message) = self.messages.get_mut(&(destination, sequence)) else { return false };
-        let (origin_ns, distance) = (message.origin_ns, message.predecessor.get_distance());
-        let state = self.copy_states.get_state_mut(destination);
-        if !state.has_copies
-            || message.is_booked
-            || is_at_or_before(sequence, state.booked_sequence)
-        {
-            return false;
-        }
-        let predecessor = (destination, sequence.wrapping_sub(distance.into()));
-        let is_in_order = match self.messages.get_mut(&predecessor) {
-            // The last delivery may belong to another sender session.
-            _ if distance == 0 => origin_ns >= self.last_delivery_ns + EGRESS_ALLOWANCE_NS,
-            Some(message) => message.was_forwarded && !message.is_booked,
-            None => self.finished.get_arrival_ns(predecessor).is_some(),
-        };
-        let is_safe = is_in_order
-            && self.is_copy_fresh(now_ns, origin_ns)
-            && origin_ns > SESSION_START_NS.saturating_add_signed(session_start_ns);
-        !is_safe && has_route_in_service(context, &self.grant, destination)
     }
 }
 

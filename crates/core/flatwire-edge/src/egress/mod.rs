@@ -6,6 +6,7 @@ mod finished;
 mod inline_map;
 mod message;
 mod other_home;
+mod receiver_session;
 mod subscription;
 mod table;
 mod timers;
@@ -19,7 +20,6 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::advertisements::Advertisements;
-pub(crate) use self::advertisements::REFRESH_INTERVAL_NS;
 use self::copies::has_several_paths;
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};
@@ -51,8 +51,6 @@ pub(crate) struct Arrival {
 pub(crate) struct Egress {
     flows: FlowTable,
     subscriptions: FxHashMap<EndpointId, Subscription>,
-    /// The generation of the latest subscription.
-    last_generation: u64,
     /// One for each destination, so that a stalled receiver keeps only its own payloads allocated.
     arenas: FxHashMap<EndpointId, PayloadArena>,
     home_checks: HomeChecks,
@@ -114,7 +112,7 @@ impl Egress {
             };
             (leg, self.flows.get_flow_mut(id).is_some_and(|flow| flow.sources.iter().any(is_match)))
         });
-        context.outputs.push_back(PeerMessage::LegReport(report.collect()).to_output(ingress));
+        context.send_peer_message(ingress, &PeerMessage::LegReport(report.collect()));
     }
 
     pub(crate) fn handle_network(&mut self, context: &Context, now_ns: u64) {
@@ -227,7 +225,7 @@ impl Egress {
                 receiver_session: self
                     .subscriptions
                     .get(&destination)
-                    .map(|subscription| subscription.rank.session),
+                    .and_then(|subscription| subscription.session.get_session()),
                 // An earlier copy of a message this recent would still have its entry.
                 is_undelivered: origin_ns > context.boot_ns
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
@@ -278,8 +276,8 @@ impl Egress {
         let timeouts = [
             self.timers.poll_timeout(),
             self.receipts.poll_timeout(),
-            self.home_checks.poll_timeout(),
-            self.advertisements.poll_timeout(),
+            self.home_checks.deadline.poll_timeout(),
+            self.advertisements.deadline.poll_timeout(),
             self.unprotected_flows.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -287,11 +285,11 @@ impl Egress {
 
     fn run_timer(&mut self, context: &mut Context, now_ns: u64, timer: Timer) {
         match timer {
-            Timer::AnnounceFlows { destination, generation, first_id } => {
-                self.announce_next_flow(context, destination, generation, first_id)
+            Timer::AnnounceFlows { destination, start_count, first_id } => {
+                self.announce_next_flow(context, destination, start_count, first_id)
             }
-            Timer::RepeatMessage { key, generation } => {
-                if self.subscriptions[&key.0].generation == generation {
+            Timer::RepeatMessage { key, start_count } => {
+                if self.subscriptions[&key.0].start_count == start_count {
                     self.forward_message(context, now_ns, key, true);
                 }
             }
@@ -372,10 +370,10 @@ impl Egress {
 
     fn delete_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
         let Some(class) = self.flows.get_flow_mut(id).map(|flow| flow.class) else { return };
-        for (destination, generation) in self.flows.delete_flow(now_ns, id).unwrap_or_default() {
+        for (destination, start_count) in self.flows.delete_flow(now_ns, id).unwrap_or_default() {
             if let Some(subscription) = self.subscriptions.get(&destination)
-                && subscription.generation == generation
-                && let Some(connection) = subscription.connection
+                && subscription.start_count == start_count
+                && let Some(connection) = subscription.session.connection
             {
                 let event = RelayEvent::IncomingFlowRemoved { flow: id };
                 context.send_flow_event(connection, class, event);

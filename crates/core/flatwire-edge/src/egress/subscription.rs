@@ -1,91 +1,44 @@
-//! The receiver sessions of the attached endpoints.
-//!
-//! A session is confirmed at a home once the other home has had no other session at some instant
-//! after the subscription here. It remains so until this home admits another, here or there. Two
-//! different sessions are thus never confirmed at once. Only a confirmed session gets the messages
-//! that may also reach the other home.
+//! Serves the receivers of the attached endpoints: their requests, flows and messages.
 
 use flatwire_flow::api::{
     Acknowledgement, IncomingFlow, Message, RelayEvent, SessionRank, Verdict,
 };
-use flatwire_model::{EndpointId, FlowClass, FlowId, NS_PER_S};
+use flatwire_flow::timers::SILENCE_TIMEOUT_NS;
+use flatwire_model::{EndpointId, FlowClass, FlowId};
 
 use super::copies::{has_route_in_service, has_several_paths};
 use super::message::{Content, EgressMessage};
+use super::receiver_session::{Action, ReceiverSession};
 use super::table::{EgressFlow, Source};
 use super::{Egress, MessageKey, Timer};
-use crate::ConnectionId;
 use crate::context::{Client, Context, RETENTION_NS};
 use crate::describe::get_endpoint_name;
 use crate::receipt::Receipt;
 
-/// A receiver that has sent no ping for this long has stalled, or its host has failed.
-pub(super) const RECEIVER_SILENCE_NS: u64 = NS_PER_S;
-
 pub(super) struct Subscription {
-    pub rank: SessionRank,
-    /// The last time at which another session was connected.
-    pub exclusive_ns: u64,
-    /// Set while the session is confirmed: the last time at which the other home served another.
-    pub confirmed_ns: Option<u64>,
-    /// The time of the session's first subscription.
-    pub subscribed_ns: u64,
-    /// Whether `connection` has got `Subscribed`, which precedes its flows and messages.
-    pub is_answered: bool,
-    pub connection: Option<ConnectionId>,
-    /// The latest connection of the session, which may have ended.
-    latest_connection: ConnectionId,
-    pub disconnected_ns: u64,
+    pub session: ReceiverSession,
+    /// Counts the starts and resumptions of sessions. A timer or announcement holds only for its own count.
+    pub start_count: u64,
     pub last_ping_ns: u64,
     /// The latest `GetEndpointKey` of the endpoint's other connections.
     last_other_key_request_ns: u64,
-    /// The endpoint's other home has reported another session. Messages are held until that has ended.
-    pub has_rival: bool,
-    /// That hold has ended for lack of a path, and the receiver has yet to learn when the rival left.
-    pub had_rival: bool,
-    /// Only a query from this time on can show that the other home serves no rival.
-    pub check_start_ns: u64,
-    /// Unique for each start or resumption of a session.
-    pub generation: u64,
 }
 
 impl Subscription {
+    /// Returns whether a session has subscribed here, and not only at the other home.
+    pub(crate) fn exists(&self) -> bool {
+        self.start_count > 0
+    }
+
     /// Returns whether the receiver is connected and sends its pings.
     pub(crate) fn is_live(&self, now_ns: u64) -> bool {
-        self.connection.is_some() && now_ns < self.last_ping_ns + RECEIVER_SILENCE_NS
-    }
-
-    /// Notes that the other home serves another session, which it may confirm.
-    pub(crate) fn record_rival(&mut self) {
-        (self.has_rival, self.confirmed_ns) = (true, None);
-    }
-
-    /// Stops serving the session, in favor of `winner`.
-    pub(crate) fn fence_receiver(
-        &mut self,
-        context: &mut Context,
-        now_ns: u64,
-        winner: SessionRank,
-    ) {
-        if let Some(connection) = self.connection.take() {
-            let rival = winner.to_rival(self.rank);
-            context.send_event(connection, RelayEvent::ReceiverFenced { rival });
-            self.disconnected_ns = now_ns;
-        }
-    }
-
-    /// Tells the receiver from when the lease of a session at the other home counts.
-    pub(crate) fn report_check(&self, context: &mut Context, exclusive_ns: u64) {
-        if let Some(connection) = self.connection.filter(|_| self.rank.generation > 0) {
-            context.send_event(connection, RelayEvent::OtherHomeChecked { exclusive_ns });
-        }
+        self.session.connection.is_some() && now_ns < self.last_ping_ns + SILENCE_TIMEOUT_NS
     }
 
     /// Describes `flow` to the receiver, unless it is disconnected or has the description.
     fn announce_flow(&self, context: &mut Context, destination: EndpointId, flow: &mut EgressFlow) {
-        let announcement = (destination, self.generation);
-        if let Some(connection) = self.connection
-            && self.is_answered
+        let announcement = (destination, self.start_count);
+        if let Some(connection) = self.session.connection
             && !flow.announcements.contains(&announcement)
         {
             flow.announcements.retain(|(endpoint, _)| *endpoint != destination);
@@ -103,99 +56,70 @@ impl Subscription {
 }
 
 impl Egress {
-    /// Starts a receiver session, or resumes one and repeats its unacknowledged messages.
+    /// Applies `input` to the session of `endpoint`, and performs the actions that result.
+    pub(super) fn update_session<T>(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        endpoint: EndpointId,
+        input: impl FnOnce(&mut ReceiverSession, &mut Vec<Action>) -> T,
+    ) -> T {
+        let subscription = self.subscriptions.entry(endpoint).or_insert_with(|| Subscription {
+            session: ReceiverSession::new(context.boot_ns),
+            start_count: 0,
+            last_ping_ns: 0,
+            last_other_key_request_ns: 0,
+        });
+        let mut actions = Vec::new();
+        let result = input(&mut subscription.session, &mut actions);
+        for action in actions {
+            match action {
+                Action::SendEvent(connection, event) => context.send_event(connection, event),
+                Action::StartSession(connection) => {
+                    self.start_session(context, now_ns, Client { connection, endpoint })
+                }
+                Action::ContinueQueries if self.home_checks.endpoints.contains(&endpoint) => {}
+                Action::ContinueQueries => self.home_checks.schedule_check(now_ns, endpoint),
+                Action::StopQueries => _ = self.home_checks.endpoints.remove(&endpoint),
+                Action::ReleaseMessages { was_contested } => {
+                    self.advertisements.schedule_update(now_ns);
+                    self.repeat_messages(context, now_ns, endpoint, was_contested);
+                }
+            }
+        }
+        result
+    }
+
     pub(crate) fn handle_subscribe(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         client: Client,
         mut rank: SessionRank,
-        confirms_subscription: bool,
     ) {
         rank.started_ns = rank.started_ns.min(now_ns as i64);
-        let mut has_rival = self.home_checks.has_later_rival(client.endpoint, rank);
-        let mut confirmed_ns = context.find_other_home(client.endpoint).is_none().then_some(0);
-        let mut subscribed_ns = now_ns;
-        let exclusive_ns = match self.subscriptions.get_mut(&client.endpoint) {
-            None => context.boot_ns,
-            Some(current) if current.rank.session == rank.session => {
-                current.rank.generation = current.rank.generation.max(rank.generation);
-                // The client has abandoned any earlier connection.
-                if current.connection == Some(client.connection)
-                    || client.connection < current.latest_connection
-                {
-                    return;
-                }
-                (rank, has_rival) =
-                    (current.rank, has_rival || current.has_rival || current.had_rival);
-                (confirmed_ns, subscribed_ns) = (current.confirmed_ns, current.subscribed_ns);
-                current.exclusive_ns
-            }
-            Some(current) if current.rank.excludes(current.connection.is_some(), rank) => {
-                let rival = current.rank.to_rival(rank);
-                return context.send_event(client.connection, RelayEvent::ReceiverFenced { rival });
-            }
-            Some(current) => {
-                current.fence_receiver(context, now_ns, rank);
-                current.disconnected_ns
-            }
-        };
-        self.last_generation += 1;
-        let subscription = Subscription {
-            rank,
-            exclusive_ns,
-            confirmed_ns,
-            subscribed_ns,
-            is_answered: false,
-            connection: Some(client.connection),
-            latest_connection: client.connection,
-            disconnected_ns: now_ns,
-            last_ping_ns: now_ns,
-            last_other_key_request_ns: now_ns,
-            has_rival,
-            had_rival: false,
-            check_start_ns: now_ns,
-            generation: self.last_generation,
-        };
-        self.subscriptions.insert(client.endpoint, subscription);
-        self.home_checks.schedule_check(now_ns, client.endpoint);
-        self.advertisements.schedule_update(now_ns);
-        // Any other client would report ready while its messages are held.
-        if confirms_subscription || confirmed_ns.is_some() || subscribed_ns < now_ns {
-            self.answer_subscription(context, now_ns, client.endpoint);
-        }
+        let has_other_home = context.find_other_home(client.endpoint).is_some();
+        self.update_session(context, now_ns, client.endpoint, |session, actions| {
+            session.handle_subscribe(now_ns, client.connection, rank, has_other_home, actions)
+        });
     }
 
-    /// Sends `Subscribed`, unless the receiver has it, and then its messages and flows.
-    pub(super) fn answer_subscription(
-        &mut self,
-        context: &mut Context,
-        now_ns: u64,
-        destination: EndpointId,
-    ) {
+    /// Answers a subscription, and then sends the session's unacknowledged messages and its flows.
+    fn start_session(&mut self, context: &mut Context, now_ns: u64, client: Client) {
+        let Client { connection, endpoint: destination } = client;
         let Some(subscription) = self.subscriptions.get_mut(&destination) else { return };
-        let Subscription {
-            connection: Some(connection),
-            is_answered: false,
-            rank,
-            exclusive_ns,
-            generation,
-            ..
-        } = *subscription
-        else {
-            return;
-        };
-        subscription.is_answered = true;
-        if rank.generation > 0 {
-            let length_ns = self.flows.get_age_error_ns(destination);
-            context.send_event(connection, RelayEvent::AgeError { length_ns });
-        }
+        subscription.start_count += 1;
+        (subscription.last_ping_ns, subscription.last_other_key_request_ns) = (now_ns, now_ns);
+        let (start_count, exclusive_ns) =
+            (subscription.start_count, subscription.session.exclusive_ns);
+        self.home_checks.schedule_check(now_ns, destination);
+        self.advertisements.schedule_update(now_ns);
+        let length_ns = self.flows.get_age_error_ns(destination);
+        context.send_event(connection, RelayEvent::AgeError { length_ns });
         context.send_event(connection, RelayEvent::Subscribed { exclusive_ns });
-        self.repeat_messages(context, now_ns, destination, |_| true);
-        self.timers.set_timer(
-            now_ns,
-            Timer::AnnounceFlows { destination, generation, first_id: FlowId(0) },
-        );
+        self.repeat_messages(context, now_ns, destination, true);
+        let timer = Timer::AnnounceFlows { destination, start_count, first_id: FlowId(0) };
+        self.timers.set_timer(now_ns, timer);
     }
 
     /// Takes the receiver's own evidence that its other home has served no other session after `exclusive_ns`.
@@ -206,55 +130,32 @@ impl Egress {
         client: Client,
         exclusive_ns: u64,
     ) {
-        let subscription = self.subscriptions.get(&client.endpoint);
-        if subscription.is_some_and(|current| current.connection == Some(client.connection)) {
-            let exclusive_ns = exclusive_ns.min(now_ns);
-            self.clear_rival(context, now_ns, client.endpoint, exclusive_ns);
-            self.confirm_session(context, now_ns, client.endpoint, exclusive_ns);
-        }
+        self.update_session(context, now_ns, client.endpoint, |session, actions| {
+            if session.connection == Some(client.connection) {
+                session.confirm_session(exclusive_ns.min(now_ns), actions);
+            }
+        });
     }
 
-    /// Confirms the connected session of `endpoint` for the messages from `exclusive_ns` on.
-    pub(super) fn confirm_session(
-        &mut self,
-        context: &mut Context,
-        now_ns: u64,
-        endpoint: EndpointId,
-        exclusive_ns: u64,
-    ) {
-        if let Some(subscription) = self.subscriptions.get_mut(&endpoint)
-            && subscription.connection.is_some()
-            && subscription.confirmed_ns.is_none_or(|confirmed_ns| exclusive_ns < confirmed_ns)
-        {
-            subscription.confirmed_ns = Some(exclusive_ns);
-            self.advertisements.schedule_update(now_ns);
-            self.repeat_messages(context, now_ns, endpoint, |message| !message.was_forwarded);
-            self.answer_subscription(context, now_ns, endpoint);
-        }
-    }
-
-    /// Passes on the stored messages of the receiver's session that satisfy `is_match`: trips at once,
-    /// and the others in steps, so that a large burst delays no trip.
-    pub(super) fn repeat_messages(
+    /// Passes on the stored messages of the receiver's session: trips at once, and the others in steps, so
+    /// that a large burst delays no trip.
+    fn repeat_messages(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         destination: EndpointId,
-        is_match: fn(&EgressMessage) -> bool,
+        includes_forwarded: bool,
     ) {
-        let Subscription { rank, generation, is_answered: true, .. } =
-            self.subscriptions[&destination]
-        else {
-            return;
-        };
+        let Subscription { ref session, start_count, .. } = self.subscriptions[&destination];
+        let session = session.get_session();
         let is_due = |message: &EgressMessage| {
-            message.receiver_session == Some(rank.session) && is_match(message)
+            message.receiver_session == session && (includes_forwarded || !message.was_forwarded)
         };
         for key in self.list_messages(destination, is_due) {
             if self.flows.get_flow_mut(key.1).is_some_and(|flow| flow.class == FlowClass::Trip) {
                 self.forward_message(context, now_ns, key, true);
             } else {
-                self.timers.set_timer(0, Timer::RepeatMessage { key, generation });
+                self.timers.set_timer(0, Timer::RepeatMessage { key, start_count });
             }
         }
     }
@@ -279,7 +180,7 @@ impl Egress {
     /// Returns whether the endpoint of `client` has a live receiver at this relay.
     pub(crate) fn handle_ping(&mut self, now_ns: u64, client: Client) -> bool {
         self.subscriptions.get_mut(&client.endpoint).is_some_and(|subscription| {
-            if subscription.connection == Some(client.connection) {
+            if subscription.session.connection == Some(client.connection) {
                 subscription.last_ping_ns = now_ns;
             }
             subscription.is_live(now_ns)
@@ -288,7 +189,7 @@ impl Egress {
 
     pub(crate) fn record_key_request(&mut self, now_ns: u64, client: Client) {
         if let Some(subscription) = self.subscriptions.get_mut(&client.endpoint)
-            && subscription.connection != Some(client.connection)
+            && subscription.session.connection != Some(client.connection)
         {
             subscription.last_other_key_request_ns = now_ns;
         }
@@ -297,18 +198,17 @@ impl Egress {
     /// Returns whether a client of `endpoint` other than its receiver may be polling the endpoint's
     /// key, as only the gateways of a redundant pair do.
     pub(crate) fn has_other_client(&self, now_ns: u64, endpoint: EndpointId) -> Option<bool> {
-        let request_ns = self.subscriptions.get(&endpoint)?.last_other_key_request_ns;
-        Some(now_ns < request_ns + RECEIVER_SILENCE_NS)
+        let request_ns = self
+            .subscriptions
+            .get(&endpoint)
+            .filter(|found| found.exists())?
+            .last_other_key_request_ns;
+        Some(now_ns < request_ns + SILENCE_TIMEOUT_NS)
     }
 
     pub(crate) fn handle_disconnect(&mut self, now_ns: u64, client: Client) {
-        if let Some(subscription) = self.subscriptions.get_mut(&client.endpoint)
-            && subscription
-                .connection
-                .take_if(|connection| *connection == client.connection)
-                .is_some()
-        {
-            subscription.disconnected_ns = now_ns;
+        if let Some(subscription) = self.subscriptions.get_mut(&client.endpoint) {
+            subscription.session.handle_disconnect(now_ns, client.connection);
         }
     }
 
@@ -321,6 +221,11 @@ impl Egress {
         acknowledgement: Acknowledgement,
     ) {
         let Acknowledgement { flow, first_sequence, count, is_delivered } = acknowledgement;
+        let verdict = match is_delivered {
+            true => Some(Verdict::Delivered),
+            false => self.judge_failure(now_ns, client, flow),
+        };
+        let Some(verdict) = verdict else { return };
         let first_key = (client.endpoint, flow, first_sequence);
         let end_sequence = first_sequence.saturating_add(count.into());
         while end_sequence > first_sequence
@@ -333,32 +238,22 @@ impl Egress {
         }
         context.counters.receiver_failed_message_count +=
             if is_delivered { 0 } else { count.into() };
-        if !is_delivered && self.may_have_rival(now_ns, client.endpoint, flow) {
-            // The statement holds for this home only.
-            return self.send_receipt(
-                context,
-                now_ns,
-                first_key,
-                count,
-                Verdict::Discarded,
-                |_| true,
-            );
+        if verdict == Verdict::Discarded {
+            return self.send_receipt(context, now_ns, first_key, count, verdict, |_| true);
         }
-        let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
         self.send_receipt(context, now_ns, first_key, count, verdict, |source| source.is_booked);
         self.record_acknowledgement(now_ns, first_key, count, verdict);
     }
 
-    /// Returns whether the other home of `endpoint` may have served another session beside this
-    /// relay's, so recently that the sender of flow `id` still awaits outcomes from then.
-    fn may_have_rival(&mut self, now_ns: u64, endpoint: EndpointId, id: FlowId) -> bool {
-        let bound_ns = self.flows.get_flow_mut(id).map_or(0, |flow| flow.bound_ns);
-        self.subscriptions.get(&endpoint).is_some_and(|subscription| {
-            subscription.confirmed_ns.is_none_or(|confirmed_ns| {
-                confirmed_ns > subscription.subscribed_ns
-                    && now_ns < confirmed_ns + bound_ns + RETENTION_NS
-            })
-        })
+    /// Returns the verdict that follows from a failure that `client` states on flow `id`, if any does.
+    fn judge_failure(&mut self, now_ns: u64, client: Client, id: FlowId) -> Option<Verdict> {
+        // The sender awaits the outcome of no earlier message.
+        let min_origin_ns =
+            now_ns.saturating_sub(self.flows.get_flow_mut(id)?.bound_ns + RETENTION_NS);
+        self.subscriptions
+            .get(&client.endpoint)?
+            .session
+            .judge_failure(client.connection, min_origin_ns)
     }
 
     pub(super) fn send_receipt(
@@ -397,15 +292,15 @@ impl Egress {
         &mut self,
         context: &mut Context,
         destination: EndpointId,
-        generation: u64,
+        start_count: u64,
         first_id: FlowId,
     ) {
-        let is_current = self.subscriptions[&destination].generation == generation;
+        let is_current = self.subscriptions[&destination].start_count == start_count;
         let next_id = self.flows.iter_flow_ids(destination, first_id).next();
         let Some(id) = next_id.filter(|_| is_current) else { return };
         self.announce_flow(context, destination, id);
         if let Some(first_id) = id.0.checked_add(1).map(FlowId) {
-            self.timers.set_timer(0, Timer::AnnounceFlows { destination, generation, first_id });
+            self.timers.set_timer(0, Timer::AnnounceFlows { destination, start_count, first_id });
         }
     }
 
@@ -420,14 +315,6 @@ impl Egress {
         let (destination, id, sequence) = key;
         let flow = self.flows.get_flow_mut(id)?;
         let subscription = self.subscriptions.get(&destination)?;
-        let connection = subscription
-            .connection
-            .filter(|_| subscription.is_answered && !subscription.has_rival)?;
-        if subscription.rank.generation == 0
-            && flow.is_copy_unsafe(context, now_ns, subscription.rank.started_ns, key)
-        {
-            return None;
-        }
         let message = flow.messages.get_mut(&(destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock
@@ -437,17 +324,15 @@ impl Egress {
             .clock_pauses
             .correct_origin(message.origin_ns, message.included_pause_ns)
             .saturating_sub(margin_ns);
-        let is_confirmed = subscription.confirmed_ns.is_some_and(|time_ns| time_ns <= origin_ns);
-        if origin_ns + flow.bound_ns <= now_ns || !(message.is_exclusive || is_confirmed) {
+        let connection = subscription.session.find_recipient(origin_ns, message.is_exclusive)?;
+        if origin_ns + flow.bound_ns <= now_ns {
             return None;
         }
         let is_precise = message.is_booked
             && (context.clock_pauses.get_lost_ns(message.origin_ns) == 0
                 || !has_several_paths(&flow.grant, destination));
         let is_provisional = !is_precise && has_route_in_service(context, &flow.grant, destination);
-        // A receiver without a rank may have no duplicate filter.
-        let may_repeat = is_provisional && subscription.rank.generation > 0;
-        message.provisional_origin_ns = may_repeat.then_some(message.origin_ns);
+        message.provisional_origin_ns = is_provisional.then_some(message.origin_ns);
         let predecessor_distance = message.predecessor.get_distance();
         let mut delivery = Message {
             flow: id,
@@ -473,7 +358,9 @@ impl Egress {
         let predecessor_key = (destination, sequence.wrapping_sub(predecessor_distance.into()));
         let arrival_ns = flow.messages.get_mut(&predecessor_key).map(|message| message.arrival_ns);
         let arrival_ns = arrival_ns.or_else(|| flow.finished.get_arrival_ns(predecessor_key));
-        if arrival_ns.is_some_and(|arrival_ns| (arrival_ns as i64) < subscription.rank.started_ns) {
+        if arrival_ns
+            .is_some_and(|arrival_ns| (arrival_ns as i64) < subscription.session.rank.started_ns)
+        {
             delivery.predecessor_distance = 0;
         }
         subscription.announce_flow(context, destination, flow);

@@ -45,7 +45,7 @@ pub(super) struct EgressFlow {
     /// The routes of this and earlier versions. Empty once the flow is deleted, after which the
     /// entry remains only as the duplicate filter of its last messages.
     pub sources: SmallVec<[Source; 2]>,
-    /// For each destination, the generation of the last subscription that got the flow's description.
+    /// For each destination, the `start_count` of the last subscription that got the flow's description.
     pub announcements: SmallVec<[(EndpointId, u64); 1]>,
     /// By destination and sequence number. Ingress policing and the bound limit their count.
     pub messages: InlineMap<(EndpointId, u64), EgressMessage>,

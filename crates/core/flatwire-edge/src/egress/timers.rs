@@ -16,13 +16,13 @@ pub(super) enum Timer {
     /// Describes the flows from `first_id` on to a subscription, one for each timer.
     AnnounceFlows {
         destination: EndpointId,
-        generation: u64,
+        start_count: u64,
         first_id: FlowId,
     },
     /// Passes a stored message to a receiver that has reconnected.
     RepeatMessage {
         key: MessageKey,
-        generation: u64,
+        start_count: u64,
     },
     ExpireMessage(MessageKey),
     /// Repeats an acknowledgement's receipt for the ingress of the spare copies.

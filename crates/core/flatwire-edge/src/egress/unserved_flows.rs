@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use flatwire_control::messages::{Operation, Presence};
+use flatwire_flow::timers::{RECONNECTION_TIMEOUT_NS, SILENCE_TIMEOUT_NS};
 use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, Protection, RelayId};
 
 use super::Egress;
-use super::subscription::RECEIVER_SILENCE_NS;
 use crate::context::Context;
-use crate::move_candidates::{MoveCandidates, QUERY_INTERVAL_NS, RECONNECTION_TIMEOUT_NS};
-use crate::peer::{FlowLeg, PeerMessage, send_endpoint_lists};
+use crate::move_candidates::{MoveCandidates, QUERY_INTERVAL_NS};
+use crate::peer::{FlowLeg, PeerMessage};
 
 /// The leader ignores the move of a flow that it has not activated yet, so it is soon requested again.
 const FIRST_RETRY_DELAY_NS: u64 = 20 * NS_PER_MS;
@@ -65,12 +65,12 @@ impl UnprotectedFlows {
 
 impl Egress {
     pub(crate) fn get_receiver_presence(&self, now_ns: u64, endpoint: EndpointId) -> Presence {
-        match self.subscriptions.get(&endpoint) {
-            Some(subscription) if subscription.connection.is_some() => {
+        match self.subscriptions.get(&endpoint).filter(|found| found.exists()) {
+            Some(subscription) if subscription.session.connection.is_some() => {
                 Presence::from_silence_ns(now_ns.saturating_sub(subscription.last_ping_ns))
             }
             Some(subscription)
-                if now_ns < subscription.disconnected_ns + RECONNECTION_TIMEOUT_NS =>
+                if now_ns < subscription.session.disconnected_ns + RECONNECTION_TIMEOUT_NS =>
             {
                 Presence::Disconnected
             }
@@ -93,10 +93,10 @@ impl Egress {
         let (served, unserved): (Vec<_>, Vec<_>) =
             endpoints.partition(|&endpoint| self.has_receiver(now_ns, endpoint));
         for endpoint in served {
-            let silence_ns = self.subscriptions[&endpoint].last_ping_ns + RECEIVER_SILENCE_NS;
+            let silence_ns = self.subscriptions[&endpoint].last_ping_ns + SILENCE_TIMEOUT_NS;
             self.unprotected_flows.candidates.schedule_query(silence_ns, endpoint);
         }
-        send_endpoint_lists(context, unserved, PeerMessage::PresenceQuery);
+        context.send_endpoint_lists(unserved, PeerMessage::PresenceQuery);
     }
 
     pub(crate) fn handle_presence_query(
@@ -108,7 +108,7 @@ impl Egress {
     ) {
         endpoints.retain(|&id| context.is_home(id, peer) && self.has_receiver(now_ns, id));
         if !endpoints.is_empty() {
-            context.outputs.push_back(PeerMessage::PresenceReport(endpoints).to_output(peer));
+            context.send_peer_message(peer, &PeerMessage::PresenceReport(endpoints));
         }
     }
 

@@ -73,7 +73,7 @@ impl Ingress {
                 .filter(|&id| id > flow && id.is_circuit())?;
             self.find_circuit(context, source, name).filter(|circuit| circuit.flow > flow)
         };
-        if let Some(connection) = claim.connection.filter(|_| claim.follows_circuits)
+        if let Some(connection) = claim.connection
             && let Some(circuit) = claim.name.as_deref().and_then(find_later_circuit)
         {
             let is_up = |route: &_| context.is_route_up(circuit.flow, route);

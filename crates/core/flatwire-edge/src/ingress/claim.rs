@@ -3,10 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flatwire_flow::api::{
-    IngressStatus, MAX_SESSION_COUNT, RETAINED_SESSION_COUNT, RelayEvent, SESSION_RADIUS,
-    SessionRank, Verdict,
-};
+use flatwire_flow::api::{IngressStatus, RelayEvent, SessionRank, Verdict};
 use flatwire_flow::prefetch_value;
 use flatwire_model::{MAX_DESTINATION_COUNT, RelayId};
 
@@ -20,13 +17,6 @@ use crate::{ConnectionId, EdgeOutput};
 
 /// Most receipts of one claim that wait for their messages. The oldest is dropped first.
 const MAX_EARLY_RECEIPT_COUNT: usize = 64;
-
-/// The last message of an earlier session.
-struct SessionEnd {
-    session: u64,
-    sequence: u64,
-    expiry_ns: u64,
-}
 
 struct SentMessage {
     sequence: u64,
@@ -85,12 +75,8 @@ pub(super) struct Claim {
     pub identity: Option<FlowIdentity>,
     /// The flow's name, unless the sender has stated none and the flow is not installed.
     pub name: Option<String>,
-    /// Whether the sender takes `RelayEvent::Replaced`.
-    pub follows_circuits: bool,
-    /// Whether the sender has declared that it names the receivers of its messages.
-    pub names_receivers: bool,
-    /// Whether its latest message has named one.
-    pub is_last_named: bool,
+    /// That of `rank`.
+    pub first_sequence: u64,
     /// The latest connection of the session, which may have ended.
     pub latest_connection: ConnectionId,
     /// The time by which all but the unresolved `messages` were delivered, if ever.
@@ -109,8 +95,6 @@ pub(super) struct Claim {
     early_receipts: VecDeque<(RelayId, Receipt)>,
     /// The last earlier session that has sent messages, while those may still get receipts.
     predecessor: Option<Box<Self>>,
-    /// The earlier sessions that a receiver may retain, from the oldest on.
-    session_ends: VecDeque<SessionEnd>,
 }
 
 impl Claim {
@@ -119,9 +103,7 @@ impl Claim {
             rank,
             identity: None,
             name: None,
-            follows_circuits: false,
-            names_receivers: false,
-            is_last_named: false,
+            first_sequence: rank.get_first_sequence(),
             latest_connection: connection,
             drained_ns,
             connection: None,
@@ -131,7 +113,6 @@ impl Claim {
             messages: VecDeque::with_capacity(1),
             early_receipts: VecDeque::new(),
             predecessor: None,
-            session_ends: VecDeque::new(),
         }
     }
 
@@ -141,24 +122,9 @@ impl Claim {
         let mut replaced = std::mem::replace(self, successor);
         self.name = replaced.name.take();
         self.predecessor = replaced.predecessor.take();
-        self.session_ends = std::mem::take(&mut replaced.session_ends);
-        if let Some(&SentMessage { sequence, expiry_ns, .. }) = replaced.messages.back() {
-            let session = replaced.rank.session;
-            self.session_ends.push_back(SessionEnd { session, sequence, expiry_ns });
+        if replaced.has_messages() {
             self.predecessor = Some(Box::new(replaced));
         }
-    }
-
-    /// Returns whether a receiver would drop this session's first message as a duplicate from an earlier one.
-    pub(crate) fn overlaps_earlier_session(&self, sequence: u64) -> bool {
-        let is_overlap = |end: &SessionEnd| {
-            end.session != self.rank.session
-                && end
-                    .sequence
-                    .checked_sub(sequence)
-                    .is_some_and(|distance| distance < SESSION_RADIUS)
-        };
-        self.messages.is_empty() && self.session_ends.iter().any(is_overlap)
     }
 
     /// Returns whether the session is connected, and has not released the claim.
@@ -211,14 +177,6 @@ impl Claim {
         route_mask: u64,
         rival_mask: u64,
     ) {
-        // A receiver removes sessions only when the first message of another arrives.
-        while self.messages.is_empty()
-            && let Some(end) = self.session_ends.get(RETAINED_SESSION_COUNT)
-            && (end.expiry_ns + grant.bound_ns + RETENTION_NS < now_ns
-                || self.session_ends.len() >= MAX_SESSION_COUNT)
-        {
-            self.session_ends.pop_front();
-        }
         let is_outdated = |message: &SentMessage| message.expiry_ns + RETENTION_NS < now_ns;
         while self.messages.pop_front_if(|message| is_outdated(message)).is_some() {}
         self.predecessor.take_if(|claim| claim.messages.back().is_none_or(is_outdated));

@@ -10,7 +10,7 @@ use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 use super::Ingress;
 use super::flow::IngressFlow;
 use crate::context::Context;
-use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+use crate::peer::{FlowLeg, PeerMessage};
 
 /// The interval of the queries. The first is this late too, so that it does not compete with the repairs.
 const QUERY_INTERVAL_NS: u64 = 300 * NS_PER_MS;
@@ -62,11 +62,7 @@ impl Ingress {
                 queries.entry(egress).or_default().push(leg);
             }
         }
-        for (egress, legs) in queries {
-            for legs in legs.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec) {
-                context.outputs.push_back(PeerMessage::LegQuery(legs).to_output(egress));
-            }
-        }
+        context.send_lists(queries, PeerMessage::LegQuery);
         *query_ns = (!unverified_legs.is_empty()).then_some(now_ns + QUERY_INTERVAL_NS);
     }
 

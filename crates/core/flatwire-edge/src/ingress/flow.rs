@@ -53,7 +53,7 @@ pub(super) struct IngressFlow {
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
     /// The advertised receivers that `routes` and `copies` reach, in order of preference.
-    pub receivers: Box<[AdvertisedReceiver]>,
+    receivers: Box<[AdvertisedReceiver]>,
     /// As in [`RouteHealth`].
     default_receivers: Box<[AdvertisedReceiver]>,
     /// The legs with two egresses whose latest receipt on a route from here was `Discarded`.
@@ -320,26 +320,6 @@ impl IngressFlow {
         self.summary.select_routes(is_rival)
     }
 
-    /// Returns whether a message that names no home reaches only unconfirmed receivers on a leg.
-    pub(crate) fn requires_named_home(&self, context: &Context, leg_index: u8) -> bool {
-        let is_listed = |egress| self.iter_live_egresses(leg_index).any(|other| other == egress);
-        self.iter_live_egresses(leg_index).next().is_some()
-            && !is_listed(AdvertisedReceiver::ANY_HOME)
-            && self.routes.iter().filter(|route| route.leg_index == usize::from(leg_index)).all(
-                |route| {
-                    is_listed(route.egress)
-                        || !context.is_route_up(self.grant.flow, route.get_route(&self.grant))
-                },
-            )
-    }
-
-    fn iter_live_egresses(&self, leg_index: u8) -> impl Iterator<Item = RelayId> {
-        let receivers = self.receivers.iter();
-        receivers
-            .filter(move |receiver| receiver.leg_index == leg_index && receiver.is_live)
-            .map(|receiver| receiver.egress)
-    }
-
     /// Polices `message` and sends it on every local route, then as spare copies, except those in
     /// `rival_mask`. Returns the mask of those that carry it.
     pub(crate) fn send_message(
@@ -405,46 +385,19 @@ impl IngressFlow {
         if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
     }
 
-    /// `find_restriction` returns the only egress that the messages of a leg may use, if there is one.
-    /// Without `can_name_home`, the local routes to unconfirmed receivers are out of service.
-    pub(crate) fn compute_status(
-        &self,
-        context: &Context,
-        now_ns: u64,
-        can_name_home: bool,
-        find_restriction: impl Fn(u8) -> Option<RelayId>,
-    ) -> IngressStatus {
+    pub(crate) fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {
         match self.check_readiness(context, now_ns) {
-            Ok(()) => IngressStatus::Accepting(self.compute_health(
-                context,
-                can_name_home,
-                find_restriction,
-            )),
+            Ok(()) => IngressStatus::Accepting(self.compute_health(context)),
             Err(_) if self.deletion_ns.is_some() => IngressStatus::Absent,
             Err(_) => IngressStatus::Starting,
         }
     }
 
-    fn compute_health(
-        &self,
-        context: &Context,
-        can_name_home: bool,
-        find_restriction: impl Fn(u8) -> Option<RelayId>,
-    ) -> RouteHealth {
+    fn compute_health(&self, context: &Context) -> RouteHealth {
         let (network, grant) = (&*context.network, &*self.grant);
         let is_local = |route: &Route| route.ingress == context.relay;
         let lacks_key = |route: &Route| is_local(route) && !context.has_key(route.egress);
-        let is_refused = |route: &Route| {
-            !can_name_home
-                && is_local(route)
-                && self.routes.iter().any(|local| {
-                    std::ptr::eq(local.get_route(grant), route)
-                        && self.requires_named_home(context, local.leg_index as u8)
-                })
-        };
-        let is_usable = |route: &Route| {
-            context.is_route_up(grant.flow, route) && !lacks_key(route) && !is_refused(route)
-        };
+        let is_usable = |route: &Route| context.is_route_up(grant.flow, route) && !lacks_key(route);
         let degraded = FlowHealth { state: FlowState::Degraded, ..FlowHealth::DOWN };
         let mut health = RouteHealth {
             version: grant.version,
@@ -458,9 +411,10 @@ impl IngressFlow {
         };
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let endpoints = [grant.spec.source, leg.destination];
-            let mut live_egresses = self.iter_live_egresses(leg_index as u8);
-            let sole_egress = find_restriction(leg_index as u8)
-                .or_else(|| live_egresses.find(|&egress| egress != AdvertisedReceiver::ANY_HOME));
+            let sole_egress = (self.receivers.iter())
+                .filter(|receiver| usize::from(receiver.leg_index) == leg_index && receiver.is_live)
+                .map(|receiver| receiver.egress)
+                .find(|&egress| egress != AdvertisedReceiver::ANY_HOME);
             for route in
                 leg.routes.iter().filter(|route| is_route_intact(network, endpoints, route))
             {

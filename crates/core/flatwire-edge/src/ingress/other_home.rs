@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_control::messages::Operation;
 use flatwire_flow::api::{RelayEvent, SessionRank};
+use flatwire_flow::timers::{BATCH_DELAY_NS, MAX_REPORT_DELAY_NS, PEER_RETRY_INTERVAL_NS};
 use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
 
 use super::{ClaimKey, Ingress};
@@ -15,12 +16,6 @@ use crate::ConnectionId;
 use crate::context::{Client, Context};
 use crate::peer::{ClaimMessage, MAX_MESSAGE_SESSION_COUNT, PeerMessage, ReportedClaim};
 
-/// How long a report waits for those of other flows.
-const REPORT_DELAY_NS: u64 = 5 * NS_PER_MS;
-/// The interval between the messages of a longer list, which must leave capacity for receipts.
-const REPORT_INTERVAL_NS: u64 = 200 * NS_PER_MS;
-/// The time after which a report without an acknowledgement is repeated.
-const ACKNOWLEDGEMENT_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
 /// Limits the load that the claims of one session put on the leader.
 const MIN_MOVE_INTERVAL_NS: u64 = 500 * NS_PER_MS;
 
@@ -57,7 +52,7 @@ impl ClaimReports {
     /// Sends the waiting reports soon, to the homes that are reachable then.
     pub(crate) fn schedule_reports(&mut self, now_ns: u64) {
         if !(self.keys.is_empty() && self.sent_reports.is_empty()) {
-            self.send_ns.get_or_insert(now_ns + REPORT_DELAY_NS);
+            self.send_ns.get_or_insert(now_ns + BATCH_DELAY_NS);
         }
     }
 
@@ -84,7 +79,7 @@ impl Ingress {
             if !context.can_reach_relay(peer) {
                 continue;
             }
-            *send_ns = Some(now_ns + REPORT_INTERVAL_NS);
+            *send_ns = Some(now_ns + PEER_RETRY_INTERVAL_NS);
             let report = sent_reports.entry(peer).or_insert_with(|| {
                 let batch = std::iter::from_fn(|| keys.pop_first()).take(MAX_MESSAGE_SESSION_COUNT);
                 SentReport { keys: batch.collect(), first_sent_ns: now_ns, repeat_ns: now_ns }
@@ -92,7 +87,7 @@ impl Ingress {
             if now_ns < report.repeat_ns {
                 continue;
             }
-            report.repeat_ns = now_ns + ACKNOWLEDGEMENT_TIMEOUT_NS;
+            report.repeat_ns = now_ns + MAX_REPORT_DELAY_NS;
             let batch = report.keys.iter().filter(|key| context.is_home(key.1, peer));
             let claims = Vec::from_iter(
                 batch.filter_map(|&key| self.claims.get(&key)?.describe_session(now_ns, key)),
@@ -101,7 +96,7 @@ impl Ingress {
                 sent_reports.remove(&peer);
             } else {
                 let report = ClaimMessage::Report { sent_ns: now_ns, claims };
-                context.outputs.push_back(PeerMessage::Claims(report).to_output(peer));
+                context.send_peer_message(peer, &PeerMessage::Claims(report));
             }
         }
     }
@@ -117,7 +112,7 @@ impl Ingress {
             ClaimMessage::Report { sent_ns, claims } => {
                 let claims = self.apply_reported_claims(context, now_ns, peer, claims);
                 let acknowledgement = ClaimMessage::Acknowledgement { sent_ns, claims };
-                context.outputs.push_back(PeerMessage::Claims(acknowledgement).to_output(peer));
+                context.send_peer_message(peer, &PeerMessage::Claims(acknowledgement));
             }
             ClaimMessage::Acknowledgement { sent_ns, claims } => {
                 for winner in self.apply_reported_claims(context, now_ns, peer, claims) {
@@ -229,8 +224,7 @@ impl Ingress {
     ) {
         let Some(mut claim) = self.take_claim(key) else { return };
         if let Some(previous) = claim.connection {
-            let rival = winner.to_rival(claim.rank);
-            context.send_event(previous, RelayEvent::SenderFenced { flow: key.0, rival });
+            context.send_event(previous, RelayEvent::SenderFenced { flow: key.0, rival: winner });
         }
         claim.replace_session(winner, connection);
         if self.get_owned_flow(key).is_some() {

@@ -1,13 +1,13 @@
 //! The methods of [`Ingress`] that serve senders.
 
 use flatwire_flow::PREFETCH_BATCH_SIZE;
-use flatwire_flow::api::{Message, Rejection, RelayEvent, SessionRank, Verdict};
-use flatwire_model::envelope::SEQUENCE_BITS;
+use flatwire_flow::api::{
+    MAX_SESSION_MESSAGE_COUNT, Message, Rejection, RelayEvent, SessionRank, Verdict,
+};
 use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
 use super::claim::Claim;
-use super::egress_leases::{find_lease_peer, get_boot_restriction_end_ns};
 use crate::context::{Client, Context};
 use crate::identity::FlowIdentity;
 use crate::receipt::Receipt;
@@ -19,15 +19,6 @@ const MAX_CLAIM_COUNT: usize = 131_072;
 /// only clocks that exceed their drift limit, by up to 0.5% of a ping interval.
 const MAX_ORIGIN_LEAD_NS: u64 = 3 * NS_PER_MS;
 
-/// The fields of a `ClientRequest::Claim` that describe its session.
-pub(crate) struct ClaimRequest {
-    pub flow: FlowId,
-    pub rank: SessionRank,
-    pub names: Vec<String>,
-    pub names_receivers: bool,
-    pub follows_circuits: bool,
-}
-
 impl Ingress {
     /// Starts or resumes a sender session. An error ends the connection.
     pub(crate) fn handle_claim(
@@ -35,7 +26,9 @@ impl Ingress {
         context: &mut Context,
         now_ns: u64,
         client: Client,
-        ClaimRequest { flow, mut rank, names, names_receivers, follows_circuits }: ClaimRequest,
+        flow: FlowId,
+        mut rank: SessionRank,
+        names: &[String],
     ) -> Result<(), String> {
         let (key, connection) = ((flow, client.endpoint), client.connection);
         rank.started_ns = rank.started_ns.min(now_ns as i64);
@@ -61,8 +54,7 @@ impl Ingress {
         let rivals =
             Vec::from_iter(rivals.map(|(key, rival)| (key, rival.rank, rival.is_running())));
         let winner = rivals.iter().find(|(_, rival, is_running)| rival.excludes(*is_running, rank));
-        if let Some((_, winner, _)) = winner {
-            let rival = winner.to_rival(rank);
+        if let Some(&(_, rival, _)) = winner {
             context.send_event(connection, RelayEvent::SenderFenced { flow, rival });
             return Ok(());
         }
@@ -73,21 +65,14 @@ impl Ingress {
             self.take_claim(key).unwrap_or_else(|| Box::new(Claim::new(rank, connection, 0)));
         if claim.rank.session != rank.session {
             if let Some(previous) = claim.connection.filter(|previous| *previous != connection) {
-                let rival = rank.to_rival(claim.rank);
-                context.send_event(previous, RelayEvent::SenderFenced { flow, rival });
+                context.send_event(previous, RelayEvent::SenderFenced { flow, rival: rank });
             }
             claim.replace_session(rank, connection);
         }
         (claim.rank.generation, claim.latest_connection) = (rank.generation, connection);
         claim.identity = (!names.is_empty())
-            .then(|| FlowIdentity::new(&context.network, flow, client.endpoint, &names));
-        (claim.name, claim.names_receivers) = (name, names_receivers);
-        (claim.connection, claim.follows_circuits) = (Some(connection), follows_circuits);
-        if !names_receivers {
-            let ready_ns = get_boot_restriction_end_ns(context);
-            self.timeouts.extend((ready_ns > now_ns).then_some((ready_ns, flow)));
-            self.egress_leases.schedule_requests(now_ns, flow);
-        }
+            .then(|| FlowIdentity::new(&context.network, flow, client.endpoint, names));
+        (claim.name, claim.connection) = (name, Some(connection));
         let drained_ns = self.compute_drained_ns(context, key, &claim);
         let predecessor_bound_ns = claim
             .name
@@ -98,8 +83,13 @@ impl Ingress {
             installed.rate_limiter.compute_full_ns(context.pause_totals)
         });
         let status = self.compute_status(context, now_ns, key, &claim);
-        let claimed =
-            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns };
+        let claimed = RelayEvent::Claimed {
+            flow,
+            first_sequence: claim.first_sequence,
+            drained_ns,
+            bucket_full_ns,
+            predecessor_bound_ns,
+        };
         context.send_event(connection, claimed);
         // The status may be `Absent`, which ends a session that knows of no successor.
         self.report_successor(context, key, &claim);
@@ -176,9 +166,6 @@ impl Ingress {
         mut message: Message,
     ) -> Result<(), Rejection> {
         let Message { flow: id, sequence, .. } = message;
-        if sequence >> SEQUENCE_BITS != 0 {
-            return Err(Rejection::OutOfSequence);
-        }
         let accepted = RelayEvent::Accepted { flow: id, sequence };
         let key = (id, client.endpoint);
         // A sole ingress has its rejections before the sender does, and links past them.
@@ -198,8 +185,9 @@ impl Ingress {
                 .then(repeat_answer)
                 .ok_or(Rejection::OutOfSequence);
         }
-        if claim.overlaps_earlier_session(sequence) {
-            return Err(Rejection::OverlappingSession);
+        // A receiver could take any other number for a duplicate from an earlier session.
+        if sequence.wrapping_sub(claim.first_sequence) >= MAX_SESSION_MESSAGE_COUNT {
+            return Err(Rejection::OutOfSequence);
         }
         claim.last_sequence = Some(sequence);
         let flow = self.flows.get_mut(&id).filter(|flow| {
@@ -217,20 +205,13 @@ impl Ingress {
         message.origin_ns = message.origin_ns.min(now_ns);
         flow.check_readiness(context, now_ns)?;
         flow.check_message(now_ns, &message)?;
-        let mut rival_mask = 0;
-        if let Some(peer) = find_lease_peer(context, flow, claim) {
-            let (leases, is_named) = (&mut self.egress_leases, !message.receivers.is_empty());
-            if std::mem::replace(&mut claim.is_last_named, is_named) != is_named {
-                leases.schedule_requests(now_ns, id);
-            }
-            rival_mask = leases.select_egresses(context, now_ns, peer, flow, &mut message)?;
-        } else if context.get_home_relays(client.endpoint).len() == 1
+        if context.get_home_relays(client.endpoint).len() == 1
             && message.origin_ns >= context.boot_ns
         {
             // No other ingress, and no earlier boot of this one, has the message.
             message.receivers = flow.select_receivers();
         }
-        rival_mask |= flow.compute_rival_mask(&message);
+        let rival_mask = flow.compute_rival_mask(&message);
         let route_mask =
             flow.send_message(context, now_ns, &message, rival_mask, &mut self.local_fragments)?;
         context.counters.accepted_message_count += 1;

@@ -4,7 +4,6 @@ use flatwire_flow::api::{IngressStatus, RelayEvent};
 use flatwire_model::{FlowId, FlowState, NS_PER_MS};
 
 use super::claim::Claim;
-use super::egress_leases::{find_lease_peer, get_boot_restriction_end_ns};
 use super::{ClaimKey, Ingress};
 use crate::EdgeStatus;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT};
@@ -92,11 +91,7 @@ impl Ingress {
                 flow.routes.iter_mut().for_each(|route| route.has_seen_other_home = false);
             }
             self.egress_checks.mark_unreachable_egresses(context, flow);
-            let had_receivers = !flow.receivers.is_empty();
             flow.update_state(context);
-            if had_receivers || !flow.receivers.is_empty() {
-                self.egress_leases.schedule_requests(now_ns, id);
-            }
             let key = (id, flow.grant.spec.source);
             self.unserved_senders.update_flow(context, now_ns, flow);
             self.report_status(context, now_ns, key);
@@ -105,27 +100,13 @@ impl Ingress {
 
     pub(super) fn compute_status(
         &self,
-        context: &mut Context,
+        context: &Context,
         now_ns: u64,
         key: ClaimKey,
         claim: &Claim,
     ) -> IngressStatus {
         match self.get_claimed_flow(key, claim.identity) {
-            Some(flow) => {
-                let peer = find_lease_peer(context, flow, claim);
-                if peer.is_some() && flow.is_open() && now_ns < get_boot_restriction_end_ns(context)
-                {
-                    return IngressStatus::Starting;
-                }
-                // A sender with a rank may name receivers without having declared that.
-                let can_name_home = claim.rank.generation > 0
-                    || claim.is_last_named
-                    || flow.receivers.is_empty()
-                    || peer.is_none_or(|peer| context.can_reach_relay(peer));
-                flow.compute_status(context, now_ns, can_name_home, |leg_index| {
-                    self.egress_leases.find_restriction((peer?, (key.0, leg_index)), now_ns)
-                })
-            }
+            Some(flow) => flow.compute_status(context, now_ns),
             None if context.is_registered => IngressStatus::Absent,
             None => IngressStatus::Starting,
         }

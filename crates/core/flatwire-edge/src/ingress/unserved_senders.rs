@@ -4,14 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use flatwire_control::messages::{Operation, Presence};
+use flatwire_flow::timers::RECONNECTION_TIMEOUT_NS;
 use flatwire_model::{EndpointId, FlowId, Grant, Protection, RelayId, Route};
 
 use super::Ingress;
 use super::flow::IngressFlow;
 use crate::ConnectionId;
 use crate::context::{Client, Context};
-use crate::move_candidates::{MoveCandidates, RECONNECTION_TIMEOUT_NS};
-use crate::peer::{PeerMessage, send_endpoint_lists};
+use crate::move_candidates::MoveCandidates;
+use crate::peer::PeerMessage;
 
 #[derive(Default)]
 pub(crate) struct UnservedSenders {
@@ -119,7 +120,7 @@ impl Ingress {
         }
         let senders = self.list_live_senders(now_ns, connections);
         self.unserved_senders.discarded.retain_endpoints(|endpoint| senders.contains(&endpoint));
-        send_endpoint_lists(context, &endpoints & &senders, PeerMessage::SenderQuery);
+        context.send_endpoint_lists(&endpoints & &senders, PeerMessage::SenderQuery);
     }
 
     pub(crate) fn handle_sender_query(
@@ -133,7 +134,7 @@ impl Ingress {
         let senders = self.list_live_senders(now_ns, connections);
         let endpoints = endpoints.into_iter().filter(|&id| context.is_home(id, peer));
         let report = endpoints.map(|id| (id, senders.contains(&id))).collect();
-        context.outputs.push_back(PeerMessage::SenderReport(report).to_output(peer));
+        context.send_peer_message(peer, &PeerMessage::SenderReport(report));
     }
 
     /// Returns the operations that give a route to the senders of which `peer` has none.

@@ -60,7 +60,7 @@ impl Operations {
         {
             let token = self.create_token();
             let query = PeerMessage::FlowQuery { token, flow: grant.flow };
-            context.outputs.push_back(query.to_output(peer));
+            context.send_peer_message(peer, &query);
             self.attach_checks.pending.insert(token, PendingAttach { client, request, name });
             self.timeouts.insert((now_ns + REPORT_TIMEOUT_NS, token));
         } else {

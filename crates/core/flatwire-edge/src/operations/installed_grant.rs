@@ -39,7 +39,7 @@ impl Operations {
         let is_closed = context.is_registered.then(|| !ingress.has_flow(flow));
         let was_removed = self.attach_checks.removed_flows.contains(&flow);
         let report = PeerMessage::FlowReport { token, flow, is_closed, was_removed };
-        context.outputs.push_back(report.to_output(peer));
+        context.send_peer_message(peer, &report);
     }
 
     pub(crate) fn handle_link_state(&mut self, context: &mut Context, now_ns: u64) {
@@ -124,7 +124,7 @@ impl Operations {
         match (find_installed_grant(ingress, &pending.operation), peer) {
             (Some(grant), Some(peer)) => {
                 let query = PeerMessage::FlowQuery { token, flow: grant.flow };
-                context.outputs.push_back(query.to_output(peer));
+                context.send_peer_message(peer, &query);
             }
             (Some(grant), None) if other_home.is_none() || self.catch_up_ns.is_none() => {
                 return self.send_reply(context, token, build_granted_reply(context, grant));

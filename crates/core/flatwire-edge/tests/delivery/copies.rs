@@ -174,44 +174,6 @@ fn other_classes_have_a_copy_only_while_degraded_and_it_changes_no_flow_state() 
     assert_eq!(harness.get_states(SENDER), [Degraded, Down]);
 }
 
-#[test]
-fn receiver_without_a_rank_gets_no_spare_copy_behind_a_gap() {
-    use flatwire_flow::api::{ClientRequest, PROTOCOL_VERSION, RelayEvent, SessionRank};
-
-    let mut harness = Harness::start(build_dual_homed_grant());
-    harness.crash_client(RECEIVER);
-    let attach = ClientRequest::Attach {
-        protocol_version: PROTOCOL_VERSION,
-        endpoint: "dual_sink".into(),
-        client_ns: 0,
-        confirms_pauses: false,
-    };
-    let rank =
-        SessionRank { generation: 0, session: 1, started_ns: i64::MAX, kind: Default::default() };
-    for request in [attach, ClientRequest::Subscribe { rank, confirms_subscription: false }] {
-        harness.queue_input(2, 0, RelayInput::Request(flatwire_edge::ConnectionId(1), request));
-    }
-    harness.set_down_links(&[(1, 3)]);
-    harness.run_ms(1_000);
-    harness.conditions[0][2].delay_ms = 30;
-    for (payload, loss_percent) in [("first", 0), ("second", 100), ("third", 0)] {
-        harness.copy_condition =
-            Condition { delay_ms: 1, jitter_ms: 0, age_error_ms: 25, loss_percent };
-        harness.send(SENDER, payload).unwrap();
-        harness.run_ms(1);
-    }
-    let list_payloads = |harness: &Harness| {
-        Vec::from_iter(harness.unrouted_events.iter().filter_map(|event| match event {
-            RelayEvent::Deliver(message) => Some(message.payload.clone()),
-            _ => None,
-        }))
-    };
-    harness.run_ms(10);
-    assert_eq!(list_payloads(&harness), ["first"]);
-    harness.run_ms(25);
-    assert_eq!(list_payloads(&harness), ["first", "second", "third"]);
-}
-
 /// The sender reaches only ingress 0, whose route ends at 2, and the receiver only egress 3.
 #[test]
 fn other_classes_have_a_copy_while_their_egress_has_no_receiver() {

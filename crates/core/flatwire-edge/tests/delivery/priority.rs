@@ -204,12 +204,11 @@ fn new_receiver_gets_each_flow_described_once_before_any_message() {
     };
     let subscribe = |session| ClientRequest::Subscribe {
         rank: flatwire_flow::api::SessionRank {
-            generation: 0,
+            generation: 1 << 40,
             session,
             started_ns: i64::MAX,
             kind: Default::default(),
         },
-        confirms_subscription: true,
     };
     for request in [attach, subscribe(1), subscribe(2)] {
         harness.queue_input(2, 0, RelayInput::Request(ConnectionId(1), request));

@@ -35,33 +35,39 @@ fn exchange_requests_at(
     std::mem::take(&mut harness.unrouted_events)
 }
 
-/// Claims the flow and sends a message with each of `origins_ns`.
-fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item = ClientRequest> {
-    let messages = origins_ns.zip(0..).map(|(origin_ns, sequence)| Message {
-        flow: FLOW,
-        sequence,
-        predecessor_distance: 1,
-        predecessor_gap_ns: 0,
-        timestamp: None,
-        is_provisional: false,
-        age_excess_ns: None,
-        included_pause_ns: 0,
-        receivers: Box::default(),
-        is_sole_home: false,
-        excluded_leg_mask: 0,
-        origin_ns,
-        payload: "raw".into(),
-    });
-    let rank =
-        SessionRank { generation: 0, session: 1, started_ns: i64::MAX, kind: Default::default() };
+/// Returns a rank that wins against the harness's clients, and against each lower `session`.
+fn create_rank(session: u64) -> SessionRank {
+    SessionRank { generation: 1 << 40, session, started_ns: i64::MAX, kind: Default::default() }
+}
+
+/// Claims the flow for `session` and sends a message with each of `origins_ns`.
+fn build_requests(
+    session: u64,
+    origins_ns: impl Iterator<Item = u64>,
+) -> impl Iterator<Item = ClientRequest> {
+    let rank = create_rank(session);
+    let messages =
+        origins_ns.zip(rank.get_first_sequence()..).map(|(origin_ns, sequence)| Message {
+            flow: FLOW,
+            sequence,
+            predecessor_distance: 1,
+            predecessor_gap_ns: 0,
+            timestamp: None,
+            is_provisional: false,
+            age_excess_ns: None,
+            included_pause_ns: 0,
+            receivers: Box::default(),
+            is_sole_home: false,
+            excluded_leg_mask: 0,
+            origin_ns,
+            payload: "raw".into(),
+        });
     std::iter::once(ClientRequest::Claim {
         flow: FLOW,
         rank,
         names: Vec::new(),
         is_sole_home: false,
-        names_receivers: false,
         awaits_forwarding: false,
-        follows_circuits: false,
     })
     .chain(messages.map(ClientRequest::Send))
 }
@@ -101,7 +107,7 @@ fn false_timestamps_cannot_exceed_the_booked_demand() {
     exchange_requests(
         &mut harness,
         "source",
-        build_requests((0..1_000).map(|index| relay_ns - 50 * NS_PER_MS + index * NS_PER_MS)),
+        build_requests(1, (0..1_000).map(|index| relay_ns - 50 * NS_PER_MS + index * NS_PER_MS)),
     );
     let starts = harness.get_nominal_starts_ns(&[0, 2]);
     assert!((5..=10).contains(&starts.len()));
@@ -114,10 +120,11 @@ fn false_timestamps_cannot_exceed_the_booked_demand() {
 fn another_endpoint_can_neither_send_on_a_flow_nor_fence_it() {
     let mut harness = Harness::start(build_single_homed_grant());
     let events =
-        exchange_requests(&mut harness, "local_sink", build_requests([u64::MAX].into_iter()));
+        exchange_requests(&mut harness, "local_sink", build_requests(1, [u64::MAX].into_iter()));
+    let sequence = create_rank(1).get_first_sequence();
     assert_eq!(
         events.last(),
-        Some(&RelayEvent::Rejected { flow: FLOW, sequence: 0, rejection: Rejection::NotOpen })
+        Some(&RelayEvent::Rejected { flow: FLOW, sequence, rejection: Rejection::NotOpen })
     );
     harness.send(SENDER, "genuine").unwrap();
     harness.run_ms(10);
@@ -164,79 +171,65 @@ fn close_without_an_identifier_is_recognizable_after_a_restart_of_the_relay() {
     assert_eq!(request_ids[0], request_ids[1]);
 }
 
-/// Starts a sender session that sends one message, and returns the answer to that.
-fn send_in_new_session(harness: &mut Harness, session: u64, sequence: u64) -> RelayEvent {
+/// Starts `session`, which sends one message with `sequence` or else its first number. Returns the answer.
+fn send_in_new_session(harness: &mut Harness, session: u64, sequence: Option<u64>) -> RelayEvent {
     let relay_ns = harness.now_ns + harness.relays[0].offset_ns;
-    let requests = build_requests([relay_ns].into_iter()).map(|mut request| {
-        match &mut request {
-            ClientRequest::Claim { rank, .. } => {
-                (rank.session, rank.started_ns) = (session, relay_ns as i64)
-            }
-            ClientRequest::Send(message) => {
-                (message.sequence, message.predecessor_distance) = (sequence, 0)
-            }
-            _ => {}
+    let requests = build_requests(session, [relay_ns].into_iter()).map(|mut request| {
+        if let ClientRequest::Send(message) = &mut request {
+            message.sequence = sequence.unwrap_or(message.sequence);
+            message.predecessor_distance = 0;
         }
         request
     });
-    let answer = exchange_requests(harness, "source", requests).pop().unwrap();
+    let mut events = exchange_requests(harness, "source", requests);
+    let expected = create_rank(session).get_first_sequence();
+    assert!(events.iter().any(
+        |event| matches!(event, RelayEvent::Claimed { first_sequence, .. } if *first_sequence == expected)
+    ));
     harness.run_ms(2_000);
-    answer
+    events.pop().unwrap()
 }
 
 #[test]
-fn sequence_number_is_rejected_unless_it_fits_the_envelope() {
-    let mut harness = Harness::start(build_single_homed_grant());
-    let (flow, sequence, rejection) = (FLOW, 1 << 56, Rejection::OutOfSequence);
-    let answers =
-        [1, 2].map(|session| send_in_new_session(&mut harness, session, sequence + 1 - session));
-    let expected = [
-        RelayEvent::Rejected { flow, sequence, rejection },
-        RelayEvent::Accepted { flow, sequence: sequence - 1 },
-    ];
-    assert_eq!((answers, harness.get_payloads(RECEIVER).len()), (expected, 1));
-}
-
-#[test]
-fn session_that_starts_below_an_earlier_one_is_delivered_or_rejected() {
-    for other_count in 0..8 {
+fn sessions_with_consecutive_numbers_are_delivered_also_through_a_restarted_ingress() {
+    for restarts_ingress in [false, true] {
         let mut harness = Harness::start(build_single_homed_grant());
-        for index in 0..=other_count {
-            send_in_new_session(&mut harness, 1 + index, 1_000 + index * 2 * SESSION_RADIUS);
+        for session in 0..10 {
+            send_in_new_session(&mut harness, session, None);
+            if restarts_ingress {
+                harness.restart_relay(0);
+                harness.run_ms(200);
+            }
         }
-        let answer = send_in_new_session(&mut harness, 100, 5);
-        let is_delivered = harness.get_payloads(RECEIVER).len() as u64 == other_count + 2;
-        let (flow, sequence, rejection) = (FLOW, 5, Rejection::OverlappingSession);
-        let expected = match is_delivered {
-            true => RelayEvent::Accepted { flow, sequence },
-            false => RelayEvent::Rejected { flow, sequence, rejection },
-        };
-        assert_eq!((answer, is_delivered), (expected, other_count > 4));
+        assert_eq!(harness.get_payloads(RECEIVER).len(), 10);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue TE2")]
-fn restarted_ingress_delivers_or_rejects_a_session_that_starts_below_an_earlier_one() {
+fn sequence_number_is_rejected_unless_it_belongs_to_the_session() {
     let mut harness = Harness::start(build_single_homed_grant());
-    send_in_new_session(&mut harness, 1, 1_000);
-    assert_eq!(harness.get_payloads(RECEIVER).len(), 1);
-    harness.restart_relay(0);
-    harness.run_ms(200);
-    let answer = send_in_new_session(&mut harness, 2, 5);
-    let is_rejected = matches!(answer, RelayEvent::Rejected { .. });
-    assert!(is_rejected || harness.get_payloads(RECEIVER).len() == 2, "known issue TE2");
+    let first_sequence = create_rank(1).get_first_sequence();
+    let last_sequence = first_sequence + MAX_SESSION_MESSAGE_COUNT - 1;
+    for sequence in [0, 5, first_sequence - 1, last_sequence + 1, 1 << 56] {
+        let expected =
+            RelayEvent::Rejected { flow: FLOW, sequence, rejection: Rejection::OutOfSequence };
+        assert_eq!(send_in_new_session(&mut harness, 1, Some(sequence)), expected);
+    }
+    let answer = send_in_new_session(&mut harness, 1, Some(last_sequence));
+    assert_eq!(answer, RelayEvent::Accepted { flow: FLOW, sequence: last_sequence });
+    assert_eq!(harness.clients[RECEIVER].deliveries[0].1.sequence, last_sequence);
 }
 
 #[test]
 fn session_that_a_receiver_takes_for_an_expired_one_gets_a_failure_notice() {
     let mut harness = Harness::start(build_single_homed_grant());
-    send_in_new_session(&mut harness, 1, 1_000);
+    send_in_new_session(&mut harness, 1, None);
     harness.restart_relay(0);
     harness.run_ms(200);
-    send_in_new_session(&mut harness, 2, 5);
-    let (flow, verdict) = (FLOW, Verdict::NotDelivered);
-    let expected = RelayEvent::Receipt { flow, sequence: 5, leg_index: 0, verdict };
+    send_in_new_session(&mut harness, 1, None);
+    let (flow, sequence) = (FLOW, create_rank(1).get_first_sequence());
+    let expected =
+        RelayEvent::Receipt { flow, sequence, leg_index: 0, verdict: Verdict::NotDelivered };
     assert!(harness.unrouted_events.contains(&expected), "{:?}", harness.unrouted_events);
 }
 
@@ -255,22 +248,11 @@ fn withheld_copy_with_a_false_age_is_neither_delivered_again_nor_reported_as_fai
 }
 
 #[test]
-fn senders_without_a_session_number_are_separate_sessions() {
-    let mut harness = Harness::start(build_single_homed_grant());
-    for sequence in [1 << 55, 1 << 50] {
-        send_in_new_session(&mut harness, 0, sequence);
-    }
-    assert_eq!(harness.get_payloads(RECEIVER).len(), 2);
-}
-
-#[test]
-fn receivers_without_a_session_number_at_different_homes_take_a_trip_once() {
+fn grpc_receivers_at_different_homes_take_a_trip_once() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.crash_client(RECEIVER);
     for relay in [2, 3] {
-        let started_ns = (harness.now_ns + harness.relays[relay].offset_ns) as i64;
-        let rank = SessionRank { generation: 0, session: 0, started_ns, kind: Default::default() };
-        let subscribe = ClientRequest::Subscribe { rank, confirms_subscription: false };
+        let subscribe = ClientRequest::Subscribe { rank: create_rank(relay as u64) };
         exchange_requests_at(&mut harness, relay, "dual_sink", [subscribe]);
         harness.run_ms(500);
     }
@@ -278,5 +260,49 @@ fn receivers_without_a_session_number_at_different_homes_take_a_trip_once() {
     harness.run_ms(10);
     let events = &harness.unrouted_events;
     assert_eq!(events.iter().filter(|event| matches!(event, RelayEvent::Deliver(_))).count(), 1);
-    assert!(events.contains(&RelayEvent::ReceiverFenced { rival: None }));
+    let is_fence =
+        |event: &_| matches!(event, RelayEvent::ReceiverFenced { rival } if rival.session == 3);
+    assert!(events.iter().any(is_fence));
+}
+
+#[test]
+fn only_the_subscribed_connection_can_fail_a_message() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.clients[RECEIVER].is_taking = false;
+    let first_sequence = harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(5);
+    let failure = Acknowledgement { flow: FLOW, first_sequence, count: 1, is_delivered: false };
+    exchange_requests_at(&mut harness, 2, "sink", [ClientRequest::Acknowledge(vec![failure])]);
+    harness.run_ms(20);
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [flatwire_flow::Outcome::Confirmed]);
+}
+
+#[test]
+fn generation_that_no_later_session_could_exceed_is_refused() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let rank = SessionRank { generation: i64::MAX as u64, ..create_rank(1) };
+    let events = exchange_requests_at(&mut harness, 2, "sink", [ClientRequest::Subscribe { rank }]);
+    assert!(
+        matches!(&events[..], [_, RelayEvent::Detached { reason }] if reason.contains("generation"))
+    );
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(10);
+    assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
+}
+
+#[test]
+fn client_of_an_earlier_release_is_detached_with_the_remedy() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let (endpoint, confirms_pauses) = ("source".into(), true);
+    let attach =
+        ClientRequest::Attach { protocol_version: 1, endpoint, client_ns: 0, confirms_pauses };
+    harness.queue_input(0, 0, RelayInput::Request(ConnectionId(1), attach));
+    harness.run_ms(1);
+    let [RelayEvent::Detached { reason }] = &harness.unrouted_events[..] else { panic!() };
+    assert!(
+        reason.contains("version 1 is not supported") && reason.contains("Rebuild"),
+        "{reason}"
+    );
 }

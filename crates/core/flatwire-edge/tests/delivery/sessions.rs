@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::ConnectionId;
 use flatwire_flow::EndpointEvent;
-use flatwire_flow::Outcome::{Confirmed, NotDelivered};
-use flatwire_model::{FlowState, RelayId};
+use flatwire_flow::Outcome::{Confirmed, NotDelivered, Unconfirmed};
+use flatwire_flow::api::{Message, RelayEvent};
+use flatwire_model::{FlowState, NS_PER_S, RelayId};
 use rand::RngExt;
 
 use crate::harness::*;
@@ -567,7 +568,7 @@ fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
 }
 
 /// Starts a receiver that sends no `ConfirmSubscription`, and waits until it reports ready.
-fn start_legacy_receiver(harness: &mut Harness) -> usize {
+fn start_unconfirming_receiver(harness: &mut Harness) -> usize {
     (harness.has_confirming_receivers, harness.has_wall_clock) = (false, true);
     let receiver = harness.start_receiver();
     while !harness.iter_events(receiver).any(|event| *event == EndpointEvent::Ready) {
@@ -577,57 +578,71 @@ fn start_legacy_receiver(harness: &mut Harness) -> usize {
 }
 
 #[test]
-fn legacy_receiver_is_ready_only_once_its_messages_pass() {
-    for delay_ms in [Some(60), None] {
-        let mut harness = Harness::start(build_dual_homed_grant());
-        harness.crash_client(RECEIVER);
-        harness.run_ms(1_000);
-        (harness.peer_delays_ms[2][3], harness.peer_delays_ms[3][2]) = (delay_ms, delay_ms);
-        let receiver = start_legacy_receiver(&mut harness);
-        send_trips(&mut harness, 30);
-        assert_eq!(harness.get_payloads(receiver).len(), 30, "{delay_ms:?}");
-    }
-}
-
-#[test]
-fn legacy_receiver_that_starts_in_a_partition_gets_its_first_trips() {
-    let mut harness = Harness::start(build_dual_homed_grant());
-    harness.crash_client(RECEIVER);
-    harness.peer_delays_ms = [[Some(60); RELAY_COUNT]; RELAY_COUNT];
-    harness.set_down_links(&PARTITION_LINKS);
-    harness.run_ms(1_000);
-    let receiver = start_legacy_receiver(&mut harness);
-    send_trips(&mut harness, 30);
-    assert_eq!(harness.get_payloads(receiver).len(), 30);
-}
-
-#[test]
 fn ingress_reports_the_flow_to_an_unconfirmed_receiver_degraded() {
     let mut harness = Harness::start(build_dual_homed_grant());
     // The sender learns of one receiver only, so the state is that of its homes.
     harness.peer_delays_ms[3] = [None; RELAY_COUNT];
-    start_legacy_receiver(&mut harness);
+    start_unconfirming_receiver(&mut harness);
     harness.run_ms(1_000);
     assert_eq!(harness.get_states(SENDER), [FlowState::Degraded]);
 }
 
 #[test]
-fn flow_to_a_legacy_receiver_that_starts_in_a_partition_is_degraded() {
+fn flow_to_an_unconfirmed_receiver_that_starts_in_a_partition_is_degraded() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.set_down_links(&PARTITION_LINKS);
-    start_legacy_receiver(&mut harness);
+    start_unconfirming_receiver(&mut harness);
     harness.run_ms(1_000);
     assert_eq!(harness.get_states(SENDER), [FlowState::Degraded]);
 }
 
 #[test]
-#[should_panic(expected = "known issue Y2")]
-fn legacy_receiver_that_starts_in_a_partition_keeps_both_routes() {
+fn receiver_that_returns_to_a_restarted_home_takes_no_late_copy_of_its_rivals_message() {
+    // The clock of the restarted relay is ahead of its earlier one for some seeds.
+    for seed in 0..6 {
+        let routes = vec![build_route(&[&[0, 3]]), build_route(&[&[1, 3]])];
+        let mut grant = build_grant("dual_source", vec![("dual_sink", routes)]);
+        grant.bound_ns = 3 * NS_PER_S;
+        let mut harness = Harness::start_with_seed(grant, seed);
+        harness.has_wall_clock = true;
+        (harness.peer_delays_ms[2][3], harness.peer_delays_ms[3][2]) = (None, None);
+        let rival = start_rival_receiver(&mut harness);
+        harness.run_ms(3_000);
+        harness.send(SENDER, "trip").unwrap();
+        harness.delay_requests(0, 300);
+        harness.run_ms(100);
+        assert_eq!(harness.get_payloads(rival), ["trip"]);
+        harness.crash_client(rival);
+        // The first receiver reconnects, and keeps its lease at relay 2 throughout.
+        harness.restart_relay(3);
+        harness.disconnect(RECEIVER, 1);
+        harness.run_ms(50);
+        harness.reconnect(RECEIVER, 1);
+        harness.run_ms(3_000);
+        assert_eq!(harness.records.len(), 2);
+        assert_eq!(count_duplicates(&harness, [RECEIVER, rival]), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn receiver_that_reaches_its_rivals_home_fails_no_message_that_the_rival_took() {
     let mut harness = Harness::start(build_dual_homed_grant());
-    harness.set_down_links(&PARTITION_LINKS);
-    let receiver = start_legacy_receiver(&mut harness);
-    harness.run_ms(1_000);
-    send_trips(&mut harness, 1);
-    assert_eq!(harness.get_payloads(receiver).len(), 1);
-    assert_eq!(harness.records.len(), 2, "known issue Y2");
+    // The sender hears of neither receiver, so its message goes to the confirmed one.
+    (harness.peer_delays_ms[2], harness.peer_delays_ms[3]) = Default::default();
+    harness.has_wall_clock = true;
+    let successor = start_rival_receiver(&mut harness);
+    harness.run_ms(2_000);
+    let origin_ns = harness.now_ns + harness.relays[3].offset_ns;
+    let sequence = harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(BOUND_MS + 10);
+    assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
+    // The successor fails the message, as it would after a gap.
+    [2, 3].into_iter().for_each(|egress| harness.peer_delays_ms[egress][..2].fill(Some(5)));
+    let expired = Message { flow: FLOW, sequence, origin_ns, ..Default::default() };
+    let Client { core, start_ns, .. } = &mut harness.clients[successor];
+    core.handle_relay_event(harness.now_ns - *start_ns, 1, RelayEvent::Deliver(expired));
+    harness.run_ms(20);
+    harness.reconnect(successor, 0);
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Unconfirmed]);
 }

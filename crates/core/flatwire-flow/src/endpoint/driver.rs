@@ -1,18 +1,15 @@
 //! The methods of [`EndpointCore`] for the connections and the timer.
 
-use flatwire_model::envelope::SEQUENCE_BITS;
+use flatwire_model::ClockPause;
 use flatwire_model::timing::MAX_BOUND_NS;
-use flatwire_model::{ClockPause, NS_PER_MS};
 use rand::Rng;
 
 use super::home::Home;
 use super::receiver::Receiver;
-use super::{EndpointCore, EndpointEvent, EndpointOutput, MAX_HOME_COUNT, SESSION_MARGIN_NS};
+use super::{EndpointCore, EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
 use crate::api::{ClientRequest, PROTOCOL_VERSION, Rejection, RelayEvent};
 use crate::clock::ClockOffset;
-
-/// How long startup waits for the second home after the first has answered.
-const SECOND_HOME_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
+use crate::timers::{SECOND_HOME_TIMEOUT_NS, SESSION_MARGIN_NS};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Startup {
@@ -174,7 +171,8 @@ impl EndpointCore {
     /// Returns the next action for the driver.
     pub fn poll_output(&mut self) -> Option<EndpointOutput> {
         if self.context.outputs.is_empty() {
-            self.receiver.as_mut()?.inbox.acknowledger.flush_acknowledgements(&mut self.context);
+            let inbox = &mut self.receiver.as_mut()?.inbox;
+            inbox.acknowledger.flush_acknowledgements(&mut self.context, &inbox.lease);
         }
         self.context.outputs.pop_front()
     }
@@ -224,14 +222,16 @@ impl EndpointCore {
                 {
                     let rank = self.rank_clock.create_rank(
                         now_ns,
-                        self.rng.next_u64() >> (u64::BITS - SEQUENCE_BITS),
+                        self.rng.next_u64(),
                         self.config.session_kind,
                     );
                     sender.start_session(context, now_ns, start, rank);
                 }
                 self.finish_closes(now_ns);
             }
-            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns, predecessor_bound_ns } => {
+            RelayEvent::Claimed {
+                flow, drained_ns, bucket_full_ns, predecessor_bound_ns, ..
+            } => {
                 let [drained_ns, bucket_full_ns] = [drained_ns, bucket_full_ns]
                     .map(|relay_ns| offset.to_latest_client_ns(now_ns, relay_ns));
                 sender.handle_claimed(flow, drained_ns, bucket_full_ns, predecessor_bound_ns);
@@ -282,6 +282,7 @@ impl EndpointCore {
         let Some(receiver) = &mut self.receiver else { return };
         match event {
             RelayEvent::Subscribed { exclusive_ns } => receiver.handle_subscribed(
+                &mut self.context,
                 now_ns,
                 home_index,
                 offset.to_latest_client_ns(now_ns, exclusive_ns),

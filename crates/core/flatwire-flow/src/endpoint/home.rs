@@ -12,12 +12,8 @@ use crate::OffsetLimits;
 use crate::api::{ClientRequest, Priority};
 use crate::clock::ClockOffset;
 use crate::offset_limits::ESTIMATOR_MEMORY_NS;
+use crate::timers::{RECEIVER_PING_INTERVAL_NS, REPLY_TIMEOUT_NS, SENDER_PING_INTERVAL_NS};
 
-/// The ping interval once the clock offset is precise. An idle sender sees a power loss within 1 s.
-const SENDER_PING_INTERVAL_NS: u64 = 500 * NS_PER_MS;
-/// An idle receiver learns only from a ping that its relay lost power, and must have reconnected
-/// by the time that the restarted relay is in service.
-const RECEIVER_PING_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 const MIN_PING_INTERVAL_NS: u64 = 8 * NS_PER_MS;
 /// The clock uncertainty above which the next ping is sent early.
 const TARGET_UNCERTAINTY_NS: u64 = 1_000 * NS_PER_US;
@@ -26,8 +22,6 @@ const TARGET_UNCERTAINTY_NS: u64 = 1_000 * NS_PER_US;
 const TRIP_PING_INTERVAL_NS: u64 = 20 * NS_PER_MS;
 /// The longest time between two trips of a stream, so that sparse ones add no load.
 const MAX_TRIP_INTERVAL_NS: u64 = 100 * NS_PER_MS;
-/// The time after which an unanswered request is followed by a ping.
-const REPLY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 /// Consecutive reply timeouts after which a home's routes count as out of service.
 const UNRESPONSIVE_TIMEOUT_COUNT: u8 = 2;
 /// Consecutive reply timeouts that end a connection. A stall of the client itself counts as one.

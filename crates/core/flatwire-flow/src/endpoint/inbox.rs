@@ -10,10 +10,11 @@ use rustc_hash::FxBuildHasher;
 use super::Delivery;
 use super::acknowledger::Acknowledger;
 use super::expiry_queue::ExpiryQueue;
-use super::lease::{LEASE_NS, Lease};
+use super::lease::Lease;
 use crate::api::IncomingFlow;
 use crate::clock::compute_drift_ns;
 use crate::resequencer::{Arrival, Gap, Release};
+use crate::timers::LEASE_NS;
 
 /// Further failures without a valid lease are never reported, so their outcome is `Unconfirmed`.
 const MAX_WITHHELD_COUNT: usize = 65_536;
@@ -35,7 +36,7 @@ pub(super) struct Inbox {
     queues: [ExpiryQueue<Entry>; 2],
     pub lease: Lease,
     /// Another receiver session may have got the messages that originated before this time.
-    fence_ns: Option<i64>,
+    exclusive_ns: Option<i64>,
     /// Messages by the time from which no other session can take a message of their flow.
     held_messages: BTreeMap<u64, Vec<Entry>>,
     /// The latest key of `held_messages` of each stream, until no message is held.
@@ -73,10 +74,10 @@ impl Inbox {
         self.insert_message(now_ns, entry);
     }
 
-    /// Records that a home may have served another session until `fence_ns`.
-    pub(crate) fn raise_fence(&mut self, now_ns: u64, fence_ns: i64) {
-        if self.fence_ns < Some(fence_ns) {
-            self.fence_ns = Some(fence_ns);
+    /// Records that a home may have served another session until `exclusive_ns`.
+    pub(crate) fn raise_exclusive_time(&mut self, now_ns: u64, exclusive_ns: i64) {
+        if self.exclusive_ns < Some(exclusive_ns) {
+            self.exclusive_ns = Some(exclusive_ns);
             self.stream_releases_ns.clear();
             let held = std::mem::take(&mut self.held_messages).into_values().flatten();
             let queues = std::mem::take(&mut self.queues).into_iter();
@@ -125,7 +126,7 @@ impl Inbox {
     ) {
         let Delivery { flow, sequence, .. } = delivery;
         let sequences = *sequence..sequence.saturating_add(1);
-        self.acknowledger.acknowledge_messages(now_ns, flow.flow, sequences, is_delivered);
+        self.acknowledger.acknowledge_messages(now_ns, flow.flow, sequences, now_ns, is_delivered);
         // The egress logs the arrival of this acknowledgement as the time of delivery.
         self.acknowledger.is_flush_due |= flow.class == FlowClass::Trip;
     }
@@ -154,16 +155,16 @@ impl Inbox {
         expiries.chain(release_ns).chain(self.acknowledger.poll_timeout()).min()
     }
 
-    /// Returns the time until which `arrival` is held, or `None` if it precedes the fence.
+    /// Returns the time until which `arrival` is held, or `None` if it precedes `exclusive_ns`.
     fn compute_release_ns(&self, flow: &IncomingFlow, arrival: &Arrival) -> Option<u64> {
         let origin_ns = *arrival.origin_ns.start() as i64;
-        let fence_ns = self.fence_ns.filter(|&fence_ns| fence_ns <= origin_ns)?;
+        let exclusive_ns = self.exclusive_ns.filter(|&exclusive_ns| exclusive_ns <= origin_ns)?;
         // By then the other sessions' messages have expired, or their leases have.
         let hold_ns = flow.bound_ns.min(LEASE_NS);
-        Some(hold_ns.saturating_add_signed(fence_ns + compute_drift_ns(hold_ns)))
+        Some(hold_ns.saturating_add_signed(exclusive_ns + compute_drift_ns(hold_ns)))
     }
 
-    /// Drops a message from before the fence without a statement, and queues or holds any other.
+    /// Drops a message from before `exclusive_ns` without a statement, and queues or holds any other.
     fn insert_message(&mut self, now_ns: u64, entry: Entry) {
         let Entry { flow, arrival, .. } = &entry;
         let Some(mut release_ns) = self.compute_release_ns(flow, arrival) else { return };
@@ -186,10 +187,10 @@ impl Inbox {
         queue.push(now_ns, stream, class, entry.arrival.expiry_ns, entry);
     }
 
-    /// Must precede each decision about a message, since it also applies the lease's fence.
+    /// Must precede each decision about a message, since it also applies the lease's `exclusive_ns`.
     fn release_held_messages(&mut self, now_ns: u64) {
-        if let Some(fence_ns) = self.lease.get_exclusive_ns(now_ns) {
-            self.raise_fence(now_ns, fence_ns);
+        if let Some(exclusive_ns) = self.lease.get_exclusive_ns(now_ns) {
+            self.raise_exclusive_time(now_ns, exclusive_ns);
         }
         while let Some(held) = self.held_messages.first_entry().filter(|held| *held.key() <= now_ns)
         {
@@ -215,11 +216,17 @@ impl Inbox {
     }
 
     fn fail_messages(&mut self, now_ns: u64, flow: FlowId, gap: Gap) {
-        if Some(gap.earliest_origin_ns as i64) < self.fence_ns {
+        if Some(gap.earliest_origin_ns as i64) < self.exclusive_ns {
             return;
         }
         if self.lease.is_valid(now_ns) {
-            self.acknowledger.acknowledge_messages(now_ns, flow, gap.sequences, false);
+            self.acknowledger.acknowledge_messages(
+                now_ns,
+                flow,
+                gap.sequences,
+                gap.earliest_origin_ns,
+                false,
+            );
         } else if self.withheld_failures.len() < MAX_WITHHELD_COUNT {
             self.withheld_failures.push((flow, gap));
         }

@@ -4,17 +4,10 @@
 //! precedes the answer to any later probe, which is a `Subscribe` or a `Ping`. An answer therefore
 //! proves that the home had no successor when the probe was sent, and the lease counts from then.
 
-use flatwire_model::NS_PER_MS;
-
 use super::MAX_HOME_COUNT;
 use super::home::Context;
 use crate::api::ClientRequest;
-
-/// Exceeds [`UNREACHABLE_PROBE_COUNT`] ping intervals, so a home that fails suspends no delivery.
-pub(super) const LEASE_NS: u64 = 850 * NS_PER_MS;
-/// Consecutive probes without an answer after which the other home's lease suffices. A stall of the
-/// receiver, however long, adds one.
-const UNREACHABLE_PROBE_COUNT: u8 = 3;
+use crate::timers::{LEASE_NS, UNREACHABLE_PING_COUNT};
 
 #[derive(Debug, Default)]
 struct HomeLease {
@@ -24,6 +17,7 @@ struct HomeLease {
     /// The time of that answer, until the home has got `ConfirmSubscription`.
     unconfirmed_ns: Option<u64>,
     last_probe_ns: u64,
+    /// Consecutive probes without an answer. A stall of the receiver, however long, adds one.
     unanswered_count: u8,
     expiry_ns: u64,
     /// The home has seen no other session after this time. A restart resets its record.
@@ -38,7 +32,7 @@ impl Lease {
     pub(crate) fn is_valid(&self, now_ns: u64) -> bool {
         let is_unexpired = |home: &HomeLease| now_ns < home.expiry_ns;
         let is_reachable = |home: &&HomeLease| {
-            home.is_subscribed && home.unanswered_count < UNREACHABLE_PROBE_COUNT
+            home.is_subscribed && home.unanswered_count < UNREACHABLE_PING_COUNT
         };
         self.0.iter().any(is_unexpired) && self.0.iter().filter(is_reachable).all(is_unexpired)
     }
@@ -46,6 +40,17 @@ impl Lease {
     /// Returns the earliest time since which a home with an unexpired lease has had no other session.
     pub(crate) fn get_exclusive_ns(&self, now_ns: u64) -> Option<i64> {
         self.0.iter().filter(|home| now_ns < home.expiry_ns).map(|home| home.exclusive_ns).min()
+    }
+
+    /// Returns the time from which a home vouches that no other session has got its copies.
+    pub(crate) fn get_home_exclusive_ns(&self, home_index: usize) -> i64 {
+        self.0[home_index].exclusive_ns
+    }
+
+    /// Returns whether a failure of a message from `origin_ns` also holds for the copy at a home.
+    pub(crate) fn covers_failure(&self, home_index: usize, origin_ns: u64) -> bool {
+        let home = &self.0[home_index];
+        home.is_subscribed && home.exclusive_ns <= origin_ns as i64
     }
 
     pub(crate) fn record_subscribe(&mut self, now_ns: u64, home_index: usize) {

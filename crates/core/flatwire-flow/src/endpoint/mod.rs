@@ -20,7 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use event::*;
 use flatwire_model::timing::{EGRESS_ALLOWANCE_NS, MAX_READ_INTERVAL_NS};
-use flatwire_model::{FlowChange, FlowHealth, FlowId, FlowPut, FlowSpec, FlowState, NS_PER_MS};
+use flatwire_model::{FlowChange, FlowHealth, FlowId, FlowPut, FlowSpec, FlowState};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -32,10 +32,6 @@ use self::receiver::Receiver;
 use self::sender::Sender;
 use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId, SessionKind};
 
-/// Ages are overestimated, so a message sent just after a change of session looks older than the
-/// change and is dropped. A session that replaces another is reported ready this much later, and
-/// also waits for the age error of its routes.
-const SESSION_MARGIN_NS: u64 = 20 * NS_PER_MS;
 /// The most that the bound leaves an application to pass a message on: the rest of the egress allowance
 /// belongs to the relay. A larger margin would discard timely trips on contended hosts, where all are provisional.
 const FORWARDING_MARGIN_NS: u64 = EGRESS_ALLOWANCE_NS - MAX_READ_INTERVAL_NS;

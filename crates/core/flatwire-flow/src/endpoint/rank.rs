@@ -48,8 +48,8 @@ pub(super) struct LocalRank {
 }
 
 impl LocalRank {
-    pub(crate) fn get_session(&self) -> u64 {
-        self.rank.session
+    pub(crate) fn get_first_sequence(&self) -> u64 {
+        self.rank.get_first_sequence()
     }
 
     pub(crate) fn to_relay_rank(&self, offset: ClockOffset) -> SessionRank {
@@ -61,10 +61,9 @@ impl LocalRank {
     pub(crate) fn handle_fence(
         &mut self,
         offset: ClockOffset,
-        rival: Option<SessionRank>,
+        rival: SessionRank,
         is_starting: bool,
     ) -> FenceResponse {
-        let Some(rival) = rival else { return FenceResponse::Yield };
         // A fence in favor of this session answers an earlier one of the same client.
         if rival.session == self.rank.session || self.rank.outranks(rival) {
             return FenceResponse::Ignore;
@@ -93,14 +92,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn later_session_outranks_the_highest_generation() {
-        let kind = SessionKind::Ordinary;
-        let earlier = SessionRank { generation: u64::MAX, session: 2, started_ns: 1, kind };
-        let later = SessionRank { generation: 1, session: 1, started_ns: 2, kind };
-        assert!(later.outranks(earlier) && !earlier.outranks(later));
-    }
-
-    #[test]
     fn later_session_wins_when_both_started_before_the_zero_of_the_relay_clock() {
         let offset = ClockOffset::measure(9_000 * NS_PER_S, NS_PER_S, 9_000 * NS_PER_S + 1_000);
         let create_rank = |start_ns, session| {
@@ -113,7 +104,7 @@ mod tests {
         for (started_s, expected) in [(10, FenceResponse::Yield), (30, FenceResponse::Repeat)] {
             let rival = create_rank(20 * NS_PER_S, 2).to_relay_rank(offset);
             let mut rank = create_rank(started_s * NS_PER_S, 1);
-            assert_eq!(rank.handle_fence(offset, Some(rival), false), expected);
+            assert_eq!(rank.handle_fence(offset, rival, false), expected);
         }
     }
 }

@@ -14,13 +14,13 @@ use smallvec::SmallVec;
 use self::provisional::Listing;
 use super::home::Context;
 use super::inbox::Inbox;
-use super::lease::LEASE_NS;
 use super::rank::{FenceResponse, LocalRank};
 use super::{EndpointEvent, MAX_HOME_COUNT};
 use crate::api::{ClientRequest, IncomingFlow, Message, SessionRank};
 use crate::clock::{ClockOffset, compute_drift_ns};
 use crate::origin_filter::{OriginFilter, OriginSample};
 use crate::resequencer::{Arrival, NameOrder, Resequencer};
+use crate::timers::LEASE_NS;
 use crate::{prefetch_entries, prefetch_shared};
 
 /// How long past a flow's bound its duplicate filter is kept once it is no longer in use.
@@ -115,7 +115,12 @@ impl Receiver {
         home_index: usize,
         offset: ClockOffset,
     ) {
-        self.inbox.acknowledger.repeat_acknowledgements(context, home_index);
+        self.inbox.acknowledger.repeat_acknowledgements(
+            context,
+            &self.inbox.lease,
+            home_index,
+            true,
+        );
         if !self.is_fenced {
             self.inbox.lease.record_subscribe(now_ns, home_index);
             self.send_subscribe(context, home_index, offset);
@@ -124,10 +129,7 @@ impl Receiver {
 
     fn send_subscribe(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         let rank = self.rank.to_relay_rank(offset);
-        context.send_request(
-            home_index,
-            ClientRequest::Subscribe { rank, confirms_subscription: true },
-        );
+        context.send_request(home_index, ClientRequest::Subscribe { rank });
     }
 
     pub(crate) fn handle_other_home_checked(&mut self, home_index: usize, exclusive_ns: i64) {
@@ -139,15 +141,27 @@ impl Receiver {
         self.reported_exclusive_ns.iter().any(Option::is_some)
     }
 
-    pub(crate) fn handle_subscribed(&mut self, now_ns: u64, home_index: usize, exclusive_ns: i64) {
+    pub(crate) fn handle_subscribed(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        home_index: usize,
+        exclusive_ns: i64,
+    ) {
         let has_replaced_session =
             self.inbox.lease.handle_subscribed(now_ns, home_index, exclusive_ns);
         // A predecessor that never read its fence can reach a restarted home first.
         if has_replaced_session && self.home_exclusive_ns[home_index].is_some() {
-            self.inbox.raise_fence(now_ns, exclusive_ns);
+            self.inbox.raise_exclusive_time(now_ns, exclusive_ns);
         }
         self.home_exclusive_ns[home_index].get_or_insert(exclusive_ns);
         self.subscribed_ns = now_ns;
+        self.inbox.acknowledger.repeat_acknowledgements(
+            context,
+            &self.inbox.lease,
+            home_index,
+            false,
+        );
     }
 
     pub(crate) fn has_answer(&self, home_index: usize) -> bool {
@@ -159,7 +173,7 @@ impl Receiver {
     pub(crate) fn start_delivery(&mut self, now_ns: u64, home_count: usize) -> i64 {
         let homes = &self.home_exclusive_ns[..home_count];
         let fenced_ns = homes.iter().flatten().copied().max().unwrap_or(now_ns as i64);
-        self.inbox.raise_fence(now_ns, fenced_ns);
+        self.inbox.raise_exclusive_time(now_ns, fenced_ns);
         let reported_ns = self.reported_exclusive_ns.iter().flatten().copied().max();
         let lease_start_ns = fenced_ns.max(reported_ns.unwrap_or(self.subscribed_ns as i64));
         let lease_expiry_ns =
@@ -174,7 +188,7 @@ impl Receiver {
         context: &mut Context,
         home_index: usize,
         offset: ClockOffset,
-        rival: Option<SessionRank>,
+        rival: SessionRank,
     ) {
         if self.is_fenced {
             return;
@@ -282,6 +296,10 @@ impl Receiver {
             flow.origin_filter.add_sample(sample, max_error_ns)
         });
         let origin_ns = origin_ns.saturating_add_unsigned(gain_ns);
+        // This home may have passed such a message to another session, which the other home does not know.
+        if (exclusive_ns..self.inbox.lease.get_home_exclusive_ns(home_index)).contains(&origin_ns) {
+            return;
+        }
         let expiry_ns = flow.info.bound_ns.saturating_add_signed(origin_ns);
         // A message is delivered only before `expiry_ns`, and then it was also sent before.
         let latest_origin_ns = now_ns.min(expiry_ns);

@@ -15,10 +15,11 @@ use super::operation::SessionStart;
 use super::outcome::{MessageKey, Outcomes};
 use super::rank::{FenceResponse, LocalRank};
 use super::session::{Phase, Session};
-use super::{EndpointEvent, MAX_HOME_COUNT, OperationError, SESSION_MARGIN_NS};
+use super::{EndpointEvent, MAX_HOME_COUNT, OperationError};
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId, SessionRank};
 use crate::clock::ClockOffset;
 use crate::prefetch_value;
+use crate::timers::SESSION_MARGIN_NS;
 
 /// Most sessions that one call updates after a change of a home, so that a trip never waits for more.
 const MAX_STEP_SESSION_COUNT: usize = 128;
@@ -384,7 +385,7 @@ impl Sender {
         home_index: usize,
         offset: ClockOffset,
         flow: FlowId,
-        rival: Option<SessionRank>,
+        rival: SessionRank,
     ) {
         let Some(session) = self.sessions.get_mut(&flow) else { return };
         let is_starting = match session.phase {

@@ -3,29 +3,22 @@
 use std::sync::Arc;
 
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowHealth, FlowId, FlowState, NS_PER_MS, NS_PER_S, Protection, TokenBucket};
+use flatwire_model::{FlowHealth, FlowId, FlowState, NS_PER_S, Protection, TokenBucket};
 use smallvec::SmallVec;
 
+use super::MAX_HOME_COUNT;
 use super::home::Context;
 use super::operation::SessionStart;
 use super::rank::LocalRank;
-use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
 use crate::api::{
     AdvertisedReceiver, ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth,
 };
 use crate::clock::ClockOffset;
+use crate::timers::{
+    DEGRADED_START_TIMEOUT_NS, DOWN_START_TIMEOUT_NS, FORWARDING_TIMEOUT_NS,
+    PARTIAL_START_TIMEOUT_NS, SESSION_MARGIN_NS, START_TIMEOUT_NS,
+};
 
-/// How long the start of a session waits for granted routes that an ingress reports out of service.
-/// The planner can learn that a link is in service before the ingress does.
-const LINK_STATE_TIMEOUT_NS: u64 = 25 * NS_PER_MS;
-/// The same for a flow that would otherwise start `Down`.
-const DOWN_START_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
-/// How long the start of a session waits for a second home once the flow has a usable route.
-const PARTIAL_START_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
-/// How long it waits for one home to pass its claim on to the other.
-const FORWARDING_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-/// How long the start of a session waits for any usable route.
-const START_TIMEOUT_NS: u64 = 4 * NS_PER_S;
 /// The burst, and the rate per second, of a flow's `ClientRequest::ReportRejection`.
 const MAX_REPORT_COUNT: u32 = 128;
 
@@ -56,7 +49,7 @@ pub(super) struct Session {
     /// A circuit that has replaced the flow, until the session has started there.
     pub replacement: Option<Box<FlowInfo>>,
     pub rank: LocalRank,
-    /// Random, so it also identifies the session.
+    /// Also identifies the session.
     pub first_sequence: u64,
     pub next_sequence: u64,
     pub policer: TokenBucket,
@@ -130,7 +123,7 @@ fn combine_views(first: &RouteHealth, second: &RouteHealth) -> FlowHealth {
 
 impl Session {
     pub(crate) fn new(now_ns: u64, info: Arc<FlowInfo>, rank: LocalRank) -> Self {
-        let first_sequence = rank.get_session();
+        let first_sequence = rank.get_first_sequence();
         Self {
             policer: create_policer(&info),
             report_policer: TokenBucket::new(
@@ -203,9 +196,7 @@ impl Session {
             rank,
             names: names.cloned().collect(),
             is_sole_home,
-            names_receivers: true,
             awaits_forwarding,
-            follows_circuits: true,
         };
         context.send_flow_request(home_index, self.info.spec.class, request);
     }
@@ -248,7 +239,7 @@ impl Session {
             }
             FlowState::Down => DOWN_START_TIMEOUT_NS,
             FlowState::Degraded if is_settled && self.lacks_first_routes(context) => {
-                *self.routed_ns.get_or_insert(now_ns) - self.started_ns + LINK_STATE_TIMEOUT_NS
+                *self.routed_ns.get_or_insert(now_ns) - self.started_ns + DEGRADED_START_TIMEOUT_NS
             }
             _ if is_settled => 0,
             _ => PARTIAL_START_TIMEOUT_NS,

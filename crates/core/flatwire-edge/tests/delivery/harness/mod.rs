@@ -109,11 +109,9 @@ pub(crate) struct Harness {
     pub has_wall_clock: bool,
     /// The kind of the clients that start from now on.
     pub session_kind: SessionKind,
-    /// Whether senders state no rank and name no receiver, like those of release 0.5.0.
-    pub has_unranked_senders: bool,
-    /// Whether receivers confirm their subscriptions, unlike those before release 0.7.0.
+    /// Whether receivers confirm their subscriptions, which a gRPC client need not do.
     pub has_confirming_receivers: bool,
-    /// Whether senders that have a rank name a receiver, and set `is_sole_home` in their messages.
+    /// Whether senders name a receiver, and set `is_sole_home` in their messages.
     pub has_naming_senders: bool,
     pub rng: ChaCha8Rng,
     network: Arc<Network>,
@@ -148,7 +146,6 @@ impl Harness {
             session_kind: SessionKind::Ordinary,
             has_naming_senders: true,
             has_confirming_receivers: true,
-            has_unranked_senders: false,
             rng: ChaCha8Rng::seed_from_u64(seed),
             network: Arc::new(build_network()),
             key_id: 0,

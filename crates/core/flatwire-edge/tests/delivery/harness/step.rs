@@ -55,19 +55,9 @@ impl Harness {
         while let Some(output) = self.clients[index].core.poll_output() {
             match output {
                 EndpointOutput::Request { home_index, mut request, priority } => {
-                    let is_naming = self.has_naming_senders && !self.has_unranked_senders;
                     match &mut request {
-                        ClientRequest::Send(message) if !is_naming => {
+                        ClientRequest::Send(message) if !self.has_naming_senders => {
                             (message.receivers, message.is_sole_home) = Default::default()
-                        }
-                        ClientRequest::Claim { rank, names_receivers, .. } => {
-                            *names_receivers = is_naming;
-                            if self.has_unranked_senders {
-                                rank.generation = 0;
-                            }
-                        }
-                        ClientRequest::Subscribe { confirms_subscription, .. } => {
-                            *confirms_subscription = self.has_confirming_receivers
                         }
                         ClientRequest::ConfirmSubscription { .. }
                             if !self.has_confirming_receivers =>

@@ -13,7 +13,7 @@
 use std::mem;
 use std::sync::Arc;
 
-use flatwire_model::{FlowId, FlowState, NS_PER_S};
+use flatwire_model::{FlowId, FlowState};
 
 use super::Sender;
 use crate::api::FlowInfo;
@@ -22,10 +22,7 @@ use crate::endpoint::home::Context;
 use crate::endpoint::outcome::Outcomes;
 use crate::endpoint::rank::LocalRank;
 use crate::endpoint::session::{Phase, Session};
-
-/// How long a move to a shorter bound waits for an instant without unresolved messages. After that, the
-/// session moves and takes no message until they are resolved. The leader closes the old flow after 5 s.
-const MOVE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
+use crate::timers::MOVE_TIMEOUT_NS;
 
 /// Returns the earliest time at which the starting `session` replaces its predecessor.
 pub(super) fn compute_move_ns(session: &Session, outcomes: &Outcomes) -> u64 {

@@ -1,0 +1,96 @@
+# The session protocol: fencing tokens, the model check, and clients of earlier releases
+
+## Problem
+
+The agreement between an endpoint's two homes carries "exactly once". In release 0.9.0 it had grown by one exception for each bug
+([receivers](receiver-replacement.md), [K2](bugs/K2-two-receivers.md), [Y2](bugs/Y2-earlier-receivers-are-unconfirmed.md), [TE2](bugs/TE2-restarted-grpc-sender.md)).
+A subscription had 14 fields and no state, its timers were literals in a dozen files of two crates, and nothing checked it but tests of chosen histories.
+A model reviewer proposed fencing tokens: each message names one receiver *session*, either home may pass it on, and only that session takes it.
+
+## Fencing tokens were modeled, and rejected
+
+`egress/receiver_session/model.rs` in `flatwire-edge` has both designs.
+
+| Property | Tokens | Tokens, and a receiver is ready only once every sender names it | Confirmation (kept) |
+|---|---|---|---|
+| At most one receiver takes a message | holds | holds | holds |
+| A receiver that was ready at both homes gets the message | **fails** | **fails** | holds |
+
+Tokens do make duplicates impossible without any agreement. But P3 owes a message to a receiver that was ready before it was sent, and a token is only as fresh as the last advertisement that reached the sender.
+
+- Without a wait, every replaced receiver, as at a gateway failover, loses the trips of one advertisement's delay. Today that happens only if its homes are apart too.
+- With the wait, one paused or unreachable sender keeps a control center's receiver from ever being ready. A timeout brings the loss back, for a sender whose route is healthy.
+  The model also finds a late advertisement that turns a sender back to the earlier receiver, which is then owed nothing and gets everything.
+- The repair is a wildcard, "whichever session both homes agree on". That is confirmation.
+
+Tokens would not have been simpler either. They replace the confirmed state and the default receivers, about 150 lines. These would have stayed:
+
+| Part | Why it stays with tokens |
+|---|---|
+| The queries between the homes | P3 promises that the older receiver is fenced |
+| The lease | Without it a successor holds a flow for its whole bound, up to 4 s. `receiver_that_was_replaced_during_a_pause_takes_no_earlier_message` requires 850 ms |
+| The advertisements | They would run always and need acknowledgements, and each open would wait for one |
+
+So tokens were not built, and the envelope has none. The sender's token is its 56-bit sequence number, as before.
+
+## What was built
+
+- `receiver_session.rs` has the rules as a state machine without I/O or timers: one enum of five states, six inputs, five actions and three invariants.
+- `timers.rs` in `flatwire-flow` has the protocol's timers, and asserts at compile time how they depend on each other.
+- The model runs that state machine itself, with two homes, two senders and two receivers. Clients and network are abstract, and may do more than the real ones.
+
+| Scope | Faults | States | Result |
+|---|---|---|---|
+STATE_COUNTS
+
+A fault is a lost connection, a restart of a home, a lost path, a late query or a reversal of the ranks. Pauses and lost control messages are not counted, since every step may be late.
+The ordinary test run permits two faults, and none for the order. Each of ten planted errors breaks the property that it should.
+
+**Not modeled:** the lease's duration and clock errors (a successor waits until its predecessor's messages have expired), the forwarding of claims between a sender's homes,
+and liveness beyond "a home queries while rivals exist". The client's rules are restated in the model, not run.
+
+## Four wrong answers that the model found
+
+All four were in release 0.9.0. Each needs two receivers of one endpoint, and all but the third need homes that exchange no messages.
+
+| History | Result | Test |
+|---|---|---|
+| A rival takes a message at home B. B restarts, the first receiver returns there, and a stalled ingress sends its copy | **Taken twice.** The receiver trusted B's copy as far back as its lease at A | `receiver_that_returns_to_a_restarted_home_takes_no_late_copy_of_its_rivals_message` |
+| A receiver fails a message at B, reaches A within 1 s, and repeats that failure. Its rival took A's copy | A false `not_delivered` | `receiver_that_reaches_its_rivals_home_fails_no_message_that_the_rival_took` |
+| A connection that is not, or no longer, the receiver states a failure | The same. The home judged it by the state of the other session | `only_the_subscribed_connection_can_fail_a_message` |
+| A running receiver first subscribes at a restarted A after its rival has left B | The same. The home compared the rival's end with the subscription, not with the session's start | The model only |
+
+One rule covers the first three: a home vouches only for its own connected session, and only since it last served another or started.
+Its cost is that a failure which a receiver states during its replacement becomes `unconfirmed`.
+
+## Clients of earlier releases
+
+The client protocol is now version 2, and `Attach` refuses version 1 with the remedy.
+
+| Deleted | Replaced by |
+|---|---|
+| Sessions without a rank, which homes compared by their start times (TE2) | `rank` is required. A generation above 9 × 10¹⁸ is refused, so a successor can exceed it |
+| The ingress's record of earlier sessions' last sequence numbers (TE2) | The first sequence number is a function of the session number, and `claimed` states it. Consecutive session numbers are now safe, also after a restart of the ingress |
+| Leases between two ingresses, for a sender that names no receiver (K2) | Such a sender reaches only a confirmed receiver, and is told otherwise |
+| The delayed `subscribed` (Y2) | A gRPC receiver waits for `other_home_checked` |
+| The egress's filter of spare copies for receivers without a rank | Every receiver handles `is_provisional` |
+| `names_receivers`, `confirms_subscription`, `follows_circuits`, `shares_home`, `detail`, two events, and the count of abandoned requests inside `epoch` | Nothing, or `revision` and `cancels_puts` |
+
+`confirms_pauses` and `awaits_forwarding` stay. The first spares a simple gRPC client a duty. The second spares a home one event for each claim when the other home crashes.
+
+These tests were solely of removed clients, and are gone:
+
+| File in `flatwire-edge/tests/delivery` | Tests |
+|---|---|
+| `unnamed_messages.rs` | `receiver_that_never_met_its_failed_home_gets_every_trip`, `restarted_receiver_is_served_while_one_home_of_each_endpoint_is_down` (K2), `home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_receiver`, `restarted_home_keeps_the_restriction_that_its_previous_boot_granted`, `lease_covers_no_trip_that_the_grantor_had_already_sent`, `flow_is_degraded_until_the_restriction_of_a_silent_holder_ends` |
+| `sessions.rs` | `legacy_receiver_is_ready_only_once_its_messages_pass`, `legacy_receiver_that_starts_in_a_partition_gets_its_first_trips`, `legacy_receiver_that_starts_in_a_partition_keeps_both_routes` (Y2) |
+| `protocol.rs` | `session_that_starts_below_an_earlier_one_is_delivered_or_rejected`, `restarted_ingress_delivers_or_rejects_a_session_that_starts_below_an_earlier_one` (TE2), `senders_without_a_session_number_are_separate_sessions` |
+| `copies.rs` | `receiver_without_a_rank_gets_no_spare_copy_behind_a_gap` |
+
+## What failed
+
+- The first model had a step for each arrival, failure and start of delivery, and tracked every property at once. It did not finish with one fault. No such step disables another, so all now happen as early as
+  they can, and each run tracks one scope. That took one fault from over 6 million states to 67,000, and made a run without a limit on faults possible.
+- Its first two counterexamples were its own: it applied an answer at the time of the query.
+- I took the rule "a confirmed session's failure is final if the rival left before it subscribed" for sound. It is the fourth row above.
+- The first test of the duplicate passed without the fix. With its seed the restarted relay's clock went back, and the check for clock pauses dropped the copy.
