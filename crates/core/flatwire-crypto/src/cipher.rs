@@ -4,7 +4,9 @@
 //! unique nonces. With this mode a repeated nonce reveals only whether both plaintexts are equal, and
 //! permits no forgery (`journal/bugs/9.4-repeated-nonces.md`).
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{
+    AES_128_GCM_SIV, AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey,
+};
 
 use crate::{AuthenticationError, SymmetricKey};
 
@@ -20,6 +22,20 @@ impl Cipher {
     pub fn new(key: &SymmetricKey) -> Self {
         let key = UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).expect("the key has 32 bytes");
         Self(LessSafeKey::new(key))
+    }
+
+    /// Expands a key that seals one message, for AES-128-GCM-SIV. X25519 gives the same security level.
+    pub(crate) fn from_one_time_key(key: &[u8; TAG_BYTES]) -> Self {
+        Self(LessSafeKey::new(
+            UnboundKey::new(&AES_128_GCM_SIV, key).expect("the key has 16 bytes"),
+        ))
+    }
+
+    /// Returns the tag of an empty plaintext, which is a pseudorandom function of `nonce` and `data`.
+    pub(crate) fn compute_mac(&self, nonce: u64, data: &[u8]) -> [u8; TAG_BYTES] {
+        let mut tag = [0; TAG_BYTES];
+        self.seal_in_place(nonce, data, &mut tag);
+        tag
     }
 
     /// Encrypts `buffer` except for its last [`TAG_BYTES`], which receive the tag. Each call should

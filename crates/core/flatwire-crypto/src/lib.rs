@@ -3,11 +3,13 @@
 mod cipher;
 mod handshake;
 mod keys;
+mod shared_seal;
 mod x25519;
 
 pub use cipher::{Cipher, TAG_BYTES};
 pub use handshake::{HANDSHAKE_OVERHEAD_BYTES, Initiator, Responder, SessionKeys};
 pub use keys::{PrivateKey, SymmetricKey, generate_seed};
+pub use shared_seal::{WrappedKey, open_shared, seal_shared};
 
 /// Returns the first 64 bits of the SHA-256 digest of `data`.
 pub fn compute_short_digest(data: &[u8]) -> u64 {

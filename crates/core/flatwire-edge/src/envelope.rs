@@ -98,11 +98,13 @@ impl KeyHint {
 pub(crate) enum RecordKind {
     Booked,
     Copy,
+    /// A spare copy that two egresses can open.
+    SharedCopy,
 }
 
 impl RecordKind {
     /// In the order of the codes. The field has room for four.
-    pub(crate) const ALL: [Self; 2] = [Self::Booked, Self::Copy];
+    pub(crate) const ALL: [Self; 3] = [Self::Booked, Self::Copy, Self::SharedCopy];
 }
 
 /// The position of a fragment within its flow.

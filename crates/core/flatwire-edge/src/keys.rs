@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
 use flatwire_control::KeyEvent;
-use flatwire_crypto::{Cipher, SymmetricKey, TAG_BYTES};
-use flatwire_model::{FlowId, RecordBody, RelayId};
+use flatwire_crypto::{Cipher, SymmetricKey, TAG_BYTES, WrappedKey, open_shared, seal_shared};
+use flatwire_model::{FlowId, MAX_RECORD_BODY_BYTES, RecordBody, RelayId};
 
 use crate::envelope::{Fragment, Header, KeyHint, MAX_HEADER_BYTES, NONCE_COUNT, RecordKind};
 use crate::identity::FlowIdentity;
@@ -13,6 +13,17 @@ use crate::replay::ReplayFilter;
 
 /// The number of nonces of one kind from which a key should be replaced.
 const REKEY_NONCE_COUNT: u32 = NONCE_COUNT / 2;
+const NONCE_BYTES: usize = 3;
+/// Follows the tag of a shared copy: the nonce for the second egress, and each egress's wrapped key.
+const TRAILER_BYTES: usize = NONCE_BYTES + 2 * size_of::<WrappedKey>();
+/// The largest payload of a shared copy.
+pub(crate) const MAX_SHARED_PAYLOAD_BYTES: usize =
+    MAX_RECORD_BODY_BYTES - MAX_HEADER_BYTES - TAG_BYTES - TRAILER_BYTES;
+
+const _: () = assert!(NONCE_COUNT <= 1 << (8 * NONCE_BYTES));
+
+/// The associated data, the payload and the tag of a shared copy.
+type SharedBuffer = ArrayVec<u8, MAX_RECORD_BODY_BYTES>;
 
 /// The ingress of a receive key, and the key's identifier.
 pub(crate) type ReceiveKeyId = (RelayId, u8);
@@ -24,6 +35,25 @@ struct SendKey {
     nonce_counts: [u32; RecordKind::ALL.len()],
     /// The peer has restarted, perhaps since this key was agreed. The key is still used.
     is_stale: bool,
+}
+
+impl SendKey {
+    /// Returns the next nonce for `kind`, unless they are exhausted.
+    fn take_nonce(&mut self, kind: RecordKind) -> Option<u32> {
+        let count =
+            Some(&mut self.nonce_counts[kind as usize]).filter(|count| **count < NONCE_COUNT)?;
+        Some(std::mem::replace(count, *count + 1))
+    }
+
+    fn create_header(
+        &mut self,
+        kind: RecordKind,
+        flow: FlowId,
+        fragment: Fragment,
+    ) -> Option<Header> {
+        let (key_hint, nonce) = (KeyHint::new(self.key_id), self.take_nonce(kind)?);
+        Some(Header { kind, key_hint, nonce, flow_hint: flow.into(), fragment })
+    }
 }
 
 struct ReceiveKey {
@@ -102,29 +132,53 @@ impl MessageKeys {
         fragment: Fragment,
         payload: &[u8],
     ) -> Option<RecordBody> {
-        let SendKey { key_id, key, nonce_counts, .. } = self.send_keys.get_mut(&egress)?;
-        let count = Some(&mut nonce_counts[kind as usize]).filter(|count| **count < NONCE_COUNT)?;
-        let (key_hint, flow_hint) = (KeyHint::new(*key_id), flow.into());
-        let header = Header { kind, key_hint, nonce: *count, flow_hint, fragment };
-        *count += 1;
+        let send_key = self.send_keys.get_mut(&egress)?;
+        let header = send_key.create_header(kind, flow, fragment)?;
         let header_bytes = header.encode();
-        let mut body = RecordBody::new();
-        for part in [&header_bytes, payload, &[0; TAG_BYTES]] {
-            body.try_extend_from_slice(part).ok()?;
-        }
-        let associated_data = build_associated_data(&header, identity);
-        key.seal_in_place(expand_nonce(&header), &associated_data, &mut body[header_bytes.len()..]);
+        let mut body: RecordBody = concatenate_parts(&[&header_bytes, payload, &[0; TAG_BYTES]])?;
+        let (nonce, associated_data) =
+            (expand_nonce(&header), build_associated_data(&header, identity));
+        send_key.key.seal_in_place(nonce, &associated_data, &mut body[header_bytes.len()..]);
         Some(body)
     }
 
-    /// Returns the key and the payload if `ingress` has sealed `ciphertext` for the flow with `identity`.
+    /// Like [`Self::seal`], for a spare copy that both `egresses` can open. It takes a nonce of each one's key.
+    pub(crate) fn seal_shared(
+        &mut self,
+        egresses: [RelayId; 2],
+        (flow, identity): (FlowId, FlowIdentity),
+        fragment: Fragment,
+        payload: &[u8],
+    ) -> Option<RecordBody> {
+        let kind = RecordKind::SharedCopy;
+        let header = self.send_keys.get_mut(&egresses[0])?.create_header(kind, flow, fragment)?;
+        let second_nonce = self.send_keys.get_mut(&egresses[1])?.take_nonce(kind)?;
+        let [first, second] = egresses.map(|egress| &self.send_keys[&egress].key);
+        let associated_data = build_associated_data(&header, identity);
+        let mut buffer: SharedBuffer =
+            concatenate_parts(&[&associated_data, payload, &[0; TAG_BYTES]])?;
+        let recipients = [(first, header.nonce), (second, second_nonce)];
+        let wrapped_keys = seal_shared(recipients, associated_data.len(), &mut buffer);
+        concatenate_parts(&[
+            &header.encode(),
+            &buffer[associated_data.len()..],
+            &second_nonce.to_be_bytes()[1..],
+            wrapped_keys.as_flattened(),
+        ])
+    }
+
+    /// Returns the key, its nonce and the payload if `ingress` has sealed `ciphertext` for this relay and
+    /// the flow with `identity`.
     pub(crate) fn open(
         &self,
         ingress: RelayId,
         header: &Header,
         identity: FlowIdentity,
         ciphertext: &[u8],
-    ) -> Option<(ReceiveKeyId, RecordBody)> {
+    ) -> Option<(ReceiveKeyId, u32, RecordBody)> {
+        if header.kind == RecordKind::SharedCopy {
+            return self.open_shared(ingress, header, identity, ciphertext);
+        }
         let keys = self.receive_keys.range((ingress, 0)..=(ingress, u8::MAX));
         let mut hinted = keys.filter(|((_, key_id), _)| KeyHint::new(*key_id) == header.key_hint);
         hinted.find_map(|(&id, ReceiveKey { key, .. })| {
@@ -133,7 +187,33 @@ impl MessageKeys {
             let opened = key.open_in_place(expand_nonce(header), &associated_data, &mut payload);
             let payload_bytes = opened.ok()?.len();
             payload.truncate(payload_bytes);
-            Some((id, payload))
+            Some((id, header.nonce, payload))
+        })
+    }
+
+    /// A shared copy does not state which of its egresses this relay is, so this tries both.
+    fn open_shared(
+        &self,
+        ingress: RelayId,
+        header: &Header,
+        identity: FlowIdentity,
+        ciphertext: &[u8],
+    ) -> Option<(ReceiveKeyId, u32, RecordBody)> {
+        let (ciphertext, trailer) = ciphertext.split_last_chunk::<TRAILER_BYTES>()?;
+        let (&[a, b, c], wrapped_keys) = trailer.split_first_chunk::<NONCE_BYTES>()?;
+        let [first_key, second_key] = wrapped_keys.as_chunks().0 else { return None };
+        let associated_data = build_associated_data(header, identity);
+        self.receive_keys.range((ingress, 0)..=(ingress, u8::MAX)).find_map(|(&id, receive_key)| {
+            let first =
+                (KeyHint::new(id.1) == header.key_hint).then_some((header.nonce, first_key));
+            let second = (u32::from_be_bytes([0, a, b, c]), second_key);
+            first.into_iter().chain([second]).find_map(|(nonce, wrapped_key)| {
+                let mut buffer: SharedBuffer = concatenate_parts(&[&associated_data, ciphertext])?;
+                let recipient = (&receive_key.key, nonce);
+                let payload =
+                    open_shared(recipient, wrapped_key, associated_data.len(), &mut buffer);
+                Some((id, nonce, concatenate_parts(&[payload.ok()?])?))
+            })
         })
     }
 
@@ -152,11 +232,15 @@ fn build_associated_data(
     header: &Header,
     identity: FlowIdentity,
 ) -> ArrayVec<u8, { MAX_HEADER_BYTES + size_of::<u64>() }> {
+    concatenate_parts(&[&header.encode(), &identity.0.to_be_bytes()])
+        .expect("the capacity holds both parts")
+}
+
+#[inline]
+fn concatenate_parts<const CAPACITY: usize>(parts: &[&[u8]]) -> Option<ArrayVec<u8, CAPACITY>> {
     let mut bytes = ArrayVec::new();
-    for part in [&header.encode(), &identity.0.to_be_bytes()[..]] {
-        bytes.try_extend_from_slice(part).expect("the capacity holds both parts");
-    }
-    bytes
+    parts.iter().try_for_each(|part| bytes.try_extend_from_slice(part)).ok()?;
+    Some(bytes)
 }
 
 #[cfg(test)]
@@ -198,7 +282,7 @@ mod tests {
             let (header, ciphertext) = Header::decode(&body).unwrap();
             let open_from = |ingress| receiver.open(ingress, &header, FLOW.1, ciphertext);
             let opened = Vec::from_iter([RelayId(1), RelayId(2)].into_iter().filter_map(open_from));
-            assert_eq!(opened, [(id, b"trip".iter().copied().collect())]);
+            assert_eq!(opened, [(id, 0, b"trip".iter().copied().collect())]);
             assert_eq!([(); 2].map(|()| receiver.record_nonce(0, id, &header)), [true, false]);
         }
     }

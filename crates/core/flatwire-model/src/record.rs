@@ -68,16 +68,20 @@ pub struct HopEntry {
 /// Where a spare copy goes. The forwarders choose its path to `egress`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyHeader {
-    /// The relay that can open the copy.
+    /// A relay that can open the copy.
     pub egress: RelayId,
     /// Its rank among the copies that wait for a link.
     pub priority: CopyPriority,
+    /// Set if relays also flood the copy: a second relay that can open it, or else `egress`.
+    pub flood_egress: Option<RelayId>,
 }
 
 /// The kinds of spare copies, most urgent first. A trip has two copies, of which one is enough unless
 /// its ingress or egress has failed, so a link that is short of padding sends all first copies first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CopyPriority {
+    /// The copy of a trip that has no booked route in service.
+    Urgent,
     /// The copy that accompanies a trip's first route.
     FirstTrip,
     /// The copy that accompanies its second route.
@@ -88,7 +92,7 @@ pub enum CopyPriority {
 
 impl CopyPriority {
     /// Every priority, in order.
-    pub const ALL: [Self; 3] = [Self::FirstTrip, Self::SecondTrip, Self::Other];
+    pub const ALL: [Self; 4] = [Self::Urgent, Self::FirstTrip, Self::SecondTrip, Self::Other];
 }
 
 /// A record that originates at this relay. A path is not empty and starts with a local port.

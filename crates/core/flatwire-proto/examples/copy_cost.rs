@@ -25,7 +25,8 @@ fn measure_line(copies_per_slot: u64) -> [u64; 3] {
     let schedule = Schedule { cell_bytes: 1_400, period_us: 1_000, cells_per_slot: 1 };
     let mut harness = Harness::connect_network(create_line(3, schedule, 100_000_000));
     harness.verifies_bodies = false;
-    let header = CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip };
+    let header =
+        CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip, flood_egress: None };
     harness.nodes.iter_mut().for_each(|node| node.forwarder.reserve_memory());
     for slot_index in 0..SLOT_COUNT {
         for tag in (0..copies_per_slot).map(|index| slot_index * copies_per_slot + index) {
@@ -60,7 +61,8 @@ fn measure_search(network: &Network) -> [u64; 2] {
     let (mut forwarder, now_ns) = (Forwarder::new(MS, network, RelayId(0)), 2 * MS);
     forwarder.reserve_memory();
     forwarder.fill_slot(now_ns, PortIndex(0), &mut Vec::new());
-    let header = CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip };
+    let header =
+        CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip, flood_egress: None };
     let body = RecordBody::from_iter([1; BODY_BYTES]);
     let copy = OutboundRecord::Copy {
         header,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use flatwire_model::{ClockPause, InboundRecord, Network, OutboundRecord, PortIndex, Schedule};
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyExchangeCommand, KeyExchangeEvent, RouteSource};
+use crate::{FloodTable, KeyExchangeCommand, KeyExchangeEvent, RouteSource};
 
 /// A request from the rest of the relay.
 #[derive(Debug)]
@@ -19,6 +19,8 @@ pub enum ForwarderCommand {
     KeyExchange(KeyExchangeCommand),
     /// Adds, removes and reschedules links. This is the only command that allocates.
     SetNetwork(Arc<Network>),
+    /// Follows [`Self::SetNetwork`], with the distances of that network.
+    SetFloodTable(Arc<FloodTable>),
     /// Applies to the guaranteed records of later [`Self::Send`] commands.
     SetRouteSource(RouteSource),
     /// Reports the revision number of a committed circuit table, which the neighbors then learn.

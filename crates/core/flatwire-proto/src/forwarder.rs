@@ -9,7 +9,7 @@ use flatwire_model::{
 };
 
 use crate::clock_filter::scale_by_ppm;
-use crate::copies::{CopyRouter, SpareCopy};
+use crate::copies::{CopyRouter, CopyTimes, FloodTable, SpareCopy};
 use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::pause_backlog::{MAX_FALSE_PAUSE_NS, PauseBacklog};
@@ -20,7 +20,8 @@ use crate::slot_clock::has_slot_expired;
 use crate::slot_offsets::{
     LinkSlots, compute_window_share, list_window_schedules, select_offset_ns,
 };
-use crate::wire::record::{CopyRoute, Record, Timing};
+use crate::wire::copy_route::CopyRoute;
+use crate::wire::record::{Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
 
 const REVISION_CHECK_INTERVAL_NS: u64 = 100 * flatwire_model::NS_PER_MS;
@@ -178,6 +179,7 @@ impl Forwarder {
             revision_check_ns: 0,
         };
         forwarder.set_network(now_ns, network);
+        forwarder.copies.set_flood_table(FloodTable::new(network, relay).into());
         forwarder
     }
 
@@ -235,6 +237,7 @@ impl Forwarder {
                 }
             }
             ForwarderCommand::SetNetwork(network) => self.set_network(now_ns, &network),
+            ForwarderCommand::SetFloodTable(table) => self.copies.set_flood_table(table),
             ForwarderCommand::SetRouteSource(source) => self.route_source = source,
             ForwarderCommand::AnnounceRevision(revision) => {
                 self.announced_revision = self.announced_revision.max(revision);
@@ -288,12 +291,9 @@ impl Forwarder {
         let (mut dropped_count, mut unroutable_count) = (0, 0);
         let route_record = |record: RoutedRecord, events: &mut EventQueue| {
             if let RoutedRecord::Copy(copy) = record {
-                // A copy that looks too old is not recorded, so that it suppresses no other.
-                if copy.origin_ns == 0 || copy.expiry_ns <= arrival_ns {
-                    return;
-                } else if copy.header.egress != self.relay {
-                    return self.copies.forward_copy(&mut self.links, arrival_ns, &copy);
-                } else if !events.has_space_for_copy() || !self.copies.accept_copy(&copy) {
+                if !(self.copies.handle_copy(&mut self.links, arrival_ns, &copy)
+                    && events.has_space_for_copy())
+                {
                     return;
                 }
             } else if let RoutedRecord::Guaranteed {
@@ -559,15 +559,9 @@ impl Forwarder {
                 self.links.forward_record(now_ns, record, held_source.is_some());
             }
             OutboundRecord::Copy { header, origin_ns, included_pause_ns, max_age_ns, ref body } => {
-                let copy = SpareCopy {
-                    header,
-                    origin_ns,
-                    age_excess: AgeExcess::NONE,
-                    included_pause_ns,
-                    expiry_ns: origin_ns + max_age_ns,
-                    route: CopyRoute::default(),
-                    body,
-                };
+                let (age_excess, expiry_ns) = (AgeExcess::NONE, origin_ns + max_age_ns);
+                let times = CopyTimes { origin_ns, age_excess, included_pause_ns, expiry_ns };
+                let copy = SpareCopy { times, route: CopyRoute::new(header), body };
                 self.copies.send_copy(&mut self.links, now_ns, &copy);
             }
             OutboundRecord::Control { ref path, priority, ref body } => {
@@ -622,7 +616,9 @@ fn convert_to_inbound(
             ..
         }
         | RoutedRecord::Copy(SpareCopy {
-            origin_ns, age_excess, included_pause_ns, body, ..
+            times: CopyTimes { origin_ns, age_excess, included_pause_ns, .. },
+            body,
+            ..
         }) => {
             // Each relay measured its part of the age on a clock that may be slower than this one.
             let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);

@@ -14,9 +14,9 @@ use flatwire_crypto::{
 };
 use flatwire_model::{DirectedLinkId, Network, PortIndex, PublicKey, RelayId};
 
-use crate::ForwarderCommand;
 use crate::link::LinkConfig;
 use crate::session::{KeyRole, Session};
+use crate::{FloodTable, ForwarderCommand};
 
 /// Size of a handshake message, whose payload is the sender's boot identifier.
 pub(crate) const HANDSHAKE_MESSAGE_BYTES: usize = HANDSHAKE_OVERHEAD_BYTES + 8;
@@ -123,6 +123,8 @@ impl LinkKeyExchange {
     /// changed rekey without interrupting traffic.
     pub fn handle_network(&mut self, network: Arc<Network>) {
         self.commands.push_back(ForwarderCommand::SetNetwork(Arc::clone(&network)));
+        let table = FloodTable::new(&network, self.relay);
+        self.commands.push_back(ForwarderCommand::SetFloodTable(table.into()));
         self.network = network;
         self.update_ports();
     }

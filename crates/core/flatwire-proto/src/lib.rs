@@ -27,6 +27,7 @@ pub mod slot_offsets;
 mod wire;
 
 pub use api::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};
+pub use copies::FloodTable;
 pub use feeder::{RecordFeeder, estimate_record_bytes};
 pub use forwarder::Forwarder;
 pub use key_exchange::{KeyExchangeCommand, KeyExchangeEvent, LinkKeyExchange};

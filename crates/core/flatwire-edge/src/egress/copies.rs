@@ -1,7 +1,6 @@
 //! Which spare copies an egress opens, and the receipts that their ingress gets.
 
 use flatwire_flow::api::{SESSION_RADIUS, Verdict};
-use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{EndpointId, Grant, NS_PER_MS};
 
 use super::inline_map::InlineMap;
@@ -54,9 +53,9 @@ impl EgressFlow {
         state
     }
 
-    /// Returns whether a copy with this origin leaves the receiver as much time as a booked record.
+    /// Returns whether a copy with this origin is within the bound.
     pub(crate) fn is_copy_fresh(&self, now_ns: u64, origin_ns: u64) -> bool {
-        origin_ns + self.bound_ns > now_ns + EGRESS_ALLOWANCE_NS
+        origin_ns + self.bound_ns > now_ns
     }
 }
 

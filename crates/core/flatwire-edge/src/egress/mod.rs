@@ -165,7 +165,7 @@ impl Egress {
             return;
         };
         let (Header { kind, fragment, .. }, (ingress, _)) = (header, key_id);
-        if kind == RecordKind::Copy
+        if kind != RecordKind::Booked
             && !self
                 .flows
                 .get_flow_mut(id)
@@ -176,7 +176,7 @@ impl Egress {
         if context.keys.record_nonce(now_ns, key_id, &header) {
             let arrival = Arrival { flow: id, ingress, kind, origin_ns, age_excess, fragment };
             self.handle_fragment(context, now_ns, arrival, &payload);
-        } else if kind == RecordKind::Copy {
+        } else if kind != RecordKind::Booked {
             context.counters.duplicate_fragment_count += 1;
         } else {
             context.counters.invalid_fragment_count += 1;
@@ -204,7 +204,7 @@ impl Egress {
         let copy_state = flow.copy_states.get_state_mut(destination);
         match kind {
             RecordKind::Booked => copy_state.booked_sequence = fragment.sequence,
-            RecordKind::Copy => copy_state.has_copies = true,
+            RecordKind::Copy | RecordKind::SharedCopy => copy_state.has_copies = true,
         }
         if flow.finished.get_arrival_ns((destination, fragment.sequence)).is_some() {
             context.counters.duplicate_fragment_count += 1;
@@ -318,9 +318,9 @@ impl Egress {
             })
         };
         let opened = iter_candidates().find_map(|(flow, ingress)| {
-            let (key_id, payload) =
+            let (key_id, nonce, payload) =
                 context.keys.open(ingress, &header, flow.identity, ciphertext)?;
-            Some((flow.id, key_id, header, payload))
+            Some((flow.id, key_id, Header { nonce, ..header }, payload))
         });
         if opened.is_none() {
             let outputs = iter_candidates().map(|(_, peer)| EdgeOutput::MissingKey { peer });

@@ -1,7 +1,6 @@
 //! Which spare copies an ingress sends beside a flow's booked routes. The forwarders route them.
 
 use flatwire_flow::api::Message;
-use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{
     CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, OutboundRecord, Protection,
     RelayId, Route, assess_leg,
@@ -13,6 +12,10 @@ use super::summary::GrantSummary;
 use crate::EdgeOutput;
 use crate::context::Context;
 use crate::envelope::RecordKind;
+use crate::keys::MAX_SHARED_PAYLOAD_BYTES;
+
+/// The copies of a larger trip are only routed, since its flood would displace those of many others.
+const MAX_FLOODED_MESSAGE_BYTES: usize = 512;
 
 /// One spare copy of each message of a flow.
 pub(super) struct SpareCopy {
@@ -25,6 +28,7 @@ pub(super) type SpareCopies = SmallVec<[SpareCopy; 1]>;
 /// Returns the copies that this relay sends of a flow in `state`: one for each of its routes of a
 /// trip flow, and otherwise one for each leg that is degraded, down or in `leg_mask`. A leg that is
 /// down and has no route from here gets them too, since a repair may drop a route before it books the next.
+/// The copies of a trip are also flooded.
 pub(super) fn select_copies(
     context: &Context,
     grant: &Grant,
@@ -49,21 +53,27 @@ pub(super) fn select_copies(
         let mut local_routes: SmallVec<[_; 2]> =
             routes.filter(|(_, route)| route.ingress == context.relay).collect();
         local_routes.sort_by_key(|(_, route)| !is_up(route));
-        let headers = local_routes.iter().filter_map(|&(route_index, route)| {
-            let priority = match route_index {
-                _ if !is_trip => CopyPriority::Other,
-                0 => CopyPriority::FirstTrip,
-                _ => CopyPriority::SecondTrip,
-            };
-            Some(CopyHeader { egress: select_egress(context, leg, route)?, priority })
+        let is_down = !leg.routes.iter().any(is_up);
+        let select_priority = |route_index| match route_index {
+            _ if !is_trip => CopyPriority::Other,
+            _ if is_down => CopyPriority::Urgent,
+            0 => CopyPriority::FirstTrip,
+            _ => CopyPriority::SecondTrip,
+        };
+        let routed = local_routes.iter().filter_map(|&(route_index, route)| {
+            Some((select_egress(context, leg, route)?, select_priority(route_index)))
         });
-        let priority = if is_trip { CopyPriority::FirstTrip } else { CopyPriority::Other };
         let unrouted = iter_unrouted_egresses(context, grant, leg)
-            .filter(|&egress| !leg.routes.iter().any(is_up) && can_send_copy(context, egress));
-        let headers = headers.chain(unrouted.map(|egress| CopyHeader { egress, priority }));
-        let mut headers: SmallVec<[_; 2]> = headers.take(if is_trip { 2 } else { 1 }).collect();
-        headers.dedup_by_key(|header| header.egress);
-        copies.extend(headers.into_iter().map(|header| SpareCopy { leg_index, header }));
+            .filter(|&egress| is_down && can_send_copy(context, egress));
+        let targets = routed.chain(unrouted.clone().map(|egress| (egress, select_priority(0))));
+        let mut targets: SmallVec<[_; 2]> = targets.take(if is_trip { 2 } else { 1 }).collect();
+        targets.dedup_by_key(|(egress, _)| *egress);
+        copies.extend(targets.into_iter().map(|(egress, priority)| {
+            let mut others = leg.routes.iter().map(|route| route.egress).chain(unrouted.clone());
+            let other = others.find(|&other| other != egress && can_send_copy(context, other));
+            let flood_egress = is_trip.then_some(other.unwrap_or(egress));
+            SpareCopy { leg_index, header: CopyHeader { egress, priority, flood_egress } }
+        }));
     }
     copies
 }
@@ -74,7 +84,7 @@ pub(super) fn iter_unrouted_egresses(
     context: &Context,
     grant: &Grant,
     leg: &Leg,
-) -> impl Iterator<Item = RelayId> {
+) -> impl Iterator<Item = RelayId> + Clone {
     let is_unrouted = grant.spec.protection != Protection::None
         && leg.routes.iter().all(|route| route.ingress != context.relay);
     context.get_home_relays(leg.destination).iter().copied().filter(move |_| is_unrouted)
@@ -94,37 +104,47 @@ fn select_egress(context: &Context, leg: &Leg, route: &Route) -> Option<RelayId>
 }
 
 impl SpareCopy {
-    /// Seals `message` for the copy's egress. Returns whether any fragment was sent.
+    /// Sends `message` to those of the copy's egresses that are not in `rival_mask`, and returns their mask.
     pub(crate) fn send_message(
         &self,
         context: &mut Context,
         grant: &GrantSummary,
         message: &Message,
-    ) -> bool {
-        let (header, output_count) = (self.header, context.outputs.len());
-        let origin_ns = message.origin_ns;
-        let included_pause_ns = context.clock_pauses.get_total_ns();
-        let max_age_ns = grant.bound_ns.saturating_sub(EGRESS_ALLOWANCE_NS);
+        rival_mask: u64,
+    ) -> u64 {
+        let compute_mask = |egress| grant.compute_route_mask(self.leg_index, Some(egress));
+        let CopyHeader { egress, priority, flood_egress } = self.header;
+        let flood_egress =
+            flood_egress.filter(|_| message.payload.len() <= MAX_FLOODED_MESSAGE_BYTES);
+        let mut egresses = [egress].into_iter().chain(flood_egress);
+        let Some(egress) = egresses.find(|&egress| compute_mask(egress) & rival_mask == 0) else {
+            return 0;
+        };
+        let can_share = iter_fragments(grant, self.leg_index, message)
+            .all(|(_, range)| range.len() <= MAX_SHARED_PAYLOAD_BYTES);
+        let other = egresses.find(|&other| can_share && compute_mask(other) & rival_mask == 0);
+        let other = other.unwrap_or(egress);
+        let header = CopyHeader { egress, priority, flood_egress: flood_egress.and(Some(other)) };
+        let (output_count, included_pause_ns) =
+            (context.outputs.len(), context.clock_pauses.get_total_ns());
         for (fragment, range) in iter_fragments(grant, self.leg_index, message) {
-            let payload = &message.payload[range];
-            let body = context.keys.seal(
-                header.egress,
-                RecordKind::Copy,
-                (message.flow, grant.identity),
-                fragment,
-                payload,
-            );
+            let (flow, payload) = ((message.flow, grant.identity), &message.payload[range]);
+            let body = if egress == other {
+                context.keys.seal(egress, RecordKind::Copy, flow, fragment, payload)
+            } else {
+                context.keys.seal_shared([egress, other], flow, fragment, payload)
+            };
             let record = body.map(|body| OutboundRecord::Copy {
                 header,
-                origin_ns,
+                origin_ns: message.origin_ns,
                 included_pause_ns,
-                max_age_ns,
+                max_age_ns: grant.bound_ns,
                 body,
             });
             context.outputs.extend(record.map(EdgeOutput::Record));
         }
         let is_sent = context.outputs.len() > output_count;
-        context.request_key(header.egress);
-        is_sent
+        context.request_key(egress);
+        if is_sent { compute_mask(egress) | compute_mask(other) } else { 0 }
     }
 }

@@ -377,10 +377,7 @@ impl IngressFlow {
             self.update_copies(context);
         }
         for copy in &self.copies {
-            let mask = self.summary.compute_route_mask(copy.leg_index, Some(copy.header.egress));
-            if mask & rival_mask == 0 && copy.send_message(context, &self.summary, message) {
-                route_mask |= mask;
-            }
+            route_mask |= copy.send_message(context, &self.summary, message, rival_mask);
         }
         if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
     }

@@ -43,14 +43,14 @@ fn trip_survives_the_loss_of_one_ingress_and_the_other_egress() {
 }
 
 #[test]
-fn each_home_handles_one_more_record_and_no_more_deliveries_or_receipts() {
+fn copies_of_both_ingresses_cause_no_more_deliveries_or_receipts() {
     let counters = [LOST, create_condition(2, 0)].map(|condition| {
         let mut harness = start_with_copies(build_dual_homed_grant());
         harness.copy_condition = condition;
         harness.send(SENDER, "trip").unwrap();
         harness.run_until_outcomes();
         assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
-        assert_eq!(list_copy_ends(&harness), [[0, 3], [1, 2]]);
+        assert_eq!(list_copy_ends(&harness), [[0, 3], [0, 2], [1, 2], [1, 3]]);
         harness.relays[2].edge.get_status().counters
     });
     assert_eq!(counters.map(|counters| counters.copy_message_count), [0, 1]);
@@ -59,10 +59,40 @@ fn each_home_handles_one_more_record_and_no_more_deliveries_or_receipts() {
 }
 
 #[test]
+fn one_copy_of_a_short_trip_serves_both_homes_and_a_replay_serves_neither() {
+    for (payload_bytes, expected) in [(236, &[[0, 3], [0, 2]][..]), (237, &[[0, 3]])] {
+        let mut harness = start_with_copies(build_dual_homed_grant());
+        harness.crash_relay(1);
+        set_booked_conditions(&mut harness, LOST);
+        harness.send(SENDER, vec![7; payload_bytes]).unwrap();
+        harness.run_until_outcomes();
+        assert_eq!(list_copy_ends(&harness), expected);
+        assert_eq!(harness.get_payloads(RECEIVER), [vec![7; payload_bytes]]);
+
+        // The egresses have forgotten the message by now.
+        harness.run_ms(3_000);
+        let body = harness.copies[0].body.clone();
+        for &[_, egress] in expected {
+            let origin_ns = harness.now_ns;
+            let record =
+                RelayInput::Record { origin_ns, age_excess: AgeExcess::NONE, body: body.clone() };
+            harness.queue_input(egress, 0, record);
+            harness.run_ms(5);
+            let counters = harness.relays[egress].edge.get_status().counters;
+            assert_eq!([counters.copy_message_count, counters.delivered_message_count], [1, 1]);
+            assert_eq!(
+                [counters.duplicate_fragment_count, counters.invalid_fragment_count],
+                [1, 0]
+            );
+        }
+    }
+}
+
+#[test]
 fn copy_that_looks_too_old_changes_no_state() {
     let mut harness = start_with_copies(build_single_homed_grant());
     set_booked_conditions(&mut harness, LOST);
-    harness.copy_condition = create_condition(2, BOUND_MS - 3);
+    harness.copy_condition = create_condition(2, BOUND_MS - 1);
     let counters = harness.relays[2].edge.get_status().counters;
     let origin_ns = harness.now_ns;
     harness.send(SENDER, "trip").unwrap();

@@ -2,6 +2,8 @@
 
 use flatwire_model::envelope::compute_fragment_key;
 
+use super::FloodKey;
+
 const HASH_FACTOR: u64 = 0x9E37_79B9_7F4A_7C15;
 /// Entries of each table.
 const TABLE_SIZE: usize = 2_048;
@@ -34,6 +36,30 @@ impl DuplicateTable {
         let hash = (fields ^ nonce.rotate_left(32) ^ path_hash).wrapping_mul(HASH_FACTOR);
         let index = hash >> (u64::BITS - TABLE_SIZE.ilog2());
         std::mem::replace(&mut self.0[index as usize], tag ^ path_hash) != tag ^ path_hash
+    }
+}
+
+/// The keys of recent flooded copies, in sets of four with the newest first. A copy whose key is evicted
+/// while it circulates is flooded again, so a direct-mapped table would let two copies multiply each other.
+#[derive(Debug)]
+pub(super) struct FloodKeySet(Box<[[FloodKey; 4]; TABLE_SIZE]>);
+
+impl Default for FloodKeySet {
+    fn default() -> Self {
+        // A value other than zero makes the pages resident.
+        Self(Box::new([[FloodKey(u32::MAX); 4]; _]))
+    }
+}
+
+impl FloodKeySet {
+    /// Returns whether `key` is new.
+    pub(super) fn insert(&mut self, key: FloodKey) -> bool {
+        let keys = &mut self.0[(key.0 >> (u32::BITS - TABLE_SIZE.ilog2())) as usize];
+        let is_new = !keys.contains(&key);
+        if is_new {
+            *keys = [key, keys[0], keys[1], keys[2]];
+        }
+        is_new
     }
 }
 

@@ -3,58 +3,68 @@
 //! A copy carries its path, and the blocked links that it has met. A relay whose next link is blocked adds
 //! that link, and gives the copy a path that avoids them all. It also remembers what it has just forwarded,
 //! and does the same when the link turns out to be blocked. That work depends on the load and on the size of
-//! the network, so it runs in short steps, which the driver calls outside its send windows.
+//! the network, so it runs in short steps, which the driver calls outside its send windows. The copy of a
+//! trip is also [flooded](flood) from each relay that it reaches.
 
 mod duplicates;
+mod flood;
+mod flood_table;
 mod paths;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use duplicates::{DuplicateTable, FragmentTable};
 use flatwire_model::{
     AgeExcess, CopyHeader, CopyPriority, LinkId, Network, PortIndex, RecordBody, RelayId,
 };
+pub(crate) use flood::FloodKey;
+use flood::Flooder;
+pub use flood_table::FloodTable;
 use paths::{AvoidedLinks, PathFinder};
 
 use crate::forwarder::LinkTable;
 use crate::link::Link;
 use crate::prefault::reserve_deque;
-use crate::queue::{CopyClass, RecordClass};
-use crate::wire::record::{AvoidedLink, CopyRoute, MAX_AVOIDED_COUNT, Record, Timing};
+use crate::queue::{CopyClass, CopyRank, RecordClass};
+use crate::wire::copy_route::{AvoidedLink, CopyRoute, FloodScope, MAX_AVOIDED_COUNT};
+use crate::wire::record::{Record, Timing};
 
 /// Most copies that are remembered after forwarding, and most that wait for a new path.
 const STORED_COPY_LIMIT: usize = 512;
 /// Most stored copies that one step examines.
 const STEP_COPY_COUNT: usize = 8;
 
-/// A spare copy, with its times on the local clock.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SpareCopy<'a> {
-    pub header: CopyHeader,
+/// The times of a spare copy, on the local clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CopyTimes {
     pub origin_ns: u64,
     pub age_excess: AgeExcess,
     pub included_pause_ns: u64,
     pub expiry_ns: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SpareCopy<'a> {
+    pub times: CopyTimes,
     /// Its path starts with the next hop.
     pub route: CopyRoute<'a>,
     pub body: &'a [u8],
 }
 
 impl SpareCopy<'_> {
-    /// Queues the copy on `link`, the first of its path.
-    fn push_to_link(&self, link: &mut Link) {
-        let Self { header, origin_ns, age_excess, included_pause_ns, expiry_ns, route, body } =
-            *self;
-        let route = CopyRoute { path: &route.path[1..], ..route };
-        let record = Record::Copy { timing: Timing::default(), header, route, body };
+    /// Queues the copy on `link` until `expiry_ns`, with a `route` that starts after that link.
+    fn push_to_link(&self, link: &mut Link, route: CopyRoute, rank: CopyRank, expiry_ns: u64) {
+        let CopyTimes { origin_ns, age_excess, included_pause_ns, .. } = self.times;
+        let record = Record::Copy { timing: Timing::default(), route, body: self.body };
         let class = CopyClass {
             shifted_origin_ns: link.queue.shift_origin(origin_ns, included_pause_ns),
-            max_age_ns: (expiry_ns - origin_ns).try_into().unwrap_or(u32::MAX),
+            max_age_ns: (self.times.expiry_ns - origin_ns).try_into().unwrap_or(u32::MAX),
             expiry_ns,
             age_excess,
-            priority: header.priority,
+            rank,
         };
         link.queue.push_record(&record, RecordClass::Copy(class));
     }
@@ -64,10 +74,8 @@ impl SpareCopy<'_> {
 #[derive(Clone, Debug)]
 struct StoredCopy {
     header: CopyHeader,
-    origin_ns: u64,
-    age_excess: AgeExcess,
-    included_pause_ns: u64,
-    expiry_ns: u64,
+    scope: FloodScope,
+    times: CopyTimes,
     avoided: AvoidedLinks,
     body: RecordBody,
     port: PortIndex,
@@ -77,21 +85,10 @@ struct StoredCopy {
 
 impl StoredCopy {
     fn new(copy: &SpareCopy, port: PortIndex, release_ns: u64) -> Self {
-        let SpareCopy { header, origin_ns, age_excess, included_pause_ns, expiry_ns, route, body } =
-            *copy;
-        let avoided = route.avoided.iter().copied().map(AvoidedLink::decode).collect();
+        let SpareCopy { times, route: CopyRoute { header, scope, avoided, .. }, body } = *copy;
+        let avoided = avoided.iter().copied().map(AvoidedLink::decode).collect();
         let body = RecordBody::try_from(body).expect("the body is within its limit");
-        Self {
-            header,
-            origin_ns,
-            age_excess,
-            included_pause_ns,
-            expiry_ns,
-            avoided,
-            body,
-            port,
-            release_ns,
-        }
+        Self { header, scope, times, avoided, body, port, release_ns }
     }
 }
 
@@ -99,6 +96,7 @@ impl StoredCopy {
 pub(crate) struct CopyRouter {
     relay: RelayId,
     paths: PathFinder,
+    flooder: Flooder,
     duplicates: DuplicateTable,
     booked_fragments: FragmentTable,
     /// When the links were last checked for a blockage.
@@ -118,6 +116,7 @@ impl CopyRouter {
         Self {
             relay,
             paths: PathFinder::default(),
+            flooder: Flooder::default(),
             duplicates: DuplicateTable::default(),
             booked_fragments: FragmentTable::default(),
             checked_ns: 0,
@@ -132,21 +131,19 @@ impl CopyRouter {
         self.paths = PathFinder::new(network, self.relay, std::mem::take(&mut self.paths));
     }
 
+    pub(crate) fn set_flood_table(&mut self, table: Arc<FloodTable>) {
+        self.flooder.table = table;
+    }
+
     pub(crate) fn set_link_down(&mut self, link: LinkId, is_down: bool) {
         self.paths.set_link_down(link, is_down);
     }
 
     pub(crate) fn reserve_memory(&mut self) {
-        let header = CopyHeader { egress: self.relay, priority: CopyPriority::Other };
-        let copy = SpareCopy {
-            header,
-            origin_ns: 0,
-            age_excess: AgeExcess::NONE,
-            included_pause_ns: 0,
-            expiry_ns: 0,
-            route: CopyRoute::default(),
-            body: &[],
-        };
+        let header =
+            CopyHeader { egress: self.relay, priority: CopyPriority::Other, flood_egress: None };
+        let copy =
+            SpareCopy { times: CopyTimes::default(), route: CopyRoute::new(header), body: &[] };
         for queue in [&mut self.forwarded, &mut self.blocked] {
             reserve_deque(queue, STORED_COPY_LIMIT, STORED_COPY_LIMIT, || {
                 StoredCopy::new(&copy, PortIndex(0), 0)
@@ -159,23 +156,45 @@ impl CopyRouter {
         self.booked_fragments.insert_fragment(body, age_ns);
     }
 
-    /// Returns whether a copy whose egress is this relay is new, and no booked record has made it useless.
-    pub(crate) fn accept_copy(&mut self, copy: &SpareCopy) -> bool {
-        let booked_age_ns = self.booked_fragments.get_age_ns(copy.body);
-        booked_age_ns.is_none_or(|age_ns| age_ns >= copy.expiry_ns - copy.origin_ns)
-            && self.duplicates.insert_copy(copy.body, &[])
+    /// Forwards a received copy on its path and in its flood, and returns whether this relay opens it.
+    pub(crate) fn handle_copy(
+        &mut self,
+        links: &mut LinkTable,
+        now_ns: u64,
+        copy: &SpareCopy,
+    ) -> bool {
+        // A copy that looks too old is not recorded, so that it suppresses no other.
+        if copy.times.origin_ns == 0 || copy.times.expiry_ns <= now_ns {
+            return false;
+        }
+        if !copy.route.path.is_empty() {
+            self.forward_copy(links, now_ns, copy);
+        }
+        self.flooder.flood_copy(links, now_ns, copy);
+        self.accept_copy(copy)
     }
 
-    /// Gives a path to a copy that originates here, and forwards it.
+    /// Returns whether `copy` is for this relay and new, and no booked record has made it useless.
+    fn accept_copy(&mut self, copy: &SpareCopy) -> bool {
+        let SpareCopy { times, route: CopyRoute { header, .. }, body } = *copy;
+        let is_useless = |booked_age_ns| booked_age_ns < times.expiry_ns - times.origin_ns;
+        (header.egress == self.relay || header.flood_egress == Some(self.relay))
+            && !self.booked_fragments.get_age_ns(body).is_some_and(is_useless)
+            && self.duplicates.insert_copy(body, &[])
+    }
+
+    /// Gives a path and a flood scope to a copy that originates here, and forwards it.
     pub(crate) fn send_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
-        if let Some(path) = self.paths.find_path(copy.header.egress, &AvoidedLinks::new()) {
-            let route = CopyRoute { avoided: &[], path: &path };
-            self.queue_copy(links, now_ns, &SpareCopy { route, ..*copy });
-        }
+        let header = copy.route.header;
+        let path = self.paths.find_path(header.egress, &AvoidedLinks::new()).unwrap_or_default();
+        let scope = self.flooder.create_scope(header);
+        let copy = SpareCopy { route: CopyRoute { scope, path: &path, ..copy.route }, ..*copy };
+        self.queue_copy(links, now_ns, &copy);
+        self.flooder.flood_copy(links, now_ns, &copy);
     }
 
     /// Forwards a copy, unless a duplicate has already left on the same path.
-    pub(crate) fn forward_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
+    fn forward_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
         if self.duplicates.insert_copy(copy.body, copy.route.path) {
             self.queue_copy(links, now_ns, copy);
         }
@@ -184,10 +203,12 @@ impl CopyRouter {
     /// Queues a copy on the first link of its path, and keeps it for a new path. A blocked link gets it
     /// too, since most stalls end before a detour does.
     fn queue_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
-        let Some(port) = copy.route.path.first().copied().map(PortIndex) else { return };
+        let Some((&port, path)) = copy.route.path.split_first() else { return };
+        let port = PortIndex(port);
         let mut link = links.get_link_mut(port);
         if let Some(link) = &mut link {
-            copy.push_to_link(link);
+            let rank = CopyRank::Routed(copy.route.header.priority);
+            copy.push_to_link(link, CopyRoute { path, ..copy.route }, rank, copy.times.expiry_ns);
         }
         let Some(link) = link.filter(|link| !link.is_blocked) else {
             // The new path may start on the arrival link, which is not in `links` now.
@@ -249,20 +270,13 @@ impl CopyRouter {
     fn reroute_blocked(&mut self, links: &mut LinkTable, now_ns: u64) {
         for _ in 0..STEP_COPY_COUNT {
             let Some(copy) = self.blocked.pop_front() else { return };
-            let avoided = self.extend_avoided_links(&copy).filter(|_| copy.expiry_ns > now_ns);
+            let avoided =
+                self.extend_avoided_links(&copy).filter(|_| copy.times.expiry_ns > now_ns);
             let Some(avoided) = avoided else { continue };
             if !self.paths.prepare_tree(&avoided) {
                 return self.blocked.push_front(copy);
             }
-            let StoredCopy {
-                mut header,
-                origin_ns,
-                age_excess,
-                included_pause_ns,
-                expiry_ns,
-                ref body,
-                ..
-            } = copy;
+            let StoredCopy { mut header, scope, times, ref body, .. } = copy;
             let leads_to_egress =
                 |link: &&AvoidedLink| self.paths.get_receiver(**link) == Some(header.egress);
             // This egress has probably failed, so its copies must not displace those for another.
@@ -272,20 +286,8 @@ impl CopyRouter {
             let Some(path) = self.paths.find_path(header.egress, &avoided) else { continue };
             let avoided: ArrayVec<_, MAX_AVOIDED_COUNT> =
                 avoided.iter().map(|link| link.encode()).collect();
-            let route = CopyRoute { avoided: &avoided, path: &path };
-            self.forward_copy(
-                links,
-                now_ns,
-                &SpareCopy {
-                    header,
-                    origin_ns,
-                    age_excess,
-                    included_pause_ns,
-                    expiry_ns,
-                    route,
-                    body,
-                },
-            );
+            let route = CopyRoute { header, scope, avoided: &avoided, path: &path };
+            self.forward_copy(links, now_ns, &SpareCopy { times, route, body });
         }
     }
 
@@ -319,16 +321,13 @@ mod tests {
         for (booked_age_ns, is_accepted) in [(37, false), (38, true)] {
             let (mut router, body) = (CopyRouter::new(RelayId(0)), &[1; 40][..]);
             router.record_booked_fragment(body, booked_age_ns);
-            let header = CopyHeader { egress: RelayId(0), priority: CopyPriority::FirstTrip };
-            let copy = SpareCopy {
-                header,
-                origin_ns: 100,
-                age_excess: AgeExcess::NONE,
-                included_pause_ns: 0,
-                expiry_ns: 138,
-                route: CopyRoute::default(),
-                body,
+            let header = CopyHeader {
+                egress: RelayId(0),
+                priority: CopyPriority::FirstTrip,
+                flood_egress: None,
             };
+            let times = CopyTimes { origin_ns: 100, expiry_ns: 138, ..CopyTimes::default() };
+            let copy = SpareCopy { times, route: CopyRoute::new(header), body };
             assert_eq!(router.accept_copy(&copy), is_accepted);
         }
     }

@@ -9,7 +9,7 @@ use flatwire_model::{
     AdminState, DirectedLinkId, LinkId, MAX_HOP_COUNT, NS_PER_US, Network, PortIndex, RelayId,
 };
 
-use crate::wire::record::{AvoidedLink, MAX_AVOIDED_COUNT};
+use crate::wire::copy_route::{AvoidedLink, MAX_AVOIDED_COUNT};
 
 /// A link costs its delay behind this backlog, so that copies prefer fast links.
 const BACKLOG_BYTES: u64 = 800;

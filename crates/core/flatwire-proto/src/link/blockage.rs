@@ -4,16 +4,18 @@
 use flatwire_model::timing::SEND_JITTER_NS;
 
 use super::Link;
+use crate::queue::TYPICAL_COPY_BYTES;
 use crate::wire::cell::Stream;
 
-/// The size that the estimate of a backlog assumes for each copy.
-const TYPICAL_COPY_BYTES: u64 = 200;
+/// A link is blocked once a cell is overdue by this time. The flood passes shorter stalls, and detours
+/// would only take its padding.
+const STALL_TOLERANCE_NS: u64 = 4 * flatwire_model::NS_PER_MS;
 
 impl Link {
     /// Updates `is_blocked`, and returns whether the link has just become blocked. Every cell that
     /// arrived by `now_ns` must have been handled.
     pub(crate) fn detect_blockage(&mut self, now_ns: u64) -> bool {
-        let gap_limit_ns = self.compute_gap_limit_ns();
+        let gap_limit_ns = self.compute_gap_limit_ns() + STALL_TOLERANCE_NS;
         // Every neighbor reports a stall of this relay, which is no reason to avoid a link.
         let has_stalled = now_ns <= self.resume_ns + self.config.compute_reply_time_ns()
             || now_ns > self.last_fill_ns + self.config.schedule.period_ns() + SEND_JITTER_NS;
@@ -33,7 +35,10 @@ impl Link {
         let queued_bytes = (self.queue.count_records(Stream::Copy) as u64 + 1) * TYPICAL_COPY_BYTES;
         let wait_ns = schedule.period_ns()
             + queued_bytes * schedule.period_ns() / schedule.slot_payload_bytes();
-        wait_ns + self.compute_gap_limit_ns() + self.config.compute_reply_time_ns()
+        wait_ns
+            + STALL_TOLERANCE_NS
+            + self.compute_gap_limit_ns()
+            + self.config.compute_reply_time_ns()
     }
 
     /// Returns the longest time between two cells of a neighbor and link that keep their limits.

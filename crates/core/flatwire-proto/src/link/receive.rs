@@ -7,7 +7,7 @@ use super::Link;
 use super::peer::Peer;
 use crate::RouteSource;
 use crate::clock_filter::ClockFilter;
-use crate::copies::SpareCopy;
+use crate::copies::{CopyTimes, FloodKey, SpareCopy};
 use crate::event_queue::EventQueue;
 use crate::reassembly::Reassembler;
 use crate::session::{OpenedCell, PlaintextBuffer};
@@ -187,23 +187,18 @@ impl Link {
                         events,
                     );
                 }
-                Record::Copy { timing, header, route, body } => {
+                Record::Copy { timing, route, body } => {
                     self.statistics.received_copies += 1;
                     let (origin_ns, age_excess) = peer.compute_origin_ns(timing, start_ns);
                     // No bound allows for the links of a copy's path.
                     let age_excess = age_excess.add_ns(self.config.latency.compute_mapping_ns());
                     let expiry_ns = origin_ns + timing.slack_ns.max(0) as u64;
                     let included_pause_ns = compute_included_ns(origin_ns);
-                    let copy = SpareCopy {
-                        header,
-                        origin_ns,
-                        age_excess,
-                        included_pause_ns,
-                        expiry_ns,
-                        route,
-                        body,
-                    };
-                    route_record(RoutedRecord::Copy(copy), events);
+                    let times = CopyTimes { origin_ns, age_excess, included_pause_ns, expiry_ns };
+                    if let Some(key) = FloodKey::new(route.header, body) {
+                        self.queue.record_neighbor_key(key);
+                    }
+                    route_record(RoutedRecord::Copy(SpareCopy { times, route, body }), events);
                 }
                 Record::Control { priority, path, body } => {
                     route_record(RoutedRecord::Control { priority, path, body }, events);

@@ -1,40 +1,80 @@
 //! The spare copies that wait for one link, and the limits of the work that they cause.
 
-use flatwire_model::{CopyPriority, Schedule};
+use flatwire_model::{CopyPriority, NS_PER_MS, Schedule};
 
 use super::deadline::DeadlineQueue;
-use super::pool::{CopyClass, RecordHandle, RecordPool, StoredRecord};
+use super::pool::{CopyClass, CopyRank, RecordClass, RecordHandle, RecordPool, StoredRecord};
+use crate::copies::FloodKey;
+use crate::wire::record::Record;
 
-/// Most queued copies. Those of other classes than trips get only the first half.
-const COPY_LIMIT: usize = 512;
+/// The size that the estimate of a backlog assumes for each copy.
+pub(crate) const TYPICAL_COPY_BYTES: u64 = 200;
+/// Most queued routed copies. Those of other classes than trips get only the first half.
+const ROUTED_LIMIT: usize = 512;
+/// The range of the limit of queued flooded copies.
+const MIN_FLOOD_LIMIT: usize = 4;
+const MAX_FLOOD_LIMIT: usize = 128;
+/// A link admits the flooded copies that its schedule sends in this time. With a longer queue, an
+/// overloaded link would send only copies that others have overtaken.
+const MAX_FLOOD_BACKLOG_NS: u64 = 12 * NS_PER_MS;
 /// A slot starts at most this many copies for each of its cells.
 const MAX_COPIES_PER_CELL: usize = 8;
 /// A key has the copy's priority above this many bits of its expiry time.
 const EXPIRY_BITS: u32 = 56;
 
-/// Orders copies by priority, and then by expiry.
+/// Orders copies by priority, and then by expiry. Flooded copies have the lowest priority.
 #[derive(Debug, Default)]
 pub(crate) struct CopyQueue {
-    queue: DeadlineQueue<COPY_LIMIT>,
-    /// How many more copies the current slot may remove.
+    queue: DeadlineQueue<{ ROUTED_LIMIT + MAX_FLOOD_LIMIT }>,
+    /// How many more copies the current slot may start.
     slot_quota: usize,
-    /// The size of the copies of trips.
+    /// The size of the routed copies of trips.
     pub trip_bytes: usize,
+    flood_count: usize,
+    flood_limit: usize,
+    /// The flooded copies that the neighbor has sent, direct-mapped.
+    neighbor_keys: [[FloodKey; 32]; 8],
 }
 
 impl CopyQueue {
-    pub(crate) const LIMIT: usize = COPY_LIMIT;
+    pub(crate) const LIMIT: usize = ROUTED_LIMIT + MAX_FLOOD_LIMIT;
 
     pub(crate) fn reserve_memory(&mut self) {
-        self.queue.reserve_memory(COPY_LIMIT);
+        self.queue.reserve_memory(Self::LIMIT);
     }
 
     pub(crate) fn record_count(&self) -> usize {
         self.queue.record_count()
     }
 
+    pub(crate) fn record_neighbor_key(&mut self, key: FloodKey) {
+        let keys = self.neighbor_keys.as_flattened_mut();
+        keys[key.0 as usize % keys.len()] = key;
+    }
+
+    /// Returns whether `record` is a copy that is only flooded, and that the neighbor has sent itself.
+    pub(crate) fn has_neighbor_copy(&self, record: &StoredRecord) -> bool {
+        let keys = self.neighbor_keys.as_flattened();
+        if is_flooded(record)
+            && let Ok(Some(Record::Copy { route, body, .. })) =
+                Record::read_from(&mut &record.bytes[..])
+            && let Some(key) = FloodKey::new(route.header, body)
+        {
+            return keys[key.0 as usize % keys.len()] == key;
+        }
+        false
+    }
+
     pub(crate) fn start_slot(&mut self, schedule: Schedule) {
         self.slot_quota = MAX_COPIES_PER_CELL * schedule.count_standard_cells();
+        let copy_count = MAX_FLOOD_BACKLOG_NS * schedule.slot_payload_bytes()
+            / (schedule.period_ns() * TYPICAL_COPY_BYTES);
+        self.flood_limit = (copy_count as usize).clamp(MIN_FLOOD_LIMIT, MAX_FLOOD_LIMIT);
+    }
+
+    /// Counts a copy that [`Self::pop_record`] has returned, and that the slot sends.
+    pub(crate) fn charge_slot_quota(&mut self) {
+        self.slot_quota -= 1;
     }
 
     /// Returns `false` if the queue is full for the copy's class.
@@ -44,24 +84,34 @@ impl CopyQueue {
         class: CopyClass,
         pool: &RecordPool,
     ) -> bool {
-        let is_trip = class.priority != CopyPriority::Other;
-        let key =
-            (class.priority as u64) << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
-        let is_queued = (is_trip || self.record_count() < COPY_LIMIT / 2)
-            && self.queue.push_record(key, 0, handle);
+        let routed_count = self.record_count() - self.flood_count;
+        let (priority, has_space) = match class.rank {
+            CopyRank::Flood => (CopyPriority::Other, self.flood_count < self.flood_limit),
+            CopyRank::Routed(priority @ CopyPriority::Other) => {
+                (priority, routed_count < ROUTED_LIMIT / 2)
+            }
+            CopyRank::Routed(priority) => (priority, routed_count < ROUTED_LIMIT),
+        };
+        let key = (priority as u64) << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
+        let is_queued = has_space && self.queue.push_record(key, 0, handle);
         if is_queued {
             self.trip_bytes += count_trip_bytes(&pool[handle]);
+            self.flood_count += usize::from(is_flooded(&pool[handle]));
         }
         is_queued
     }
 
     /// Removes the first copy, unless the slot's quota is used up.
     pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
-        self.slot_quota = self.slot_quota.checked_sub(1)?;
-        let handle = self.queue.pop_record(pool)?;
+        let handle = (self.slot_quota > 0).then(|| self.queue.pop_record(pool))??;
         self.trip_bytes -= count_trip_bytes(&pool[handle]);
+        self.flood_count -= usize::from(is_flooded(&pool[handle]));
         Some(handle)
     }
+}
+
+fn is_flooded(record: &StoredRecord) -> bool {
+    matches!(record.class, RecordClass::Copy(CopyClass { rank: CopyRank::Flood, .. }))
 }
 
 fn count_trip_bytes(record: &StoredRecord) -> usize {

@@ -10,14 +10,16 @@ mod scheduler;
 
 use std::ops::Range;
 
+pub(crate) use copies::TYPICAL_COPY_BYTES;
 use debt::SupplyDebt;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{AgeExcess, ClockPauses, Schedule};
 use history::SendHistory;
-pub(crate) use pool::{CopyClass, HopTimes, RecordClass};
+pub(crate) use pool::{CopyClass, CopyRank, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
 use scheduler::Scheduler;
 
+use crate::copies::FloodKey;
 use crate::route_source::KnownRevision;
 use crate::wire::cell::{CellWriter, SEGMENT_HEADER_BYTES, Stream};
 use crate::wire::link_message::LinkMessage;
@@ -104,6 +106,11 @@ impl SendQueue {
     /// Outdates the records, queued ones included, of stored circuit tables before `revision`.
     pub(crate) fn set_known_revision(&mut self, revision: KnownRevision) {
         self.scheduler.known_revision = revision;
+    }
+
+    /// Notes that the neighbor has the flooded copy with `key`, which therefore need not be sent.
+    pub(crate) fn record_neighbor_key(&mut self, key: FloodKey) {
+        self.scheduler.copies.record_neighbor_key(key);
     }
 
     pub(crate) fn has_link_message(&self) -> bool {

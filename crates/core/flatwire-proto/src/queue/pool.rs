@@ -39,7 +39,16 @@ pub(crate) struct CopyClass {
     pub age_excess: AgeExcess,
     pub max_age_ns: u32,
     pub expiry_ns: u64,
-    pub priority: CopyPriority,
+    pub rank: CopyRank,
+}
+
+/// Why a copy is on a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CopyRank {
+    /// The link is on its path.
+    Routed(CopyPriority),
+    /// The link is in its flood's subgraph. Such a copy replaces only padding.
+    Flood,
 }
 
 /// How a record is scheduled.
@@ -56,8 +65,9 @@ pub(crate) enum RecordClass {
 }
 
 impl RecordClass {
+    /// Returns whether this is a routed copy of a trip, which may precede control records.
     pub(crate) fn is_trip_copy(&self) -> bool {
-        matches!(self, Self::Copy(copy) if copy.priority != CopyPriority::Other)
+        matches!(self, Self::Copy(copy) if matches!(copy.rank, CopyRank::Routed(priority) if priority != CopyPriority::Other))
     }
 }
 

@@ -28,7 +28,7 @@ pub(crate) struct Scheduler {
     guaranteed: DeadlineQueue<MIN_GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
-    copies: CopyQueue,
+    pub copies: CopyQueue,
     /// Slots up to this time are filled or were lost in a stall.
     served_until_ns: u64,
     /// How many more expired records of each stream the current slot may drop.
@@ -176,10 +176,16 @@ impl Scheduler {
                 RecordClass::Copy(class) => class.expiry_ns,
                 RecordClass::Link => u64::MAX,
             };
-            if expiry_ns > self.served_until_ns {
+            if stream == Stream::Copy && self.copies.has_neighbor_copy(&pool[handle]) {
+                pool.free_record(handle);
+            } else if expiry_ns > self.served_until_ns {
+                if stream == Stream::Copy {
+                    self.copies.charge_slot_quota();
+                }
                 return Some(handle);
+            } else {
+                self.drop_record(handle, pool);
             }
-            self.drop_record(handle, pool);
             self.drop_quotas[stream as usize] -= 1;
         }
         None

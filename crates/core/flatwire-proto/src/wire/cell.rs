@@ -1,8 +1,9 @@
 //! The plaintext of a cell: a send delay, then segments of four byte streams, then padding.
 
 use flatwire_crypto::TAG_BYTES;
-use flatwire_model::{CELL_OVERHEAD_BYTES, MAX_CELL_BYTES, MAX_RECORD_BYTES, NS_PER_US};
+use flatwire_model::{CELL_OVERHEAD_BYTES, MAX_CELL_BYTES, NS_PER_US};
 
+use super::record::RECORD_CAPACITY_BYTES;
 use super::timeline::Timeline;
 use super::{Malformed, read_array};
 
@@ -21,7 +22,7 @@ const CONTINUATION_RADIX: usize = 464;
 /// The continuation length that marks a timeline. No record is that long.
 const TIMELINE_MARKER: usize = CONTINUATION_RADIX - 1;
 
-const _: () = assert!(MAX_RECORD_BYTES < TIMELINE_MARKER);
+const _: () = assert!(RECORD_CAPACITY_BYTES < TIMELINE_MARKER);
 const _: () = assert!(MAX_CELL_BYTES as usize * Stream::ALL.len() * CONTINUATION_RADIX < 1 << 24);
 // The overhead includes the guaranteed segment's header. The other segments pay for their own.
 const _: () = assert!(CELL_OVERHEAD_BYTES == INDEX_BYTES + 1 + SEGMENT_HEADER_BYTES + TAG_BYTES);

@@ -1,6 +1,7 @@
 //! Encoding and decoding of everything that crosses a link.
 
 pub(crate) mod cell;
+pub(crate) mod copy_route;
 pub(crate) mod link_message;
 pub(crate) mod record;
 pub(crate) mod timeline;

@@ -5,10 +5,11 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{MAX_BOUND_NS, SLACK_QUANTUM_NS};
 use flatwire_model::{
-    AgeExcess, ControlPriority, CopyHeader, CopyPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT,
-    MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES, NS_PER_US, PortIndex, RECORD_HEADER_BYTES, RelayId,
+    AgeExcess, ControlPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT, MAX_RECORD_BODY_BYTES,
+    MAX_RECORD_BYTES, NS_PER_US, RECORD_HEADER_BYTES,
 };
 
+use super::copy_route::{CopyRoute, FIXED_BYTES, MAX_ROUTE_BYTES};
 use super::{Malformed, read_array};
 
 const PREFIX_BYTES: usize = 2;
@@ -17,12 +18,6 @@ const KIND_GUARANTEED: usize = 0;
 const KIND_CONTROL: usize = 1;
 const KIND_LINK: usize = 2;
 const KIND_COPY: usize = 3;
-/// The times, the priority and the egress, and the number of avoided links.
-const COPY_HEADER_BYTES: usize = TIMING_BYTES + 3;
-/// Two failed relays take four entries.
-pub(crate) const MAX_AVOIDED_COUNT: usize = 4;
-const AVOIDED_LINK_BYTES: usize = 3;
-const EGRESS_BITS: u32 = 14;
 /// In the hop count of a guaranteed record: its route comes from a stored circuit table.
 const STORED_FLAG: usize = 16;
 const TIME_FIELD_BITS: u32 = 20;
@@ -43,18 +38,15 @@ const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
 pub(crate) const OUTDATED_SLACK_NS: i64 = MAX_TIME_QUANTA * QUANTUM_NS;
 
 const _: () = assert!(MAX_HOP_COUNT <= STORED_FLAG);
-const _: () = assert!(
-    PREFIX_BYTES
-        + COPY_HEADER_BYTES
-        + MAX_AVOIDED_COUNT * AVOIDED_LINK_BYTES
-        + (MAX_HOP_COUNT - 1)
-        + MAX_RECORD_BODY_BYTES
-        <= MAX_RECORD_BYTES
-);
+const _: () = assert!(MAX_RECORD_BYTES <= RECORD_CAPACITY_BYTES);
 const _: () = assert!(UNKNOWN_EXCESS_AGES.end * IMPRECISE_QUANTUM_NS > MAX_BOUND_NS as i64);
 
+/// The size of the largest spare copy, which exceeds that of a guaranteed record.
+pub(crate) const RECORD_CAPACITY_BYTES: usize =
+    RECORD_HEADER_BYTES + MAX_ROUTE_BYTES + MAX_RECORD_BODY_BYTES;
+
 /// An encoded record.
-pub(crate) type RecordBytes = ArrayVec<u8, MAX_RECORD_BYTES>;
+pub(crate) type RecordBytes = ArrayVec<u8, RECORD_CAPACITY_BYTES>;
 
 /// The times of a guaranteed record, relative to the slot that carries its first byte.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -128,31 +120,6 @@ fn decode_imprecise_age(field: i64) -> (Option<i64>, AgeExcess) {
     (Some(age * IMPRECISE_QUANTUM_NS), excess)
 }
 
-/// A link direction that a spare copy has found blocked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct AvoidedLink {
-    pub sender: RelayId,
-    pub port: PortIndex,
-}
-
-impl AvoidedLink {
-    pub(crate) fn encode(self) -> [u8; AVOIDED_LINK_BYTES] {
-        let [high, low] = self.sender.0.to_be_bytes();
-        [high, low, self.port.0]
-    }
-
-    pub(crate) fn decode([high, low, port]: [u8; AVOIDED_LINK_BYTES]) -> Self {
-        Self { sender: RelayId(u16::from_be_bytes([high, low])), port: PortIndex(port) }
-    }
-}
-
-/// The encoded links that a spare copy avoids, and the ports of its path.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct CopyRoute<'a> {
-    pub avoided: &'a [[u8; AVOIDED_LINK_BYTES]],
-    pub path: &'a [u8],
-}
-
 /// A view of a record. `path` holds the hops after the link that carries the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Record<'a> {
@@ -160,7 +127,7 @@ pub(crate) enum Record<'a> {
     /// the route from its stored circuit table.
     Guaranteed { timing: Timing, is_stored: bool, path: &'a [u8], body: &'a [u8] },
     /// A spare copy.
-    Copy { timing: Timing, header: CopyHeader, route: CopyRoute<'a>, body: &'a [u8] },
+    Copy { timing: Timing, route: CopyRoute<'a>, body: &'a [u8] },
     /// `path` is a sequence of ports.
     Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
     /// An encoded [`LinkMessage`](super::link_message::LinkMessage).
@@ -183,13 +150,10 @@ impl<'a> Record<'a> {
             }
             KIND_CONTROL => (1, hop_count),
             KIND_COPY if hop_count < MAX_HOP_COUNT => {
-                let Some(&avoided_count) = remaining.get(COPY_HEADER_BYTES - 1) else {
+                let Some(&flags) = remaining.get(TIMING_BYTES + FIXED_BYTES - 1) else {
                     return Ok(None);
                 };
-                if usize::from(avoided_count) > MAX_AVOIDED_COUNT {
-                    return Err(Malformed);
-                }
-                (COPY_HEADER_BYTES + usize::from(avoided_count) * AVOIDED_LINK_BYTES, hop_count)
+                (TIMING_BYTES + CopyRoute::count_field_bytes(flags)?, hop_count)
             }
             KIND_LINK if hop_count == 0 => (0, 0),
             _ => return Err(Malformed),
@@ -211,12 +175,7 @@ impl<'a> Record<'a> {
             }
             KIND_COPY => {
                 let timing = Timing::decode(read_array(&mut header)?);
-                let target = u16::from_be_bytes(read_array(&mut header)?);
-                let egress = RelayId(target & ((1 << EGRESS_BITS) - 1));
-                let priority =
-                    *CopyPriority::ALL.get(usize::from(target >> EGRESS_BITS)).ok_or(Malformed)?;
-                let route = CopyRoute { avoided: header[1..].as_chunks().0, path };
-                Self::Copy { timing, header: CopyHeader { egress, priority }, route, body }
+                Self::Copy { timing, route: CopyRoute::decode(header, path)?, body }
             }
             _ => Self::Link { body },
         }))
@@ -234,13 +193,8 @@ impl<'a> Record<'a> {
             Self::Control { priority, path, body } => {
                 append_parts(output, (KIND_CONTROL, path.len()), [priority as u8], path, body);
             }
-            Self::Copy { timing, header, route, body } => {
-                let target = header.egress.0 | (header.priority as u16) << EGRESS_BITS;
-                let [high, low] = target.to_be_bytes();
-                let mut fields =
-                    ArrayVec::<u8, { MAX_RECORD_BYTES - MAX_RECORD_BODY_BYTES }>::new();
-                fields.extend([high, low, route.avoided.len() as u8]);
-                fields.extend(route.avoided.as_flattened().iter().chain(route.path).copied());
+            Self::Copy { timing, route, body } => {
+                let fields = route.encode();
                 append_parts(output, (KIND_COPY, route.path.len()), timing.encode(), &fields, body);
             }
             Self::Link { body } => append_parts(output, (KIND_LINK, 0), [], &[], body),

@@ -26,7 +26,8 @@ fn start_network(network: Network) -> Harness {
     harness
 }
 
-const HEADER: CopyHeader = CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip };
+const HEADER: CopyHeader =
+    CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip, flood_egress: None };
 
 /// Sends a copy whose body is only its time and `tag`, so that each is distinct in the duplicate table.
 fn send_short_copy(harness: &mut Harness, header: CopyHeader, tag: u64) {

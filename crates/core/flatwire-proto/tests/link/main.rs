@@ -6,6 +6,7 @@ mod clock_pause;
 mod copies;
 mod delay_bound;
 mod faults;
+mod flood;
 mod handshake_replay;
 mod harness;
 mod imprecise_ages;

@@ -146,7 +146,8 @@ fn copies_are_rerouted_only_in_the_first_part_of_a_sleep() {
     // No neighbor answers, so this window finds all links blocked.
     simulate_step(&mut worker, 0, &mut Vec::new());
     let cutoff_ns = worker.clock.now_ns();
-    let header = CopyHeader { egress: RelayId(1), priority: CopyPriority::FirstTrip };
+    let header =
+        CopyHeader { egress: RelayId(1), priority: CopyPriority::FirstTrip, flood_egress: None };
     for tag in 0..500_u64 {
         let body = RecordBody::from_iter(tag.to_le_bytes());
         let copy = OutboundRecord::Copy {
@@ -235,7 +236,8 @@ fn send_times_are_the_same_for_an_empty_and_a_full_command_ring() {
         let (mut worker, mut calls) = (create_worker(schedule, &sink), Vec::new());
         let mut commands;
         (commands, worker.channels.commands) = RingBuffer::new(4_096);
-        let header = CopyHeader { egress: RelayId(1), priority: CopyPriority::Other };
+        let header =
+            CopyHeader { egress: RelayId(1), priority: CopyPriority::Other, flood_egress: None };
         let body = RecordBody::from_iter([0; 291]);
         let record = OutboundRecord::Copy {
             header,

@@ -175,10 +175,13 @@ impl Harness {
                 self.records.push(record);
             }
             OutboundRecord::Copy { header, origin_ns, body, .. } => {
-                relays.push(header.egress.to_index());
-                let record = SentRecord { relays, nominal_start_ns: 0, body: body.to_vec() };
-                self.queue_record(&record, origin_ns, self.copy_condition);
-                self.copies.push(record);
+                let other = header.flood_egress.filter(|&other| other != header.egress);
+                for egress in [header.egress].into_iter().chain(other) {
+                    let relays = vec![ingress, egress.to_index()];
+                    let record = SentRecord { relays, nominal_start_ns: 0, body: body.to_vec() };
+                    self.queue_record(&record, origin_ns, self.copy_condition);
+                    self.copies.push(record);
+                }
             }
             OutboundRecord::Control { .. } => unreachable!(),
         }
