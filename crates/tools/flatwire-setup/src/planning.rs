@@ -28,16 +28,20 @@ fn find_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> 
     circuits.get(&(flow.spec.source, flow.name.clone())).filter(|_| flow.is_standing)
 }
 
-/// Names the standing trips of `inventory` whose circuit in `network` is missing or differs from the row.
+/// Names the standing trips of `inventory` whose circuit in `network` is missing, differs from the row, or
+/// lacks its protection or its bound.
 pub(crate) fn list_refused_trips(
     network: &Network,
     inventory: &DeploymentInventory,
 ) -> Vec<String> {
     let circuits = index_circuits(network);
     let is_refused = |flow: &Flow| match find_circuit(&circuits, flow) {
-        Some(Circuit { spec, .. }) if flow.has_explicit_protection => *spec != flow.spec,
-        Some(Circuit { spec, .. }) => {
-            *spec != FlowSpec { protection: spec.protection, ..flow.spec.clone() }
+        Some(circuit @ Circuit { spec, .. }) => {
+            let protection =
+                if flow.has_explicit_protection { flow.spec.protection } else { spec.protection };
+            *spec != FlowSpec { protection, ..flow.spec.clone() }
+                || !has_protection(network, circuit)
+                || !keeps_circuit_bound(network, circuit)
         }
         None => true,
     };
@@ -166,7 +170,7 @@ fn plan_network(
     Ok(warnings)
 }
 
-/// An earlier release may have planned both routes through one port.
+/// A later version can remove a link of a route, or give the routes a shared risk.
 fn has_protection(network: &Network, Circuit { spec, legs, .. }: &Circuit) -> bool {
     let assess = |leg| assess_leg(network, spec.source, spec.protection, leg, |_| true).state;
     legs.iter().all(|leg| assess(leg) == FlowState::Protected)

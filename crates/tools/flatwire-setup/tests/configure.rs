@@ -460,6 +460,26 @@ fn new_standing_trip_is_reported_if_it_lacks_capacity() {
 }
 
 #[test]
+fn standing_trip_is_reported_if_its_kept_circuit_loses_protection_or_bound() {
+    let edits: [fn(&str) -> String; 3] = [
+        |text| text.replace(text.lines().last().unwrap(), ""),
+        |text| text.replace("10000000,,", "10000000,duct,"),
+        |text| text.replace("north-1,east-1,2,", "north-1,east-1,39,"),
+    ];
+    for edit in edits {
+        let workspace = Workspace::create();
+        assert_eq!(workspace.configure_trip(40, 1).refused_trips, [""; 0]);
+        workspace.edit_table("links", edit);
+        // The second run finds the inventory unchanged.
+        for _ in 0..2 {
+            let configuration = workspace.configure_trip(40, 1);
+            assert_eq!(list_circuits(&configuration).len(), 1);
+            assert_eq!(configuration.refused_trips, ["trip"]);
+        }
+    }
+}
+
+#[test]
 fn links_on_one_port_offer_no_full_protection() {
     // Each edit applies to the second link of center-1.
     for (end, expected) in [
