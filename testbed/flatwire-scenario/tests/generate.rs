@@ -107,18 +107,41 @@ fn leak_blocks_precede_the_storm_and_carry_the_load_of_their_label() {
 }
 
 #[test]
-fn rings_have_slow_lines_and_spurs_without_a_second_route() {
-    let options = GenerateOptions {
-        relay_count: 30,
-        shape: Shape::Rings,
-        flow_scale: 0.2,
-        ..Default::default()
-    };
-    let mut scenario = generate_scenario(&options).unwrap();
-    let leased = scenario.network.links.iter().filter(|link| !link.shared_risk_groups.is_empty());
-    assert!(leased.into_iter().all(|link| (2_000_000..=100_000_000).contains(&link.capacity_bps)));
-    resolve_protection(&scenario.network, &mut scenario.flows);
-    for protection in [Protection::None, Protection::Full] {
-        assert!(scenario.flows.iter().any(|flow| flow.spec.protection == protection));
+fn rings_and_radial_spurs_have_slow_lines_and_sites_without_a_second_route() {
+    for shape in [Shape::Rings, Shape::Radial] {
+        let options =
+            GenerateOptions { relay_count: 30, shape, flow_scale: 0.2, ..Default::default() };
+        let mut scenario = generate_scenario(&options).unwrap();
+        let links = scenario.network.links.iter();
+        let mut leased = links.filter(|link| !link.shared_risk_groups.is_empty());
+        assert!(leased.all(|link| (2_000_000..=100_000_000).contains(&link.capacity_bps)));
+        resolve_protection(&scenario.network, &mut scenario.flows);
+        for protection in [Protection::None, Protection::Full] {
+            assert!(scenario.flows.iter().any(|flow| flow.spec.protection == protection));
+        }
     }
+}
+
+#[test]
+fn slow_sites_have_only_e1_lines() {
+    let options = GenerateOptions { slow_site_count: 2, ..Default::default() };
+    let network = generate_scenario(&options).unwrap().network;
+    let mut max_rates_bps = vec![0; network.sites.len()];
+    for link in network.links.iter().filter(|link| !link.shared_risk_groups.is_empty()) {
+        for site in link.relays.map(|relay| network.get_relay(relay).site.to_index()) {
+            max_rates_bps[site] = link.capacity_bps.max(max_rates_bps[site]);
+        }
+    }
+    assert_eq!(max_rates_bps.iter().filter(|&&rate_bps| rate_bps == 2_048_000).count(), 2);
+}
+
+#[test]
+fn a_tenth_of_skewed_alarms_has_a_third_of_the_bursts() {
+    let options = GenerateOptions { skewed_bursts: true, ..Default::default() };
+    let specs = generate_scenario(&options).unwrap().flows.into_iter().map(|flow| flow.spec);
+    let alarms = specs.filter(|spec| spec.class == FlowClass::Alarm);
+    let mut bursts = Vec::from_iter(alarms.map(|spec| spec.burst_messages));
+    bursts.sort_unstable();
+    let largest_sum: u32 = bursts[bursts.len() * 9 / 10..].iter().sum();
+    assert!(largest_sum * 3 > bursts.iter().sum(), "{bursts:?}");
 }

@@ -1,6 +1,6 @@
 //! Sizes the links of a generated grid to its load.
 
-use flatwire_admission::{FailureHeadroom, Plan, PlanOptions, choose_schedules};
+use flatwire_admission::{FailureHeadroom, Plan, PlanOptions, choose_schedules, is_leased};
 use flatwire_model::{FlowClass, Network, Refusal, RelayId};
 use rand::RngExt;
 
@@ -13,6 +13,7 @@ const LEASED_RATES_KBPS: [u64; 13] = [
     1_544, 2_048, 4_096, 8_192, 10_000, 20_000, 34_368, 44_736, 100_000, 155_520, 200_000, 400_000,
     622_080,
 ];
+const SLOW_RATE_BPS: u64 = 2_048_000;
 /// Ratios of leased capacity to cover bandwidth, tried in order. A slower link takes longer to
 /// serialize a slot, which leaves less of a deadline for queueing and so needs more cover.
 const HEADROOM_FACTORS: [f64; 3] = [3.0, 6.0, 20.0];
@@ -50,6 +51,22 @@ pub(super) fn size_links(
         }
     }
     Ok(unconstrained_plan)
+}
+
+/// Gives [`SLOW_RATE_BPS`] to the leased links of the `site_count` substations that have the fewest.
+pub(super) fn slow_down_sites(network: &mut Network, site_count: usize) {
+    let mut site_links = vec![Vec::new(); network.sites.len()];
+    for direction in network.iter_directions().filter(|&id| is_leased(network, id)) {
+        let site = network.get_relay(network.get_sender(direction)).site.to_index();
+        if !network.sites[site].is_control_center {
+            site_links[site].push(direction.to_link());
+        }
+    }
+    site_links.retain(|links| !links.is_empty());
+    site_links.sort_by_key(Vec::len);
+    for link in site_links.into_iter().take(site_count).flatten() {
+        network.links[link.to_index()].capacity_bps = SLOW_RATE_BPS;
+    }
 }
 
 /// Returns the plan for the permanent flows on the rates that `network` has.

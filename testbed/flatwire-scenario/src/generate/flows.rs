@@ -19,6 +19,8 @@ const REFERENCE_FLOW_COUNTS: [(FlowClass, usize); 4] = [
     (FlowClass::Telemetry, 3_000),
 ];
 const SITE_ZIPF_EXPONENT: f64 = 0.7;
+const BURST_PARETO_EXPONENT: f64 = 1.6;
+const MAX_BURST_FACTOR: u32 = 32;
 /// Each endpoint's connection takes processing time, so further ones go to the least used relay.
 const MAX_RELAY_ENDPOINT_COUNT: usize = 120;
 
@@ -62,7 +64,7 @@ pub(super) fn generate_flows(
         nearest_centers: find_nearest_centers(grid),
         long_trip_pairs: match options.shape {
             Shape::Mesh => find_long_trip_pairs(grid, &sites),
-            Shape::Rings => Vec::new(),
+            Shape::Rings | Shape::Radial => Vec::new(),
         },
         nearby_sites: find_nearby_sites(grid),
         sites,
@@ -221,6 +223,14 @@ impl FlowGenerator<'_> {
         ]
     }
 
+    fn draw_burst_factor(&mut self) -> u32 {
+        if !self.options.skewed_bursts {
+            return 1;
+        }
+        (self.random.random::<f64>().powf(-1.0 / BURST_PARETO_EXPONENT) as u32)
+            .min(MAX_BURST_FACTOR)
+    }
+
     fn draw_spec(&mut self, class: FlowClass, index: usize) -> FlowSpec {
         let mut endpoints = if class == FlowClass::Trip {
             self.draw_trip_pair(index)
@@ -248,7 +258,7 @@ impl FlowGenerator<'_> {
                 .random_range(size_range.start.ln()..size_range.end.ln())
                 .exp()
                 .round() as u32,
-            burst_messages: self.random.random_range(1..=max_burst),
+            burst_messages: self.random.random_range(1..=max_burst) * self.draw_burst_factor(),
             message_interval_ns: NS_PER_S / peak_rate,
             protection: Protection::Full,
         }

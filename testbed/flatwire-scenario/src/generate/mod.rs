@@ -40,6 +40,8 @@ pub enum Shape {
     Mesh,
     /// Rings with spurs, on lines of 2 to 100 Mbit/s that do not hold every flow
     Rings,
+    /// Chains of substations around a core ring, on such lines; half of them have one route
+    Radial,
 }
 
 /// The parameters of a generated scenario. Equal options give equal scenarios.
@@ -51,6 +53,12 @@ pub struct GenerateOptions {
     /// Topology of the grid
     #[arg(long, value_enum, default_value_t)]
     pub shape: Shape,
+    /// Give the leased lines of the N substations with the fewest lines 2 Mbit/s, whatever their load
+    #[arg(long = "slow-sites", value_name = "N", default_value_t = 0)]
+    pub slow_site_count: usize,
+    /// Multiply the bursts by a Pareto-distributed factor of up to 32, so that few flows have most of the load
+    #[arg(long)]
+    pub skewed_bursts: bool,
     /// Seed of the random number generator
     #[arg(long, default_value_t = Self::default().seed)]
     pub seed: u64,
@@ -82,6 +90,8 @@ impl Default for GenerateOptions {
         Self {
             relay_count: 24,
             shape: Shape::default(),
+            slow_site_count: 0,
+            skewed_bursts: false,
             seed: 1,
             duration_s: 20.0,
             flow_scale: 1.0,
@@ -135,6 +145,7 @@ impl GenerateOptions {
         match self.shape {
             Shape::Mesh => topology::generate_grid(self.relay_count, random),
             Shape::Rings => rings::generate_rings(self.relay_count, random),
+            Shape::Radial => rings::generate_radial_spurs(self.relay_count, random),
         }
     }
 
@@ -199,8 +210,9 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
     hosts::size_hosts(&mut network, &flows);
     let plan = match options.shape {
         Shape::Mesh => capacity::size_links(&mut network, &flows, &mut random)?,
-        Shape::Rings => capacity::plan_permanent_flows(&network, &flows)?,
+        Shape::Rings | Shape::Radial => capacity::plan_permanent_flows(&network, &flows)?,
     };
+    capacity::slow_down_sites(&mut network, options.slow_site_count);
     Ok(Scenario {
         loss_rates: vec![options.loss_rate; network.links.len()],
         messages: messages::generate_messages(

@@ -1,4 +1,4 @@
-//! A grid of rings with spurs, on lines whose rates are given and scarce.
+//! Grids of rings and of radial spurs, on lines whose rates are given and scarce.
 //!
 //! The hubs form a core ring with one line for each of their two gateways. Each access ring leaves
 //! a hub at one gateway, passes through both gateways of its substations, and returns to the
@@ -21,8 +21,12 @@ const CORE_RATES_BPS: [u64; 1] = [100_000_000];
 const RING_RATES_BPS: [u64; 3] = [10_000_000, 20_000_000, 34_368_000];
 const SPUR_RATES_BPS: [u64; 3] = [2_048_000, 4_096_000, 8_192_000];
 
-pub(super) fn generate_rings(relay_count: usize, random: &mut Random) -> Grid {
-    let site_count = count_sites(relay_count);
+/// The rates of the lines of a radial spur, from the hub outward.
+const RADIAL_RATES_BPS: [&[u64]; 3] =
+    [&[34_368_000, 100_000_000], &[8_192_000, 20_000_000], &[2_048_000]];
+
+/// Creates the hubs of a grid of `site_count` sites, and their core ring.
+fn generate_core(site_count: usize, random: &mut Random) -> Grid {
     let hub_count = (site_count / SITES_PER_HUB).max(MIN_HUB_COUNT);
     let mut grid = Grid { backbone_site_count: hub_count, plane_count: 2, ..Grid::default() };
     let radius_km = HUB_SPACING_KM * hub_count as f64 / TAU;
@@ -35,7 +39,13 @@ pub(super) fn generate_rings(relay_count: usize, random: &mut Random) -> Grid {
         let ends = [(hub, gateway), ((hub + 1) % hub_count, gateway)];
         grid.add_line(ends, &CORE_RATES_BPS, random);
     }
-    for hub in (0..hub_count).cycle() {
+    grid
+}
+
+pub(super) fn generate_rings(relay_count: usize, random: &mut Random) -> Grid {
+    let site_count = count_sites(relay_count);
+    let mut grid = generate_core(site_count, random);
+    for hub in (0..grid.backbone_site_count).cycle() {
         let remaining_count = site_count - grid.site_relays.len();
         if remaining_count == 0 {
             break;
@@ -50,6 +60,26 @@ pub(super) fn generate_rings(relay_count: usize, random: &mut Random) -> Grid {
         if remaining_count > RING_SUBSTATION_COUNT {
             let spur = grid.add_substation_near(previous.0, random);
             grid.add_line([previous, (spur, 0)], &SPUR_RATES_BPS, random);
+        }
+    }
+    grid.complete_sites(relay_count, random);
+    grid
+}
+
+/// Hangs chains of up to three substations on the hubs. Half of the chains have a line in each plane.
+pub(super) fn generate_radial_spurs(relay_count: usize, random: &mut Random) -> Grid {
+    let site_count = count_sites(relay_count);
+    let mut grid = generate_core(site_count, random);
+    while grid.site_relays.len() < site_count {
+        let mut parent = random.random_range(0..grid.backbone_site_count);
+        let [first_gateway, line_count] = [random.random_range(0..2), random.random_range(1..=2)];
+        let length = random.random_range(1..=RADIAL_RATES_BPS.len());
+        for rates_bps in &RADIAL_RATES_BPS[..length.min(site_count - grid.site_relays.len())] {
+            let site = grid.add_substation_near(parent, random);
+            for gateway in (0..line_count).map(|index| (first_gateway + index) % 2) {
+                grid.add_line([(parent, gateway), (site, gateway)], rates_bps, random);
+            }
+            parent = site;
         }
     }
     grid.complete_sites(relay_count, random);
