@@ -67,7 +67,7 @@ class Cluster:
             "--capture=6",
             "--share-cores",
             f"--schedule={directory}/scenario/schedule.csv",
-            "--max-relay-cell-rate=4000",
+            "--max-relay-slot-rate=4000",
         ]
         with (directory / "lab.log").open("w") as log:
             self.lab = subprocess.Popen(

@@ -56,31 +56,53 @@ pub struct PathDelay {
 impl PathDelay {
     /// Computes the delay of `path`, which belongs to `route` of `leg`.
     pub fn new(network: &Network, spec: &FlowSpec, leg: &Leg, route: &Route, path: &Path) -> Self {
+        let uncertainty_ns = compute_leg_uncertainty_ns(network, leg.routes.iter());
+        Self::with_uncertainty(network, spec, route, path, uncertainty_ns)
+    }
+
+    fn with_uncertainty(
+        network: &Network,
+        spec: &FlowSpec,
+        route: &Route,
+        path: &Path,
+        uncertainty_ns: u64,
+    ) -> Self {
         let spacing_delay_ns =
             Traffic::new(spec, route.paths.len()).compute_spacing_delay_ns(path.spacing_ns);
         let hops_ns = (path.hops.iter())
             .map(|hop| HopTiming::new(network, hop.direction).total_ns() + hop.budget.to_ns())
             .sum();
-        let uncertainty_ns = (leg.routes.iter())
-            .map(|route| compute_route_uncertainty_ns(network, route))
-            .fold(0, u64::max);
         let total_ns =
             compute_bound_ns(spacing_delay_ns + hops_ns + uncertainty_ns, path.hops.len());
         Self { spacing_delay_ns, hops_ns, uncertainty_ns, total_ns }
     }
 }
 
+fn compute_leg_uncertainty_ns<'a>(
+    network: &Network,
+    routes: impl Iterator<Item = &'a Route>,
+) -> u64 {
+    routes.map(|route| compute_route_uncertainty_ns(network, route)).fold(0, u64::max)
+}
+
+/// Returns the largest worst-case delay among the paths of `routes`, which form one leg.
+pub(crate) fn compute_leg_delay_ns<'a>(
+    network: &Network,
+    spec: &FlowSpec,
+    routes: impl Iterator<Item = &'a Route> + Clone,
+) -> u64 {
+    let uncertainty_ns = compute_leg_uncertainty_ns(network, routes.clone());
+    let paths = routes.flat_map(|route| route.paths.iter().map(move |path| (route, path)));
+    paths
+        .map(|(route, path)| {
+            PathDelay::with_uncertainty(network, spec, route, path, uncertainty_ns)
+        })
+        .fold(0, |max_ns, delay| delay.total_ns.max(max_ns))
+}
+
 /// Returns the largest worst-case delay among the paths of `legs`.
 pub(crate) fn compute_max_delay_ns(network: &Network, spec: &FlowSpec, legs: &[Leg]) -> u64 {
-    let mut max_ns = 0;
-    for leg in legs {
-        for route in &leg.routes {
-            for path in &route.paths {
-                max_ns = PathDelay::new(network, spec, leg, route, path).total_ns.max(max_ns);
-            }
-        }
-    }
-    max_ns
+    legs.iter().map(|leg| compute_leg_delay_ns(network, spec, leg.routes.iter())).fold(0, u64::max)
 }
 
 /// Checks that every path of `grant` keeps its bound with the latencies and schedules of `network`.

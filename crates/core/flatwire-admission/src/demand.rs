@@ -31,6 +31,7 @@ static INTERVAL_TABLE: [u8; TABLE_LENGTH] = {
 };
 
 /// Returns the index of the grid interval that contains `window_ns`.
+#[inline]
 pub(crate) fn find_interval(window_ns: u64) -> usize {
     let entry = INTERVAL_TABLE.get((window_ns / BUDGET_GRID_NS[0]) as usize);
     let index = entry.map_or(TAIL_INDEX - 1, |&index| index.into());
@@ -69,12 +70,14 @@ impl Traffic {
     }
 
     /// Returns the most records that pass the policer in a closed window of `window_ns`.
+    #[inline]
     pub fn count_records(&self, window_ns: u64) -> u64 {
         let refill_count = (window_ns + POLICING_TOLERANCE_NS) / self.message_interval_ns;
         (self.burst_messages + refill_count).div_ceil(self.path_count) * self.records_per_message
     }
 
     /// Returns the shortest window in which more than `record_count` records pass the policer.
+    #[inline]
     fn compute_span_ns(&self, record_count: u64) -> u64 {
         let message_count = record_count / self.records_per_message * self.path_count + 1;
         let refill_count = message_count.saturating_sub(self.burst_messages);
@@ -146,6 +149,7 @@ impl HopDemand {
     }
 
     /// Returns the shortest window that holds more than `record_count` nominal starts.
+    #[inline]
     pub(crate) fn compute_span_ns(&self, record_count: u64) -> u64 {
         let spaced_ns = record_count.saturating_mul(self.spacing_ns);
         let fragment_ns = record_count % self.traffic.records_per_message * self.spacing_ns;
@@ -155,19 +159,23 @@ impl HopDemand {
     }
 
     /// Returns the longest window at the ingress that can shrink to `window_ns` at this hop.
+    #[inline]
     fn to_ingress_window_ns(self, window_ns: u64) -> u64 {
         ((window_ns + self.variation_ns + 1) * PPM).div_ceil(self.scale_ppm) - 1
     }
 
     /// Returns the most records that are due within any window of the grid interval `index`.
+    #[inline]
     fn count_due_records(&self, budget_index: usize, index: usize) -> u64 {
         if index == TAIL_INDEX {
             return self.count_tail_records();
         }
         let window_ns = BUDGET_GRID_NS[index + 1] - 1 - BUDGET_GRID_NS[budget_index];
         let ingress_ns = self.to_ingress_window_ns(window_ns);
-        let count_spaced =
-            |span_ns: u64| span_ns.checked_div(self.spacing_ns).map_or(u64::MAX, |gaps| gaps + 1);
+        if self.spacing_ns == 0 {
+            return self.traffic.count_records(ingress_ns);
+        }
+        let count_spaced = |span_ns: u64| span_ns / self.spacing_ns + 1;
         let fragment_count = self.traffic.records_per_message;
         let earlier_count = self.traffic.count_records(ingress_ns) - fragment_count;
         let last_message_ns = ingress_ns - self.traffic.compute_span_ns(earlier_count);

@@ -5,11 +5,11 @@
 
 mod blocking;
 mod bound;
-mod cell_rate;
 mod circuits;
 mod demand;
 mod edge_load;
 mod explain;
+mod host_load;
 mod ledger;
 mod link;
 mod moves;
@@ -26,21 +26,21 @@ pub mod version_1;
 pub mod version_2;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
-pub use cell_rate::list_cell_rate_excesses;
 pub use circuits::{
     find_fallback_repair, find_planned_repair, find_standing_legs, keeps_homes_in_service,
 };
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;
+pub use host_load::{HostResource, list_host_excesses};
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
-    CellLimit, DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, Plan, PlanError,
+    Bottleneck, CellLimit, FailureHeadroom, ForecastFlow, LARGE_FLOW_COUNT, Plan, PlanError,
     PlanOptions, Progress, RestorationGap, ScheduleOrigin, Upgrades, check_joint_supply,
-    choose_schedules, compute_least_cover_bps, find_upgrades, keeps_circuit_bound,
-    split_oversized_cells,
+    choose_schedules, compute_least_cover_bps, count_bottlenecks, find_upgrades,
+    keeps_circuit_bound, split_oversized_cells,
 };
 pub use repair::client_homes::{ClientHomes, SoleHome};
 pub use repair::home_move::find_home_move;

@@ -224,6 +224,15 @@ impl LinkLedger {
     }
 
     /// The admission test.
+    pub(crate) fn admits_demand(
+        &self,
+        demand: &HopDemand,
+        budget_index: usize,
+        share: Share,
+    ) -> bool {
+        self.admits_due_bytes(demand, &demand.compute_due_bytes(budget_index), budget_index, share)
+    }
+
     fn admits_due_bytes(
         &self,
         demand: &HopDemand,

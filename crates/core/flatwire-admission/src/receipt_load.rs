@@ -9,6 +9,7 @@ use flatwire_model::{
     Refusal, RelayId, Route, Schedule,
 };
 use pathfinding::directed::dijkstra::dijkstra_all;
+use rayon::prelude::*;
 
 use crate::demand::iter_route_demands;
 use crate::ledger::Ledger;
@@ -108,10 +109,18 @@ impl ReceiptLoads {
         route_counts: BTreeMap<[RelayId; 2], RouteCounts>,
     ) -> Vec<u64> {
         let mut loads = Self::default().with_network(network);
+        loads.build_trees(network);
         for (ends, route_count) in route_counts {
             loads.update_route_count(network, ends, |counts| *counts = route_count);
         }
         loads.rates
+    }
+
+    /// Builds the control routes from every relay on all cores, for a caller that will use most.
+    pub(crate) fn build_trees(&self, network: &Network) {
+        self.trees.par_iter().enumerate().with_min_len(16).for_each(|(index, tree)| {
+            tree.get_or_init(|| build_tree(network, RelayId::from_index(index)));
+        });
     }
 
     /// Returns the same receipts on the control routes of a later version of the network.

@@ -20,9 +20,12 @@ use crate::workload::Flow;
 /// The command-line options that affect schedules.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct PlanArguments {
-    /// Cap on the cells a second that one relay emits [default: 200000]
-    #[arg(long, value_name = "N")]
-    pub max_relay_cell_rate: Option<u64>,
+    /// Slots a second, in and out, of each relay whose row declares no such limit
+    #[arg(long, value_name = "N", alias = "max-relay-cell-rate")]
+    pub max_relay_slot_rate: Option<u64>,
+    /// Raise the limits of the hosts that are too small for their flows, and list those hosts
+    #[arg(long)]
+    pub size_hosts: bool,
     /// Lower limit on the period of every link, for hosts that cannot wake more often
     #[arg(long, value_name = "US", value_parser = clap::value_parser!(u32).range(..=50_000))]
     pub min_period_us: Option<u32>,
@@ -38,7 +41,8 @@ impl PlanArguments {
     /// Converts the arguments to planning options.
     pub fn to_options(&self) -> PlanOptions {
         PlanOptions {
-            max_relay_cells_per_second: self.max_relay_cell_rate,
+            default_slots_per_second: self.max_relay_slot_rate,
+            may_raise_host_limits: self.size_hosts,
             min_period_us: self.min_period_us.unwrap_or(0),
             failure_headroom: match (self.no_failure_headroom, self.full_failure_headroom) {
                 (true, _) => FailureHeadroom::None,

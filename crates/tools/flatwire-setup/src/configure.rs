@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use flatwire_admission::{PlanOptions, list_cell_rate_excesses};
+use flatwire_admission::{PlanOptions, list_host_excesses};
 use flatwire_config::{SecretKey, SignedNetwork};
 use flatwire_model::{Network, PublicKey, RelayId};
 
@@ -65,7 +65,10 @@ pub fn configure_network(
     let refused_trips = list_refused_trips(&network, &inventory);
     // This is no error here, because revoking one relay may have to cut off another.
     warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
-    warnings.extend(list_cell_rate_excesses(&previous, &network));
+    let excesses = list_host_excesses(&previous, &network);
+    // No `publish` checks the first version.
+    ensure!(accepted.is_some() || excesses.is_empty(), "{}", excesses.join("; "));
+    warnings.extend(excesses);
     update_authorities(&mut network.authority_keys, options)?;
     let is_changed = network != previous;
     network.version += u64::from(is_changed);

@@ -262,8 +262,9 @@ fn list_schedule_origins(
 
 /// Returns whether the routes of `previous` are as valid in `network`. Circuits outlast a drain.
 fn has_same_topology(network: &Network, previous: &Network) -> bool {
-    let describe_relay =
-        |relay: &Relay| (relay.transit, relay.speed_percent, relay.state == AdminState::Removed);
+    let describe_relay = |relay: &Relay| {
+        (relay.transit, relay.speed_percent, relay.limits, relay.state == AdminState::Removed)
+    };
     network.links == previous.links
         && network.endpoints.starts_with(&previous.endpoints)
         && network.relays.iter().map(describe_relay).eq(previous.relays.iter().map(describe_relay))

@@ -468,6 +468,7 @@ fn standing_trip_is_reported_if_its_kept_circuit_loses_protection_or_bound() {
     ];
     for edit in edits {
         let workspace = Workspace::create();
+        workspace.set_quotas(9, 1_000);
         assert_eq!(workspace.configure_trip(40, 1).refused_trips, [""; 0]);
         workspace.edit_table("links", edit);
         // The second run finds the inventory unchanged.

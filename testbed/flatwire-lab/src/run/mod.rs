@@ -39,7 +39,7 @@ pub async fn run_scenario(
     progress.set_message(format!("starting {} relays", scenario.network.relays.len()));
     let cluster = Cluster::start(scenario.clone(), options).await?;
     if cluster.get_core_plan().is_overloaded {
-        progress.suspend(|| eprintln!("warning: the schedules need more cores than this host has; lower --max-relay-cell-rate"));
+        progress.suspend(|| eprintln!("warning: the schedules need more cores than this host has; lower --max-relay-slot-rate"));
     }
     let recording = replay_scenario(&cluster, output_directory, progress).await?;
     drop(cluster);

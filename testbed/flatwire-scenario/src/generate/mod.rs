@@ -12,7 +12,7 @@ use std::ops::Range;
 
 pub use blocks::generate_block_load;
 use flatwire_admission::PlanError;
-use flatwire_model::{FlowClass, NS_PER_S, Network, Policy, RelayId};
+use flatwire_model::{FlowClass, MIN_MTU, NS_PER_S, Network, Policy, RelayId};
 use rand::SeedableRng;
 
 use crate::Flow;
@@ -59,6 +59,9 @@ pub struct GenerateOptions {
     /// Multiply the bursts by a Pareto-distributed factor of up to 32, so that few flows have most of the load
     #[arg(long)]
     pub skewed_bursts: bool,
+    /// The mtu of every link; 9000 allows jumbo cells
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(i64::from(MIN_MTU)..))]
+    pub mtu: Option<u16>,
     /// Seed of the random number generator
     #[arg(long, default_value_t = Self::default().seed)]
     pub seed: u64,
@@ -92,6 +95,7 @@ impl Default for GenerateOptions {
             shape: Shape::default(),
             slow_site_count: 0,
             skewed_bursts: false,
+            mtu: None,
             seed: 1,
             duration_s: 20.0,
             flow_scale: 1.0,
@@ -142,11 +146,13 @@ impl GenerateOptions {
     }
 
     fn generate_grid(&self, random: &mut Random) -> topology::Grid {
-        match self.shape {
+        let mut grid = match self.shape {
             Shape::Mesh => topology::generate_grid(self.relay_count, random),
             Shape::Rings => rings::generate_rings(self.relay_count, random),
             Shape::Radial => rings::generate_radial_spurs(self.relay_count, random),
-        }
+        };
+        grid.network.links.iter_mut().for_each(|link| link.mtu = self.mtu);
+        grid
     }
 
     fn get_setup_rate(&self) -> u32 {

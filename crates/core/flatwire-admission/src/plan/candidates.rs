@@ -34,6 +34,11 @@ const PERTURBED_COST_FACTORS: [f64; 4] = [1.0, 1.0, 1.0, 0.15];
 /// A choice whose estimated cover exceeds the least by this factor is not priced.
 const MAX_COVER_RATIO: f64 = 1.7;
 
+/// Returns the delay that costs as much as a hop whose cover has `weight`.
+pub(super) fn compute_hop_cost_ns(weight: f64) -> f64 {
+    HOP_COST_NS * weight.sqrt()
+}
+
 /// The disjoint paths of one leg.
 pub(super) type Choice = Arc<[Candidate]>;
 
@@ -83,7 +88,11 @@ impl RouteFinder {
 
     /// Returns a finder that prefers the directions whose cover has a low weight.
     pub(crate) fn with_weights(&self, weights: &[f64]) -> Self {
-        self.with_costs(|index| HOP_COST_NS * weights[index].sqrt())
+        self.with_costs(|index| compute_hop_cost_ns(weights[index]))
+    }
+
+    pub(crate) fn get_topology(&self) -> &Topology {
+        &self.ledger.topology
     }
 
     fn with_costs(&self, mut compute_cost_ns: impl FnMut(usize) -> f64) -> Self {
@@ -256,7 +265,7 @@ impl RouteFinder {
         let mut finders = vec![self.with_costs(|_| 0.0), self.with_weights(weights)];
         finders.extend(PERTURBED_COST_FACTORS.map(|factor| {
             self.with_costs(|index| {
-                factor * HOP_COST_NS * weights[index].sqrt() * random.random_range(0.4..1.6)
+                factor * compute_hop_cost_ns(weights[index]) * random.random_range(0.4..1.6)
             })
         }));
         let is_valid = |spec: &FlowSpec| validate_spec(self.ledger.network(), spec).is_ok();

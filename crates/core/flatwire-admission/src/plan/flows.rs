@@ -93,6 +93,8 @@ pub(super) struct FlowState<'a> {
     pub is_transient: bool,
     /// Whether the previous plan admitted it, which ranks it before all others.
     pub is_kept: bool,
+    /// Whether the [`Baseline`](super::baseline::Baseline) has it.
+    pub is_guaranteed: bool,
     /// Whether the optimizer reserves capacity for it. A flow that was refused is inactive.
     pub is_active: bool,
     pub legs: Vec<LegState>,
@@ -119,14 +121,17 @@ impl FlowState<'_> {
         self.traffic.bound_ns < Traffic::new(self.spec, 1).bound_ns
     }
 
+    pub(crate) fn drop_margin(&mut self) {
+        self.traffic = Traffic::new(self.spec, 1);
+    }
+
     pub(crate) fn compute_burst_bytes(&self) -> u64 {
         self.traffic.count_records(0) * self.traffic.body_bytes as u64
     }
 
     /// Starts from the routes of an earlier plan, and keeps them where possible.
     pub(crate) fn pin_routes(&mut self, legs: &[Leg], replacements: &[Replacement]) {
-        // An online trip has shown its margin by getting these routes.
-        (self.is_kept, self.traffic) = (true, Traffic::new(self.spec, 1));
+        self.is_kept = true;
         for (leg_index, (state, leg)) in self.legs.iter_mut().zip(legs).enumerate() {
             state.replace_routes(self.spec, leg.routes.clone());
             state.is_pinned = true;
@@ -170,6 +175,7 @@ pub(super) fn sort_by_priority<'a>(
                 !flow.is_kept,
                 is_margin,
                 !flow.is_trip(),
+                !flow.is_active,
                 flow.is_transient,
                 turn > 0,
                 flow.spec.class,

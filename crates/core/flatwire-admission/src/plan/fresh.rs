@@ -5,6 +5,7 @@ use flatwire_model::Network;
 
 use super::flows::Role;
 use super::problem::Problem;
+use super::rounds::Attempt;
 use super::slots::SlotRule;
 use super::solution::Admissions;
 use super::{Plan, PlanError, PlanOptions, ScheduleOrigin};
@@ -70,9 +71,9 @@ impl<'a> Problem<'a> {
         }
         let rules = self.network.iter_directions().zip(self.list_rules(|_| SlotRule::Free));
         let rules = rules.map(|(id, rule)| match rule {
-            SlotRule::Free => SlotRule::Grow { from: fresh.network.get_schedule(id), growth: 1.0 },
+            SlotRule::Free => SlotRule::Grow(fresh.network.get_schedule(id)),
             rule => rule,
         });
-        Ok(self.solve_thoroughly(flows, rules.collect())?.into_plan(self))
+        Ok(self.solve(flows, rules.collect(), Attempt::new(true), None)?.into_plan(self))
     }
 }

@@ -3,9 +3,10 @@
 //! A direction needs the largest rate of any window. That maximum does not change until a window
 //! becomes the fullest, so it is replaced by a p-norm, which tends to it as p rises.
 
+use arrayvec::ArrayVec;
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 
-use super::link_model::{LinkModel, find_maximum, reduce_curve, select_larger};
+use super::link_model::{LONG_TERM_FACTOR, LinkModel, select_larger};
 use super::load::{Curve, RATE_COLUMN};
 use crate::demand::{HopDemand, find_interval};
 
@@ -13,6 +14,23 @@ use crate::demand::{HopDemand, find_interval};
 const MAX_POWER: f64 = 1e250;
 /// The rate that a direction has anyway counts as this many windows of the norm.
 const MIN_RATE_WINDOW_COUNT: f64 = 4.0;
+
+/// The windows whose powers are computed side by side, in registers.
+const LANE_COUNT: usize = 8;
+pub(super) const MAX_LEVEL_COUNT: usize = 24;
+
+type Lanes = [f64; LANE_COUNT];
+/// A value for each window of a link. The last lanes are padded with zeros.
+type Windows = ArrayVec<Lanes, { BUDGET_COUNT.div_ceil(LANE_COUNT) }>;
+
+fn collect_windows(link: &LinkModel, get_value: impl Fn((usize, f64)) -> f64) -> Windows {
+    let to_lanes = |windows: &[(usize, f64)]| {
+        let mut lanes = [0.0; LANE_COUNT];
+        lanes.iter_mut().zip(windows).for_each(|(lane, &window)| *lane = get_value(window));
+        lanes
+    };
+    link.windows.chunks(LANE_COUNT).map(to_lanes).collect()
+}
 
 /// The p of a norm, which is a power of two. Squares and roots give the same bits on every platform.
 #[derive(Clone, Copy, Debug)]
@@ -32,16 +50,31 @@ impl Norm {
         }
     }
 
-    fn raise_ratios(self, mut values: Curve, scale: f64) -> Curve {
-        let factor = 1.0 / scale;
-        for value in &mut values {
-            let ratio = select_larger(*value * factor, self.ratio_range[0]);
-            *value = if ratio < self.ratio_range[1] { ratio } else { self.ratio_range[1] };
+    /// Returns the powers of the rates that `demand` and `added_bytes` need, where `factors` give
+    /// the ratio of one byte to the rate of the link.
+    fn raise_ratios(
+        self,
+        link: &LinkModel,
+        [demand, factors]: [&Windows; 2],
+        added_bytes: f64,
+    ) -> Windows {
+        let mut powers = demand.clone();
+        for (lanes, factors) in powers.iter_mut().zip(factors) {
+            let mut values = *lanes;
+            for lane in 0..LANE_COUNT {
+                let ratio = link.compute_window_rate(values[lane] + added_bytes, factors[lane]);
+                let ratio = select_larger(ratio, self.ratio_range[0]);
+                values[lane] =
+                    if ratio < self.ratio_range[1] { ratio } else { self.ratio_range[1] };
+            }
+            for _ in 0..self.squaring_count {
+                for value in &mut values {
+                    *value *= *value;
+                }
+            }
+            *lanes = values;
         }
-        for _ in 0..self.squaring_count {
-            values.iter_mut().for_each(|value| *value *= *value);
-        }
-        values
+        powers
     }
 
     fn raise_ratio(self, ratio: f64) -> f64 {
@@ -77,7 +110,7 @@ pub(super) struct Level {
 }
 
 /// Divides the records that can start within the bound of `demand` into at most `max_count` levels.
-pub(super) fn list_levels(demand: &HopDemand, max_count: u64) -> Vec<Level> {
+pub(super) fn list_levels(demand: &HopDemand, max_count: u64) -> ArrayVec<Level, MAX_LEVEL_COUNT> {
     let total_count = demand.traffic.count_records(demand.traffic.bound_ns);
     let stride = (total_count - 1).div_ceil(max_count - 1).max(1);
     let later_levels = (1..total_count).step_by(stride as usize).map(|start| {
@@ -94,8 +127,8 @@ pub(super) struct HopCost<'a> {
     cost: f64,
     /// The relative growth of the sum of powers that the path's long-term rate causes.
     rate_growth: f64,
-    /// For each level, the relative growth if it is due from each grid interval on.
-    level_growths: Vec<[f64; BUDGET_COUNT]>,
+    /// For each level, the relative growth if it is due from each window on.
+    level_growths: Vec<f64>,
 }
 
 impl<'a> HopCost<'a> {
@@ -106,32 +139,48 @@ impl<'a> HopCost<'a> {
         levels: &[Level],
         norm: Norm,
     ) -> Self {
-        let rates =
-            link.compute_rates(background.worst.as_ref().unwrap_or(&background.shared), 0.0);
-        let own_rate = demand.compute_bytes_per_second() as f64 * link.rate_factors[RATE_COLUMN];
+        let worst = background.worst.as_ref().unwrap_or(&background.shared);
+        let own_rate = demand.compute_bytes_per_second() as f64 * LONG_TERM_FACTOR;
         let burst_bytes = (demand.traffic.count_records(0) * demand.record_bytes) as f64;
-        let burst_rate = burst_bytes * link.rate_factors[find_interval(demand.traffic.bound_ns)];
+        let bound_index = link.window_indices[find_interval(demand.traffic.bound_ns)];
+        let burst_rate = burst_bytes * link.windows[usize::from(bound_index)].1;
         // A path that is larger than the present load would saturate the range of the ratios.
-        let rate = find_maximum(&rates).max(link.min_rate).max(own_rate.max(burst_rate) / 4.0);
+        let rate =
+            link.compute_max_rate(worst).max(link.min_rate).max(own_rate.max(burst_rate) / 4.0);
 
-        let mut powers = norm.raise_ratios(rates, rate);
-        let sum = reduce_curve(&powers, |left, right| left + right)
-            + MIN_RATE_WINDOW_COUNT * norm.raise_ratio(link.min_rate / rate);
-        let factor = 1.0 / sum.max(1.0);
-        if background.worst.is_some() {
-            powers = norm.raise_ratios(link.compute_rates(&background.shared, 0.0), rate);
+        let scale = 1.0 / rate;
+        let factors = collect_windows(link, |(_, factor)| factor * scale);
+        let shared = collect_windows(link, |(index, _)| background.shared[index]);
+        let mut powers = norm.raise_ratios(link, [&shared, &factors], 0.0);
+        let worst_powers = background.worst.as_ref().map(|worst| {
+            norm.raise_ratios(
+                link,
+                [&collect_windows(link, |(index, _)| worst[index]), &factors],
+                0.0,
+            )
+        });
+        let mut sums = [0.0; LANE_COUNT];
+        for lanes in worst_powers.as_ref().unwrap_or(&powers) {
+            sums.iter_mut().zip(lanes).for_each(|(sum, power)| *sum += power);
         }
-        let summed_rate =
-            background.shared[RATE_COLUMN] * link.rate_factors[RATE_COLUMN] + own_rate;
-        let rate_growth = (norm.raise_ratio(summed_rate / rate) - powers[RATE_COLUMN]) * factor;
-        let mut level_growths = vec![[0.0; BUDGET_COUNT]; levels.len()];
-        for (growths, level) in level_growths.iter_mut().zip(levels) {
+        let raise_long_term = |curve: &Curve, added_rate: f64| {
+            norm.raise_ratio((curve[RATE_COLUMN] * LONG_TERM_FACTOR + added_rate) * scale)
+        };
+        let sum = sums.iter().sum::<f64>()
+            + raise_long_term(worst, 0.0)
+            + MIN_RATE_WINDOW_COUNT * norm.raise_ratio(link.min_rate * scale);
+        let factor = 1.0 / sum.max(1.0);
+        let rate_growth = factor
+            * (raise_long_term(&background.shared, own_rate)
+                - raise_long_term(&background.shared, 0.0));
+        let mut level_growths = vec![0.0; levels.len() * link.windows.len()];
+        for (growths, level) in level_growths.chunks_mut(link.windows.len()).zip(levels) {
             let added_bytes = (level.record_count * demand.record_bytes) as f64;
-            let raised =
-                norm.raise_ratios(link.compute_rates(&background.shared, added_bytes), rate);
+            let raised = norm.raise_ratios(link, [&shared, &factors], added_bytes);
+            let [new, old] = [&raised, &powers].map(|lanes| &lanes.as_flattened()[..growths.len()]);
             let mut growth = 0.0;
-            for index in (0..BUDGET_COUNT).rev() {
-                growth += (raised[index] - powers[index]) * factor;
+            for index in (0..growths.len()).rev() {
+                growth += (new[index] - old[index]) * factor;
                 growths[index] = growth;
             }
             powers = raised;
@@ -144,8 +193,10 @@ impl<'a> HopCost<'a> {
     pub(crate) fn compute_cost(&self, budget_index: usize, spans_ns: &[u64]) -> f64 {
         let budget_ns = BUDGET_GRID_NS[budget_index];
         let mut growth = self.rate_growth;
-        for (growths, span_ns) in self.level_growths.iter().zip(spans_ns) {
-            growth += growths[find_interval(budget_ns + span_ns)];
+        for (level_index, span_ns) in spans_ns.iter().enumerate() {
+            let window_index = self.link.window_indices[find_interval(budget_ns + span_ns)];
+            growth += self.level_growths
+                [level_index * self.link.windows.len() + usize::from(window_index)];
         }
         let rate = self.rate * (1.0 + self.norm.compute_root_growth(growth));
         // Among budgets that cost nothing, the longest leaves the most capacity for other flows.

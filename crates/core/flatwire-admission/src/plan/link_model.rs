@@ -4,11 +4,13 @@
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{NS_PER_S, Schedule};
 
-use super::load::{COLUMN_COUNT, Curve, Load, RATE_COLUMN, combine_curves};
+use super::load::{COLUMN_COUNT, Curve, Load, RATE_COLUMN};
 use super::slots::CellLimit;
 use crate::demand::TAIL_INDEX;
 use crate::link::MAX_RATE_PERCENT;
 
+/// The supply that one byte a second of long-term rate needs.
+pub(super) const LONG_TERM_FACTOR: f64 = 100.0 / MAX_RATE_PERCENT as f64;
 /// The cost of a full link beyond that of its rate, as a multiple of the rate.
 const PENALTY_FACTOR: f64 = 4.0;
 /// The penalty is this power of the utilization, so it is negligible below about 70%.
@@ -26,12 +28,14 @@ pub(super) struct LinkModel {
     pub cell_limit: CellLimit,
     pub fixed_delay_ns: u64,
     pub uncertainty_ns: u64,
-    /// The largest slot payload within the link's capacity and the relay's cell rate.
+    /// The largest slot payload within the link's capacity and the limits of its hosts.
     pub max_slot_bytes: u64,
     /// The rate that the direction has without any flow.
     pub min_rate: f64,
     /// The rate that its receipts need beside its records, or 0 if they fit in the control share.
     pub receipt_rate: f64,
+    /// See [`setup_margin`](super::setup_margin).
+    pub margin_rate: f64,
     pub max_rate: f64,
     /// The cost of one byte a second.
     pub weight: f64,
@@ -43,8 +47,11 @@ pub(super) struct LinkModel {
     pub load: Load,
     /// The most that the replacement routes of one failure add to each column.
     pub replacement_curve: Curve,
-    /// The rate that one byte needs in each column.
-    pub rate_factors: Curve,
+    /// For each run of grid intervals with one supply, its last interval, which has the most demand,
+    /// and the rate that one byte needs there.
+    pub windows: Vec<(usize, f64)>,
+    /// The index in `windows` of each grid interval.
+    pub window_indices: [u8; BUDGET_COUNT],
     /// The grid points whose window holds more slots than that of the point before.
     pub budget_indices: Vec<usize>,
 }
@@ -59,13 +66,15 @@ impl LinkModel {
             max_slot_bytes: 0,
             min_rate: 0.0,
             receipt_rate: 0.0,
+            margin_rate: 0.0,
             max_rate: f64::MAX,
             weight,
             reserve_ratio: 0.0,
             blocking_bytes: 0.0,
             load: Load::default(),
             replacement_curve: [0.0; COLUMN_COUNT],
-            rate_factors: [0.0; COLUMN_COUNT],
+            windows: Vec::new(),
+            window_indices: [0; BUDGET_COUNT],
             budget_indices: Vec::new(),
         }
     }
@@ -74,40 +83,46 @@ impl LinkModel {
         self.schedule.period_us = period_us;
         let period_ns = self.schedule.period_ns();
         self.budget_indices.clear();
+        self.windows.clear();
         let mut previous_count = 0;
         for (index, window_ns) in BUDGET_GRID_NS.into_iter().enumerate() {
             let slot_count = window_ns / period_ns - u64::from(index == TAIL_INDEX);
-            self.rate_factors[index] = NS_PER_S as f64 / (slot_count.max(1) * period_ns) as f64;
             if slot_count > previous_count {
                 self.budget_indices.push(index);
+                self.windows.push((index, NS_PER_S as f64 / (slot_count * period_ns) as f64));
             }
+            self.windows.last_mut().into_iter().for_each(|window| window.0 = index);
+            self.window_indices[index] = self.windows.len().saturating_sub(1) as u8;
             previous_count = slot_count;
         }
-        self.rate_factors[RATE_COLUMN] = 100.0 / MAX_RATE_PERCENT as f64;
     }
 
-    /// Returns the demand that the direction must supply if `working` is that of its working
-    /// routes. Replacement routes may use the reserve.
-    pub(crate) fn add_headroom(&self, working: &Curve) -> Curve {
-        combine_curves(working, &self.replacement_curve, |bytes, replacement_bytes| {
-            bytes + select_larger(replacement_bytes, bytes * self.reserve_ratio)
-        })
+    /// Raises `demand`, which is that of the working routes, to what the direction must supply.
+    /// Replacement routes may use the reserve.
+    pub(crate) fn add_headroom(&self, demand: &mut Curve) {
+        for (bytes, &replacement_bytes) in demand.iter_mut().zip(&self.replacement_curve) {
+            *bytes += select_larger(replacement_bytes, *bytes * self.reserve_ratio);
+        }
     }
 
-    /// Returns the rate that each column of `demand` needs with `added_bytes` more in each window.
+    /// Returns the rate that `bytes` need in a window in which one byte needs `factor`.
     #[inline]
-    pub(crate) fn compute_rates(&self, demand: &Curve, added_bytes: f64) -> Curve {
-        let mut rates = combine_curves(demand, &self.rate_factors, |bytes, factor| {
-            let bytes = bytes + added_bytes;
-            if bytes > 0.0 { (bytes + self.blocking_bytes) * factor } else { 0.0 }
-        });
-        rates[RATE_COLUMN] = demand[RATE_COLUMN] * self.rate_factors[RATE_COLUMN];
-        rates
+    pub(crate) fn compute_window_rate(&self, bytes: f64, factor: f64) -> f64 {
+        if bytes > 0.0 { (bytes + self.blocking_bytes) * factor } else { 0.0 }
+    }
+
+    /// Returns the rate that the fullest window of `demand` needs, or else its long-term rate.
+    pub(crate) fn compute_max_rate(&self, demand: &Curve) -> f64 {
+        (self.windows.iter())
+            .map(|&(index, factor)| self.compute_window_rate(demand[index], factor))
+            .fold(demand[RATE_COLUMN] * LONG_TERM_FACTOR, select_larger)
     }
 
     /// Returns the rate that the present load needs.
     pub(crate) fn compute_needed_rate(&self) -> f64 {
-        find_maximum(&self.compute_rates(&self.add_headroom(&self.load.to_curve()), 0.0))
+        let mut demand = self.load.to_curve();
+        self.add_headroom(&mut demand);
+        self.compute_max_rate(&demand) + self.margin_rate
     }
 
     /// Returns the cost of supplying `rate`.
@@ -135,19 +150,4 @@ impl LinkModel {
 #[inline]
 pub(super) fn select_larger(left: f64, right: f64) -> f64 {
     if left > right { left } else { right }
-}
-
-pub(super) fn find_maximum(curve: &Curve) -> f64 {
-    reduce_curve(curve, select_larger)
-}
-
-/// Folds the columns of `curve` in five interleaved chains, which a processor runs side by side.
-#[inline]
-pub(super) fn reduce_curve(curve: &Curve, combine: impl Fn(f64, f64) -> f64) -> f64 {
-    const { assert!((BUDGET_COUNT + 1).is_multiple_of(5)) };
-    let mut lanes = [0.0; 5];
-    for chunk in curve.as_chunks::<5>().0 {
-        lanes = std::array::from_fn(|lane| combine(lanes[lane], chunk[lane]));
-    }
-    lanes.into_iter().fold(0.0, combine)
 }

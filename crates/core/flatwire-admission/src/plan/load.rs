@@ -1,5 +1,6 @@
 //! Demand curves in a form that is cheap to add and subtract.
 
+use arrayvec::ArrayVec;
 use flatwire_model::budget::BUDGET_COUNT;
 use flatwire_model::{DirectedLinkId, FlowSpec, Route};
 
@@ -17,20 +18,23 @@ pub(super) type Curve = [f64; COLUMN_COUNT];
 pub(super) struct HopLoad {
     pub direction: DirectedLinkId,
     /// The columns at which the demand rises, with the increase.
-    steps: Vec<(u8, i64)>,
+    steps: Box<[(u8, u32)]>,
 }
 
 /// Lists the demand of `routes`, as the ledger would book it.
 pub(super) fn list_hop_loads(spec: &FlowSpec, routes: &[Route]) -> Vec<HopLoad> {
     let demands = routes.iter().flat_map(|route| iter_route_demands(spec, route));
     Vec::from_iter(demands.map(|(hop, demand)| {
-        let mut steps = vec![(RATE_COLUMN as u8, demand.compute_bytes_per_second() as i64)];
+        // No link carries a demand that saturates a step.
+        let saturate = |bytes: u64| u32::try_from(bytes).unwrap_or(u32::MAX);
+        let mut steps = ArrayVec::<_, COLUMN_COUNT>::new();
+        steps.push((RATE_COLUMN as u8, saturate(demand.compute_bytes_per_second())));
         let mut previous_bytes = 0;
         for (indices, bytes) in demand.iter_steps(hop.budget.0.into()) {
-            steps.push((indices.start as u8, bytes as i64 - previous_bytes));
-            previous_bytes = bytes as i64;
+            steps.push((indices.start as u8, saturate(bytes.saturating_sub(previous_bytes))));
+            previous_bytes = bytes;
         }
-        HopLoad { direction: hop.direction, steps }
+        HopLoad { direction: hop.direction, steps: steps[..].into() }
     }))
 }
 
@@ -46,19 +50,23 @@ impl Default for Load {
 
 impl Load {
     pub(crate) fn add_hop(&mut self, hop: &HopLoad) {
-        hop.steps.iter().for_each(|&(column, bytes)| self.0[usize::from(column)] += bytes);
+        hop.steps
+            .iter()
+            .for_each(|&(column, bytes)| self.0[usize::from(column)] += i64::from(bytes));
     }
 
     pub(crate) fn subtract_hop(&mut self, hop: &HopLoad) {
-        hop.steps.iter().for_each(|&(column, bytes)| self.0[usize::from(column)] -= bytes);
+        hop.steps
+            .iter()
+            .for_each(|&(column, bytes)| self.0[usize::from(column)] -= i64::from(bytes));
     }
 
     pub(crate) fn to_curve(&self) -> Curve {
-        let mut sum = 0;
-        let mut curve = self.0.map(|bytes| {
+        let (mut sum, mut curve) = (0, [0.0; COLUMN_COUNT]);
+        for (value, bytes) in curve.iter_mut().zip(&self.0) {
             sum += bytes;
-            sum as f64
-        });
+            *value = sum as f64;
+        }
         curve[RATE_COLUMN] = self.0[RATE_COLUMN] as f64;
         curve
     }

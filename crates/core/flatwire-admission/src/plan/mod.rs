@@ -1,12 +1,15 @@
 //! Solves a forecast of flows ahead of time: the routes and budgets of the standing flows, room for
 //! the others, replacement routes, and the schedules that carry them. `docs/planning.md` has the method.
 
+mod baseline;
 mod booking;
 mod candidates;
 mod control;
+mod detour;
 mod flows;
 mod fresh;
 mod hop_cost;
+mod hosts;
 mod link_model;
 mod load;
 mod lower_bound;
@@ -15,9 +18,11 @@ mod optimizer;
 mod path_fit;
 mod periods;
 mod problem;
-mod regrowth;
 mod replacement_paths;
 mod replacements;
+mod rounds;
+mod serialization;
+mod setup_margin;
 mod sizing;
 mod slots;
 mod solution;
@@ -30,6 +35,7 @@ use std::sync::Arc;
 
 use flatwire_model::{FlowSpec, Network, Refusal, RelayId};
 
+pub use self::hosts::{Bottleneck, count_bottlenecks};
 pub use self::lower_bound::compute_least_cover_bps;
 use self::problem::Problem;
 pub use self::slots::{CellLimit, split_oversized_cells};
@@ -39,8 +45,8 @@ use crate::search::Placement;
 
 type Outcome = Result<Placement, Refusal>;
 
-/// The cells a second for which a relay's pacer is designed.
-pub const DEFAULT_MAX_RELAY_CELL_RATE: u64 = 200_000;
+/// From this many flows on, a solve takes seconds, so a plan makes fewer tries.
+pub const LARGE_FLOW_COUNT: usize = 3_000;
 
 /// A flow that schedules are sized for.
 #[derive(Clone, Debug)]
@@ -73,7 +79,7 @@ pub struct Progress {
 pub enum FailureHeadroom {
     /// No flow.
     None,
-    /// Trips. Unless lines are scarce, also each class between two sites that has setups after time 0.
+    /// Trips, and each class between two sites that has setups after time 0.
     #[default]
     Trips,
     /// Every protected flow.
@@ -95,9 +101,11 @@ pub enum ScheduleOrigin {
 /// Constraints on a plan.
 #[derive(Clone, Default)]
 pub struct PlanOptions {
-    /// A cap on the cells a second that one relay emits on all its links. `None` means
-    /// [`DEFAULT_MAX_RELAY_CELL_RATE`], or proportionally less for a `speed_percent` below 100.
-    pub max_relay_cells_per_second: Option<u64>,
+    /// The slots a second, in and out, of each relay that declares no such limit.
+    pub default_slots_per_second: Option<u64>,
+    /// Whether a host whose declared limits would leave its flows too little slack gets higher
+    /// ones. The network of the plan has them.
+    pub may_raise_host_limits: bool,
     /// A lower limit on every period, for hosts that cannot wake more often.
     pub min_period_us: u32,
     /// Which flows get capacity for a replacement route.
@@ -140,12 +148,11 @@ pub enum PlanError {
     /// A link cannot carry even the slowest schedule.
     #[error("link {link} has capacity_bps {capacity_bps}, too little for a cell every 50 ms")]
     LinkTooSlow { link: String, capacity_bps: u64 },
-    /// The cap on a relay's cell rate is below that of the slowest schedules of its links.
+    /// A limit of a relay is below the load of the slowest schedules of its links.
     #[error(
-        "a cell rate of {max_cell_rate} a second is too low for relay {relay}, which sends at \
-         least 20 a second on each link"
+        "the {column} of relay {relay} allows {max_load} a second, too little for a cell every 50 ms on each link"
     )]
-    CellRateTooLow { relay: String, max_cell_rate: u64 },
+    HostLimitTooLow { relay: String, column: &'static str, max_load: u64 },
 }
 
 /// Returns whether other schedules or faster links might avoid `refusal`.
@@ -162,6 +169,7 @@ pub fn choose_schedules(
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Plan, PlanError> {
-    let problem = Problem::new(network, forecast, options);
+    let network = hosts::apply_default_limits(network, options);
+    let problem = Problem::new(&network, forecast, options);
     problem.improve_plan(problem.find_plan(true)?)
 }

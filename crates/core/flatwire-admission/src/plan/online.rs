@@ -1,7 +1,9 @@
 //! Capacity for the flows that are admitted online, and a replay that shows whether it suffices.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
+use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS, Network, Route, SiteId};
 use rayon::prelude::*;
 
@@ -17,8 +19,6 @@ use crate::topology::Outages;
 const BATCH_SIZE: usize = 128;
 /// Allowance for the time from a close request until the ingress confirms that it has stopped.
 const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
-/// Of `n` short-lived flows, the square root of `n` times this get capacity twice.
-const MARGIN_VARIANCE: usize = 3;
 
 /// The end sites and the class of flows that compete for the same capacity.
 pub(super) type Group = ([SiteId; 2], FlowClass);
@@ -42,64 +42,42 @@ pub(super) fn select_peak_flows(
     groups.into_values().map(|indices| retain_peak_flows(forecast, indices)).collect()
 }
 
-/// Selects the flows at `indices` that are booked when their class has the largest bursts at one of their
-/// home relays. That time can be outside the peaks of all their groups.
-pub(super) fn select_home_peak_flows(
-    network: &Network,
+/// Returns the time for which `flow` is booked.
+pub(super) fn get_booked_ns(
+    ForecastFlow { spec, open_ns, close_ns, .. }: &ForecastFlow,
+) -> Range<u64> {
+    let hold_ns = STOP_DELAY_NS + 2 * spec.deadline_ns.min(MAX_BOUND_NS);
+    *open_ns..close_ns.unwrap_or(u64::MAX).saturating_add(hold_ns)
+}
+
+/// Returns the largest sum of the `loads` that are booked together, and its time. Each load has the
+/// forecast index of its flow.
+pub(super) fn find_peak(
     forecast: &[ForecastFlow],
-    indices: impl Iterator<Item = usize>,
-) -> BTreeSet<usize> {
-    let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
-    for index in indices {
-        let spec = &forecast[index].spec;
-        let ends = spec.destinations.iter().map(|&id| (id, false)).chain([(spec.source, true)]);
-        for (endpoint, is_source) in ends {
-            for &home in &network.get_endpoint(endpoint).home_relays {
-                groups.entry((home, is_source, spec.class)).or_default().push(index);
-            }
-        }
-    }
-    groups.into_values().flat_map(|indices| retain_peak_flows(forecast, indices)).collect()
+    loads: impl Iterator<Item = (usize, i64)>,
+) -> (i64, u64) {
+    let mut changes = Vec::from_iter(loads.flat_map(|(index, load)| {
+        let Range { start, end } = get_booked_ns(&forecast[index]);
+        [(start, load), (end, -load)]
+    }));
+    changes.sort_unstable();
+    let mut sum = 0;
+    let sums = changes.into_iter().map(|(time_ns, load)| {
+        sum += load;
+        (sum, time_ns)
+    });
+    sums.max().unwrap_or_default()
 }
 
 /// Keeps the flows at `indices` that are booked when their bursts together are largest.
 fn retain_peak_flows(forecast: &[ForecastFlow], mut indices: Vec<usize>) -> Vec<usize> {
-    let get_booked_ns = |index: usize| {
-        let ForecastFlow { spec, open_ns, close_ns, .. } = &forecast[index];
-        let hold_ns = STOP_DELAY_NS + 2 * Traffic::new(spec, 1).bound_ns;
-        *open_ns..close_ns.unwrap_or(u64::MAX).saturating_add(hold_ns)
-    };
-    let mut changes = Vec::from_iter(indices.iter().flat_map(|&index| {
+    let loads = indices.iter().map(|&index| {
         let traffic = Traffic::new(&forecast[index].spec, 1);
-        let bytes = (traffic.count_records(0) * traffic.body_bytes as u64) as i64;
-        [(get_booked_ns(index).start, bytes), (get_booked_ns(index).end, -bytes)]
-    }));
-    changes.sort_unstable();
-    let mut booked_bytes = 0;
-    let totals = changes.into_iter().map(|(time_ns, bytes)| {
-        booked_bytes += bytes;
-        (booked_bytes, time_ns)
+        (index, (traffic.count_records(0) * traffic.body_bytes as u64) as i64)
     });
-    let (_, peak_ns) = totals.max().unwrap_or_default();
-    indices.retain(|&index| get_booked_ns(index).contains(&peak_ns));
+    let (_, peak_ns) = find_peak(forecast, loads);
+    indices.retain(|&index| get_booked_ns(&forecast[index]).contains(&peak_ns));
     indices
-}
-
-/// Selects the flows of a `group` that get capacity twice. The online search sees one request at a
-/// time, in an unknown order, and so needs up to twice the cover of the optimizer. The peak of
-/// short-lived flows includes part of that, and varies by about its square root.
-pub(super) fn select_margin_flows(
-    forecast: &[ForecastFlow],
-    group: &[usize],
-) -> impl Iterator<Item = usize> {
-    let has_margin = move |&(position, &index): &(usize, &usize)| {
-        let flow = &forecast[index];
-        flow.spec.class == FlowClass::Trip
-            || flow.open_ns == 0
-            || flow.close_ns.is_none()
-            || position * position < MARGIN_VARIANCE * group.len()
-    };
-    group.iter().enumerate().filter(has_margin).map(|(_, &index)| index)
 }
 
 /// Admits the flows at `indices` with the planner's own search, in that order,

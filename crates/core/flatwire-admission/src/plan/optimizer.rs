@@ -3,12 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{DirectedLinkId, FlowSpec, Leg, Network, Route, compute_record_bytes};
+use flatwire_model::timing::MAX_BOUND_NS;
+use flatwire_model::{DirectedLinkId, FlowSpec, Network, Route, compute_record_bytes};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+use super::PlanError;
+use super::baseline::Baseline;
 use super::flows::{FlowState, LegState};
 use super::hop_cost::{Background, Norm};
 use super::link_model::LinkModel;
@@ -16,17 +19,17 @@ use super::load::{HopLoad, list_hop_loads};
 use super::path_fit::{PathFitter, Precision, sum_uncertainty_ns};
 use super::periods::{PeriodChooser, PeriodPath};
 use super::problem::Problem;
+use super::rounds::Attempt;
 use super::slots::{CellLimit, SlotRule};
-use super::{FailureHeadroom, PlanError};
-use crate::bound::compute_max_delay_ns;
+use crate::bound::compute_leg_delay_ns;
 use crate::ledger::Ledger;
 use crate::link::Share;
 
 /// A sweep has this many batches. The legs of a batch are fitted in parallel to one state of the
 /// links, so a plan does not depend on the number of cores.
-const BATCH_COUNT: usize = 256;
+pub(super) const BATCH_COUNT: usize = 256;
 /// Waking threads costs more than fitting this many legs.
-const MIN_TASK_SIZE: usize = 6;
+pub(super) const MIN_TASK_SIZE: usize = 6;
 pub(super) const DEFAULT_SLOT_MARGIN: f64 = 1.02;
 /// The most times that slots grow after the last sweep.
 const MAX_SETTLING_COUNT: usize = 12;
@@ -42,8 +45,8 @@ pub(super) struct Sweep {
     pub chooses_routes: bool,
     /// Whether the periods are chosen again afterwards.
     pub chooses_periods: bool,
-    /// The flows whose replacement routes are fitted afterwards, of those that have any.
-    pub replaced_flows: FailureHeadroom,
+    /// Whether the replacement routes are fitted afterwards.
+    pub fits_replacements: bool,
     /// Whether replacement routes try the paths on which other failures have left capacity.
     pub chooses_detours: bool,
 }
@@ -63,14 +66,27 @@ pub(super) struct Optimizer<'a> {
     pub slot_margin: f64,
     /// The previous circuits whose old routes are part of the loads.
     pub retired_indices: BTreeSet<usize>,
-    trip_wait_share: f64,
+    /// For each direction, the largest slot payload that the guaranteed flows allow.
+    pub slot_caps: Vec<u64>,
+    pub baseline: Option<Baseline>,
+    /// By forecast index, how often each flow of `baseline` has been refused.
+    pub loss_counts: BTreeMap<usize, usize>,
+    /// The forecast indices of the flows that have restricted slots in an earlier round.
+    pub binding_indices: BTreeSet<usize>,
+    pub min_period_us: u32,
+    /// Whether a full direction keeps no room for replacement routes.
+    pub spares_full_links: bool,
+    attempt: Attempt,
     random: ChaCha8Rng,
 }
 
-/// Returns whether `routes` keep the bound of `flow` as the routes of one leg.
-pub(super) fn keeps_bound(network: &Network, flow_spec: &FlowSpec, leg: &Leg) -> bool {
-    let bound_ns = crate::demand::Traffic::new(flow_spec, 1).bound_ns;
-    compute_max_delay_ns(network, flow_spec, std::slice::from_ref(leg)) <= bound_ns
+/// Returns whether `routes` keep the bound of `spec` as the routes of one leg.
+pub(super) fn keeps_bound<'a>(
+    network: &Network,
+    spec: &FlowSpec,
+    routes: impl IntoIterator<Item = &'a Route, IntoIter: Clone>,
+) -> bool {
+    compute_leg_delay_ns(network, spec, routes.into_iter()) <= spec.deadline_ns.min(MAX_BOUND_NS)
 }
 
 impl<'a> Optimizer<'a> {
@@ -78,7 +94,8 @@ impl<'a> Optimizer<'a> {
         problem: &'a Problem<'a>,
         flows: Vec<FlowState<'a>>,
         rules: Vec<SlotRule>,
-        trip_wait_share: f64,
+        attempt: Attempt,
+        baseline: Option<Baseline>,
     ) -> Result<Self, PlanError> {
         let limits = problem
             .network
@@ -102,13 +119,22 @@ impl<'a> Optimizer<'a> {
             problem,
             rules,
             network: problem.network.clone(),
+            slot_caps: vec![u64::MAX; links.len()],
             links,
             flows,
             slot_margin: DEFAULT_SLOT_MARGIN,
             retired_indices: BTreeSet::new(),
-            trip_wait_share,
+            baseline: None,
+            loss_counts: BTreeMap::new(),
+            binding_indices: BTreeSet::new(),
+            min_period_us: problem.get_first_min_period_us(attempt),
+            spares_full_links: false,
+            attempt,
             random: ChaCha8Rng::seed_from_u64(0),
         };
+        if let Some(baseline) = baseline {
+            optimizer.set_baseline(baseline);
+        }
         optimizer.choose_periods(false)?;
         optimizer.load_retired_circuits();
         Ok(optimizer)
@@ -116,18 +142,23 @@ impl<'a> Optimizer<'a> {
 
     /// Runs `sweeps`, and leaves slots that hold the load and routes that keep their bounds.
     pub(crate) fn run_sweeps(&mut self, sweeps: &[Sweep]) -> Result<(), PlanError> {
-        self.clear_replacement_curves();
+        self.clear_full_links();
         for (index, sweep) in sweeps.iter().enumerate() {
             self.problem.report_progress("optimizing", index, sweeps.len());
             let is_movable = |flow: &FlowState, leg: &LegState| {
-                !leg.is_pinned || !keeps_bound(&self.network, flow.spec, &leg.to_leg())
+                !leg.is_pinned || !keeps_bound(&self.network, flow.spec, &leg.routes)
             };
             let legs = self.list_legs(is_movable);
             self.refit_legs(legs, sweep.norm, sweep.chooses_routes);
-            if sweep.replaced_flows != FailureHeadroom::None {
+            if sweep.fits_replacements {
+                self.problem.report_progress("replacing routes", index, sweeps.len());
                 self.fit_replacements(sweep);
             }
+            self.problem.report_progress("sizing slots", index, sweeps.len());
             self.update_reserves();
+            if index == 0 || index + 1 == sweeps.len() {
+                self.update_receipt_rates();
+            }
             if sweep.chooses_periods {
                 self.choose_periods(true)?;
             } else {
@@ -137,7 +168,7 @@ impl<'a> Optimizer<'a> {
         // A larger slot takes longer to serialize, which can break a bound.
         for _ in 0..MAX_SETTLING_COUNT {
             let late_legs =
-                self.list_legs(|flow, leg| !keeps_bound(&self.network, flow.spec, &leg.to_leg()));
+                self.list_legs(|flow, leg| !keeps_bound(&self.network, flow.spec, &leg.routes));
             if late_legs.is_empty() {
                 break;
             }
@@ -197,7 +228,9 @@ impl<'a> Optimizer<'a> {
             let mut load = link.load.clone();
             let own_hops = leg.loads.iter().filter(|hop| hop.direction == direction);
             own_hops.for_each(|hop| load.subtract_hop(hop));
-            Background { shared: link.add_headroom(&load.to_curve()), worst: None }
+            let mut shared = load.to_curve();
+            link.add_headroom(&mut shared);
+            Background { shared, worst: None }
         };
         let fitter = PathFitter {
             links: &self.links,
@@ -213,7 +246,9 @@ impl<'a> Optimizer<'a> {
             let cost_limit = best.as_ref().map_or(f64::MAX, |best| best.0);
             let fit =
                 |uncertainty_ns| fitter.fit_routes(&leg.choices[index], uncertainty_ns, cost_limit);
-            let mut fitted = fit(self.estimate_partner_uncertainty_ns(flow, leg, index));
+            let growth_ns = self.compute_growth_margin_ns(flow, &leg.choices[index]);
+            let mut fitted =
+                fit(self.estimate_partner_uncertainty_ns(flow, leg, index) + growth_ns);
             if fitted.is_none() && best.is_none() {
                 fitted = fit(0);
             }
@@ -254,7 +289,7 @@ impl<'a> Optimizer<'a> {
         }
     }
 
-    fn choose_periods(&mut self, saves_slots: bool) -> Result<(), PlanError> {
+    pub(crate) fn choose_periods(&mut self, saves_slots: bool) -> Result<(), PlanError> {
         let mut paths = Vec::new();
         for flow in self.flows.iter().filter(|flow| flow.is_active) {
             for leg in &flow.legs {
@@ -275,6 +310,7 @@ impl<'a> Optimizer<'a> {
                         ) as u64,
                         burst_bytes: flow.compute_burst_bytes() as f64,
                         is_trip: flow.is_trip(),
+                        is_binding: self.binding_indices.contains(&flow.forecast_index),
                         is_replacement,
                     },
                 ));
@@ -285,10 +321,10 @@ impl<'a> Optimizer<'a> {
             &self.links,
             &self.rules,
             &paths,
-            self.problem.options.min_period_us,
-            self.trip_wait_share,
+            self.min_period_us,
+            self.attempt,
         )?
-        .choose_periods_us(self.problem, saves_slots)?;
+        .choose_periods_us(self.problem, saves_slots && !self.attempt.has_only_trips)?;
         self.links
             .iter_mut()
             .zip(periods_us)

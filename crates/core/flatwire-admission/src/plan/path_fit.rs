@@ -1,15 +1,23 @@
 //! Divides a path's slack among its spacing and its hops at the least cost, by dynamic programming.
 
+use arrayvec::ArrayVec;
 use flatwire_model::budget::BUDGET_GRID_NS;
-use flatwire_model::{BudgetIndex, DirectedLinkId, Hop, NS_PER_MS, Path, Route};
+use flatwire_model::{BudgetIndex, DirectedLinkId, Hop, MAX_HOP_COUNT, NS_PER_MS, Path, Route};
 
-use super::hop_cost::{Background, HopCost, Norm, list_levels};
+use super::hop_cost::{Background, HopCost, MAX_LEVEL_COUNT, Norm, list_levels};
 use super::link_model::LinkModel;
 use crate::bound::compute_delay_limit_ns;
 use crate::demand::{HopDemand, Traffic};
 use crate::ledger::Ledger;
 use crate::link::Share;
 use crate::search::paths::Candidate;
+
+const MAX_UNIT_COUNT: usize = 64;
+const MAX_SPACING_COUNT: usize = 12;
+
+/// A value for each hop of a path.
+type Hops<T> = ArrayVec<T, MAX_HOP_COUNT>;
+type BudgetOptions = ArrayVec<BudgetOption, { MAX_UNIT_COUNT + 1 }>;
 
 /// How finely paths are priced.
 #[derive(Clone, Copy)]
@@ -24,7 +32,11 @@ impl Precision {
     /// Small forecasts get more, and so do the flows whose bound is short.
     pub(crate) fn new(flow_count: usize, bound_ns: u64) -> Self {
         match (flow_count, bound_ns / NS_PER_MS) {
-            (0..100, _) => Self { level_count: 24, spacing_count: 12, unit_count: 64 },
+            (0..100, _) => Self {
+                level_count: MAX_LEVEL_COUNT as u64,
+                spacing_count: MAX_SPACING_COUNT as u64,
+                unit_count: MAX_UNIT_COUNT as u64,
+            },
             (_, 0..=250) => Self { level_count: 5, spacing_count: 4, unit_count: 40 },
             _ => Self { level_count: 3, spacing_count: 1, unit_count: 16 },
         }
@@ -60,8 +72,8 @@ pub(super) fn compute_slack_ns(
 /// A budget that one hop can take.
 #[derive(Clone, Copy)]
 struct BudgetOption {
-    index: usize,
-    unit_count: usize,
+    index: u8,
+    unit_count: u8,
     cost: f64,
 }
 
@@ -92,7 +104,7 @@ impl PathFitter<'_> {
     fn fit_path(&self, directions: &[DirectedLinkId], uncertainty_ns: u64) -> Option<(f64, Path)> {
         let slack_ns =
             compute_slack_ns(self.links, directions, self.traffic.bound_ns, uncertainty_ns);
-        let links = Vec::from_iter(directions.iter().map(|id| &self.links[id.to_index()]));
+        let links = Hops::from_iter(directions.iter().map(|id| &self.links[id.to_index()]));
         let least_ns = links.iter().map(|link| BUDGET_GRID_NS[link.budget_indices[0]]).sum();
         let free_ns = slack_ns.checked_sub(least_ns)?;
         if directions.is_empty() {
@@ -104,9 +116,9 @@ impl PathFitter<'_> {
             HopDemand::new(self.traffic, spacing_ns, hop_index, links.len())
         };
         let levels = list_levels(&create_demand(0, 0), self.precision.level_count);
-        let mut hop_costs = Vec::new();
-        let mut best: Option<(f64, Path)> = None;
-        let mut options = vec![Vec::new(); links.len()];
+        let mut hop_costs = Hops::new();
+        let mut best: Option<(f64, u64, Hops<u8>)> = None;
+        let mut options = Hops::from_iter(links.iter().map(|_| BudgetOptions::new()));
         for spacing_ns in self.list_spacings_ns(&links, free_ns) {
             let budgets_ns = slack_ns - self.traffic.compute_spacing_delay_ns(spacing_ns);
             let demands = (0..links.len()).map(|hop_index| create_demand(spacing_ns, hop_index));
@@ -121,35 +133,44 @@ impl PathFitter<'_> {
                     let background = (self.get_background)(directions[hop_index]);
                     hop_costs.push(HopCost::new(link, &background, &demand, &levels, self.norm));
                 }
-                let spans_ns = Vec::from_iter(
-                    levels.iter().map(|level| demand.compute_span_ns(level.record_index)),
-                );
+                let spans_ns: ArrayVec<_, MAX_LEVEL_COUNT> =
+                    levels.iter().map(|level| demand.compute_span_ns(level.record_index)).collect();
                 let least_index = least_indices[hop_index];
                 let larger = link.budget_indices.iter().filter(|&&index| index > least_index);
                 let options = &mut options[hop_index];
                 options.clear();
-                for &index in [&least_index].into_iter().chain(larger) {
+                let (mut unit_count, mut units_ns) = (0, 0);
+                let mut option = BudgetOption { index: least_index as u8, unit_count, cost: 0.0 };
+                for &index in larger {
                     let added_ns = BUDGET_GRID_NS[index] - BUDGET_GRID_NS[least_index];
-                    let unit_count = added_ns.div_ceil(unit_ns) as usize;
-                    if unit_count > (spare_ns / unit_ns) as usize {
+                    while units_ns < added_ns && units_ns <= spare_ns {
+                        (unit_count, units_ns) = (unit_count + 1, units_ns + unit_ns);
+                    }
+                    if units_ns > spare_ns {
                         break;
                     }
                     // Of the budgets that take the same units, the last is the cheapest.
-                    options.pop_if(|last: &mut BudgetOption| last.unit_count == unit_count);
-                    options.push(BudgetOption { index, unit_count, cost: 0.0 });
+                    if unit_count > option.unit_count {
+                        options.push(option);
+                    }
+                    (option.index, option.unit_count) = (index as u8, unit_count);
                 }
+                options.push(option);
                 for option in options {
-                    option.cost = hop_costs[hop_index].compute_cost(option.index, &spans_ns);
+                    option.cost = hop_costs[hop_index].compute_cost(option.index.into(), &spans_ns);
                 }
             }
             let (cost, indices) = choose_budgets(&options, (spare_ns / unit_ns) as usize);
             if best.as_ref().is_none_or(|best| cost < best.0) {
-                let to_hop = |(&direction, index)| Hop { direction, budget: BudgetIndex(index) };
-                let hops = directions.iter().zip(indices).map(to_hop).collect();
-                best = Some((cost, Path { hops, spacing_ns }));
+                best = Some((cost, spacing_ns, indices));
             }
         }
-        best
+        let (cost, spacing_ns, indices) = best?;
+        let to_hop = |(&direction, index)| Hop { direction, budget: BudgetIndex(index) };
+        Some((
+            cost,
+            Path { hops: directions.iter().zip(indices).map(to_hop).collect(), spacing_ns },
+        ))
     }
 
     /// Returns the step of which the useful budgets on all `links` are multiples.
@@ -167,15 +188,16 @@ impl PathFitter<'_> {
         directions: &[DirectedLinkId],
         demands: impl Iterator<Item = HopDemand>,
         mut budgets_ns: u64,
-    ) -> Option<(Vec<usize>, u64)> {
-        let mut indices = Vec::with_capacity(directions.len());
+    ) -> Option<(Hops<usize>, u64)> {
+        let mut indices = Hops::new();
         for (direction, demand) in directions.iter().zip(demands) {
             let index = match self.ledger {
                 Some((ledger, share)) => {
                     ledger.links[direction.to_index()].find_least_budget(&demand, share)?
                 }
-                None => self.links[direction.to_index()].budget_indices[0],
-            };
+                None => 0,
+            }
+            .max(self.links[direction.to_index()].budget_indices[0]);
             budgets_ns = budgets_ns.checked_sub(*BUDGET_GRID_NS.get(index)?)?;
             indices.push(index);
         }
@@ -220,33 +242,35 @@ impl PathFitter<'_> {
 
 /// Returns the least summed cost of one option for each hop within `unit_count` units, and the
 /// budget indices. The first option of each hop takes no unit.
-fn choose_budgets(options: &[Vec<BudgetOption>], unit_count: usize) -> (f64, Vec<u8>) {
+fn choose_budgets(options: &[BudgetOptions], unit_count: usize) -> (f64, Hops<u8>) {
     let width = unit_count + 1;
     // Row `i` holds the least cost of the first `i` hops within each number of units.
-    let mut table = vec![f64::INFINITY; width * options.len()];
-    table[..width].fill(0.0);
+    let mut table = vec![0.0; width * options.len()];
     for (hop_index, options) in options[..options.len() - 1].iter().enumerate() {
         let (previous, next) = table[hop_index * width..][..2 * width].split_at_mut(width);
+        next.fill(f64::INFINITY);
         for option in options {
-            for (least, cost) in next[option.unit_count..].iter_mut().zip(&*previous) {
-                let cost = cost + option.cost;
-                *least = if cost < *least { cost } else { *least };
+            let next = &mut next[option.unit_count.into()..];
+            let previous = &previous[..next.len()];
+            for index in 0..next.len() {
+                let cost = previous[index] + option.cost;
+                next[index] = if cost < next[index] { cost } else { next[index] };
             }
         }
     }
-    let (mut total_cost, mut indices) = (0.0, vec![0; options.len()]);
-    let mut remaining_count = unit_count;
+    let (mut total_cost, mut indices, mut remaining_count) = (0.0, Hops::new(), unit_count);
     for (hop_index, options) in options.iter().enumerate().rev() {
-        let sum_cost = |option: &BudgetOption| {
-            table[hop_index * width + remaining_count - option.unit_count] + option.cost
-        };
-        let affordable = options.iter().take_while(|option| option.unit_count <= remaining_count);
-        let option = affordable
-            .min_by(|left, right| sum_cost(left).total_cmp(&sum_cost(right)))
-            .expect("the first option takes no unit");
-        (indices[hop_index], total_cost) = (option.index as u8, total_cost + option.cost);
-        remaining_count -= option.unit_count;
+        let mut best = (f64::INFINITY, options[0]);
+        for &option in options {
+            let Some(count) = remaining_count.checked_sub(option.unit_count.into()) else { break };
+            let cost = table[hop_index * width + count] + option.cost;
+            best = if cost < best.0 { (cost, option) } else { best };
+        }
+        indices.push(best.1.index);
+        total_cost += best.1.cost;
+        remaining_count -= usize::from(best.1.unit_count);
     }
+    indices.reverse();
     (total_cost, indices)
 }
 
@@ -259,10 +283,13 @@ mod tests {
     #[test]
     fn chosen_budgets_match_an_exhaustive_search() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        for unit_count in 0..12 {
-            let mut create_option =
-                |index| BudgetOption { index, unit_count: index, cost: random.random() };
-            let options: [Vec<_>; 3] =
+        for unit_count in 0..12_usize {
+            let mut create_option = |index| BudgetOption {
+                index: index as u8,
+                unit_count: index as u8,
+                cost: random.random(),
+            };
+            let options: [BudgetOptions; 3] =
                 std::array::from_fn(|_| (0..=unit_count).map(&mut create_option).collect());
             let sum_cost = |indices: [usize; 3]| -> f64 {
                 options.iter().zip(indices).map(|(options, index)| options[index].cost).sum()

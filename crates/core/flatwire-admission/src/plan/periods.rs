@@ -5,18 +5,21 @@
 //! coincide. Only a path that would miss its deadline gets a shorter one.
 
 use flatwire_model::budget::BUDGET_GRID_NS;
-use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Relay, Schedule};
+use flatwire_model::{DirectedLinkId, NS_PER_S, Network, Schedule};
 
 use super::PlanError;
+use super::hosts::create_smallest_schedule;
 use super::link_model::LinkModel;
 use super::problem::Problem;
+use super::rounds::Attempt;
 use super::slots::{CellLimit, SlotRule, compute_guaranteed_rate};
+use crate::host_load::{HostLimit, HostResource};
 
 /// Small hosts spend a large part of a core on waking more often than this.
 pub(super) const BASE_PERIOD_US: u32 = 1_000;
 /// The shortest period, and the step of all periods that are not multiples of the base period.
 pub(super) const PERIOD_STEP_US: u32 = 250;
-const MAX_PERIOD_US: u32 = 50_000;
+pub(super) const MAX_PERIOD_US: u32 = 50_000;
 /// A longer period than this slows control traffic noticeably.
 const PREFERRED_PERIOD_US: u32 = 2_000;
 /// The same for a link that is nearly full, where cell headers displace flows.
@@ -31,8 +34,14 @@ const WORTH_FACTOR: f64 = 3.0;
 pub(super) const MAX_WAIT_SHARE: f64 = 0.9;
 /// The part up to which periods are lengthened, for working and for replacement paths.
 const LENGTHENED_WAIT_SHARES: [f64; 2] = [0.5, 0.7];
-/// Under a cell rate cap, a trip's path counts as this many other paths.
+/// The steps by which a host's limit lengthens periods: the longest period, and the largest part of
+/// its slack that the slot waits of a working path may take. A host that may grow takes only the first.
+const LIMIT_STEPS: [(u32, f64); 4] =
+    [(4_000, 0.6), (4_000, MAX_WAIT_SHARE), (8_000, 1.0), (MAX_PERIOD_US, f64::MAX)];
+/// Under a host's limit, a trip's path counts as this many other paths.
 const TRIP_WEIGHT: f64 = 100.0;
+/// The harm of a period that leaves a trip no slack, which exceeds that to any number of other paths.
+const LOST_TRIP_HARM: f64 = 1e9;
 /// The weight of a replacement path, relative to that of a working path.
 const REPLACEMENT_WEIGHT: f64 = 0.02;
 
@@ -44,6 +53,8 @@ pub(super) struct PeriodPath<'a> {
     pub record_bytes: u64,
     pub burst_bytes: f64,
     pub is_trip: bool,
+    /// Whether it has restricted the slots of its links, so that it gets their shortest periods.
+    pub is_binding: bool,
     pub is_replacement: bool,
 }
 
@@ -76,9 +87,9 @@ impl Delay {
 #[derive(Clone, Copy)]
 struct Format {
     schedule: Schedule,
+    /// The smallest schedule that the direction's rule allows.
+    least: Schedule,
     delay: Delay,
-    /// The cells a second that the flows need, without what is kept for control traffic.
-    needed_cell_rate: f64,
     /// The guaranteed bytes a second of the largest slot.
     max_rate: f64,
 }
@@ -105,8 +116,7 @@ pub(super) struct PeriodChooser<'a> {
     path_delays: Vec<Delay>,
     /// A path's cost is about this, divided by the slack that its periods leave.
     path_worths: Vec<f64>,
-    /// Replaces [`MAX_WAIT_SHARE`] for trips.
-    trip_wait_share: f64,
+    attempt: Attempt,
 }
 
 /// Lists the periods that a link of `capacity_bps` can have, and the index of the preferred one.
@@ -138,8 +148,7 @@ fn list_periods_us(
 
 fn create_format(
     cell_limit: CellLimit,
-    schedule: Schedule,
-    needed: Schedule,
+    [schedule, least]: [Schedule; 2],
     capacity_bps: u64,
     record_bytes: u64,
 ) -> Format {
@@ -151,12 +160,7 @@ fn create_format(
         wait_ns: wait_ns.next_multiple_of(BUDGET_GRID_NS[0]) as f64,
         serialization_ns: (schedule.slot_wire_bits() * NS_PER_S) as f64 / capacity_bps as f64,
     };
-    Format {
-        schedule,
-        delay,
-        needed_cell_rate: needed.cells_per_second(),
-        max_rate: compute_guaranteed_rate(largest),
-    }
+    Format { schedule, least, delay, max_rate: compute_guaranteed_rate(largest) }
 }
 
 impl<'a> PeriodChooser<'a> {
@@ -166,7 +170,7 @@ impl<'a> PeriodChooser<'a> {
         rules: &[SlotRule],
         paths: &'a [PeriodPath<'a>],
         min_period_us: u32,
-        trip_wait_share: f64,
+        attempt: Attempt,
     ) -> Result<Self, PlanError> {
         let mut path_indices = vec![Vec::new(); links.len()];
         for (index, path) in paths.iter().enumerate() {
@@ -189,15 +193,14 @@ impl<'a> PeriodChooser<'a> {
             }
             let needed_rate = link.compute_needed_rate();
             let to_format = |period_us| {
-                let [schedule, needed] =
-                    [needed_rate.max(link.min_rate), needed_rate].map(|rate| {
-                        let max_bytes =
-                            cell_limit.compute_slot_limit_bytes(period_us, capacity_bps);
-                        let sized =
-                            max_bytes.map(|bytes| cell_limit.size_schedule(period_us, rate, bytes));
-                        rules[id.to_index()].constrain_schedule(sized.unwrap_or(link.schedule))
-                    });
-                create_format(cell_limit, schedule, needed, capacity_bps, record_bytes)
+                let rate = needed_rate.max(link.min_rate);
+                let max_bytes = cell_limit.compute_slot_limit_bytes(period_us, capacity_bps);
+                let sized = max_bytes.map(|bytes| cell_limit.size_schedule(period_us, rate, bytes));
+                let schedule =
+                    rules[id.to_index()].constrain_schedule(sized.unwrap_or(link.schedule));
+                let least =
+                    rules[id.to_index()].constrain_schedule(create_smallest_schedule(period_us));
+                create_format(cell_limit, [schedule, least], capacity_bps, record_bytes)
             };
             let formats = periods_us.into_iter().map(to_format).collect();
             let marginal_cost = link.compute_marginal_cost();
@@ -223,12 +226,12 @@ impl<'a> PeriodChooser<'a> {
             links,
             paths,
             directions,
-            trip_wait_share,
+            attempt,
         })
     }
 
-    /// Returns the period of each direction. Unless `saves_slots`, only the cell rate cap
-    /// lengthens one.
+    /// Returns the period of each direction. Unless `saves_slots`, only the limits of the hosts
+    /// lengthen one.
     pub(crate) fn choose_periods_us(
         mut self,
         problem: &Problem,
@@ -236,9 +239,21 @@ impl<'a> PeriodChooser<'a> {
     ) -> Result<Vec<u32>, PlanError> {
         (0..self.paths.len()).for_each(|path_index| self.shorten_path(path_index));
         while saves_slots && self.lengthen_periods() {}
-        for relay in &self.network.relays {
-            if let Some(max_cell_rate) = problem.get_max_cell_rate(relay) {
-                self.limit_cell_rate(relay, max_cell_rate)?;
+        for limit in &problem.host_limits {
+            if problem.options.may_raise_host_limits && limit.resource.is_slots() {
+                let get_format_index =
+                    |id: &DirectedLinkId| self.directions[id.to_index()].format_index;
+                let old_indices = Vec::from_iter(limit.directions.iter().map(get_format_index));
+                if !self.keep_host_limit(limit, LIMIT_STEPS[0]) {
+                    let old = limit.directions.iter().zip(old_indices);
+                    old.for_each(|(id, format_index)| self.set_format(id.to_index(), format_index));
+                }
+            } else if !LIMIT_STEPS.into_iter().any(|step| self.keep_host_limit(limit, step)) {
+                return Err(PlanError::HostLimitTooLow {
+                    relay: self.network.get_relay(limit.relay).name.clone(),
+                    column: limit.resource.get_column_name(),
+                    max_load: limit.max_load,
+                });
             }
         }
         Ok(self.directions.iter().map(|state| state.get_format().schedule.period_us).collect())
@@ -254,7 +269,11 @@ impl<'a> PeriodChooser<'a> {
     }
 
     fn get_max_wait_share(&self, path: &PeriodPath) -> f64 {
-        if path.is_trip { self.trip_wait_share } else { MAX_WAIT_SHARE }
+        match path {
+            PeriodPath { is_binding: true, is_replacement: false, .. } => 0.0,
+            PeriodPath { is_trip: true, .. } => self.attempt.trip_wait_share,
+            _ => MAX_WAIT_SHARE,
+        }
     }
 
     /// Shortens the longest periods of a working path until its waits fit its slack.
@@ -264,12 +283,17 @@ impl<'a> PeriodChooser<'a> {
             && self.path_delays[path_index].compute_wait_share(path.slack_ns)
                 > self.get_max_wait_share(path)
         {
+            let may_be_short = self.attempt.has_short_periods
+                || path.is_binding
+                || self.path_delays[path_index].compute_wait_share(path.slack_ns) > 1.0;
             let find_step = |id: &DirectedLinkId| {
                 let direction = &self.directions[id.to_index()];
                 let Format { schedule, delay, .. } = direction.get_format();
-                let format_index = direction.formats[..direction.format_index]
-                    .iter()
-                    .rposition(|format| format.delay.total_ns() < delay.total_ns())?;
+                let format_index =
+                    direction.formats[..direction.format_index].iter().rposition(|format| {
+                        format.delay.total_ns() < delay.total_ns()
+                            && (may_be_short || format.schedule.period_us >= BASE_PERIOD_US)
+                    })?;
                 Some((schedule.period_us, id.to_index(), format_index))
             };
             let Some((_, index, format_index)) = path.directions.iter().filter_map(find_step).max()
@@ -337,63 +361,65 @@ impl<'a> PeriodChooser<'a> {
         !gains.is_empty()
     }
 
-    /// Returns how much the next period of a direction endangers its paths for each cell that it
-    /// saves, and the largest wait share that it leads to.
-    fn compute_harm(&self, index: usize, get_cell_rate: fn(&Format) -> f64) -> Option<(f64, f64)> {
+    /// Returns how much the next period of a direction endangers its paths for each unit of `resource`
+    /// that it saves, unless that period exceeds the `step` of [`LIMIT_STEPS`].
+    fn compute_harm(
+        &self,
+        index: usize,
+        resource: HostResource,
+        (max_period_us, max_share): (u32, f64),
+    ) -> Option<f64> {
         let direction = &self.directions[index];
         let (old, new) =
             (direction.get_format(), direction.formats.get(direction.format_index + 1)?);
-        let saved_rate =
-            Some(get_cell_rate(&old) - get_cell_rate(new)).filter(|&rate| rate > 0.0)?;
+        if new.schedule.period_us > max_period_us {
+            return None;
+        }
+        let saved_load =
+            resource.measure_schedule(old.least) - resource.measure_schedule(new.least);
         // The first term stands for control traffic.
         let mut harm = f64::from(new.schedule.period_us) / f64::from(MAX_PERIOD_US);
-        let mut max_share = 0.0_f64;
+        if new.max_rate < compute_guaranteed_rate(old.schedule) {
+            // A slot takes at most 1 ms of its line, so the longer period would lose capacity.
+            if max_share < 1.0 {
+                return None;
+            }
+            harm += direction.path_indices.len() as f64;
+        }
         for (path_index, delays) in self.iter_changes(index)? {
             let path = &self.paths[path_index];
             let [old_share, new_share] =
                 delays.map(|delay| delay.compute_wait_share(path.slack_ns));
-            let compute_risk = |share: f64| if share > 1.0 { 2.0 } else { share * share * share };
+            if new_share > max_share && !path.is_replacement {
+                return None;
+            }
+            let compute_risk = |share: f64| match share > 1.0 {
+                true if path.is_trip && !path.is_replacement => LOST_TRIP_HARM,
+                true => 2.0,
+                false => share * share * share,
+            };
             let class_weight = if path.is_trip { TRIP_WEIGHT } else { 1.0 };
             let weight = if path.is_replacement { REPLACEMENT_WEIGHT } else { 1.0 };
             harm += class_weight * weight * (compute_risk(new_share) - compute_risk(old_share));
-            max_share = max_share.max(if path.is_replacement { 0.0 } else { new_share });
         }
-        Some((harm / saved_rate, max_share))
+        Some(harm / saved_load.max(1) as f64)
     }
 
-    /// Lengthens the periods of `relay` that matter least until one cell a slot fits the cap, and
-    /// then, as far as no path suffers much, until the cells that the flows need do.
-    fn limit_cell_rate(&mut self, relay: &Relay, max_cell_rate: u64) -> Result<(), PlanError> {
-        let indices = list_live_ports(self.network, relay);
-        let get_slot_rate: fn(&Format) -> f64 = |format| 1e6 / f64::from(format.schedule.period_us);
-        let passes = [(get_slot_rate, f64::MAX), (|format| format.needed_cell_rate, 0.7)];
-        for (get_cell_rate, share_limit) in passes {
-            let sum_rates = |chooser: &Self| -> f64 {
-                indices.iter().map(|&i| get_cell_rate(&chooser.directions[i].get_format())).sum()
-            };
-            while sum_rates(self) > max_cell_rate as f64 {
-                let steps = indices.iter().filter_map(|&index| {
-                    let (harm, max_share) = self.compute_harm(index, get_cell_rate)?;
-                    (max_share <= share_limit).then_some((harm, index))
+    /// Lengthens the periods that matter least, within `step`, until the smallest slots keep `limit`.
+    /// Returns whether they do.
+    fn keep_host_limit(&mut self, limit: &HostLimit, step: (u32, f64)) -> bool {
+        while limit.compute_load(|id| self.directions[id.to_index()].get_format().least)
+            > limit.max_load
+        {
+            let harms =
+                limit.directions.iter().map(|id| id.to_index()).filter_map(|index| {
+                    Some((self.compute_harm(index, limit.resource, step)?, index))
                 });
-                match steps.min_by(|left, right| left.0.total_cmp(&right.0)) {
-                    Some((_, index)) => {
-                        self.set_format(index, self.directions[index].format_index + 1);
-                    }
-                    None if share_limit < f64::MAX => break,
-                    None => {
-                        let relay = relay.name.clone();
-                        return Err(PlanError::CellRateTooLow { relay, max_cell_rate });
-                    }
-                }
-            }
+            let Some((_, index)) = harms.min_by(|left, right| left.0.total_cmp(&right.0)) else {
+                return false;
+            };
+            self.set_format(index, self.directions[index].format_index + 1);
         }
-        Ok(())
+        true
     }
-}
-
-/// Lists the indices of the directions on which `relay` sends cells.
-pub(super) fn list_live_ports(network: &Network, relay: &Relay) -> Vec<usize> {
-    let is_live = |port: &&DirectedLinkId| network.get_link(**port).state != AdminState::Removed;
-    relay.ports.iter().filter(is_live).map(|port| port.to_index()).collect()
 }

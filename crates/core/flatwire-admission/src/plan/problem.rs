@@ -4,27 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_model::{
-    Circuit, FlowClass, FlowSpec, Leg, Network, Protection, Relay, RelayId, Replacement, Schedule,
-    SiteId, is_route_intact, iter_home_relays,
+    Circuit, DirectedLinkId, FlowClass, FlowSpec, Leg, Network, Protection, RelayId, Replacement,
+    Schedule, is_route_intact, iter_home_relays,
 };
 
 use super::candidates::{Choice, RouteFinder};
 use super::control::estimate_control_rates;
 use super::flows::{FlowState, LegState, Role};
-use super::online::{
-    Group, find_group, select_home_peak_flows, select_margin_flows, select_peak_flows,
-};
+use super::hosts::{create_smallest_schedule, list_planned_limits};
+use super::online::{Group, find_group, select_peak_flows};
 use super::optimizer::keeps_bound;
-use super::periods::{PERIOD_STEP_US, list_live_ports};
+use super::periods::{MAX_PERIOD_US, PERIOD_STEP_US};
+use super::setup_margin::{SetupLoads, is_short_lived};
 use super::slots::{MAX_CAPACITY_PERCENT, SlotRule};
 use super::transition::PreviousCircuit;
-use super::{
-    DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, PlanOptions, Progress,
-    ScheduleOrigin,
-};
-use crate::cell_rate::compute_max_cell_rate;
+use super::{FailureHeadroom, ForecastFlow, PlanOptions, Progress, ScheduleOrigin};
 use crate::demand::Traffic;
-use crate::link::{RESERVED_PERCENT, Share};
+use crate::host_load::HostLimit;
+use crate::link::Share;
 use crate::repair::is_route_draining;
 use crate::topology::is_leased;
 
@@ -42,6 +39,7 @@ pub(super) struct Problem<'a> {
     pub options: &'a PlanOptions,
     /// The cost of each direction's cover.
     pub weights: Vec<f64>,
+    pub host_limits: Vec<HostLimit>,
     pub control_rates: Vec<f64>,
     pub finder: RouteFinder,
     pub weighted_finder: RouteFinder,
@@ -58,8 +56,9 @@ pub(super) struct Problem<'a> {
     pub choices: Arc<Vec<Vec<Vec<Choice>>>>,
     /// The groups with online flows that are requested after time 0.
     pub setup_groups: BTreeSet<Group>,
-    /// The end sites of those groups whose setups join several pairs of endpoints.
-    pub mixed_setup_sites: BTreeSet<SiteId>,
+    pub setup_loads: Arc<SetupLoads>,
+    /// Whether the trips are being planned alone, which is one stage of the progress.
+    pub is_planning_trips: bool,
 }
 
 impl<'a> Problem<'a> {
@@ -97,6 +96,7 @@ impl<'a> Problem<'a> {
             network,
             forecast,
             options,
+            host_limits: list_planned_limits(network, options),
             control_rates: estimate_control_rates(network, forecast),
             weighted_finder: finder.with_weights(&weights),
             finder,
@@ -104,7 +104,8 @@ impl<'a> Problem<'a> {
             weights,
             choices: Arc::default(),
             setup_groups: BTreeSet::new(),
-            mixed_setup_sites: BTreeSet::new(),
+            setup_loads: Arc::default(),
+            is_planning_trips: false,
         };
         problem.report_progress("finding routes", 0, 1);
         let specs = Vec::from_iter(forecast.iter().map(|flow| &flow.spec));
@@ -119,15 +120,9 @@ impl<'a> Problem<'a> {
         }
         problem.choices = Arc::new(choices);
         let setups = problem.iter_routable(false).map(|index| &forecast[index]);
-        let (mut first_ends, mut mixed_setup_sites) = (BTreeMap::new(), BTreeSet::new());
-        for ForecastFlow { spec, .. } in setups.filter(|flow| flow.open_ns > 0) {
-            let (group, ends) = (find_group(network, spec), (spec.source, &spec.destinations));
-            if *first_ends.entry(group).or_insert(ends) != ends {
-                mixed_setup_sites.extend(group.0);
-            }
-        }
-        problem.setup_groups = first_ends.into_keys().collect();
-        problem.mixed_setup_sites = mixed_setup_sites;
+        let setups = setups.filter(|flow| flow.open_ns > 0);
+        problem.setup_groups = setups.map(|flow| find_group(network, &flow.spec)).collect();
+        problem.setup_loads = Arc::new(problem.compute_setup_loads());
         problem
     }
 
@@ -138,6 +133,7 @@ impl<'a> Problem<'a> {
         total_count: usize,
     ) {
         if let Some(on_progress) = &self.options.on_progress {
+            let stage = if self.is_planning_trips { "planning trips" } else { stage };
             on_progress(Progress { stage, completed_count, total_count });
         }
     }
@@ -162,16 +158,6 @@ impl<'a> Problem<'a> {
         }
     }
 
-    /// Returns the cap on the cells a second of `relay`. The default yields to a fixed schedule.
-    pub(crate) fn get_max_cell_rate(&self, relay: &Relay) -> Option<u64> {
-        let origins = &self.options.schedule_origins;
-        let is_fixed = |index: usize| origins.get(index) == Some(&ScheduleOrigin::Fixed);
-        let has_default = !relay.ports.iter().any(|port| is_fixed(port.to_index()));
-        let default_rate =
-            has_default.then(|| DEFAULT_MAX_RELAY_CELL_RATE.min(compute_max_cell_rate(relay)));
-        self.options.max_relay_cells_per_second.or(default_rate)
-    }
-
     pub(crate) fn create_flow(&self, forecast_index: usize, role: Role) -> FlowState<'a> {
         let spec = &self.forecast[forecast_index].spec;
         let legs = spec.destinations.iter().zip(&self.choices[forecast_index]);
@@ -182,6 +168,7 @@ impl<'a> Problem<'a> {
             role,
             is_transient: self.forecast[forecast_index].close_ns.is_some(),
             is_kept: role != Role::Margin && self.kept_indices.contains(&forecast_index),
+            is_guaranteed: false,
             is_active: true,
             legs: legs.map(|(&id, choices)| LegState::new(id, choices.clone())).collect(),
         };
@@ -221,33 +208,16 @@ impl<'a> Problem<'a> {
             }
             flow
         }));
-        let mut home_peak_indices =
-            select_home_peak_flows(self.network, self.forecast, self.iter_routable(false));
-        for group in select_peak_flows(self.network, self.forecast, self.iter_routable(false)) {
-            group.iter().for_each(|index| _ = home_peak_indices.remove(index));
-            flows.extend(group.iter().map(|&index| self.create_flow(index, Role::Online)));
-            let margin_indices = select_margin_flows(self.forecast, &group);
-            flows.extend(margin_indices.map(|index| self.create_flow(index, Role::Margin)));
+        let groups = select_peak_flows(self.network, self.forecast, self.iter_routable(false));
+        for index in groups.into_iter().flatten() {
+            flows.push(self.create_flow(index, Role::Online));
+            // The online search sees one request at a time, in an unknown order, and so needs up to
+            // twice the cover of the optimizer. The peak of short-lived flows includes part of that.
+            if !is_short_lived(&self.forecast[index]) {
+                flows.push(self.create_flow(index, Role::Margin));
+            }
         }
-        let margin_indices = self.iter_reserve_indices().chain(home_peak_indices);
-        flows.extend(margin_indices.map(|index| self.create_flow(index, Role::Margin)));
         flows
-    }
-
-    /// Iterates over the standing flows that get capacity twice. The replacement routes of a group may
-    /// fill the ledger's reserved share, which its setups must leave free. As for other online
-    /// flows, the margin is twice that.
-    fn iter_reserve_indices(&self) -> impl Iterator<Item = usize> {
-        let has_headroom = self.options.failure_headroom != FailureHeadroom::None;
-        let mut counts: BTreeMap<Group, u64> = BTreeMap::new();
-        self.iter_routable(true).filter(move |&index| {
-            let group @ (_, class) = find_group(self.network, &self.forecast[index].spec);
-            let count = counts.entry(group).and_modify(|count| *count += 1).or_insert(1);
-            has_headroom
-                && class != FlowClass::Trip
-                && self.setup_groups.contains(&group)
-                && count.is_multiple_of(100 / (2 * RESERVED_PERCENT))
-        })
     }
 
     /// Finds the previous circuit of a standing flow whose specification is unchanged.
@@ -272,7 +242,7 @@ impl<'a> Problem<'a> {
             leg.routes.iter().all(|route| {
                 is_route_intact(network, [spec.source, leg.destination], route)
                     && !is_route_draining(network, route)
-            }) && keeps_bound(network, spec, leg)
+            }) && keeps_bound(network, spec, &leg.routes)
         };
         circuit.legs.iter().zip(choices).any(is_abandoned) && circuit.legs.iter().all(is_working)
     }
@@ -332,21 +302,24 @@ impl<'a> Problem<'a> {
         get_previous_rule: impl Fn(Schedule) -> SlotRule,
     ) -> Vec<SlotRule> {
         let Self { network, options, .. } = *self;
-        let is_over_cap = Vec::from_iter(network.relays.iter().map(|relay| {
-            let rates = list_live_ports(network, relay).into_iter().map(|index| {
-                let origin = options.schedule_origins.get(index).copied().unwrap_or_default();
-                let schedule = network.links[index / 2].schedules[index % 2];
-                if origin == ScheduleOrigin::New { 0.0 } else { schedule.cells_per_second() }
-            });
-            let cell_rate: f64 = rates.sum();
-            self.get_max_cell_rate(relay).is_some_and(|max_rate| cell_rate > max_rate as f64)
-        }));
+        let get_previous_schedule = |id: DirectedLinkId| match options
+            .schedule_origins
+            .get(id.to_index())
+            .copied()
+            .unwrap_or_default()
+        {
+            ScheduleOrigin::New => create_smallest_schedule(MAX_PERIOD_US),
+            _ => network.get_schedule(id),
+        };
+        let exceeded = (self.host_limits.iter())
+            .filter(|limit| limit.compute_load(get_previous_schedule) > limit.max_load);
+        let overloading = BTreeSet::from_iter(exceeded.flat_map(|limit| &limit.directions));
         let to_rule = |id| {
             let schedule = network.get_schedule(id);
             let is_allowed = schedule.wire_bps()
                 <= network.get_link(id).capacity_bps / 100 * MAX_CAPACITY_PERCENT
                 && schedule.period_us >= options.min_period_us
-                && !is_over_cap[network.get_sender(id).to_index()];
+                && !overloading.contains(&id);
             match options.schedule_origins.get(id.to_index()) {
                 Some(ScheduleOrigin::Fixed) => SlotRule::Fixed(schedule),
                 Some(ScheduleOrigin::Previous) if is_allowed => get_previous_rule(schedule),

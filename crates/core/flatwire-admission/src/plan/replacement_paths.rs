@@ -1,12 +1,14 @@
 //! The path that replaces a route for each relay failure, and whether cover is bought for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use flatwire_model::{Failure, FlowSpec, Leg, NS_PER_MS, Network, RelayId, Route};
+use flatwire_model::{Failure, FlowSpec, Leg, NS_PER_MS, Network, Protection, RelayId, Route};
 use rayon::prelude::*;
 
 use super::FailureHeadroom;
-use super::candidates::{RouteFinder, convert_routes, has_same_paths};
+use super::candidates::{convert_routes, has_same_paths};
+use super::detour::{Exclusions, find_detour_path};
 use super::flows::{FlowState, LegState};
 use super::optimizer::keeps_bound;
 use super::problem::Problem;
@@ -42,25 +44,37 @@ impl ReplacementState {
 pub(super) struct Case<'a> {
     pub forecast_index: usize,
     pub spec: &'a FlowSpec,
-    pub leg: Leg,
+    pub leg: Arc<Leg>,
     pub state: &'a mut ReplacementState,
 }
 
 impl Case<'_> {
     /// Returns whether `route` and the working routes keep the bound beside each other.
     pub(crate) fn keeps_bound(&self, network: &Network, route: &Route) -> bool {
-        let routes = self.leg.routes.iter().chain([route]).cloned().collect();
-        keeps_bound(network, self.spec, &Leg { routes, ..self.leg })
+        keeps_bound(network, self.spec, self.leg.routes.iter().chain([route]))
     }
 
-    /// Returns the path that `finder` prefers, if it is another one and has the slack to be reserved.
-    pub(crate) fn find_detour(&self, problem: &Problem, finder: &RouteFinder) -> Option<Candidate> {
+    /// Returns the cheapest path under `costs_ns`, if it is another one and has the slack to be reserved.
+    pub(crate) fn find_detour(
+        &self,
+        problem: &Problem,
+        costs_ns: &[u64],
+        least_cost_ns: u64,
+    ) -> Option<Candidate> {
         let ReplacementState { failed_relay, route_index, ref paths, .. } = *self.state;
-        let detour = finder.find_replacement(self.spec, &self.leg, route_index, failed_relay)?;
+        let survivor = self.leg.routes.get(1 - route_index);
+        let directions = find_detour_path(
+            problem.finder.get_topology(),
+            [paths[0].ingress, paths[0].egress],
+            Exclusions { failed_relay, survivor, protection: self.spec.protection },
+            costs_ns,
+            least_cost_ns,
+        );
+        let directions = directions.filter(|directions| *directions != paths[0].directions)?;
+        let detour = Candidate { directions, ..paths[0] };
         let partners = convert_routes(&self.leg.routes);
-        (detour.directions != paths[0].directions
-            && compute_hop_slack_ns(problem, self.spec, &partners, &detour)
-                >= get_least_hop_slack_ns(problem))
+        (compute_hop_slack_ns(problem, self.spec, &partners, &detour)
+            >= get_least_hop_slack_ns(problem))
         .then_some(detour)
     }
 }
@@ -112,7 +126,14 @@ fn find_replacements(
     let (leg, least_ns) = (state.to_leg(), get_least_hop_slack_ns(problem));
     let compute_hop_slack_ns =
         |path: &Candidate| compute_hop_slack_ns(problem, spec, state.get_choice(), path);
+    let is_home = |relay| {
+        let mut endpoints = [spec.source, leg.destination].into_iter();
+        endpoints.any(|id| problem.network.get_endpoint(id).home_relays.contains(&relay))
+    };
+    // A path around one transit relay of a protected route often avoids others too.
+    let mut transit_paths: Vec<(usize, Candidate)> = Vec::new();
     let find_replacement = |(failed_relay, route_index): (RelayId, usize)| {
+        let is_transit = spec.protection != Protection::None && !is_home(failed_relay);
         let previous = state.previous_replacements.iter().find(|previous| {
             previous.failures.contains(&Failure::Relay(failed_relay))
                 && usize::from(previous.route_index) == route_index
@@ -120,9 +141,18 @@ fn find_replacements(
         });
         let route = previous.map(|previous| previous.route.clone());
         let path = convert_routes(route.as_slice()).first().cloned().or_else(|| {
+            let is_usable = |(index, path): &&(usize, Candidate)| {
+                let mut receivers =
+                    path.directions.iter().map(|&id| problem.network.get_receiver(id));
+                is_transit && *index == route_index && receivers.all(|relay| relay != failed_relay)
+            };
+            if let Some((_, path)) = transit_paths.iter().find(is_usable) {
+                return Some(path.clone());
+            }
             let cheapest =
                 problem.weighted_finder.find_replacement(spec, &leg, route_index, failed_relay)?;
             if compute_hop_slack_ns(&cheapest) >= least_ns {
+                transit_paths.extend(is_transit.then(|| (route_index, cheapest.clone())));
                 return Some(cheapest);
             }
             let fastest = problem.finder.find_replacement(spec, &leg, route_index, failed_relay);
@@ -138,10 +168,11 @@ fn find_replacements(
 }
 
 /// Searches the replacement paths of the legs whose paths have changed, and groups all by failure.
+/// The failures with the most cases come first, so that no thread is left with one at the end.
 pub(super) fn collect_cases<'a>(
     problem: &Problem,
     flows: &'a mut [FlowState],
-) -> BTreeMap<RelayId, Vec<Case<'a>>> {
+) -> Vec<(RelayId, Vec<Case<'a>>)> {
     let mut flows =
         Vec::from_iter(flows.iter_mut().filter(|flow| problem.needs_replacements(flow)));
     flows.par_iter_mut().for_each(|flow| {
@@ -160,12 +191,14 @@ pub(super) fn collect_cases<'a>(
     let mut cases: BTreeMap<RelayId, Vec<Case>> = BTreeMap::new();
     for FlowState { forecast_index, spec, legs, .. } in flows {
         for state in legs {
-            let leg = state.to_leg();
+            let leg = Arc::new(state.to_leg());
             for state in &mut state.replacements {
                 let case = Case { forecast_index: *forecast_index, spec, leg: leg.clone(), state };
                 cases.entry(case.state.failed_relay).or_default().push(case);
             }
         }
     }
+    let mut cases = Vec::from_iter(cases);
+    cases.sort_by_key(|(_, cases)| std::cmp::Reverse(cases.len()));
     cases
 }

@@ -6,16 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use flatwire_model::{DirectedLinkId, Failure, FlowClass, Network, RelayId, Replacement, Route};
 use rayon::prelude::*;
 
+use super::RestorationGap;
+use super::candidates::compute_hop_cost_ns;
 use super::flows::FlowState;
 use super::hop_cost::{Background, Norm};
-use super::link_model::{LinkModel, find_maximum, select_larger};
+use super::link_model::{LinkModel, select_larger};
 use super::load::{COLUMN_COUNT, Curve, Load, combine_curves, list_hop_loads};
 use super::optimizer::{FINAL_NORM_P, Optimizer, Sweep};
 use super::path_fit::{PathFitter, Precision};
 use super::problem::Problem;
 use super::replacement_paths::{Case, ReplacementState, collect_cases};
 use super::slots::CellLimit;
-use super::{FailureHeadroom, RestorationGap};
 use crate::bound::compute_route_uncertainty_ns;
 use crate::demand::Traffic;
 use crate::ledger::{Ledger, Purpose};
@@ -24,9 +25,11 @@ use crate::search::paths::Candidate;
 
 /// The cost of capacity that another failure needs anyway, relative to that of more cover.
 const SHARED_CAPACITY_WEIGHT: f64 = 0.05;
+/// A direction is full if its load needs this part of its largest schedule.
+const FULL_UTILIZATION: f64 = 0.8;
 
 /// The demand of the replacement routes of one failure.
-type Loads = BTreeMap<DirectedLinkId, Load>;
+type Loads = BTreeMap<DirectedLinkId, Box<Load>>;
 
 /// The links as the replacement routes of any failure see them.
 struct Context<'a> {
@@ -46,8 +49,9 @@ impl<'a> Context<'a> {
         flow_count: usize,
     ) -> Self {
         let to_curves = |link: &LinkModel| {
-            let working = link.load.to_curve();
-            [working, link.add_headroom(&working)]
+            let mut curves = [link.load.to_curve(); 2];
+            link.add_headroom(&mut curves[1]);
+            curves
         };
         Self {
             problem,
@@ -69,14 +73,15 @@ impl<'a> Context<'a> {
 
     /// Returns the cost of more demand on `direction` in a failure that adds `loads`. It is low
     /// where another failure needs more.
-    fn compute_weight(&self, direction: DirectedLinkId, loads: &Loads) -> f64 {
+    fn compute_cost_ns(&self, direction: DirectedLinkId, loads: &Loads) -> u64 {
         let link = &self.links[direction.to_index()];
         let Background { shared, worst } = self.compute_background(direction, loads);
-        let [own_rate, rate] = [shared, worst.unwrap_or(shared)]
-            .map(|curve| find_maximum(&link.compute_rates(&curve, 0.0)));
+        let [own_rate, rate] =
+            [shared, worst.unwrap_or(shared)].map(|curve| link.compute_max_rate(&curve));
         let fill = own_rate / rate.max(link.min_rate).max(1.0);
         let steep_fill = (0..4).fold(fill, |value, _| value * value);
-        link.weight * (SHARED_CAPACITY_WEIGHT + (1.0 - SHARED_CAPACITY_WEIGHT) * steep_fill)
+        let factor = SHARED_CAPACITY_WEIGHT + (1.0 - SHARED_CAPACITY_WEIGHT) * steep_fill;
+        compute_hop_cost_ns(link.weight * factor) as u64
     }
 
     /// Fits the first feasible of `paths` for `case`, on top of the `loads` of the other
@@ -109,8 +114,13 @@ impl<'a> Context<'a> {
     }
 
     /// Refits the reserved replacements of one failure, and returns their demand. With
-    /// `idle_weights`, which are those of a failure without replacements, each also tries a detour.
-    fn refit_failure(&self, cases: &mut [Case], norm: Norm, idle_weights: Option<&[f64]>) -> Loads {
+    /// `idle_costs_ns`, which are those of a failure without replacements, each also tries a detour.
+    fn refit_failure(
+        &self,
+        cases: &mut [Case],
+        norm: Norm,
+        idle_costs_ns: Option<&[u64]>,
+    ) -> Loads {
         let mut loads = Loads::new();
         let list_loads = |case: &Case| list_hop_loads(case.spec, case.state.route.as_slice());
         let mut cases = Vec::from_iter(cases.iter_mut().filter(|case| case.state.is_reserved));
@@ -118,10 +128,10 @@ impl<'a> Context<'a> {
         for hop in old_loads.iter().flatten() {
             loads.entry(hop.direction).or_default().add_hop(hop);
         }
-        let finder = idle_weights.filter(|_| !loads.is_empty()).map(|idle_weights| {
-            let mut weights = idle_weights.to_vec();
-            loads.keys().for_each(|&id| weights[id.to_index()] = self.compute_weight(id, &loads));
-            self.problem.finder.with_weights(&weights)
+        let costs = idle_costs_ns.filter(|_| !loads.is_empty()).map(|idle_costs_ns| {
+            let mut costs_ns = idle_costs_ns.to_vec();
+            loads.keys().for_each(|&id| costs_ns[id.to_index()] = self.compute_cost_ns(id, &loads));
+            (costs_ns.iter().copied().fold(u64::MAX, u64::min), costs_ns)
         });
         for (case, old_loads) in cases.iter_mut().zip(old_loads) {
             let route = case.state.route.as_ref().filter(|_| case.state.is_pinned);
@@ -132,10 +142,10 @@ impl<'a> Context<'a> {
                 .iter()
                 .for_each(|hop| loads.entry(hop.direction).or_default().subtract_hop(hop));
             let mut fitted = self.fit_route(case, &case.state.paths, &loads, norm, None);
-            if let Some(detour) =
-                finder.as_ref().and_then(|finder| case.find_detour(self.problem, finder))
-                && let Some(other) =
-                    self.fit_route(case, std::slice::from_ref(&detour), &loads, norm, None)
+            if let Some(detour) = costs.as_ref().and_then(|(least_ns, costs_ns)| {
+                case.find_detour(self.problem, costs_ns, *least_ns)
+            }) && let Some(other) =
+                self.fit_route(case, std::slice::from_ref(&detour), &loads, norm, None)
                 && fitted.as_ref().is_none_or(|(cost, _)| other.0 < *cost)
             {
                 case.state.paths.insert(0, detour);
@@ -181,30 +191,34 @@ impl<'a> Context<'a> {
 }
 
 impl Optimizer<'_> {
-    pub(crate) fn clear_replacement_curves(&mut self) {
-        self.links.iter_mut().for_each(|link| link.replacement_curve = [0.0; COLUMN_COUNT]);
+    /// Gives the working routes the whole of each full direction, if `spares_full_links`.
+    pub(crate) fn clear_full_links(&mut self) {
+        for link in self.links.iter_mut().filter(|_| self.spares_full_links) {
+            if link.compute_needed_rate() > FULL_UTILIZATION * link.max_rate {
+                link.replacement_curve = [0.0; COLUMN_COUNT];
+            }
+        }
     }
 
     /// Refits all reserved replacement routes, and gives each direction the room for them.
     pub(crate) fn fit_replacements(&mut self, sweep: &Sweep) {
         let context = Context::new(self.problem, &self.network, &self.links, self.flows.len());
-        let idle_weights = sweep.chooses_detours.then(|| {
+        let idle_costs_ns = sweep.chooses_detours.then(|| {
             let ids = self.network.iter_directions();
-            Vec::from_iter(ids.map(|id| context.compute_weight(id, &Loads::new())))
+            Vec::from_iter(ids.map(|id| context.compute_cost_ns(id, &Loads::new())))
         });
-        let loads: Vec<_> = (collect_cases(self.problem, &mut self.flows).into_par_iter())
-            .map(|(_, mut cases)| {
-                if sweep.replaced_flows == FailureHeadroom::Trips {
-                    cases.retain(|case| case.spec.class == FlowClass::Trip);
-                }
-                context.refit_failure(&mut cases, sweep.norm, idle_weights.as_deref())
-            })
-            .collect();
-        self.clear_replacement_curves();
+        let loads: Vec<_> =
+            (collect_cases(self.problem, &mut self.flows).into_par_iter().with_max_len(1))
+                .map(|(_, mut cases)| {
+                    context.refit_failure(&mut cases, sweep.norm, idle_costs_ns.as_deref())
+                })
+                .collect();
+        self.links.iter_mut().for_each(|link| link.replacement_curve = [0.0; COLUMN_COUNT]);
         for (direction, load) in loads.into_iter().flatten() {
             let curve = &mut self.links[direction.to_index()].replacement_curve;
             *curve = combine_curves(curve, &load.to_curve(), select_larger);
         }
+        self.clear_full_links();
     }
 
     /// Keeps the replacement routes that pass the test of `ledger`, which holds the working routes.
@@ -225,13 +239,17 @@ impl Optimizer<'_> {
                 RestorationGap { relay, flow_count: count_flows(|_| true), capacity_limited_count },
             )
         };
-        let (needs, mut gaps): (Vec<_>, Vec<_>) =
-            collect_cases(self.problem, &mut self.flows).into_par_iter().map(book).unzip();
+        let (needs, mut gaps): (Vec<_>, Vec<_>) = collect_cases(self.problem, &mut self.flows)
+            .into_par_iter()
+            .with_max_len(1)
+            .map(book)
+            .unzip();
         let mut slot_bytes = vec![0; self.links.len()];
         for (direction, bytes) in needs.into_iter().flatten() {
             slot_bytes[direction.to_index()] = bytes.max(slot_bytes[direction.to_index()]);
         }
         gaps.retain(|gap| gap.flow_count > 0);
+        gaps.sort_by_key(|gap| gap.relay);
         (slot_bytes, gaps)
     }
 }

@@ -1,26 +1,23 @@
-//! Sizes each direction's slot to its load, within the link's capacity and the relay's cell rate.
+//! Sizes each direction's slot to its load, within the link's capacity and the limits of its hosts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{
-    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, NS_PER_S, Network, Relay, Schedule,
-    compute_record_bytes,
+    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, Network, Schedule, compute_record_bytes,
 };
 use rayon::prelude::*;
 
+use super::hosts::divide_host_limit;
 use super::link_model::LinkModel;
 use super::load::RATE_COLUMN;
 use super::optimizer::{DEFAULT_SLOT_MARGIN, Optimizer};
-use super::periods::list_live_ports;
 use super::slots::{CellLimit, MIN_SLOT_BYTES, SlotRule, compute_guaranteed_rate};
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
 use crate::receipt_load::{ReceiptLoads, RouteCounts, compute_excess_rate};
-use crate::topology::is_leased;
 
 /// Every direction has this many bytes a second for control traffic and unforecast flows.
 const IDLE_RATE: f64 = 225_000.0;
@@ -31,10 +28,6 @@ const RECEIPT_RATE_FACTOR: f64 = 1.18;
 /// Traffic without a booking gets at most this part of a slow line, since a larger slot takes
 /// longer to serialize.
 const MAX_UNBOOKED_FRACTION: f64 = 0.7;
-
-/// Setups are planned for each pair of sites at its peak, and a single relay has its own peak at another
-/// time. A link inside such a site gets this multiple of its rate, up to one full cell in each slot.
-const SITE_SETUP_FACTOR: f64 = 2.0;
 
 /// The bytes a second that circuits leave to trips that were not forecast, and to repairs.
 const SPARE_RATE: f64 = 60_000.0;
@@ -48,42 +41,6 @@ struct Crossings {
     needs_blocking_capacity: bool,
     /// Whether one stands for a flow that may not use the ledger's reserved share.
     needs_reserved_share: bool,
-}
-
-/// Lowers the slot limits of `relay` to its cell rate. Each link gets the cells that its rule
-/// demands, and the rest go to the links with the most load for each cell.
-fn divide_cell_rate(
-    network: &Network,
-    relay: &Relay,
-    max_cell_rate: u64,
-    needs: &[(SlotRule, f64)],
-    links: &mut [LinkModel],
-) {
-    let indices = list_live_ports(network, relay);
-    let get_slot_rate = |index: usize| 1e6 / f64::from(links[index].schedule.period_us);
-    let count_least_cells = |index: usize| {
-        needs[index].0.get_least_schedule().map_or(1, |least| u64::from(least.cells_per_slot))
-    };
-    let mut shares = Vec::from_iter(indices.iter().map(|&index| (index, count_least_cells(index))));
-    let mut spare_rate = max_cell_rate as f64
-        - shares.iter().map(|&(index, count)| count as f64 * get_slot_rate(index)).sum::<f64>();
-    let compute_load =
-        |&(index, count): &(usize, u64)| needs[index].1 / (count as f64 * get_slot_rate(index));
-    while let Some((index, count)) = (shares.iter_mut())
-        .filter(|(index, count)| {
-            get_slot_rate(*index) <= spare_rate
-                && *count * links[*index].cell_limit.cell_payload_bytes()
-                    < links[*index].max_slot_bytes
-        })
-        .max_by(|left, right| compute_load(left).total_cmp(&compute_load(right)))
-    {
-        *count += 1;
-        spare_rate -= get_slot_rate(*index);
-    }
-    for (index, count) in shares {
-        links[index].max_slot_bytes =
-            links[index].max_slot_bytes.min(count * links[index].cell_limit.cell_payload_bytes());
-    }
 }
 
 impl Optimizer<'_> {
@@ -121,7 +78,7 @@ impl Optimizer<'_> {
         }
     }
 
-    fn update_receipt_rates(&mut self) {
+    pub(crate) fn update_receipt_rates(&mut self) {
         let active = self.flows.iter().filter(|flow| flow.is_active).flat_map(|flow| {
             let paths = flow.legs.iter().flat_map(|leg| leg.get_choice().iter());
             paths.map(|path| (flow.spec, [path.egress, path.ingress]))
@@ -147,7 +104,7 @@ impl Optimizer<'_> {
     /// delays that depend on it. Unless `may_shrink`, a slot that suffices stays as it is.
     pub(crate) fn update_slots(&mut self, may_shrink: bool) {
         if may_shrink {
-            self.update_receipt_rates();
+            self.update_setup_margins();
         }
         let compute_rate = |link: &LinkModel| link.compute_needed_rate().max(link.receipt_rate);
         let needed_rates: Vec<f64> = self.links.par_iter().map(compute_rate).collect();
@@ -182,50 +139,8 @@ impl Optimizer<'_> {
         }
     }
 
-    /// Cuts the slots of a trip's path in proportion, if their serialization would leave it less
-    /// than one period a hop.
     fn limit_serialization(&mut self) {
-        let mut limits_bytes = vec![u64::MAX; self.links.len()];
-        for flow in self.flows.iter().filter(|flow| flow.is_active && flow.is_trip()) {
-            for (leg, path) in flow
-                .legs
-                .iter()
-                .flat_map(|leg| leg.get_choice().iter().map(move |path| (leg, path)))
-            {
-                let links = path.directions.iter().map(|&id| (id, &self.links[id.to_index()]));
-                let least_ns: u64 =
-                    links.clone().map(|(_, link)| BUDGET_GRID_NS[link.budget_indices[0]]).sum();
-                let slack_ns = self.problem.finder.compute_leg_slack_ns(
-                    &path.directions,
-                    leg.get_choice(),
-                    flow.traffic.bound_ns,
-                );
-                let compute_serialization_ns = |(id, link): (DirectedLinkId, &LinkModel)| {
-                    (link.schedule.slot_wire_bits() * NS_PER_S)
-                        .div_ceil(self.network.get_link(id).capacity_bps)
-                };
-                let serialization_ns: u64 = links.clone().map(compute_serialization_ns).sum();
-                if slack_ns >= least_ns + serialization_ns {
-                    continue;
-                }
-                let factor = slack_ns.saturating_sub(least_ns) as f64 / serialization_ns as f64;
-                let cut_slot = |(id, link): (DirectedLinkId, &LinkModel)| {
-                    let wire_bps = (link.schedule.wire_bps() as f64 * factor) as u64;
-                    let schedule =
-                        link.cell_limit.fit_schedule(link.schedule.period_us, wire_bps)?;
-                    let record_bytes =
-                        compute_record_bytes(flow.traffic.body_bytes, path.directions.len());
-                    (schedule.slot_guaranteed_bytes() >= record_bytes as u64)
-                        .then(|| (id.to_index(), schedule.slot_payload_bytes()))
-                };
-                // Slots that are too small for the trip's record would not save it.
-                for (index, bytes) in
-                    links.map(cut_slot).collect::<Option<Vec<_>>>().unwrap_or_default()
-                {
-                    limits_bytes[index] = limits_bytes[index].min(bytes);
-                }
-            }
-        }
+        let limits_bytes = self.list_timely_slot_bytes();
         for ((link, rule), limit_bytes) in self.links.iter_mut().zip(&self.rules).zip(limits_bytes)
         {
             if limit_bytes < link.schedule.slot_payload_bytes() {
@@ -246,13 +161,11 @@ impl Optimizer<'_> {
             let limit_bytes = link
                 .cell_limit
                 .compute_slot_limit_bytes(link.schedule.period_us, capacity_bps)
-                .unwrap_or(MIN_SLOT_BYTES);
+                .unwrap_or(MIN_SLOT_BYTES)
+                .min(self.slot_caps[id.to_index()]);
             link.max_slot_bytes = match self.rules[id.to_index()] {
                 SlotRule::Free => limit_bytes,
-                SlotRule::Grow { from, growth } => {
-                    let least_bytes = from.slot_payload_bytes();
-                    least_bytes + (limit_bytes.saturating_sub(least_bytes) as f64 * growth) as u64
-                }
+                SlotRule::Grow(least) => limit_bytes.max(least.slot_payload_bytes()),
                 SlotRule::Fixed(schedule) => schedule.slot_payload_bytes(),
             };
         }
@@ -260,14 +173,13 @@ impl Optimizer<'_> {
             let receipt_rate = needed_rates[id.to_reverse().to_index()] * REVERSE_RATE_FRACTION;
             IDLE_RATE.max(self.problem.control_rates[id.to_index()]).max(receipt_rate)
         };
-        let needs = Vec::from_iter(network.iter_directions().map(|id| {
-            let rate = needed_rates[id.to_index()].max(compute_unbooked_rate(id) / 2.0);
-            (self.rules[id.to_index()], rate)
-        }));
-        for relay in &network.relays {
-            if let Some(max_cell_rate) = self.problem.get_max_cell_rate(relay) {
-                divide_cell_rate(network, relay, max_cell_rate, &needs, &mut self.links);
-            }
+        let needs = Vec::from_iter(
+            network
+                .iter_directions()
+                .map(|id| needed_rates[id.to_index()].max(compute_unbooked_rate(id) / 2.0)),
+        );
+        for limit in &self.problem.host_limits {
+            divide_host_limit(limit, &self.rules, &needs, &mut self.links);
         }
         for (id, link) in network.iter_directions().zip(&mut self.links) {
             let rule = self.rules[id.to_index()];
@@ -275,22 +187,8 @@ impl Optimizer<'_> {
                 link.cell_limit.create_schedule(link.schedule.period_us, link.max_slot_bytes);
             link.max_rate = compute_guaranteed_rate(rule.constrain_schedule(largest));
             let paid_rate = rule.get_least_schedule().map_or(0.0, compute_guaranteed_rate);
-            let site = network.get_relay(network.get_sender(id)).site;
-            let setup_rate = if is_leased(network, id)
-                || !self.problem.mixed_setup_sites.contains(&site)
-            {
-                0.0
-            } else {
-                let one_cell = link
-                    .cell_limit
-                    .create_schedule(link.schedule.period_us, link.cell_limit.cell_payload_bytes());
-                (SITE_SETUP_FACTOR * needed_rates[id.to_index()].max(IDLE_RATE))
-                    .min(compute_guaranteed_rate(one_cell))
-            };
-            link.min_rate = compute_unbooked_rate(id)
-                .max(paid_rate)
-                .max(setup_rate)
-                .min(link.max_rate * MAX_UNBOOKED_FRACTION);
+            link.min_rate =
+                compute_unbooked_rate(id).max(paid_rate).min(link.max_rate * MAX_UNBOOKED_FRACTION);
         }
     }
 
@@ -336,7 +234,14 @@ impl Optimizer<'_> {
                 .cell_limit
                 .size_schedule(period_us, model.min_rate.max(model.receipt_rate), max_bytes)
                 .slot_payload_bytes();
-            let slot_bytes = booked_bytes.max(least_bytes[index]).max(unbooked_bytes);
+            let mut slot_bytes = booked_bytes.max(least_bytes[index]);
+            if model.margin_rate > 0.0 {
+                let booked = model.cell_limit.create_schedule(period_us, slot_bytes.max(1));
+                let rate = compute_guaranteed_rate(booked) + model.margin_rate;
+                slot_bytes =
+                    model.cell_limit.size_schedule(period_us, rate, max_bytes).slot_payload_bytes();
+            }
+            let slot_bytes = slot_bytes.max(unbooked_bytes);
             let trimmed = self.rules[index]
                 .constrain_schedule(model.cell_limit.create_schedule(period_us, slot_bytes));
             let is_smaller = trimmed.slot_wire_bits() < link.schedule.slot_wire_bits();

@@ -2,10 +2,10 @@
 
 use flatwire_model::{CELL_OVERHEAD_BYTES, Link, MIN_CELL_BYTES, PACKET_OVERHEAD_BYTES, Schedule};
 
-/// Large cells spend the least on headers. This size also fits IPv6 and common tunnels.
-const LARGEST_CELL_BYTES: u64 = 1_400;
-/// The most cells of the largest size that one UDP GSO call sends.
-const LARGEST_CELL_COUNT: u64 = 46;
+/// The largest cell on a link without an `mtu`. This size also fits IPv6 and common tunnels.
+const DEFAULT_CELL_LIMIT_BYTES: u64 = 1_400;
+/// The most cells of a slot. One UDP GSO call sends this many of the default size.
+const MAX_CELL_COUNT: u64 = 46;
 /// The payload of the smallest slot.
 pub(super) const MIN_SLOT_BYTES: u64 = MIN_CELL_BYTES as u64 - CELL_OVERHEAD_BYTES as u64;
 /// The part of a link's capacity that a schedule may take. The rest lets a pacer catch up.
@@ -23,14 +23,19 @@ pub struct CellLimit {
 impl Default for CellLimit {
     /// Returns the limit of a link without an `mtu`.
     fn default() -> Self {
-        Self { cell_bytes: LARGEST_CELL_BYTES }
+        Self { cell_bytes: DEFAULT_CELL_LIMIT_BYTES }
     }
 }
 
 impl CellLimit {
     /// Returns the limit that the `mtu` of `link` allows.
     pub fn from_link(link: &Link) -> Self {
-        Self { cell_bytes: LARGEST_CELL_BYTES.min(link.max_cell_bytes().into()) }
+        link.mtu.map_or_else(Self::default, |_| Self { cell_bytes: link.max_cell_bytes().into() })
+    }
+
+    /// Returns the most cells of a slot, which one UDP GSO call must send.
+    fn count_max_cells(self) -> u64 {
+        MAX_CELL_COUNT.min(MAX_CELL_COUNT * DEFAULT_CELL_LIMIT_BYTES / self.cell_bytes)
     }
 
     /// Returns the payload of the largest cell.
@@ -40,7 +45,7 @@ impl CellLimit {
 
     /// Returns the schedule with `period_us` and the largest slot.
     pub(super) fn create_largest_schedule(self, period_us: u32) -> Schedule {
-        self.create_schedule(period_us, self.cell_payload_bytes() * LARGEST_CELL_COUNT)
+        self.create_schedule(period_us, self.cell_payload_bytes() * self.count_max_cells())
     }
 
     /// Returns the schedule with the fewest cells that carries `slot_bytes` of records in each slot.
@@ -53,7 +58,7 @@ impl CellLimit {
     /// Returns the schedule with `period_us` that carries the most within `wire_bps`, if any fits.
     pub fn fit_schedule(self, period_us: u32, wire_bps: u64) -> Option<Schedule> {
         let wire_bytes = wire_bps.saturating_mul(period_us.into()) / 8_000_000;
-        let iter_schedules = (1..=LARGEST_CELL_COUNT).map_while(|cell_count| {
+        let iter_schedules = (1..=self.count_max_cells()).map_while(|cell_count| {
             let cell_bytes = (wire_bytes / cell_count).saturating_sub(PACKET_OVERHEAD_BYTES);
             let cell_bytes = cell_bytes.min(self.cell_bytes) as u16;
             let schedule = Schedule { cell_bytes, period_us, cells_per_slot: cell_count as u16 };
@@ -121,11 +126,8 @@ pub(super) fn compute_guaranteed_rate(schedule: Schedule) -> f64 {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum SlotRule {
     Free,
-    /// Keeps the period. The slot may grow by `growth` of the distance to its limit.
-    Grow {
-        from: Schedule,
-        growth: f64,
-    },
+    /// Keeps the period. The slot may grow.
+    Grow(Schedule),
     Fixed(Schedule),
 }
 
@@ -134,18 +136,14 @@ impl SlotRule {
     pub(crate) fn get_least_schedule(self) -> Option<Schedule> {
         match self {
             Self::Free => None,
-            Self::Grow { from: schedule, .. } | Self::Fixed(schedule) => Some(schedule),
+            Self::Grow(schedule) | Self::Fixed(schedule) => Some(schedule),
         }
     }
 
     /// Returns `schedule`, unless the rule demands another.
     pub(crate) fn constrain_schedule(self, schedule: Schedule) -> Schedule {
         match self {
-            Self::Grow { from, .. }
-                if from.slot_payload_bytes() >= schedule.slot_payload_bytes() =>
-            {
-                from
-            }
+            Self::Grow(from) if from.slot_payload_bytes() >= schedule.slot_payload_bytes() => from,
             Self::Fixed(fixed) => fixed,
             _ => schedule,
         }

@@ -8,10 +8,12 @@ use flatwire_model::{Circuit, FlowClass, Network};
 
 use super::booking::Booking;
 use super::flows::{Role, find_served_site};
+use super::hosts::raise_host_limits;
 use super::online::replay_setups;
 use super::optimizer::Optimizer;
+use super::periods::BASE_PERIOD_US;
 use super::problem::Problem;
-use super::{Outcome, Plan, RestorationGap, is_link_limit};
+use super::{Outcome, Plan, PlanError, RestorationGap, is_link_limit};
 use crate::demand::Traffic;
 use crate::ledger::Ledger;
 use crate::price::Pricing;
@@ -48,12 +50,18 @@ pub(super) struct Solution {
 
 impl Solution {
     /// Books the flows of `optimizer`, and then admits the flows at `online_indices` as a planner would.
-    pub(crate) fn new(optimizer: &mut Optimizer, online_indices: &[usize]) -> Self {
+    pub(crate) fn new(
+        optimizer: &mut Optimizer,
+        online_indices: &[usize],
+    ) -> Result<Self, PlanError> {
         let Problem { forecast, .. } = *optimizer.problem;
-        let (network, bookings, gaps, receipt_shortfall_count) = optimizer.book_flows();
+        let (network, bookings, gaps, receipt_shortfall_count) = optimizer.book_flows()?;
         let is_circuit = |booking: &Booking| booking.role == Role::Standing && booking.legs.is_ok();
         let pricing = Pricing::new(&network, bookings.iter().any(is_circuit));
         let mut ledger = Ledger::with_pricing(Arc::new(network.clone()), pricing);
+        if !online_indices.is_empty() {
+            ledger.receipt_loads.build_trees(&network);
+        }
         // The network does not list the new circuits yet.
         let circuits =
             bookings.iter().filter(|booking| is_circuit(booking) && !online_indices.is_empty());
@@ -89,7 +97,7 @@ impl Solution {
             |count| problem.report_progress("replaying setups", count, online_indices.len());
         outcomes.extend(replay_setups(ledger, forecast, &online_indices, report));
         let admissions = problem.count_admissions(&network, &outcomes);
-        Self { network, bookings, outcomes, gaps, admissions, receipt_shortfall_count }
+        Ok(Self { network, bookings, outcomes, gaps, admissions, receipt_shortfall_count })
     }
 
     /// Iterates over the forecast indices of the flows that are refused for a link.
@@ -116,8 +124,8 @@ impl Solution {
         self.gaps.iter().map(|gap| gap.capacity_limited_count).sum()
     }
 
-    /// Returns the one that admits more, or else has more capacity for receipts, more replacement routes
-    /// or less leased cover.
+    /// Returns the one that admits more, or else has no period below the base period, more capacity for
+    /// receipts, more replacement routes or less leased cover.
     pub(crate) fn select_better(self, other: Self) -> Self {
         let [rank, other_rank] = [&self, &other].map(|solution| {
             let network = &solution.network;
@@ -125,7 +133,9 @@ impl Solution {
             let cover_bps: u64 = leased.map(|id| network.get_schedule(id).wire_bps()).sum();
             let shortfalls =
                 (solution.receipt_shortfall_count, solution.count_missing_replacements());
-            (solution.admissions, Reverse((shortfalls, cover_bps)))
+            let mut schedules = network.links.iter().flat_map(|link| link.schedules);
+            let has_short_period = schedules.any(|schedule| schedule.period_us < BASE_PERIOD_US);
+            (solution.admissions, Reverse((has_short_period, shortfalls, cover_bps)))
         });
         if other_rank > rank { other } else { self }
     }
@@ -147,7 +157,11 @@ impl Solution {
             let outcome = self.outcomes.remove(&index);
             outcome.unwrap_or_else(|| Err(problem.finder.explain_refusal(&flow.spec)))
         });
-        Plan { outcomes: outcomes.collect(), network: self.network, restoration_gaps: self.gaps }
+        let outcomes = outcomes.collect();
+        if problem.options.may_raise_host_limits {
+            raise_host_limits(&mut self.network);
+        }
+        Plan { outcomes, network: self.network, restoration_gaps: self.gaps }
     }
 }
 

@@ -1,16 +1,18 @@
 //! Capacity for the switch from the previous plan. A circuit changes make-before-break, so the old
 //! routes of a changed or removed circuit stay booked beside all new ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_model::{Circuit, DirectedLinkId, FlowSpec, Leg, Network, Refusal, Route, Schedule};
+use rayon::prelude::*;
 
 use super::Outcome;
 use super::flows::{FlowState, Role};
 use super::load::list_hop_loads;
 use super::optimizer::{Optimizer, keeps_bound};
-use super::periods::{BASE_PERIOD_US, PERIOD_STEP_US, list_live_ports};
+use super::periods::{BASE_PERIOD_US, PERIOD_STEP_US};
 use super::problem::Problem;
 use super::slots::{MAX_CAPACITY_PERCENT, compute_guaranteed_rate};
 use crate::ledger::Ledger;
@@ -24,7 +26,7 @@ pub(super) struct PreviousCircuit {
 
 /// Returns whether the routes of `circuit` keep its bound on the links of `network`.
 pub fn keeps_circuit_bound(network: &Network, circuit: &Circuit) -> bool {
-    circuit.legs.iter().all(|leg| keeps_bound(network, &circuit.spec, leg))
+    circuit.legs.iter().all(|leg| keeps_bound(network, &circuit.spec, &leg.routes))
 }
 
 /// Names a link of `network` whose schedule does not hold all of `flows` together.
@@ -77,20 +79,18 @@ impl Problem<'_> {
         planned: &Network,
         id: DirectedLinkId,
         rate_factor: f64,
+        min_period_us: u32,
     ) -> Schedule {
         let rate = rate_factor * compute_guaranteed_rate(planned.get_schedule(id));
-        let relay = planned.get_relay(planned.get_sender(id));
-        let others =
-            list_live_ports(planned, relay).into_iter().filter(|&index| index != id.to_index());
-        let other_cell_rate: f64 = others
-            .map(|index| planned.get_schedule(DirectedLinkId::from_index(index)).cells_per_second())
-            .sum();
+        let limits = self.host_limits.iter().filter(|limit| limit.directions.contains(&id));
         let is_allowed = |schedule: &Schedule| {
-            schedule.period_us >= self.options.min_period_us
+            schedule.period_us >= min_period_us
                 && schedule.wire_bps()
                     <= planned.get_link(id).capacity_bps / 100 * MAX_CAPACITY_PERCENT
-                && self.get_max_cell_rate(relay).is_none_or(|max_rate| {
-                    other_cell_rate + schedule.cells_per_second() <= max_rate as f64
+                && limits.clone().all(|limit| {
+                    let get_schedule =
+                        |other| if other == id { *schedule } else { planned.get_schedule(other) };
+                    limit.compute_load(get_schedule) <= limit.max_load
                 })
         };
         let mut schedule = self.network.get_schedule(id);
@@ -144,7 +144,8 @@ impl Optimizer<'_> {
 
     /// Returns whether each flow is unchanged, and the indices of the other previous circuits.
     fn classify_circuits(&self) -> (Vec<bool>, Vec<usize>) {
-        let is_unchanged = Vec::from_iter(self.flows.iter().map(|flow| self.is_unchanged(flow)));
+        let is_unchanged: Vec<_> =
+            self.flows.par_iter().map(|flow| self.is_unchanged(flow)).collect();
         let mut stays = vec![false; self.problem.forecast.len()];
         for (flow, &is_unchanged) in self.flows.iter().zip(&is_unchanged) {
             stays[flow.forecast_index] |= is_unchanged;
@@ -172,6 +173,7 @@ impl Optimizer<'_> {
     /// circuits, no switch is seamless, and nothing is booked.
     pub(crate) fn book_retired_circuits(&self, ledger: &mut Ledger) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.flows.len());
+        order.sort_by_key(|&index| Reverse(self.count_losses(&self.flows[index])));
         let circuits = self.problem.previous.iter().map(|previous| &previous.circuit);
         let overbook = |ledger: &mut Ledger, circuit: &Circuit| {
             ledger.overbook_routes(&circuit.spec, circuit.iter_routes()).is_ok()

@@ -1,13 +1,17 @@
-//! The carrier rates to buy. Every advice has been tried: it is a set of rates on which planning,
+//! The carrier rates and the hosts to buy. Every advice has been tried: it is a set of rates on which planning,
 //! which is deterministic, admits as much as on unlimited lines.
 
 use std::collections::BTreeSet;
 
-use flatwire_model::{Failure, FlowClass, Network, Route};
+use flatwire_model::{Failure, FlowClass, HostLimits, Network, Route};
 
+use super::hosts::{Bottleneck, apply_default_limits, count_bottlenecks};
 use super::problem::Problem;
 use super::slots::MAX_CAPACITY_PERCENT;
-use super::{ForecastFlow, Plan, PlanError, PlanOptions, ScheduleOrigin, is_link_limit};
+use super::{
+    ForecastFlow, LARGE_FLOW_COUNT, Plan, PlanError, PlanOptions, ScheduleOrigin, is_link_limit,
+};
+use crate::host_load::HostResource;
 
 /// A rate at which no line limits a plan.
 const UNLIMITED_BPS: u64 = 100_000_000_000;
@@ -16,8 +20,11 @@ const RATE_STEP_BPS: u64 = 100_000;
 /// The multiples of its cover on unlimited lines that a line is given, in the order of the tries.
 /// The large ones serve trips that lack the time to serialize a slot.
 const COVER_FACTORS: [f64; 10] = [0.8, 1.0, 1.15, 1.35, 1.6, 2.0, 3.0, 5.0, 10.0, 30.0];
-/// From this many flows on, only every second factor is tried.
-const LARGE_FLOW_COUNT: usize = 3_000;
+/// The same for a large forecast, where each try takes seconds.
+const LARGE_COVER_FACTORS: [f64; 3] = [1.6, 3.0, 30.0];
+/// An advised limit of a host is this part above the load that its flows need.
+const HOST_MARGIN_PERCENT: u64 = 25;
+const HOST_LIMIT_STEP: u64 = 1_000;
 /// The parts of its upgrade that a line tries to do without, in the order of the tries.
 const REDUCTIONS: [f64; 4] = [1.0, 0.3, 0.15, 0.07];
 /// The tries that lower the rates may together plan about this many flows.
@@ -33,6 +40,8 @@ pub struct Upgrades {
     pub admitted_count: usize,
     /// These rates, none below `required_bps`, also hold the replacement routes.
     pub headroom_bps: Vec<u64>,
+    /// The limits of each relay that both sets of rates assume, none below its present ones.
+    pub host_limits: Vec<HostLimits>,
 }
 
 struct Search<'a> {
@@ -140,8 +149,11 @@ impl Search<'_> {
         let least_bps = list_rates_bps(&best.network);
         let (mut rates_bps, mut suspects) =
             (least_bps.clone(), self.list_suspects(&best, has_headroom));
-        let step = if self.problem.forecast.len() < LARGE_FLOW_COUNT { 1 } else { 2 };
-        let factors = COVER_FACTORS.into_iter().skip(step - 1).step_by(step);
+        let is_large = self.problem.forecast.len() >= LARGE_FLOW_COUNT;
+        let factors =
+            if is_large { &LARGE_COVER_FACTORS[..] } else { &COVER_FACTORS }.iter().copied();
+        // A large forecast has no tries to spare for the bottlenecks behind the present ones.
+        suspects.extend((0..least_bps.len()).filter(|_| is_large));
         // If upgrading the suspects is not enough, a second pass upgrades every line.
         let passes =
             [false, true].map(|has_all| factors.clone().map(move |factor| (factor, has_all)));
@@ -181,6 +193,7 @@ impl Search<'_> {
     ) -> Result<Plan, PlanError> {
         let flow_count = self.problem.forecast.len().max(1);
         let try_count = (REDUCTION_FLOW_COUNT / flow_count).min(MAX_REDUCTION_COUNT);
+        let try_count = if flow_count < LARGE_FLOW_COUNT { try_count } else { 0 };
         let mut tries = 0..try_count;
         for reduction in REDUCTIONS {
             for (index, &least_bps) in least_bps.iter().enumerate() {
@@ -210,7 +223,47 @@ fn list_rates_bps(network: &Network) -> Vec<u64> {
     network.links.iter().map(|link| link.capacity_bps).collect()
 }
 
-/// Returns the rates to buy, if faster lines would give more than `plan`, which is the result of
+/// Returns the network with larger hosts: those that refuse flows in `plan`, or all that are too small
+/// if its `ideal` on unlimited lines refuses flows too.
+fn enlarge_hosts(
+    problem: &Problem,
+    plan: &Plan,
+    ideal: &Plan,
+) -> Result<Option<Network>, PlanError> {
+    let (bottlenecks, takes_all) = (count_bottlenecks(plan), problem.has_link_refusal(ideal));
+    let mut indices = Vec::from_iter(0..problem.network.relays.len());
+    indices.retain(|&index| {
+        let is_named = |(bottleneck, _): &_| {
+            matches!(*bottleneck, Bottleneck::Host(relay, _) if relay.to_index() == index)
+        };
+        problem.network.relays[index].limits != HostLimits::default()
+            && (takes_all || bottlenecks.iter().any(is_named))
+    });
+    if indices.is_empty() || problem.options.may_raise_host_limits {
+        return Ok(None);
+    }
+    let options = PlanOptions { may_raise_host_limits: true, ..problem.options.clone() };
+    let sized = Problem::new(problem.network, problem.forecast, &options)
+        .plan_with_rates(&list_rates_bps(&ideal.network), true)?;
+    let mut network = problem.network.clone();
+    for index in indices {
+        let (relay, sized) = (&mut network.relays[index], &sized.network.relays[index]);
+        for (resource, load) in HostResource::DECLARED.into_iter().zip(sized.limits.to_array()) {
+            if let Some((limit, load)) = resource.get_field(&mut relay.limits).zip(load)
+                && *limit < Some(load)
+            {
+                *limit = Some(
+                    (load + load * HOST_MARGIN_PERCENT / 100).next_multiple_of(HOST_LIMIT_STEP),
+                );
+            }
+        }
+    }
+    let rival = if takes_all { ideal } else { plan };
+    let admits_more = problem.count_admitted(&sized) > problem.count_admitted(rival);
+    Ok((admits_more && network.relays != problem.network.relays).then_some(network))
+}
+
+/// Returns the rates and the hosts to buy, if those would give more than `plan`, which is the result of
 /// [`choose_schedules`](super::choose_schedules) for the other arguments.
 pub fn find_upgrades(
     network: &Network,
@@ -221,13 +274,22 @@ pub fn find_upgrades(
     if plan.outcomes.iter().all(Result::is_ok) && count_missing_replacements(plan) == 0 {
         return Ok(None);
     }
-    let problem = Problem::new(network, forecast, options);
+    let present = apply_default_limits(network, options);
+    let mut problem = Problem::new(&present, forecast, options);
     if !problem.has_link_refusal(plan) && count_missing_replacements(plan) == 0 {
         return Ok(None);
     }
-    let unlimited_bps =
-        Vec::from_iter(network.links.iter().map(|link| link.capacity_bps.max(UNLIMITED_BPS)));
-    let ideal = problem.plan_with_rates(&unlimited_bps, true)?;
+    let present_bps = list_rates_bps(network);
+    let unlimited_bps = Vec::from_iter(present_bps.iter().map(|&bps| bps.max(UNLIMITED_BPS)));
+    let mut ideal = problem.plan_with_rates(&unlimited_bps, true)?;
+    let (mut running, mut start) = (plan.network.clone(), plan.clone());
+    let enlarged = enlarge_hosts(&problem, plan, &ideal)?;
+    if let Some(enlarged) = &enlarged {
+        problem = Problem::new(enlarged, forecast, options);
+        ideal = problem.plan_with_rates(&unlimited_bps, true)?;
+        start = problem.plan_with_rates(&present_bps, true)?;
+        running.relays.clone_from(&enlarged.relays);
+    }
     let mut target_counts = problem.count_admitted(&ideal);
     // Where the cell rate or a fixed schedule refuses flows, their number varies from plan to plan.
     if problem.has_link_refusal(&ideal) {
@@ -238,16 +300,14 @@ pub fn find_upgrades(
     // With a previous plan, `problem` is the running network.
     let running_problem = (problem.previous.is_empty()
         && plan.network.circuits.iter_circuits().next().is_some())
-    .then(|| Problem::new(&plan.network, forecast, &running_options));
+    .then(|| Problem::new(&running, forecast, &running_options));
     let search = Search { problem, running_problem, ideal, target_counts };
-    if search.is_enough(plan, true) {
-        return Ok(None);
-    }
-    let required = search.upgrade_plan(plan.clone(), false)?;
+    let required = search.upgrade_plan(start, false)?;
     let upgrades = Upgrades {
         required_bps: list_rates_bps(&required.network),
         admitted_count: required.outcomes.iter().flatten().count(),
+        host_limits: search.problem.network.relays.iter().map(|relay| relay.limits).collect(),
         headroom_bps: list_rates_bps(&search.upgrade_plan(required, true)?.network),
     };
-    Ok((upgrades.headroom_bps != list_rates_bps(network)).then_some(upgrades))
+    Ok((upgrades.headroom_bps != present_bps || enlarged.is_some()).then_some(upgrades))
 }

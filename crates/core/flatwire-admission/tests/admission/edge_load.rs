@@ -1,8 +1,6 @@
 //! The limit on the records that start or end at one relay.
 
-use flatwire_admission::{
-    Ledger, Outages, Purpose, Repair, compute_required_speeds, find_repair, list_cell_rate_excesses,
-};
+use flatwire_admission::{Ledger, Outages, Purpose, Repair, compute_required_speeds, find_repair};
 use flatwire_model::*;
 
 use crate::support::*;
@@ -169,18 +167,4 @@ fn destination_whose_home_has_no_time_prevents_no_repair_of_another() {
     let spec = FlowSpec { destinations, ..create_spec(2, 1, Protection::None) };
     let paths = list_repaired_paths(&network, &spec, &[LinkId(0), link]);
     assert_eq!(paths, [vec![2, 3, 1], vec![2, stub.0]]);
-}
-
-#[test]
-fn version_may_not_add_cells_beyond_the_speed_of_a_relay() {
-    let (current, _) = create_local_flow(2, 10);
-    let mut next = current.clone();
-    next.links[0].schedules[0] = Schedule { cell_bytes: 200, period_us: 1_000, cells_per_slot: 20 };
-    assert!(list_cell_rate_excesses(&current, &next).is_empty());
-    next.links[0].schedules[0].cells_per_slot += 1;
-    assert_eq!(
-        list_cell_rate_excesses(&current, &next),
-        ["relay \"r0\" would send 21000 cells a second, but its speed_percent of 10 carries 20000"]
-    );
-    assert!(list_cell_rate_excesses(&next, &next).is_empty());
 }

@@ -6,6 +6,7 @@ mod edge_load;
 mod exhaustive;
 mod hold;
 mod home_changes;
+mod hosts;
 mod ladder;
 mod moves;
 mod oracle;

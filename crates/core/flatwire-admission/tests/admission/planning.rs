@@ -1,9 +1,9 @@
 //! The choice of schedules and upgrades.
 
 use flatwire_admission::{
-    FailureHeadroom, ForecastFlow, Outages, Plan, PlanError, PlanOptions, Purpose, ScheduleOrigin,
+    FailureHeadroom, ForecastFlow, Outages, Plan, PlanOptions, Purpose, ScheduleOrigin,
     check_bound, choose_schedules, compute_least_cover_bps, find_planned_repair, find_upgrades,
-    needs_repair,
+    list_host_excesses, needs_repair,
 };
 use flatwire_model::*;
 
@@ -42,6 +42,7 @@ pub(crate) fn count_admitted(plan: &Plan) -> usize {
         );
     }
     network.check_circuits().unwrap();
+    assert_eq!(list_host_excesses(&Network::default(), network), [""; 0]);
     let (circuits, mut ledger) =
         (Vec::from_iter(network.circuits.iter_circuits()), create_ledger(network));
     for circuit in &circuits {
@@ -228,41 +229,6 @@ fn slow_link_keeps_trips_and_is_named_for_upgrade() {
         let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
         assert_eq!(count_admitted(&plan) == 108, is_enough, "capacity_bps {capacity_bps}");
     }
-}
-
-#[test]
-fn relay_cell_rate_is_capped() {
-    let (network, forecast) = (create_parallel_paths(3), create_forecast(FlowClass::Trip, 20));
-    let plan_with_cap = |cap| {
-        let options =
-            PlanOptions { max_relay_cells_per_second: Some(cap), ..PlanOptions::default() };
-        choose_schedules(&network, &forecast, &options)
-    };
-    let plan = plan_with_cap(1_000).unwrap();
-    assert_eq!(count_admitted(&plan), 20);
-    for relay in &network.relays {
-        let rates =
-            relay.ports.iter().map(|&port| plan.network.get_schedule(port).cells_per_second());
-        assert!(rates.sum::<f64>() <= 1_000.0);
-    }
-    assert!(matches!(plan_with_cap(10), Err(PlanError::CellRateTooLow { .. })));
-}
-
-#[test]
-fn relay_cell_rate_has_a_default_cap_that_an_option_can_raise() {
-    let mut network = create_parallel_paths(8);
-    network.links.iter_mut().for_each(|link| link.capacity_bps = 10_000_000_000);
-    let mut forecast = create_forecast(FlowClass::Telemetry, 60);
-    for flow in &mut forecast {
-        (flow.spec.max_message_bytes, flow.spec.message_interval_ns) = (256, 140 * NS_PER_US);
-    }
-    let [default_rate, raised_rate] = [None, Some(400_000)].map(|max_relay_cells_per_second| {
-        let options = PlanOptions { max_relay_cells_per_second, ..PlanOptions::default() };
-        let plan = choose_schedules(&network, &forecast, &options).unwrap();
-        let ports = network.relays[0].ports.iter();
-        ports.map(|&port| plan.network.get_schedule(port).cells_per_second()).sum::<f64>()
-    });
-    assert!(default_rate <= 200_000.0 && raised_rate > 200_000.0, "{default_rate} {raised_rate}");
 }
 
 #[test]
@@ -459,20 +425,6 @@ fn online_flows_leave_room_for_the_planned_replacements_of_trips() {
             }
         }
     }
-}
-
-#[test]
-fn relay_cell_rate_follows_a_speed_below_100() {
-    let mut network = create_parallel_paths(8);
-    let forecast = create_forecast(FlowClass::Trip, 1);
-    let compute_rate = |network: &Network| {
-        let plan = choose_schedules(network, &forecast, &PlanOptions::default()).unwrap();
-        let ports = network.relays[0].ports.iter();
-        ports.map(|&port| plan.network.get_schedule(port).cells_per_second()).sum::<f64>()
-    };
-    assert!(compute_rate(&network) > 2_000.0);
-    network.relays[0].speed_percent = 1;
-    assert!(compute_rate(&network) <= 2_000.0);
 }
 
 #[test]

@@ -199,8 +199,7 @@ fn tight_trips_cost_no_alarm_that_fits_beside_them() {
             flow
         })
     };
-    // Each case lists the first link on which all 40 alarms must fit.
-    for (deadline_us, first_link) in [(18_250, 3), (21_250, 3), (24_250, 1)] {
+    let counts = [18_250, 19_000, 19_750, 20_500, 21_250, 22_750, 24_250].map(|deadline_us| {
         let mut forecast =
             Vec::from_iter(create_sized_flows(FlowClass::Trip, [0, 3], 3, 1, deadline_us));
         forecast.extend(create_flows(FlowClass::Trip, [3, 4], 1));
@@ -211,6 +210,8 @@ fn tight_trips_cost_no_alarm_that_fits_beside_them() {
         let plan = plan_flows(&network, &forecast);
         count_admitted(&plan);
         let (trips, alarms) = plan.outcomes.split_at(4);
-        assert!(trips.iter().chain(&alarms[40 * first_link..]).all(Result::is_ok), "{deadline_us}");
-    }
+        assert!(trips.iter().all(Result::is_ok), "{deadline_us}");
+        Vec::from_iter(alarms.chunks(40).map(|link| link.iter().flatten().count()))
+    });
+    assert!(counts.iter().all(|counts| counts[1..] == [40; 3]), "{counts:?}");
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::{Outages, list_cell_rate_excesses};
+use flatwire_admission::{Outages, list_host_excesses};
 use flatwire_config::SignedNetwork;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
@@ -142,7 +142,7 @@ pub(super) fn check_archive(
                 "flow {flow} would lose its only working route; wait for its other home, or use --force"
             )));
         }
-        if let Some(excess) = list_cell_rate_excesses(state.get_network(), &next).pop() {
+        if let Some(excess) = list_host_excesses(state.get_network(), &next).pop() {
             return Err(OperatorReply::Refused(excess));
         }
     }

@@ -18,7 +18,7 @@ const MIN_FULL_RATE_CORE_COUNT: usize = 12;
 /// With fewer cores the relays share some, so a leak test would say nothing about them.
 const MIN_LEAK_TEST_CORE_COUNT: usize = RELAY_COUNT + 12;
 const LEAK_BLOCK_COUNT: u16 = 24;
-const REDUCED_CELL_RATE: u64 = 400;
+const REDUCED_SLOT_RATE: u64 = 400;
 const REDUCED_RATE_DEADLINE_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(clap::Subcommand)]
@@ -47,10 +47,10 @@ pub(crate) fn run_command(
     let scenario = if core_count >= MIN_FULL_RATE_CORE_COUNT {
         generate_scenario(&options)?
     } else {
-        let cell_rate = cluster.plan.max_relay_cell_rate.get_or_insert(REDUCED_CELL_RATE);
+        let slot_rate = cluster.plan.max_relay_slot_rate.get_or_insert(REDUCED_SLOT_RATE);
         println!(
             "{RELAY_COUNT} relays need {MIN_FULL_RATE_CORE_COUNT} cores for a bound of 40 ms, and this host has {core_count}. So the load is reduced,\n\
-             each relay sends at most {cell_rate} cells a second, and the bound is {} ms.",
+             each relay sends at most {slot_rate} slots a second, and the bound is {} ms.",
             REDUCED_RATE_DEADLINE_NS / NS_PER_MS
         );
         generate_reduced_scenario(options)?

@@ -8,7 +8,8 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use flatwire_admission::{
-    PlanOptions, Progress, choose_schedules, compute_least_cover_bps, find_upgrades,
+    LARGE_FLOW_COUNT, PlanOptions, Progress, choose_schedules, compute_least_cover_bps,
+    find_upgrades,
 };
 
 use flatwire_inventory::{
@@ -27,7 +28,7 @@ pub(crate) enum Command {
 pub(crate) struct Arguments {
     /// Directory with sites.csv, relays.csv, links.csv, endpoints.csv and flows.csv
     scenario: PathBuf,
-    /// Directory that receives schedule.csv, circuits.csv, admissions.csv, upgrades.csv and restoration_gaps.csv
+    /// Directory that receives schedule.csv, circuits.csv, admissions.csv and the other tables of the plan
     #[arg(
         long,
         value_name = "DIR",
@@ -40,6 +41,9 @@ pub(crate) struct Arguments {
     /// Output directory of an earlier plan, whose circuits and schedules are kept where possible
     #[arg(long, value_name = "DIR")]
     previous: Option<PathBuf>,
+    /// Find the line rates and host limits to buy, also for a forecast of 3,000 flows or more
+    #[arg(long, conflicts_with = "dry_run")]
+    advise: bool,
     #[command(flatten)]
     request: dry_run::Request,
 }
@@ -73,8 +77,15 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         summary::print_cover(&plan);
         summary::print_lower_bound(compute_least_cover_bps(&plan, &forecast));
         summary::print_admissions(&plan, &flows);
+        summary::report_hosts(&output_directory, &plan)?;
+        summary::report_bottlenecks(&output_directory, &plan)?;
         summary::report_restoration_gaps(&output_directory, &plan)
     })?;
+    if forecast.len() >= LARGE_FLOW_COUNT && !arguments.advise {
+        progress_bar.finish_and_clear();
+        summary::skip_upgrades(&output_directory, &plan)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     progress_bar.set_prefix("trying faster lines: ");
     let upgrades = find_upgrades(&network, &forecast, &options, &plan)?;
     progress_bar.finish_and_clear();

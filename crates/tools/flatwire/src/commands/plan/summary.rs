@@ -1,32 +1,115 @@
 //! The printed summary of a plan, and the files that hold its details.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use flatwire_admission::{Plan, Upgrades, is_leased};
+use flatwire_admission::{Bottleneck, HostResource, Plan, Upgrades, count_bottlenecks, is_leased};
 use flatwire_inventory::table::write_table;
 use flatwire_inventory::{FileError, Flow};
-use flatwire_model::Protection;
+use flatwire_model::{HostLimits, Network, Protection, Relay};
 
 const MAX_PRINTED_ROW_COUNT: usize = 10;
+/// What a host with two cores carries in each direction.
+const SMALL_HOST_SLOT_RATE: u64 = 4_000;
+const FAST_LINE_BPS: u64 = 100_000_000;
+const UPGRADE_FILES: [&str; 2] = ["upgrades.csv", "host_upgrades.csv"];
+
+/// Returns the slots and the bytes a second of `relay`, in the order of [`HostLimits::NAMES`].
+fn compute_host_loads(network: &Network, relay: &Relay) -> [u64; 4] {
+    HostResource::DECLARED.map(|resource| resource.compute_load(network, relay))
+}
 
 pub(crate) fn print_cover(plan: &Plan) {
     let network = &plan.network;
-    let (mut leased_bps, mut site_bps, mut max_cell_rate) = (0, 0, 0.0_f64);
-    for relay in &network.relays {
-        let mut cell_rate = 0.0;
-        for &port in &relay.ports {
-            let sum_bps = if is_leased(network, port) { &mut leased_bps } else { &mut site_bps };
-            *sum_bps += network.get_schedule(port).wire_bps();
-            cell_rate += network.get_schedule(port).cells_per_second();
-        }
-        max_cell_rate = max_cell_rate.max(cell_rate);
+    let (mut leased_bps, mut site_bps, mut fast_links) = (0, 0, BTreeSet::new());
+    for id in network.iter_directions() {
+        let (wire_bps, is_leased) = (network.get_schedule(id).wire_bps(), is_leased(network, id));
+        *(if is_leased { &mut leased_bps } else { &mut site_bps }) += wire_bps;
+        fast_links.extend((is_leased && wire_bps > FAST_LINE_BPS).then(|| id.to_link()));
     }
     println!(
-        "cover: {} between sites, {} within sites; at most {max_cell_rate:.0} cells/s per relay",
+        "cover: {} between sites, {} within sites; {} leased lines carry over 100 Mbit/s",
         format_rate(leased_bps),
-        format_rate(site_bps)
+        format_rate(site_bps),
+        fast_links.len()
     );
+    let mut slot_rates = Vec::from_iter(network.relays.iter().map(|relay| {
+        let [slots_in, slots_out, ..] = compute_host_loads(network, relay);
+        (slots_in.max(slots_out), &relay.name)
+    }));
+    slot_rates.sort_by_key(|&(slot_rate, _)| Reverse(slot_rate));
+    slot_rates.retain(|&(slot_rate, _)| slot_rate > SMALL_HOST_SLOT_RATE);
+    let names = slot_rates.iter().map(|(slot_rate, name)| format!("{name} ({slot_rate})"));
+    if !slot_rates.is_empty() {
+        println!(
+            "{} of {} hosts need more than two cores, for over {SMALL_HOST_SLOT_RATE} slots a second: {}",
+            slot_rates.len(),
+            network.relays.len(),
+            format_first_items(names.collect())
+        );
+    }
+}
+
+fn format_first_items(mut items: Vec<String>) -> String {
+    if items.len() > MAX_PRINTED_ROW_COUNT {
+        items.truncate(MAX_PRINTED_ROW_COUNT);
+        items.push("...".to_owned());
+    }
+    items.join(", ")
+}
+
+fn write_host_table<T: serde::Serialize>(
+    path: &Path,
+    rows: impl Iterator<Item = (String, [T; 4])>,
+) -> Result<(), FileError> {
+    write_table(path, &[&["relay"][..], &HostLimits::NAMES].concat(), rows)
+}
+
+/// Writes the load of each host.
+pub(crate) fn report_hosts(output_directory: &Path, plan: &Plan) -> Result<(), FileError> {
+    let relays = plan.network.relays.iter();
+    let rows = relays.map(|relay| (relay.name.clone(), compute_host_loads(&plan.network, relay)));
+    write_host_table(&output_directory.join("host_loads.csv"), rows)
+}
+
+pub(crate) fn report_bottlenecks(output_directory: &Path, plan: &Plan) -> Result<(), FileError> {
+    let network = &plan.network;
+    let rows =
+        count_bottlenecks(plan).into_iter().map(|(bottleneck, flow_count)| match bottleneck {
+            Bottleneck::Host(relay, resource) => {
+                (network.get_relay(relay).name.clone(), resource.get_column_name(), flow_count)
+            }
+            Bottleneck::Line(link) => {
+                let [a, b] =
+                    network.links[link.to_index()].relays.map(|id| &network.get_relay(id).name);
+                (format!("{a} - {b}"), "capacity_bps", flow_count)
+            }
+        });
+    let rows = Vec::from_iter(rows);
+    if !rows.is_empty() {
+        let items =
+            rows.iter().map(|(name, column, count)| format!("{column} of {name} ({count})"));
+        println!(
+            "flows are refused for (bottlenecks.csv): {}",
+            format_first_items(items.collect())
+        );
+    }
+    let header = ["relay_or_line", "limit", "refused_flows"];
+    write_table(&output_directory.join("bottlenecks.csv"), &header, rows)
+}
+
+/// Removes the advice for an earlier plan from `output_directory`.
+pub(crate) fn skip_upgrades(output_directory: &Path, plan: &Plan) -> Result<(), FileError> {
+    if plan.outcomes.iter().any(Result::is_err)
+        || plan.restoration_gaps.iter().any(|gap| gap.capacity_limited_count > 0)
+    {
+        println!("--advise finds the line rates and host limits to buy");
+    }
+    let paths = UPGRADE_FILES.map(|name| output_directory.join(name));
+    (paths.iter().filter(|path| path.exists())).try_for_each(|path| {
+        std::fs::remove_file(path).map_err(|error| FileError::new(path, error))
+    })
 }
 
 pub(crate) fn print_lower_bound(least_cover_bps: u64) {
@@ -98,7 +181,7 @@ pub(crate) fn report_upgrades(
             rows.push((a, b, link.capacity_bps, required_bps, headroom_bps));
         }
     }
-    rows.sort_by_key(|row| std::cmp::Reverse((row.3 - row.2, row.4 - row.2)));
+    rows.sort_by_key(|row| Reverse((row.3 - row.2, row.4 - row.2)));
     if let Some(upgrades) = upgrades {
         println!(
             "the required rates would admit {} of {} flows; those with headroom also hold the \
@@ -121,7 +204,18 @@ pub(crate) fn report_upgrades(
         print_rates(&format!("total of {} lines", rows.len()), totals_bps);
     }
     let header = ["a", "b", "capacity_bps", "required_capacity_bps", "headroom_capacity_bps"];
-    write_table(&output_directory.join("upgrades.csv"), &header, rows)
+    write_table(&output_directory.join(UPGRADE_FILES[0]), &header, rows)?;
+    let limits = upgrades.iter().flat_map(|upgrades| &upgrades.host_limits);
+    let hosts = plan.network.relays.iter().zip(limits).filter(|(relay, new)| relay.limits != **new);
+    let hosts = Vec::from_iter(hosts.map(|(relay, new)| (relay.name.clone(), new.to_array())));
+    if !hosts.is_empty() {
+        let names = format_first_items(hosts.iter().map(|(name, _)| name.clone()).collect());
+        println!(
+            "both assume larger hosts for {} relays (host_upgrades.csv): {names}",
+            hosts.len()
+        );
+    }
+    write_host_table(&output_directory.join(UPGRADE_FILES[1]), hosts.into_iter())
 }
 
 fn format_rate(rate_bps: u64) -> String {

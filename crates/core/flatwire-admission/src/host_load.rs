@@ -1,0 +1,134 @@
+//! The slots, bytes and cells a second that schedules put on a relay's host, and their limits.
+
+use flatwire_model::{AdminState, DirectedLinkId, HostLimits, Network, Relay, RelayId, Schedule};
+
+/// The cells a second for which the pacer is designed, at a `speed_percent` of 100.
+const DESIGN_CELL_RATE: u64 = 200_000;
+
+/// Something of which a host carries a limited amount a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(missing_docs, reason = "the first four are the fields of `HostLimits`")]
+pub enum HostResource {
+    SlotsIn,
+    SlotsOut,
+    BytesIn,
+    BytesOut,
+    /// Its limit follows from the relay's `speed_percent`.
+    CellsOut,
+}
+
+impl HostResource {
+    /// Those that a relay declares, in the order of [`HostLimits::NAMES`].
+    pub const DECLARED: [Self; 4] = [Self::SlotsIn, Self::SlotsOut, Self::BytesIn, Self::BytesOut];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::SlotsIn, Self::SlotsOut, Self::BytesIn, Self::BytesOut, Self::CellsOut];
+
+    /// Returns the column of `relays.csv` that sets the limit.
+    pub fn get_column_name(self) -> &'static str {
+        HostLimits::NAMES.get(self as usize).unwrap_or(&"speed_percent")
+    }
+
+    pub(crate) fn is_slots(self) -> bool {
+        matches!(self, Self::SlotsIn | Self::SlotsOut)
+    }
+
+    pub(crate) fn get_limit(self, relay: &Relay) -> Option<u64> {
+        let cell_rate = DESIGN_CELL_RATE * u64::from(relay.speed_percent) / 100;
+        relay.limits.to_array().get(self as usize).copied().unwrap_or(Some(cell_rate))
+    }
+
+    /// Returns the field of `limits` for one of [`Self::DECLARED`].
+    pub fn get_field(self, limits: &mut HostLimits) -> Option<&mut Option<u64>> {
+        match self {
+            Self::SlotsIn => Some(&mut limits.slots_in_per_second),
+            Self::SlotsOut => Some(&mut limits.slots_out_per_second),
+            Self::BytesIn => Some(&mut limits.bytes_in_per_second),
+            Self::BytesOut => Some(&mut limits.bytes_out_per_second),
+            Self::CellsOut => None,
+        }
+    }
+
+    /// Returns the amount a second that `schedule` takes, rounded up.
+    pub(crate) fn measure_schedule(self, schedule: Schedule) -> u64 {
+        let slot_amount = match self {
+            Self::SlotsIn | Self::SlotsOut => 1,
+            Self::BytesIn | Self::BytesOut => schedule.slot_bytes(),
+            Self::CellsOut => schedule.cells_per_slot.into(),
+        };
+        (slot_amount * 1_000_000).div_ceil(schedule.period_us.into())
+    }
+
+    /// Lists the directions of `relay` that take this resource.
+    pub(crate) fn list_directions(self, network: &Network, relay: &Relay) -> Vec<DirectedLinkId> {
+        let is_incoming = matches!(self, Self::SlotsIn | Self::BytesIn);
+        let ports =
+            relay.ports.iter().filter(|&&port| network.get_link(port).state != AdminState::Removed);
+        ports.map(|&port| if is_incoming { port.to_reverse() } else { port }).collect()
+    }
+
+    /// Returns the amount a second that the schedules of `network` put on `relay`.
+    pub fn compute_load(self, network: &Network, relay: &Relay) -> u64 {
+        let directions = self.list_directions(network, relay).into_iter();
+        directions.map(|id| self.measure_schedule(network.get_schedule(id))).sum()
+    }
+
+    fn describe_excess(self, relay: &Relay, load: u64, limit: u64) -> String {
+        let action = match self {
+            Self::SlotsIn => format!("receive {load} slots"),
+            Self::SlotsOut => format!("send {load} slots"),
+            Self::BytesIn => format!("receive {load} bytes"),
+            Self::BytesOut => format!("send {load} bytes"),
+            Self::CellsOut => format!("send {load} cells"),
+        };
+        let (name, column) = (&relay.name, self.get_column_name());
+        format!("relay {name:?} would {action} a second, but its {column} allows {limit}")
+    }
+}
+
+/// One limit of one host, and the link directions that share it.
+#[derive(Clone, Debug)]
+pub(crate) struct HostLimit {
+    pub relay: RelayId,
+    pub resource: HostResource,
+    pub max_load: u64,
+    pub directions: Vec<DirectedLinkId>,
+}
+
+impl HostLimit {
+    /// Returns the load if each direction has the schedule that `get_schedule` gives it.
+    pub(crate) fn compute_load(&self, get_schedule: impl Fn(DirectedLinkId) -> Schedule) -> u64 {
+        self.directions.iter().map(|&id| self.resource.measure_schedule(get_schedule(id))).sum()
+    }
+}
+
+/// Lists the limits of all relays in service.
+pub(crate) fn list_host_limits(network: &Network) -> Vec<HostLimit> {
+    let relays = network.relays.iter().enumerate();
+    let relays = relays.filter(|(_, relay)| relay.state != AdminState::Removed);
+    Vec::from_iter(relays.flat_map(|(index, relay)| {
+        HostResource::ALL.into_iter().filter_map(move |resource| {
+            Some(HostLimit {
+                relay: RelayId::from_index(index),
+                resource,
+                max_load: resource.get_limit(relay)?,
+                directions: resource.list_directions(network, relay),
+            })
+        })
+    }))
+}
+
+/// Describes each limit of a relay that the schedules of `next` exceed, unless they did in `current`
+/// and `next` neither adds load nor lowers that limit.
+pub fn list_host_excesses(current: &Network, next: &Network) -> Vec<String> {
+    let describe_excess = |limit: HostLimit| {
+        let HostLimit { relay, resource, max_load, .. } = limit;
+        let load = limit.compute_load(|id| next.get_schedule(id));
+        let is_unchanged = current.relays.get(relay.to_index()).is_some_and(|old| {
+            load <= resource.compute_load(current, old)
+                && resource.get_limit(old).is_some_and(|old_limit| old_limit <= max_load)
+        });
+        (load > max_load && !is_unchanged)
+            .then(|| resource.describe_excess(next.get_relay(relay), load, max_load))
+    };
+    list_host_limits(next).into_iter().filter_map(describe_excess).collect()
+}

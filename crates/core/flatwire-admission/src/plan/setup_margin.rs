@@ -1,0 +1,198 @@
+//! The rate that each direction keeps for short-lived flows, beyond that of their placeholders.
+//!
+//! The placeholders are the flows of the busiest moment between two sites. A single home relay has
+//! its own peak at another time, and so has a link that several pairs of sites share. That peak is
+//! less than the sum of theirs, which pays for part of the margin.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{DirectedLinkId, FlowClass, NS_PER_S, RelayId};
+use rayon::prelude::*;
+
+use super::ForecastFlow;
+use super::flows::Role;
+use super::load::combine_curves;
+use super::online::{Group, find_group, find_peak, get_booked_ns};
+use super::optimizer::Optimizer;
+use super::problem::Problem;
+use crate::demand::Traffic;
+use crate::link::RESERVED_PERCENT;
+use crate::topology::is_leased;
+
+/// The online search sees one request at a time, and so packs a link less tightly than the optimizer.
+const PACKING_FACTOR: f64 = 1.1;
+/// The standard deviations of a Poisson load by which a link's requests may exceed the forecast's peak.
+const DEVIATION_COUNT: f64 = 1.3;
+/// The load of a link is sampled at the times of this many requests, and at as many peaks of groups.
+const SAMPLE_COUNT: usize = 128;
+
+/// The rates of the short-lived flows of a forecast, in bytes a second.
+#[derive(Default)]
+pub(super) struct SetupLoads {
+    /// For each direction, the peak of the flows that start at its sender or end at its receiver.
+    home_peak_rates: Vec<f64>,
+    /// For each group, its rate at each sampled time, relative to its peak.
+    group_profiles: BTreeMap<Group, Vec<f64>>,
+}
+
+/// Returns whether `flow` is an online flow that gets no capacity twice.
+pub(super) fn is_short_lived(flow: &ForecastFlow) -> bool {
+    !flow.is_standing
+        && flow.spec.class != FlowClass::Trip
+        && flow.open_ns > 0
+        && flow.close_ns.is_some()
+}
+
+impl Problem<'_> {
+    /// Returns the bytes a second that a leg needs on each link if all hops get an equal budget.
+    fn estimate_hop_rate(&self, forecast_index: usize, leg_index: usize) -> f64 {
+        let traffic = Traffic::new(&self.forecast[forecast_index].spec, 1);
+        let choice = &self.choices[forecast_index][leg_index][0];
+        let budgets_ns = choice.iter().map(|path| {
+            self.finder.compute_leg_slack_ns(&path.directions, choice, traffic.bound_ns)
+                / path.directions.len().max(1) as u64
+        });
+        let budget_ns = budgets_ns.max().unwrap_or_default().max(1);
+        (traffic.count_records(budget_ns) * traffic.body_bytes as u64 * NS_PER_S) as f64
+            / budget_ns as f64
+    }
+
+    pub(crate) fn compute_setup_loads(&self) -> SetupLoads {
+        let indices = self.iter_routable(false).filter(|&i| is_short_lived(&self.forecast[i]));
+        let indices = Vec::from_iter(indices);
+        SetupLoads {
+            home_peak_rates: self.list_home_peak_rates(&indices),
+            group_profiles: self.sample_groups(&indices),
+        }
+    }
+
+    fn sample_groups(&self, indices: &[usize]) -> BTreeMap<Group, Vec<f64>> {
+        let mut groups: BTreeMap<Group, Vec<(usize, i64)>> = BTreeMap::new();
+        for &index in indices {
+            let group = find_group(self.network, &self.forecast[index].spec);
+            groups.entry(group).or_default().push((index, self.estimate_hop_rate(index, 0) as i64));
+        }
+        let find_group_peak = |loads: &Vec<_>| find_peak(self.forecast, loads.iter().copied());
+        let mut peaks = Vec::from_iter(groups.values().map(find_group_peak));
+        peaks.sort_unstable();
+        let requests = indices.iter().step_by(indices.len().div_ceil(SAMPLE_COUNT).max(1));
+        let mut times_ns = Vec::from_iter(requests.map(|&index| self.forecast[index].open_ns));
+        times_ns.extend(peaks.iter().rev().take(SAMPLE_COUNT).map(|&(_, time_ns)| time_ns));
+        let sample_group = |(group, loads): (Group, Vec<(usize, i64)>)| {
+            let (peak_rate, mut profile) =
+                (find_group_peak(&loads).0.max(1), vec![0.0; times_ns.len()]);
+            for (index, rate) in loads {
+                let booked_ns = get_booked_ns(&self.forecast[index]);
+                let samples = profile.iter_mut().zip(&times_ns);
+                for (sample, _) in samples.filter(|(_, time_ns)| booked_ns.contains(time_ns)) {
+                    *sample += rate as f64 / peak_rate as f64;
+                }
+            }
+            (group, profile)
+        };
+        groups.into_iter().map(sample_group).collect()
+    }
+
+    /// A leased direction counts for a home relay only if one of its flows can choose it.
+    fn list_home_peak_rates(&self, indices: &[usize]) -> Vec<f64> {
+        let network = self.network;
+        let mut homes: BTreeMap<(RelayId, bool), Vec<(usize, f64)>> = BTreeMap::new();
+        let mut chosen = BTreeSet::new();
+        for &index in indices {
+            let spec = &self.forecast[index].spec;
+            for (leg_index, &destination) in spec.destinations.iter().enumerate() {
+                let rate = self.estimate_hop_rate(index, leg_index);
+                for (endpoint, is_source) in [(spec.source, true), (destination, false)] {
+                    for &home in &network.get_endpoint(endpoint).home_relays {
+                        homes.entry((home, is_source)).or_default().push((index, rate));
+                    }
+                }
+                for path in self.choices[index][leg_index].iter().flat_map(|choice| choice.iter()) {
+                    chosen.extend(path.directions.first().map(|&id| (id, true)));
+                    chosen.extend(path.directions.last().map(|&id| (id, false)));
+                }
+            }
+        }
+        let mut rates = vec![0.0; network.iter_directions().len()];
+        for ((home, is_source), loads) in homes {
+            let loads = loads.into_iter().map(|(index, rate)| (index, rate as i64));
+            let (peak_rate, _) = find_peak(self.forecast, loads);
+            for &port in &network.get_relay(home).ports {
+                let id = if is_source { port } else { port.to_reverse() };
+                if !is_leased(network, id) || chosen.contains(&(id, is_source)) {
+                    rates[id.to_index()] = f64::max(rates[id.to_index()], peak_rate as f64);
+                }
+            }
+        }
+        rates
+    }
+}
+
+/// The placeholders that cross one direction, with or without a failure.
+#[derive(Clone, Default)]
+struct Crossings {
+    group_rates: BTreeMap<Group, f64>,
+    square_sum: f64,
+}
+
+impl SetupLoads {
+    /// Returns the peak rate of the flows for which `crossings` stand.
+    fn estimate_peak_rate(&self, crossings: &Crossings) -> f64 {
+        let mut sums = [0.0; 2 * SAMPLE_COUNT];
+        for (group, rate) in &crossings.group_rates {
+            let samples = sums.iter_mut().zip(&self.group_profiles[group]);
+            samples.for_each(|(sum, sample)| *sum += rate * sample);
+        }
+        sums.iter().chain(crossings.group_rates.values()).copied().fold(0.0, f64::max)
+    }
+}
+
+impl Optimizer<'_> {
+    /// Derives each direction's margin from the placeholders that cross it.
+    pub(crate) fn update_setup_margins(&mut self) {
+        let (problem, loads) = (self.problem, &self.problem.setup_loads);
+        let mut placeholders = (self.flows.iter())
+            .filter(|flow| flow.role == Role::Online)
+            .filter(|flow| is_short_lived(&problem.forecast[flow.forecast_index]))
+            .peekable();
+        if placeholders.peek().is_none() {
+            return;
+        }
+        let mut crossings = vec![Crossings::default(); self.links.len()];
+        for flow in placeholders.filter(|flow| flow.is_active) {
+            let group = find_group(problem.network, flow.spec);
+            for (leg_index, leg) in flow.legs.iter().enumerate() {
+                let rate = problem.estimate_hop_rate(flow.forecast_index, leg_index);
+                let reserved =
+                    leg.replacements.iter().filter_map(|state| state.get_reserved_path());
+                let paths = leg.get_choice().iter().chain(reserved);
+                let directions: BTreeSet<&DirectedLinkId> =
+                    paths.flat_map(|path| &path.directions).collect();
+                for id in directions {
+                    *crossings[id.to_index()].group_rates.entry(group).or_default() += rate;
+                    crossings[id.to_index()].square_sum += rate * rate;
+                }
+            }
+        }
+        let reserved_ratio = RESERVED_PERCENT as f64 / (100 - RESERVED_PERCENT) as f64;
+        let inputs = crossings.par_iter().zip(&loads.home_peak_rates);
+        self.links.par_iter_mut().zip(inputs).for_each(|(link, (crossings, &home_peak_rate))| {
+            let placed_rate: f64 = crossings.group_rates.values().sum();
+            let peak_rate = loads.estimate_peak_rate(crossings).max(home_peak_rate);
+            // Replacement routes may fill the ledger's reserved share, which a setup must leave free.
+            let mut demand = link.load.to_curve();
+            let mut usual_demand = demand;
+            link.add_headroom(&mut usual_demand);
+            demand = combine_curves(&demand, &link.replacement_curve, |own, added| {
+                (own + added) * (1.0 + reserved_ratio)
+            });
+            let reserved_rate = match placed_rate > 0.0 {
+                true => link.compute_max_rate(&demand) - link.compute_max_rate(&usual_demand),
+                false => 0.0,
+            };
+            let spread_rate = DEVIATION_COUNT * crossings.square_sum.sqrt();
+            link.margin_rate =
+                (PACKING_FACTOR * peak_rate - placed_rate + spread_rate + reserved_rate).max(0.0);
+        });
+    }
+}

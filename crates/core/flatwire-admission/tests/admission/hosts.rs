@@ -1,0 +1,171 @@
+//! The limits of the relays' hosts, in a plan and in a published version.
+
+use flatwire_admission::{
+    Bottleneck, ForecastFlow, HostResource, Plan, PlanError, PlanOptions, choose_schedules,
+    count_bottlenecks, find_upgrades, list_host_excesses,
+};
+use flatwire_model::*;
+
+use crate::planning::{count_admitted, create_flows, replan};
+use crate::routes::create_parallel_paths;
+
+fn plan_flows(network: &Network, forecast: &[ForecastFlow]) -> Plan {
+    choose_schedules(network, forecast, &PlanOptions::default()).unwrap()
+}
+
+fn set_limit(network: &mut Network, relay_index: usize, resource: HostResource, limit: u64) {
+    *resource.get_field(&mut network.relays[relay_index].limits).unwrap() = Some(limit);
+}
+
+/// Sums `measure` over the schedules that relay `relay_index` sends, or receives if `is_incoming`.
+fn sum_schedules(
+    network: &Network,
+    relay_index: usize,
+    is_incoming: bool,
+    measure: impl Fn(Schedule) -> f64,
+) -> f64 {
+    let ports = network.relays[relay_index].ports.iter();
+    let directions = ports.map(|&port| if is_incoming { port.to_reverse() } else { port });
+    directions.map(|id| measure(network.get_schedule(id))).sum()
+}
+
+fn compute_slot_rate(schedule: Schedule) -> f64 {
+    1e6 / f64::from(schedule.period_us)
+}
+
+#[test]
+fn default_slot_limit_holds_in_both_directions() {
+    let (network, forecast) = (create_parallel_paths(3), create_flows(FlowClass::Trip, [0, 1], 20));
+    let plan_with_limit = |limit| {
+        let options = PlanOptions { default_slots_per_second: Some(limit), ..Default::default() };
+        choose_schedules(&network, &forecast, &options)
+    };
+    let plan = plan_with_limit(1_000).unwrap();
+    assert_eq!(count_admitted(&plan), 20);
+    for (index, is_incoming) in (0..5).flat_map(|index| [(index, false), (index, true)]) {
+        assert!(sum_schedules(&plan.network, index, is_incoming, compute_slot_rate) <= 1_000.0);
+    }
+    assert!(matches!(plan_with_limit(10), Err(PlanError::HostLimitTooLow { .. })));
+}
+
+#[test]
+fn each_declared_limit_is_kept_named_and_advised() {
+    let forecast =
+        [create_flows(FlowClass::Trip, [0, 1], 5), create_flows(FlowClass::Alarm, [0, 1], 400)]
+            .concat();
+    for (relay_index, resource, limit) in [
+        (1, HostResource::SlotsIn, 150),
+        (0, HostResource::SlotsOut, 150),
+        (1, HostResource::BytesIn, 2_000_000),
+        (0, HostResource::BytesOut, 2_000_000),
+    ] {
+        let mut network = create_parallel_paths(3);
+        set_limit(&mut network, relay_index, resource, limit);
+        let plan = plan_flows(&network, &forecast);
+        let load = sum_schedules(&plan.network, relay_index, relay_index == 1, |schedule| {
+            let amount = if limit > 150 { schedule.slot_bytes() } else { 1 };
+            amount as f64 * compute_slot_rate(schedule)
+        });
+        assert!(load <= limit as f64, "{resource:?} {load}");
+        assert!(count_admitted(&plan) < 405 && plan.outcomes[..5].iter().all(Result::is_ok));
+        let expected = Bottleneck::Host(RelayId::from_index(relay_index), resource);
+        assert_eq!(count_bottlenecks(&plan)[0].0, expected);
+
+        let upgrades =
+            find_upgrades(&network, &forecast, &PlanOptions::default(), &plan).unwrap().unwrap();
+        let rates_bps = network.links.iter().map(|link| &link.capacity_bps);
+        assert!(rates_bps.eq(&upgrades.required_bps), "{resource:?} {upgrades:?}");
+        network.relays[relay_index].limits = upgrades.host_limits[relay_index];
+        assert!(network.relays.iter().map(|relay| relay.limits).eq(upgrades.host_limits));
+        assert_eq!(count_admitted(&plan_flows(&network, &forecast)), 405);
+    }
+}
+
+#[test]
+fn only_a_host_that_is_too_small_is_enlarged() {
+    let mut forecast = create_flows(FlowClass::Trip, [0, 1], 20);
+    forecast.iter_mut().for_each(|flow| flow.spec.deadline_ns = 15 * NS_PER_MS);
+    let options = PlanOptions {
+        default_slots_per_second: Some(2_000),
+        may_raise_host_limits: true,
+        ..Default::default()
+    };
+    let plan = choose_schedules(&create_parallel_paths(12), &forecast, &options).unwrap();
+    assert_eq!(count_admitted(&plan), 20);
+    let relays = plan.network.relays.iter();
+    let is_enlarged = relays.map(|relay| relay.limits.slots_in_per_second > Some(2_000));
+    assert!(is_enlarged.eq((0..14).map(|index| index < 2)));
+}
+
+#[test]
+fn replanning_follows_a_lowered_limit() {
+    let forecast = create_flows(FlowClass::Alarm, [0, 1], 20);
+    let mut network = plan_flows(&create_parallel_paths(3), &forecast).network;
+    assert!(sum_schedules(&network, 1, true, compute_slot_rate) > 1_000.0);
+    set_limit(&mut network, 1, HostResource::SlotsIn, 1_000);
+    assert_eq!(count_admitted(&replan(&network, &forecast)), 20);
+}
+
+#[test]
+fn cell_rate_follows_the_speed() {
+    let mut network = create_parallel_paths(8);
+    network.links.iter_mut().for_each(|link| link.capacity_bps = 10_000_000_000);
+    let mut forecast = create_flows(FlowClass::Telemetry, [0, 1], 60);
+    for flow in &mut forecast {
+        (flow.spec.max_message_bytes, flow.spec.message_interval_ns) = (256, 140 * NS_PER_US);
+    }
+    // Relay 2 only forwards, so its speed limits nothing but its cells.
+    let [slow_rate, fast_rate] = [1, 100].map(|speed_percent| {
+        network.relays[2].speed_percent = speed_percent;
+        let plan = plan_flows(&network, &forecast);
+        sum_schedules(&plan.network, 2, false, |schedule| schedule.cells_per_second())
+    });
+    assert!(slow_rate <= 2_000.0 && fast_rate > 2_000.0, "{slow_rate} {fast_rate}");
+}
+
+#[test]
+fn slots_are_as_few_cells_as_the_mtu_allows() {
+    let forecast = create_flows(FlowClass::Alarm, [0, 1], 500);
+    for (mtu, max_cell_bytes) in [(None, 1_400), (Some(1_500), 1_472), (Some(9_000), 8_972)] {
+        let mut network = create_parallel_paths(2);
+        network.links.iter_mut().for_each(|link| link.mtu = mtu);
+        let plan = plan_flows(&network, &forecast);
+        assert_eq!(count_admitted(&plan), 500);
+        let schedule = plan.network.links[0].schedules[0];
+        let cell_count = schedule.slot_payload_bytes().div_ceil(max_cell_bytes - 28);
+        assert!(schedule.slot_bytes() > 2_000 && u64::from(schedule.cell_bytes) <= max_cell_bytes);
+        assert_eq!(u64::from(schedule.cells_per_slot), cell_count, "{schedule:?}");
+    }
+}
+
+#[test]
+fn version_may_not_add_load_beyond_a_limit() {
+    let mut current = create_parallel_paths(1);
+    current.relays[0].speed_percent = 10;
+    let mut next = current.clone();
+    next.links[0].schedules[0] = Schedule { cell_bytes: 200, period_us: 500, cells_per_slot: 10 };
+    for (relay_index, resource, limit) in [
+        (0, HostResource::SlotsOut, 2_000),
+        (0, HostResource::BytesOut, 4_000_000),
+        (2, HostResource::SlotsIn, 3_000),
+        (2, HostResource::BytesIn, 4_512_000),
+    ] {
+        set_limit(&mut next, relay_index, resource, limit);
+    }
+    assert!(list_host_excesses(&current, &next).is_empty());
+    next.links[0].schedules[0].period_us = 400;
+    assert_eq!(
+        list_host_excesses(&current, &next),
+        [
+            "relay \"r0\" would send 2500 slots a second, but its slots_out_per_second allows 2000",
+            "relay \"r0\" would send 5000000 bytes a second, but its bytes_out_per_second allows 4000000",
+            "relay \"r0\" would send 25000 cells a second, but its speed_percent allows 20000",
+            "relay \"r2\" would receive 3500 slots a second, but its slots_in_per_second allows 3000",
+            "relay \"r2\" would receive 5512000 bytes a second, but its bytes_in_per_second allows 4512000",
+        ]
+    );
+    assert!(list_host_excesses(&next, &next).is_empty());
+    let mut lowered = next.clone();
+    set_limit(&mut lowered, 2, HostResource::SlotsIn, 2_999);
+    assert_eq!(list_host_excesses(&next, &lowered).len(), 1);
+}
