@@ -239,13 +239,23 @@ fn double_failure_costs_no_trip_on_a_remaining_path_of_slow_links() {
 }
 
 /// On the planned schedules, a replacement needs the capacity of a failed route, which the leader drops first.
-fn check_repair_that_drops_a_route(crashed_relays: [&str; 2]) {
+/// The plan decides in which planes that happens, so a relay of each of `sites` crashes in every pair of planes.
+fn check_repair_that_drops_a_route(sites: [&str; 2]) {
+    let planes = [[0, 1], [0, 2], [1, 0], [1, 2], [2, 0], [2, 1]];
+    let counts = planes.map(|planes| {
+        count_times_without_route([0, 1].map(|end| format!("{}-r{}", sites[end], planes[end])))
+    });
+    assert!(counts.iter().any(|&count| count > 2), "{counts:?}");
+}
+
+/// Checks that the crashes cost no trip, and counts the samples in which a flow has no route.
+fn count_times_without_route(crashed_relays: [String; 2]) -> usize {
     let mut grid = create_ladder(2.5);
     for link in &mut grid.scenario.network.links {
         (link.latency_ns, link.min_latency_ns, link.floor_latency_ns) = (MS / 2, MS / 2, None);
     }
     plan_schedules(&mut grid.scenario, &Default::default()).unwrap();
-    let crashed_relays = crashed_relays.map(|name| grid.get_relay(name));
+    let crashed_relays = crashed_relays.map(|name| grid.get_relay(&name));
     crashed_relays.iter().for_each(|&relay| grid.add_fault(100, FaultAction::CrashRelay(relay)));
     let mut simulation = grid.start_simulation();
     let lacks_route =
@@ -254,16 +264,17 @@ fn check_repair_that_drops_a_route(crashed_relays: [&str; 2]) {
         simulation.replay_until(time_ms * MS);
         simulation.list_grants().iter().any(lacks_route)
     });
-    assert!(times_without_route.count() > 2);
+    let sample_count = times_without_route.count();
     assert_no_missed_trip(&finish_checked(simulation));
+    sample_count
 }
 
 #[test]
 fn copies_deliver_the_trips_of_a_flow_that_has_no_route_during_its_repair() {
-    check_repair_that_drops_a_route(["s2-r0", "s6-r1"]);
+    check_repair_that_drops_a_route(["s2", "s6"]);
 }
 
 #[test]
 fn copies_deliver_the_trips_of_a_flow_whose_only_route_starts_at_a_failed_home() {
-    check_repair_that_drops_a_route(["s0-r1", "s2-r2"]);
+    check_repair_that_drops_a_route(["s0", "s2"]);
 }
