@@ -1,4 +1,4 @@
-# Three test hosts and the first steps of docs/deployment.md. The caller defines create_host, which
+# Three test hosts and the first steps of docs/deployment.md. A caller may redefine create_host, which
 # records in host_pids a process in the host's namespaces.
 
 create_host_environment() {
@@ -21,6 +21,22 @@ run_isolated() {
 
 hosts=(center-1 north-1 east-1)
 declare -A host_pids
+# The host of the IEC 104 master and its gateway.
+master_host=center-1
+
+# Gives a host its own /etc, /run, /var/lib and /dev/shm. faketime names a semaphore in /dev/shm after
+# its PID and leaves it there when killed, and PIDs repeat in each new PID namespace.
+create_host() {
+    mkdir "$1"
+    unshare --net --mount sh -ec "
+        mount -t tmpfs none $1 && mkdir $1/upper $1/work
+        mount -t overlay none -o lowerdir=/etc,upperdir=$1/upper,workdir=$1/work /etc
+        mount -t tmpfs none /run && mount -t tmpfs none /var/lib && mount -t tmpfs none /dev/shm
+        mkdir -p /etc/flatwire && mount -t tmpfs none /etc/flatwire
+        ip link set lo up && touch $1.ready && exec sleep infinity" &
+    host_pids[$1]=$!
+    wait_until test -e "$1.ready"
+}
 
 run_on() {
     nsenter --target "${host_pids[$1]}" --net --mount --wd="$PWD" "${@:2}"
@@ -37,7 +53,7 @@ wait_until() {
 
 # Succeeds if the RTU answers five IEC 104 test frames, which change nothing, on one connection.
 probe_rtu() {
-    nsenter --target "${host_pids[center-1]}" --net python - <<'PYTHON'
+    nsenter --target "${host_pids[$master_host]}" --net python - <<'PYTHON'
 import socket, time
 
 with socket.create_connection(("127.0.0.1", 2404), 2) as connection:
@@ -57,7 +73,7 @@ send_command() {
     local executed_count
     executed_count=$(grep -c "breaker opened" rtu.log || true)
     wait_until probe_rtu
-    nsenter --target "${host_pids[center-1]}" --net timeout -s KILL 10 python iec104/device.py master
+    nsenter --target "${host_pids[$master_host]}" --net timeout -s KILL 10 python iec104/device.py master
     wait_until has_executed_commands $((executed_count + 1))
 }
 
@@ -75,12 +91,13 @@ create_hosts() {
     done < <(tail -n +2 inventory/links.csv)
 }
 
+# The planner's key is created on the host $1, by default its relay's.
 create_keys() {
     flatwire key generate --authority authority.key
     for site in center north east; do
         key=$(run_on "$site-1" flatwire key generate /etc/flatwire/keys/relay.key)
         sed -i "s/${site^^}_KEY/$key/" inventory/relays.csv
     done
-    key=$(run_on center-1 flatwire key generate /etc/flatwire/keys/planner.key)
+    key=$(run_on "${1-center-1}" flatwire key generate /etc/flatwire/keys/planner.key)
     sed -i "s/PLANNER_KEY/$key/" inventory/planners.csv
 }

@@ -11,7 +11,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from tables import read_rows
+from host_activity import count_activity
+from tables import read_rows, write_rows
 
 CAPTURE_DIRECTORIES = ("captures", "received")
 CAPTURE_MARGIN_S = 1
@@ -39,6 +40,18 @@ def list_source_ports(bundle: Path, address: str) -> dict[str, int]:
     return ports
 
 
+def record_activity(path: Path, pid: int, start_s: int, blocks: list[bool]) -> None:
+    totals = []
+    for index in range(len(blocks) + 1):
+        time.sleep(max(0, start_s + index - time.time()))
+        totals.append(count_activity(pid))
+    rows = [
+        {"is_storm": int(is_storm)} | {key: end[key] - start[key] for key in totals[0]}
+        for is_storm, start, end in zip(blocks, totals, totals[1:])
+    ]
+    write_rows(path, rows)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bundle", type=Path)
@@ -47,6 +60,11 @@ def main() -> None:
     parser.add_argument("--start-time", type=int, required=True)
     parser.add_argument("--schedule", required=True)
     parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument(
+        "--count-activity",
+        action="store_true",
+        help="also write the host's counters in each block, for host_activity.py",
+    )
     arguments = parser.parse_args()
     directory, start_s = arguments.output_directory, arguments.start_time
     for subdirectory in CAPTURE_DIRECTORIES:
@@ -72,7 +90,10 @@ def main() -> None:
         )
         for path, port in list_source_ports(arguments.bundle, arguments.host).items()
     ]
-    time.sleep(start_s + len(blocks) + CAPTURE_MARGIN_S - time.time())
+    if captures and arguments.count_activity:
+        pid = int(subprocess.check_output(["pgrep", f"-P{lab.pid}", "-f", " relay "]))
+        record_activity(directory / "activity.csv", pid, start_s, blocks)
+    time.sleep(max(0, start_s + len(blocks) + CAPTURE_MARGIN_S - time.time()))
     for capture in captures:
         capture.terminate()
         capture.wait()

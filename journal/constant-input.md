@@ -99,3 +99,8 @@ In them, 8 and 12 of the 12 trip flows were degraded for a while with the attach
 - **The idle tick overloaded shared cores.** The 18 relays of the unprivileged demo went from 1.13 to 1.54 of two cores. A relay without real-time priority, which cannot hide its load anyway, now waits for input again.
 - **A burst at the admission limit looked slower:** the slowest of 1,939 alarms took 30 to 34 ms against 22 to 26, on three cores for all processes, and one debug run missed 152. On eight cores it took 21.7, 8.9 and 9.3 ms against 25.1, 8.6 and 10.2.
 - **A flag on `EventBatch`** broke a script that decodes batches by hand. Only requests carry it now.
+
+## The remaining leak: questions for the cluster
+
+Which of the candidates leaks on a two-core virtual machine, and does a tick of 1 ms keep the trips? Five grids run side by side for 900 blocks, each with its own seed, so that none can show another's storm.
+Each has a four-core load host for each site with clients. The builds differ by environment variables: the former behavior; all changes; those without an event log; those with padded writes of the log; and one-core relays.

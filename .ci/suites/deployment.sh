@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Follows docs/deployment.md on three hosts, each a network and mount namespace, up to an IEC 104
-# command. Then checks the firewall against a capture, the alerts with a Prometheus server, failed
+# Follows docs/deployment.md without proxies on three hosts, each a network and mount namespace, up to
+# an IEC 104 command. Then checks the firewall against a capture, the alerts with a Prometheus server, failed
 # resources of a host, and wrong wall clocks. Needs root.
 source "$(dirname "$0")/../suite.sh"
 source "$(dirname "$0")/../hosts.sh"
@@ -28,20 +28,6 @@ if [[ ${1-} != --isolated ]]; then
 fi
 
 trap '(($? == 0)) || tail -n 20 ./*.log' EXIT
-
-# Gives a host its own /etc, /run, /var/lib and /dev/shm. faketime names a semaphore in /dev/shm after
-# its PID and leaves it there when killed, and PIDs repeat in each new PID namespace.
-create_host() {
-    mkdir "$1"
-    unshare --net --mount sh -ec "
-        mount -t tmpfs none $1 && mkdir $1/upper $1/work
-        mount -t overlay none -o lowerdir=/etc,upperdir=$1/upper,workdir=$1/work /etc
-        mount -t tmpfs none /run && mount -t tmpfs none /var/lib && mount -t tmpfs none /dev/shm
-        mkdir -p /etc/flatwire && mount -t tmpfs none /etc/flatwire
-        ip link set lo up && touch $1.ready && exec sleep infinity" &
-    host_pids[$1]=$!
-    wait_until test -e "$1.ready"
-}
 
 # Starts the relay of the host $1, under the program that the other arguments name, if any.
 start_relay() {

@@ -62,6 +62,8 @@ pub struct ClusterOptions {
     pub retries_initial_flows: bool,
     /// Relays that get links and files but no process, because the caller plays their part.
     pub external_relays: Vec<RelayId>,
+    /// Relays that the load and the planners reach through a proxy, as they would from other hosts.
+    pub proxied_relays: Vec<RelayId>,
     /// The planners that run on this host. The default is those of its relays.
     pub local_planners: Option<Vec<PlannerId>>,
     /// Runs after the lab's own settings, so it can pin a relay.
@@ -89,6 +91,7 @@ impl ClusterOptions {
             max_probe_count: usize::MAX,
             retries_initial_flows: false,
             external_relays: Vec::new(),
+            proxied_relays: Vec::new(),
             local_planners: None,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),

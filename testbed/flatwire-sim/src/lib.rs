@@ -21,7 +21,7 @@ pub mod sweep;
 mod wire;
 
 pub use message_log::{MessageReport, Miss, MissLocation};
-pub use options::{HostTiming, SimulationOptions};
+pub use options::{HostTiming, RelayInputMode, SimulationOptions};
 pub use planted::PlantedBug;
 pub use result::{Counters, SimulationResult};
 pub use simulation::{Simulation, SimulationError, simulate_scenario};

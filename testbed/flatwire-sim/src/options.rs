@@ -36,6 +36,19 @@ fn parse_core_count(text: &str) -> Result<f64, String> {
     core_count.ok_or_else(|| "expected a number from 0.1 to 1000".to_owned())
 }
 
+/// How a relay's event loop gets its input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RelayInputMode {
+    /// At once, as in a relay without real-time priority
+    #[default]
+    Immediate,
+    /// In its ticks, from clients without a proxy
+    Tick,
+    /// In its ticks, in the frames of paced attachments
+    Proxy,
+}
+
 /// What determines a run, besides the scenario.
 #[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize)]
 pub struct SimulationOptions {
@@ -45,6 +58,9 @@ pub struct SimulationOptions {
     /// How well the hosts keep time
     #[arg(long, value_enum, default_value_t)]
     pub host_timing: HostTiming,
+    /// How the relays read their clients, planners and pacers
+    #[arg(long, value_enum, default_value_t)]
+    pub relay_input: RelayInputMode,
     /// Virtual time that the leader needs for one route search
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     pub search_time_us: u16,

@@ -5,8 +5,9 @@ use std::net::TcpStream;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use flatwire_flow::{OffsetEstimator, OffsetLimits};
 use flatwire_model::NS_PER_US;
-use flatwire_model::timing::TICK_NS;
+use flatwire_model::timing::{MAX_TICK_NS, MIN_TICK_NS};
 use flatwire_sys::clock::read_wall_time_ns;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::TimeSpec;
@@ -18,7 +19,7 @@ use crate::phase::compute_phase_step_ns;
 use crate::stream::MessageStream;
 
 /// Selects the attachment on a relay's TLS listener.
-pub const ALPN_PROTOCOL: &[u8] = b"flatwire-paced/1";
+pub const ALPN_PROTOCOL: &[u8] = b"flatwire-paced/2";
 /// Most attachments of one relay. Each takes about 30 µs of every tick on a virtual machine.
 pub const MAX_CONNECTION_COUNT: usize = 8;
 /// Most frames of missed ticks that one write makes up for.
@@ -27,6 +28,17 @@ const MAX_WRITE_FRAME_COUNT: u64 = 8;
 const MAX_READ_FRAME_COUNT: usize = 64;
 /// The socket takes no further frame while this much is unsent, so little padding precedes a trip.
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
+
+/// The ticks for which an end seals frames.
+#[derive(Clone, Copy, Debug)]
+pub struct FrameTick {
+    /// The current tick and those that a stall has skipped.
+    pub count: u64,
+    /// The interval between two ticks.
+    pub length_ns: u64,
+    /// A time on this end's clock before which the frames are not written.
+    pub send_ns: u64,
+}
 
 /// A TLS connection on a non-blocking socket that no runtime watches.
 #[derive(Debug)]
@@ -43,8 +55,13 @@ pub struct PacedConnection {
     /// The wait of the latest read's last frame, until the next frame reports it.
     wait_us: Option<u16>,
     phase_step_ns: i64,
-    /// The calls of `write_frames` since the last received frame. A stall of this end adds none.
-    silent_tick_count: u64,
+    peer_tick_ns: u64,
+    /// The `echo_ns` of the next frame.
+    echo_ns: [u64; 2],
+    /// Only the proxy has one.
+    offset_estimator: Option<OffsetEstimator>,
+    /// One tick for each call of `seal_frames` since the last received frame. A stall of this end adds none.
+    silent_ns: u64,
 }
 
 impl PacedConnection {
@@ -58,6 +75,9 @@ impl PacedConnection {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        // BBR paces the frames, and allows only four in flight for 200 ms of every 10 s. Linux lets
+        // every process choose Reno, and a sandbox that does not still carries the frames.
+        let _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         tls.set_buffer_limit(None);
         Ok(Self {
@@ -70,7 +90,10 @@ impl PacedConnection {
             outgoing_frame: Vec::new(),
             wait_us: None,
             phase_step_ns: 0,
-            silent_tick_count: 0,
+            peer_tick_ns: MAX_TICK_NS,
+            echo_ns: [0; 2],
+            offset_estimator: frame_bytes.map(|_| OffsetEstimator::default()),
+            silent_ns: 0,
         })
     }
 
@@ -78,9 +101,11 @@ impl PacedConnection {
     /// `WouldBlock` if the socket was empty.
     pub fn read_frames(
         &mut self,
+        read_clock_ns: impl FnOnce() -> u64,
         mut accept_stream: impl FnMut(Service, MessageStream),
     ) -> io::Result<usize> {
         let byte_count = self.receive_bytes()?;
+        let read_ns = read_clock_ns();
         let mut ciphertext = &self.read_buffer[..byte_count];
         loop {
             let state = self.tls.process_new_packets().map_err(io::Error::other)?;
@@ -92,17 +117,33 @@ impl PacedConnection {
             }
         }
         let (mut remaining, mut frame_count) = (&self.plaintext[..], 0);
-        while let Some(FrameHeader { frame_bytes, wait_us }) = FrameHeader::decode(remaining) {
+        while let Some(header) = FrameHeader::decode(remaining) {
+            let FrameHeader { frame_bytes, wait_us, tick_us, .. } = header;
             if !FRAME_BYTES_RANGE.contains(&frame_bytes)
                 || *self.frame_bytes.get_or_insert(frame_bytes) != frame_bytes
             {
                 return Err(io::Error::other(FrameError::Size(frame_bytes)));
             }
             let Some(frame) = remaining.split_off(..usize::from(frame_bytes)) else { break };
+            // A pong in this frame must get limits that include it, or a pause could go unnoticed.
+            if let (Some(estimator), [sent_ns @ (1..), peer_read_ns]) =
+                (&mut self.offset_estimator, header.echo_ns)
+            {
+                estimator.add_sample(OffsetLimits::measure(
+                    sent_ns,
+                    peer_read_ns,
+                    header.send_ns,
+                    read_ns,
+                ));
+                self.multiplexer.lock_state().offset_limits = estimator.get_limits();
+            }
             let body = &frame[FRAME_HEADER_BYTES..];
             self.multiplexer.handle_frame(body, &mut accept_stream).map_err(io::Error::other)?;
-            self.phase_step_ns = wait_us.map_or(0, compute_phase_step_ns);
-            self.silent_tick_count = 0;
+            self.peer_tick_ns = (u64::from(tick_us) * NS_PER_US).clamp(MIN_TICK_NS, MAX_TICK_NS);
+            self.phase_step_ns =
+                wait_us.map_or(0, |wait_us| compute_phase_step_ns(wait_us, self.peer_tick_ns));
+            self.echo_ns = [header.send_ns, read_ns];
+            self.silent_ns = 0;
             frame_count += 1;
         }
         self.plaintext.drain(..self.plaintext.len() - remaining.len());
@@ -121,7 +162,7 @@ impl PacedConnection {
             let wait_ns =
                 read_wall_time_ns().checked_sub(Duration::from(arrival).as_nanos() as u64);
             self.wait_us = wait_ns
-                .filter(|&wait_ns| wait_ns < TICK_NS)
+                .filter(|&wait_ns| wait_ns < self.peer_tick_ns)
                 .map(|wait_ns| (wait_ns / NS_PER_US) as u16);
         }
         match message.bytes {
@@ -130,22 +171,35 @@ impl PacedConnection {
         }
     }
 
-    /// Writes the frames of `tick_count` ticks, unless the socket has yet to take earlier ones.
-    /// Fails once the peer has sent nothing for `timeout`.
-    pub fn write_frames(&mut self, tick_count: u64, timeout: Duration) -> io::Result<()> {
-        self.silent_tick_count += 1;
-        if Duration::from_nanos(self.silent_tick_count * TICK_NS) > timeout {
+    /// Fills and encrypts the frames of `tick`, unless the socket has yet to
+    /// take earlier ones. Fails once the peer has sent nothing for `timeout`.
+    pub fn seal_frames(&mut self, tick: FrameTick, timeout: Duration) -> io::Result<()> {
+        self.silent_ns += tick.length_ns;
+        if Duration::from_nanos(self.silent_ns) > timeout {
             return Err(io::Error::new(ErrorKind::TimedOut, format!("no frame for {timeout:?}")));
         }
         if let Some(frame_bytes) = self.frame_bytes.filter(|_| !self.tls.wants_write()) {
-            for _ in 0..tick_count.min(MAX_WRITE_FRAME_COUNT) {
+            let (tick_us, send_ns, echo_ns) =
+                ((tick.length_ns / NS_PER_US) as u16, tick.send_ns, self.echo_ns);
+            for _ in 0..tick.count.min(MAX_WRITE_FRAME_COUNT) {
                 self.outgoing_frame.clear();
-                FrameHeader { frame_bytes, wait_us: self.wait_us.take() }
-                    .encode(&mut self.outgoing_frame);
+                FrameHeader {
+                    frame_bytes,
+                    wait_us: self.wait_us.take(),
+                    tick_us,
+                    send_ns,
+                    echo_ns,
+                }
+                .encode(&mut self.outgoing_frame);
                 self.multiplexer.fill_frame(&mut self.outgoing_frame, frame_bytes.into());
                 self.tls.writer().write_all(&self.outgoing_frame)?;
             }
         }
+        Ok(())
+    }
+
+    /// Writes the sealed frames in one call, whose cost does not depend on their content.
+    pub fn write_frames(&mut self) -> io::Result<()> {
         match self.tls.write_tls(&mut self.socket) {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
             _ => Ok(()),
@@ -155,6 +209,11 @@ impl PacedConnection {
     /// Returns what the proxy adds to its next send time, so that its frames arrive just before a tick.
     pub fn take_phase_step_ns(&mut self) -> i64 {
         std::mem::take(&mut self.phase_step_ns)
+    }
+
+    /// Returns the interval between the peer's frames.
+    pub fn get_peer_tick_ns(&self) -> u64 {
+        self.peer_tick_ns
     }
 
     /// Returns the streams.

@@ -4,11 +4,11 @@ use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
 
-/// With its TLS overhead, a frame of this size fits in one Ethernet packet.
-pub const DEFAULT_FRAME_BYTES: u16 = 1_400;
+/// With its TLS overhead, a frame of this size fits in two Ethernet packets.
+pub const DEFAULT_FRAME_BYTES: u16 = 2_800;
 /// A frame is one TLS record.
 pub const FRAME_BYTES_RANGE: RangeInclusive<u16> = 256..=16_384;
-pub(crate) const FRAME_HEADER_BYTES: usize = 4;
+pub(crate) const FRAME_HEADER_BYTES: usize = 30;
 pub(crate) const CHUNK_HEADER_BYTES: usize = 7;
 
 const NO_WAIT: u16 = u16::MAX;
@@ -34,18 +34,31 @@ pub(crate) struct FrameHeader {
     pub frame_bytes: u16,
     /// For how long the latest frame of the other direction waited to be read.
     pub wait_us: Option<u16>,
+    /// The interval between the sender's frames. The proxy follows the relay's.
+    pub tick_us: u16,
+    /// A time on the sender's clock that is no later than the frame's departure.
+    pub send_ns: u64,
+    /// The `send_ns` of the latest frame of the other direction, and when it had been read. Zeros before the first.
+    pub echo_ns: [u64; 2],
 }
 
 impl FrameHeader {
     pub(crate) fn encode(self, frame: &mut Vec<u8>) {
         frame.put_u16(self.frame_bytes);
         frame.put_u16(self.wait_us.unwrap_or(NO_WAIT));
+        frame.put_u16(self.tick_us);
+        frame.put_u64(self.send_ns);
+        self.echo_ns.into_iter().for_each(|time_ns| frame.put_u64(time_ns));
     }
 
     /// Returns `None` if `bytes` is shorter than a header.
     pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
         let (frame_bytes, wait_us) = (bytes.try_get_u16().ok()?, bytes.try_get_u16().ok()?);
-        Some(Self { frame_bytes, wait_us: (wait_us != NO_WAIT).then_some(wait_us) })
+        let tick_us = bytes.try_get_u16().ok()?;
+        let mut read_time_ns = || bytes.try_get_u64().ok();
+        let (send_ns, echo_ns) = (read_time_ns()?, [read_time_ns()?, read_time_ns()?]);
+        let wait_us = (wait_us != NO_WAIT).then_some(wait_us);
+        Some(Self { frame_bytes, wait_us, tick_us, send_ns, echo_ns })
     }
 }
 

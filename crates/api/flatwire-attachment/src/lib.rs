@@ -11,7 +11,7 @@ mod multiplexer;
 mod phase;
 mod stream;
 
-pub use connection::{ALPN_PROTOCOL, MAX_CONNECTION_COUNT, PacedConnection};
+pub use connection::{ALPN_PROTOCOL, FrameTick, MAX_CONNECTION_COUNT, PacedConnection};
 pub use frame::{DEFAULT_FRAME_BYTES, FRAME_BYTES_RANGE, FrameError};
 pub use multiplexer::{Multiplexer, Service};
 pub use stream::{MessageReceiver, MessageSender, MessageStream};

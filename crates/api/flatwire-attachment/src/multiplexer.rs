@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Buf, Bytes};
+use flatwire_flow::OffsetLimits;
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Code, Status};
 
@@ -60,6 +61,8 @@ pub(crate) struct State {
     partial_items: HashMap<(u32, bool), Vec<u8>>,
     partial_bytes: usize,
     next_stream_id: u32,
+    /// The relay's clock less the proxy's, as of the latest frame.
+    pub offset_limits: Option<OffsetLimits>,
     /// Set once the attachment has ended.
     final_status: Option<Status>,
 }

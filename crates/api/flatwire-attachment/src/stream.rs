@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
+use flatwire_flow::OffsetLimits;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Semaphore, mpsc};
@@ -128,6 +129,11 @@ impl MessageReceiver {
         inbox: mpsc::UnboundedReceiver<Result<Bytes, Status>>,
     ) -> Self {
         Self { multiplexer, stream_id, inbox, taken_bytes: 0 }
+    }
+
+    /// Returns limits on the relay's clock less the proxy's, from the frames so far. The relay has none.
+    pub fn get_offset_limits(&self) -> Option<OffsetLimits> {
+        self.multiplexer.lock_state().offset_limits
     }
 
     /// Returns the text of a direction that has one message.

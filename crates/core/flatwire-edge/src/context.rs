@@ -36,6 +36,7 @@ pub(crate) struct Client {
 pub(crate) struct Context {
     pub relay: RelayId,
     pub network: Arc<Network>,
+    pub slot_times: flatwire_model::TimeGrid,
     pub boot_ns: u64,
     pub is_registered: bool,
     pub clock_pauses: flatwire_model::ClockPauses,

@@ -22,7 +22,13 @@ pub const FILTER_SLEW_PPM: u64 = 500;
 /// Largest rate error of a relay's monotonic clock.
 pub const CLOCK_DRIFT_PPM: u64 = 100;
 /// The interval at which a relay's event loop reads its clients and its pacer. Both allowances include it.
-pub const TICK_NS: u64 = 500 * NS_PER_US;
+pub const MIN_TICK_NS: u64 = 500 * NS_PER_US;
+/// That interval if every period of the relay is a multiple of it, so that the ticks can follow the slots.
+pub const MAX_TICK_NS: u64 = NS_PER_MS;
+/// The median time by which a proxy's frame precedes the tick. It absorbs the jitter of both hosts.
+pub const FRAME_LEAD_NS: u64 = 100 * NS_PER_US;
+/// The time from the start of a padded tick to the write of its frames.
+pub const FRAME_WRITE_DELAY_NS: u64 = 200 * NS_PER_US;
 /// Allowance from the sending application to the ingress pacer.
 pub const INGRESS_ALLOWANCE_NS: u64 = NS_PER_MS;
 /// Allowance from a cell's arrival at the egress to the receiving application.

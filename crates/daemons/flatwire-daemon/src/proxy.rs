@@ -40,7 +40,7 @@ pub struct ProxyArguments {
     /// An account that may use the socket, besides root and the proxy's own; may be repeated
     #[arg(long = "user", value_name = "NAME", env = "FLATWIRE_PROXY_USER", value_delimiter = ',')]
     users: Vec<String>,
-    /// The size of the 2,000 frames a second in each direction, which all clients share
+    /// The size of the frames, of which 1,000 or 2,000 a second go each way; all clients share them
     #[arg(long, value_name = "N", env = "FLATWIRE_PROXY_FRAME_BYTES", default_value_t = DEFAULT_FRAME_BYTES)]
     #[arg(value_parser = clap::value_parser!(u16).range(i64::from(*FRAME_BYTES_RANGE.start())..=i64::from(*FRAME_BYTES_RANGE.end())))]
     frame_bytes: u16,

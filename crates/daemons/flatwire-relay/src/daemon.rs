@@ -10,6 +10,7 @@ use flatwire_model::{AdminState, Network, RelayId};
 use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
+use flatwire_sys::memory::{prefault_block, retain_freed_memory};
 use flatwire_sys::thread::{get_affinity, set_affinity, set_normal_priority};
 use flatwire_sys::vm_generation::VmGeneration;
 use tokio::signal::unix::{SignalKind, signal};
@@ -33,11 +34,18 @@ use crate::rejected_links::RejectedLinks;
 use crate::scheduling::schedule_event_loop;
 use crate::state_directory::lock_state_directory;
 
+/// Free memory that a relay which can have paced attachments makes resident at its start.
+const RESIDENT_HEAP_BYTES: usize = 24 << 20;
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs a relay on the calling thread until SIGTERM or SIGINT.
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     let _state_lock = lock_state_directory(&config.node.state_directory)?;
+    // Returning memory interrupts the pacer's core, and a first access can stall a virtual machine.
+    retain_freed_memory();
+    if config.api.tls.is_some() {
+        prefault_block(Vec::with_capacity(RESIDENT_HEAP_BYTES));
+    }
     let cpus = get_affinity()?;
     let vm_generation = VmGeneration::open_host_device();
     let mut network = config.node.load_network()?;
@@ -145,7 +153,7 @@ async fn start_tasks(
 ) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
     let mut tasks = JoinSet::new();
     tasks.spawn(serve_peer_requests(driver.clone()));
-    tasks.spawn(run_ticks(driver.clone(), vm_generation));
+    tasks.spawn(run_ticks(driver.clone(), config.padding, vm_generation));
     tasks.spawn(run_periodic_work(driver.clone()));
     tasks.spawn(run_recorder_ticks(driver.clone()));
     if let Some(path) = &config.api.planner_socket {

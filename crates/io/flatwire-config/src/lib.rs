@@ -19,7 +19,7 @@ pub use flatwire_text::FileError;
 pub use keys::{KeyKind, SecretKey};
 pub use node::{Adoption, NodeConfig, PlannerConfig};
 pub use relay::{
-    ApiConfig, DEFAULT_API_SOCKET, LinkOverride, NEIGHBORS_FILE_NAME, PacerConfig, RelayConfig,
-    TlsConfig,
+    ApiConfig, DEFAULT_API_SOCKET, LinkOverride, NEIGHBORS_FILE_NAME, PacerConfig, PaddingConfig,
+    RelayConfig, TlsConfig,
 };
 pub use signed::{SignedNetwork, UpdateError};

@@ -28,6 +28,9 @@ pub struct RelayConfig {
     /// The `[pacer]` table.
     #[serde(default)]
     pub pacer: PacerConfig,
+    /// The `[padding]` table.
+    #[serde(default, skip_serializing_if = "PaddingConfig::is_default")]
+    pub padding: PaddingConfig,
     /// The `[[link_overrides]]` tables.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub link_overrides: Vec<LinkOverride>,
@@ -78,6 +81,47 @@ pub struct PacerConfig {
     pub other_cores: Vec<usize>,
 }
 
+/// The `[padding]` table: the work that a relay with a paced attachment does at any load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PaddingConfig {
+    /// The time in each millisecond for setups, receipts and log rows, after the frames are written.
+    /// The default holds a storm of 1,500 messages and 375 setups a second on a small virtual machine.
+    pub work_us: u32,
+    /// The event log's writes are padded to this many bytes, and to a fixed number of syncs.
+    pub log_bytes_per_second: u32,
+}
+
+impl PaddingConfig {
+    /// The rest of a millisecond holds the first phase of a tick, and the sleep that keeps its priority.
+    pub const MAX_WORK_US: u32 = 500;
+    /// The size of one segment of the event log.
+    pub const MAX_LOG_BYTES_PER_SECOND: u32 = 4 << 20;
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn check_limits(&self) -> Result<(), String> {
+        let limits = [
+            ("work_us", self.work_us, Self::MAX_WORK_US),
+            ("log_bytes_per_second", self.log_bytes_per_second, Self::MAX_LOG_BYTES_PER_SECOND),
+        ];
+        match limits.into_iter().find(|(_, value, limit)| value > limit) {
+            Some((key, value, limit)) => {
+                Err(format!("padding.{key} is {value}; the limit is {limit}"))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Default for PaddingConfig {
+    fn default() -> Self {
+        Self { work_us: 250, log_bytes_per_second: 0 }
+    }
+}
+
 /// Replaces the network file's addresses of one link, where a NAT or an emulator is on the path.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -99,6 +143,7 @@ impl RelayConfig {
             node,
             api,
             pacer,
+            padding: PaddingConfig::default(),
             link_overrides: Vec::new(),
             neighbors_file: PathBuf::new(),
         }
@@ -107,6 +152,7 @@ impl RelayConfig {
     /// Reads the file at `path`, and resolves the relative paths in it.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
+        config.padding.check_limits().map_err(|cause| FileError::new(path, cause))?;
         let directory = get_parent_directory(path);
         config.node.resolve_paths(directory);
         config.neighbors_file = directory.join(NEIGHBORS_FILE_NAME);

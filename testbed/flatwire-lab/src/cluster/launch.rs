@@ -57,6 +57,7 @@ impl Cluster {
         let mut cluster = Self {
             deployment: deploy_network(&scenario, &work_directory, &options, &wiring, &core_plan)?,
             stall_thread: ThreadGroup::new(),
+            _proxies: None,
             processes: BTreeMap::new(),
             _planner_proxies: JoinSet::new(),
             emulator: Emulator::start(
@@ -140,8 +141,7 @@ impl Cluster {
         let listener =
             UnixListener::bind(proxy_socket).with_context(|| proxy_socket.display().to_string())?;
         let relay = self.get_network().get_host_relay(NodeId::Planner(planner));
-        let relay_socket =
-            self.deployment.relays[relay.to_index()].config.api.planner_socket.clone();
+        let relay_socket = self.get_client_sockets(relay).planner_socket;
         let relay_socket = relay_socket.context("the planner's relay has no planner_socket")?;
         self._planner_proxies.spawn(run_proxy(
             listener,

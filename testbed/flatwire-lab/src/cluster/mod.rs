@@ -5,6 +5,7 @@ mod helper;
 mod launch;
 mod planner_proxy;
 mod process;
+pub(crate) mod proxies;
 mod stalls;
 mod status;
 mod summary;
@@ -24,6 +25,7 @@ pub use helper::{HelperCommand, NodeEnvironment};
 pub(crate) use launch::raise_file_limit;
 use process::Process;
 pub use process::ProcessUsage;
+use proxies::LocalProxies;
 pub use summary::{ClusterSummary, NodeSummary};
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -39,6 +41,7 @@ use crate::wiring::Wiring;
 pub struct Cluster {
     // Fields are dropped in this order.
     stall_thread: ThreadGroup<()>,
+    _proxies: Option<LocalProxies>,
     processes: BTreeMap<NodeId, Arc<Mutex<Process>>>,
     _planner_proxies: JoinSet<()>,
     emulator: Emulator,
@@ -72,13 +75,16 @@ impl Cluster {
     /// the cluster can admit flows. It opens no flow and injects no fault.
     pub async fn start(
         scenario: impl Into<Arc<Scenario>>,
-        options: ClusterOptions,
+        mut options: ClusterOptions,
     ) -> anyhow::Result<Self> {
-        let scenario = scenario.into();
+        let mut scenario = scenario.into();
+        let mut proxies = LocalProxies::prepare(&mut scenario, &mut options)?;
         raise_file_limit()?;
         let inputs = (Arc::clone(&scenario), options.clone());
         let wiring = spawn_blocking(move || Wiring::create(&inputs.0, &inputs.1)).await??;
-        let cluster = Self::launch(scenario, options, wiring).await?;
+        let mut cluster = Self::launch(scenario, options, wiring).await?;
+        proxies.as_mut().map(|proxies| proxies.start_threads(&cluster)).transpose()?;
+        cluster._proxies = proxies;
         cluster.wait_until_ready().await?;
         Ok(cluster)
     }

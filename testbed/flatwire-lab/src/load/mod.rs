@@ -45,7 +45,9 @@ impl LoadOptions {
         let network = cluster.get_network();
         let relays = (0..network.relays.len()).map(RelayId::from_index);
         Self {
-            relay_addresses: relays.map(|relay| cluster.get_api_socket(relay).into()).collect(),
+            relay_addresses: relays
+                .map(|relay| cluster.get_client_sockets(relay).socket.into())
+                .collect(),
             is_local_endpoint: vec![true; network.endpoints.len()],
             skipped_ns: 0,
             open_interval_ns: 0..0,

@@ -10,12 +10,11 @@ use flatwire_admission::Plan;
 use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
 use flatwire_model::{
-    CircuitTable, Credential, DirectedLinkId, NS_PER_MS, NamePattern, NodeId, Principal, RelayId,
-    Role, Schedule,
+    CircuitTable, Credential, DirectedLinkId, NS_PER_MS, NodeId, RelayId, Schedule,
 };
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{Flow, PlanArguments, Scenario};
-use flatwire_setup::{create_certificate, read_fingerprint};
+use flatwire_setup::create_certificate;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +22,7 @@ use super::deadlines::extend_long_trips;
 use super::hosts::{Host, HostRole, list_host_indices, read_hosts};
 use super::observer::select_observed_directions;
 use super::placement::{assign_clients, assign_relays, match_hosts_to_schedules};
+use crate::cluster::proxies::create_credential;
 use crate::options::ClusterOptions;
 use crate::run::{find_busiest_directions, plan_with_overrides};
 use crate::wiring::{LinkEnds, Wiring, declare_min_latency, select_emulated_links};
@@ -219,7 +219,8 @@ fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<Credential>
         create_certificate(&certificate_file, &private_key_file)?;
         files.extend([certificate_file, private_key_file]);
     }
-    let fingerprint = read_fingerprint(&get_identity_files(directory.path(), LOAD_IDENTITY)[0])?;
+    let credential =
+        create_credential(LOAD_IDENTITY, &get_identity_files(directory.path(), LOAD_IDENTITY)[0])?;
     let mut secrets = Secrets::new();
     for file in files {
         secrets.push((
@@ -231,13 +232,7 @@ fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<Credential>
         std::fs::remove_file(path)?;
     }
     create_secret_file(path, &serde_json::to_vec(&secrets)?)?;
-    let principal = Principal {
-        name: LOAD_IDENTITY.to_owned(),
-        endpoints: vec![NamePattern::new("*")],
-        // A planner behind a proxy needs this role.
-        role: Role::Operator,
-    };
-    Ok(Credential { fingerprint, principal })
+    Ok(credential)
 }
 
 pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {

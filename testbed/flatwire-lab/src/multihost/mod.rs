@@ -15,7 +15,6 @@ mod merge;
 mod observer;
 mod outages;
 mod placement;
-mod proxies;
 mod round_trips;
 mod timebase;
 

@@ -29,6 +29,10 @@ pub struct ClusterArguments {
     /// Replay the stalls and delays that `lab floor record` wrote to DIR
     #[arg(long, value_name = "DIR")]
     pub host_traces: Option<PathBuf>,
+    /// Connect the load and the planners through a proxy for each relay. On one host that hides
+    /// nothing and takes 0.4 cores for each relay, but it includes the attachment's waits in the latencies
+    #[arg(long)]
+    pub proxies: bool,
     /// The options that affect schedules.
     #[command(flatten)]
     pub plan: PlanArguments,
@@ -77,7 +81,13 @@ impl ClusterArguments {
             scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
         }
         let plan = plan_with_overrides(scenario, &self.plan, self.schedule.as_deref())?;
+        let network = &scenario.network;
+        let homes =
+            network.endpoints.iter().flat_map(|endpoint| endpoint.home_relays.iter().copied());
+        let served_relays =
+            BTreeSet::from_iter(homes.chain(network.planners.iter().map(|planner| planner.relay)));
         Ok(ClusterOptions {
+            proxied_relays: served_relays.into_iter().filter(|_| self.proxies).collect(),
             network_mode: self.network,
             emulates_all_links: traces.is_some(),
             host_traces: traces.map(|traces| {

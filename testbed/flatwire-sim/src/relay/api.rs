@@ -9,6 +9,7 @@ use flatwire_replay::{ConnectionId, ReplayOutput};
 use tracing::{debug, trace};
 
 use super::{Process, RelayHost};
+use crate::RelayInputMode;
 use crate::checks::booking::add_jobs;
 use crate::message_log::Stage;
 use crate::shard::Environment;
@@ -108,8 +109,13 @@ impl RelayHost {
         let mut has_event = false;
         while let Some(event) = process.forwarder.poll_event() {
             let stalls = self.event_loop_stalls.as_ref();
-            let due_ns =
-                stalls.map_or(now_ns, |stalls| stalls.get_resume_ns(now_ns + EVENT_DELAY_NS));
+            let due_ns = match (stalls, self.input_mode) {
+                (None, _) => self.align_to_tick_ns(now_ns),
+                (Some(stalls), RelayInputMode::Immediate) => {
+                    stalls.get_resume_ns(now_ns + EVENT_DELAY_NS)
+                }
+                (Some(stalls), _) => stalls.get_resume_ns(self.align_to_tick_ns(now_ns)),
+            };
             process.events.push_back((due_ns, event));
         }
         while let Some((_, mut event)) =
@@ -164,14 +170,15 @@ impl RelayHost {
                         environment.message_log.record_stage(now_ns, message.sequence, stage);
                     }
                     let is_last = matches!(event, RelayEvent::Detached { .. });
+                    let write_ns = self.compute_write_ns(now_ns);
                     environment.send_to_client(
-                        now_ns,
+                        write_ns,
                         connection,
                         ClientInput::Event(event, priority),
                     );
                     if is_last {
                         process.close_connection(local_ns, connection);
-                        environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
+                        environment.send_to_client(write_ns, connection, ClientInput::Disconnected);
                     }
                 }
                 RelayOutput::Planner(datagram) => environment.planner_datagrams.push(datagram),
@@ -184,7 +191,7 @@ impl RelayHost {
                 _ => {}
             }
         }
-        process.timeout_ns = process.core.poll_timeout().unwrap_or(u64::MAX);
+        process.timeout_ns = self.align_local_ns(process.core.poll_timeout().unwrap_or(u64::MAX));
         let is_overdue = process.timeout_ns <= local_ns;
         process.overdue_timeout_count =
             if is_overdue { process.overdue_timeout_count + 1 } else { 0 };
@@ -215,7 +222,7 @@ impl RelayHost {
         }
         if let ForwarderCommand::Send(OutboundRecord::Guaranteed { path, nominal_start_ns, body, .. }) = &command
             // An overdue record takes only spare capacity.
-            && *nominal_start_ns >= local_ns
+            && *nominal_start_ns >= self.get_slot_times().find_earliest_start_ns(local_ns)
         {
             let start_ns = self.clock.to_virtual_ns(*nominal_start_ns);
             add_jobs(

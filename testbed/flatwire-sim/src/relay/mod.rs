@@ -2,6 +2,7 @@
 
 mod api;
 mod pacer;
+mod tick;
 mod update;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -60,6 +61,7 @@ pub(crate) struct RelayHost {
     /// The local time by which the pacer reads its sockets again.
     next_read_ns: u64,
     inputs: ApiQueue<RelayInput>,
+    input_mode: crate::RelayInputMode,
     /// The end of the latest pause.
     resume_ns: Option<u64>,
     /// Set if the relay replays a recorded host.
@@ -91,6 +93,7 @@ impl RelayHost {
             next_read_ns: 0,
             wires,
             inputs: ApiQueue::new(),
+            input_mode: environment.options.relay_input,
             resume_ns: None,
             stalls: None,
             event_loop_stalls: None,
@@ -182,6 +185,7 @@ impl RelayHost {
 
     /// Queues `input`, which arrives at `arrival_ns` unless its priority defers it.
     pub(crate) fn push_input(&mut self, arrival_ns: u64, input: RelayInput) {
+        let arrival_ns = self.compute_read_ns(arrival_ns);
         match input {
             RelayInput::Client(ReplayOutput::Request(connection, _, priority)) => {
                 self.inputs.push_item(arrival_ns, connection, priority, input)

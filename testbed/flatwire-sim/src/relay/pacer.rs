@@ -1,7 +1,6 @@
 //! The pacer thread in virtual time. Like the real one, it reads its sockets only before a slot
 //! and at the longest read interval.
 
-use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_US};
 use flatwire_proto::Slot;
 use rand::RngExt;
@@ -47,7 +46,7 @@ impl RelayHost {
         while let Some(slot) = process.forwarder.poll_slot() {
             if slot.prepare_ns.min(self.next_read_ns) <= local_ns {
                 has_woken = true;
-                self.next_read_ns = local_ns + MAX_READ_INTERVAL_NS;
+                self.next_read_ns = local_ns + self.get_read_interval_ns();
                 self.prefetch_cells(now_ns);
                 for port_index in 0..self.next_arrivals_ns.len() {
                     while self.next_arrivals_ns[port_index] <= now_ns {

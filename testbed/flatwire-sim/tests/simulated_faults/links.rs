@@ -2,6 +2,7 @@
 
 use flatwire_model::{FlowClass, Link, Protection, RelayId, Schedule};
 use flatwire_scenario::FaultAction::{self, *};
+use flatwire_sim::RelayInputMode;
 use flatwire_sim::{HostTiming, SimulationResult};
 
 use crate::grid::{FAST, Grid, MEDIUM, MS};
@@ -93,8 +94,15 @@ fn no_trip_in_a_million_is_missed_at_1_percent_loss() {
 
 /// Sends a 96-byte trip each way every 20 ms over 8 hops that are like `line`, with the worst timing.
 fn send_trips_over_eight_hops(line: &Link) {
+    for relay_input in [RelayInputMode::Immediate, RelayInputMode::Tick, RelayInputMode::Proxy] {
+        send_trips_with_input(line, relay_input);
+    }
+}
+
+fn send_trips_with_input(line: &Link, relay_input: RelayInputMode) {
     let mut grid = Grid::create_line(9, Schedule::default(), 4.0);
     grid.options.host_timing = HostTiming::Limit;
+    grid.options.relay_input = relay_input;
     for link in &mut grid.scenario.network.links {
         if !link.shared_risk_groups.is_empty() {
             let shared_risk_groups = link.shared_risk_groups.clone();

@@ -1,7 +1,7 @@
 //! The encoding of `RequestBatch` and `EventBatch`, one item at a time.
 
-use flatwire_flow::Bytes;
 use flatwire_flow::api::{ClientRequest, RelayEvent};
+use flatwire_flow::{Bytes, OffsetLimits};
 use prost::Message;
 use prost::bytes::Buf;
 
@@ -9,6 +9,8 @@ use super::{DecodeError, MAX_BATCH_ITEM_COUNT, proto};
 
 /// Precedes each item: field 1, length-delimited.
 const ITEM_KEY: u8 = 0x0a;
+/// Starts an `Event` that is a pong: field 3, length-delimited.
+const PONG_KEY: u8 = 0x1a;
 /// Ends an urgent `RequestBatch`: field 2, true.
 const URGENT_FIELD: [u8; 2] = [0x10, 1];
 /// Few items have a shorter encoding.
@@ -54,6 +56,24 @@ pub fn is_urgent_batch(batch: &Bytes) -> bool {
     BatchFlags::decode(&batch[..]).is_ok_and(|flags| flags.is_urgent)
 }
 
+/// Returns the encoded `EventBatch` with the result of `get_limits` in each pong. A batch without a pong
+/// is returned as it is, and so is a malformed one, which its client then reports.
+pub fn add_proxy_limits(batch: Bytes, get_limits: impl FnOnce() -> Option<OffsetLimits>) -> Bytes {
+    let is_pong = |item: &Bytes| item.first() == Some(&PONG_KEY);
+    let decoded = EncodedBatch::decode(batch.clone()).ok();
+    let Some(mut decoded) = decoded.filter(|decoded| decoded.items.iter().any(is_pong)) else {
+        return batch;
+    };
+    // A decoder merges a repeated message field, so the limits can follow the pong's own fields.
+    let pong =
+        proto::event::Pong { proxy_limits: get_limits().map(Into::into), ..Default::default() };
+    let suffix = proto::Event { kind: Some(proto::event::Kind::Pong(pong)) }.encode_to_vec();
+    for item in decoded.items.iter_mut().filter(|item| is_pong(item)) {
+        *item = [item, &suffix[..]].concat().into();
+    }
+    decoded.encode_to_vec().into()
+}
+
 pub(super) fn append_item<T: BatchItem>(batch: &mut Vec<u8>, item: T) {
     batch.push(ITEM_KEY);
     T::Proto::from(item).encode_length_delimited(batch).expect("a Vec grows as needed");
@@ -81,6 +101,19 @@ pub fn decode_batch<T: BatchItem>(mut batch: Bytes) -> Result<Vec<T>, DecodeErro
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn proxy_limits_are_added_to_each_pong_and_change_nothing_else() {
+        let limits = OffsetLimits { client_ns: 5, lower_ns: -7, upper_ns: 9 };
+        let pong = proto::event::Pong { client_ns: 1, relay_ns: 2, ..Default::default() };
+        let create_batch = |proxy_limits: Option<OffsetLimits>| {
+            let pong = proto::event::Pong { proxy_limits: proxy_limits.map(Into::into), ..pong };
+            let kinds = [proto::event::Kind::ClockPaused(3), proto::event::Kind::Pong(pong)];
+            proto::EventBatch { events: kinds.map(|kind| proto::Event { kind: Some(kind) }).into() }
+        };
+        let batch = add_proxy_limits(create_batch(None).encode_to_vec().into(), || Some(limits));
+        assert_eq!(proto::EventBatch::decode(batch).unwrap(), create_batch(Some(limits)));
+    }
 
     #[test]
     fn unknown_fields_are_skipped_and_truncation_is_an_error() {

@@ -48,6 +48,7 @@ impl Edge {
     pub fn new(now_ns: u64, relay: RelayId, network: Arc<Network>) -> Self {
         let context = Context {
             relay,
+            slot_times: flatwire_model::TimeGrid::from_slots(&network, relay),
             network,
             boot_ns: now_ns,
             is_registered: false,
@@ -270,6 +271,8 @@ impl Edge {
 
     /// Adopts a new network description and detaches the endpoints that it no longer homes here.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
+        self.context.slot_times =
+            flatwire_model::TimeGrid::from_slots(&network, self.context.relay);
         self.context.network = network;
         self.context.reachable_relays = None;
         self.egress.handle_network(&self.context, now_ns);

@@ -334,7 +334,8 @@ impl IngressFlow {
         let arrival_ns = self.rate_limiter.admit_message(
             context.pause_totals,
             message.origin_ns..=now_ns,
-            (message.origin_ns + INGRESS_ALLOWANCE_NS).max(now_ns + HANDOFF_NS),
+            (message.origin_ns + INGRESS_ALLOWANCE_NS)
+                .max(context.slot_times.find_earliest_start_ns(now_ns + HANDOFF_NS)),
         );
         let arrival_ns = arrival_ns.ok_or(Rejection::RateExceeded)?;
         for route in &self.routes {

@@ -1,5 +1,6 @@
 //! The part of the network description that one link needs.
 
+use flatwire_model::time_grid::compute_slot_phase_ns;
 use flatwire_model::timing::LinkLatency;
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Schedule};
 
@@ -24,15 +25,12 @@ impl LinkConfig {
     pub(crate) fn new(network: &Network, direction: DirectedLinkId) -> Option<Self> {
         let link = network.get_link(direction);
         let [a, b] = link.relays.map(|relay| network.get_relay(relay).state);
-        // The links of a relay share a phase, so that one wake-up serves them all. Fibonacci
-        // hashing spreads the phases of relays that share a host.
-        let phase_ns = u32::from(network.get_sender(direction).0).wrapping_mul(0x9E37_79B9);
         (![link.state, a, b].contains(&AdminState::Removed)).then(|| Self {
             schedule: network.get_schedule(direction),
             inbound_schedule: network.get_schedule(direction.to_reverse()),
             latency: LinkLatency::new(link),
             capacity_bps: link.capacity_bps,
-            phase_ns: phase_ns.into(),
+            phase_ns: compute_slot_phase_ns(network.get_sender(direction)),
             offset_ns: 0,
             is_initiator: direction.to_side() == 0,
         })

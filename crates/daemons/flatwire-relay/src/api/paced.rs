@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use flatwire_api::wire::MAX_REQUEST_BYTES;
 use flatwire_attachment::{
-    MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection, Service,
+    FrameTick, MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection, Service,
 };
+use flatwire_pacer::RelayClock;
 use futures_util::{TryFutureExt, stream};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
@@ -64,7 +65,7 @@ impl PacedAttachments {
     }
 
     /// Reads each socket once, and starts a task for each new stream.
-    pub(crate) fn read_frames(&mut self, driver: &SharedDriver) {
+    pub(crate) fn read_frames(&mut self, driver: &SharedDriver, clock: &RelayClock) {
         self.retain_working(|PacedAttachment { connection, identity, gate, .. }| {
             if gate.is_closed() {
                 return Err(io::Error::other("the certificate is not in the network's policy"));
@@ -78,15 +79,18 @@ impl PacedAttachments {
                     stream,
                 ));
             };
-            connection.read_frames(accept_stream).map(drop)
+            connection.read_frames(|| clock.now_ns(), accept_stream).map(drop)
         });
     }
 
-    /// Writes the frames of `tick_count` ticks to each socket.
-    pub(crate) fn write_frames(&mut self, tick_count: u64) {
-        self.retain_working(|attachment| {
-            attachment.connection.write_frames(tick_count, SILENCE_TIMEOUT)
-        });
+    /// Prepares the frames of `tick` for each socket.
+    pub(crate) fn seal_frames(&mut self, tick: FrameTick) {
+        self.retain_working(|attachment| attachment.connection.seal_frames(tick, SILENCE_TIMEOUT));
+    }
+
+    /// Writes the sealed frames.
+    pub(crate) fn write_frames(&mut self) {
+        self.retain_working(|attachment| attachment.connection.write_frames());
     }
 
     /// Ends each attachment for which `transfer_frames` fails.

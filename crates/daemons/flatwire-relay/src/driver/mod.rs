@@ -7,6 +7,7 @@ mod flushes;
 mod records;
 mod step;
 mod tick;
+mod window;
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
@@ -15,7 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use flatwire_control::messages::decode;
 use flatwire_control::{ReplyHandle, RequestError};
-use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId};
+use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId, TimeGrid};
 use flatwire_node::{
     ConnectionId, Query, QueryId, QueryReply, RelayCore, RelayOutput, RelayStatus, TickCounts,
 };
@@ -105,6 +106,7 @@ pub(crate) struct Driver {
     burst_ns: Range<u64>,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
     tick_counts: TickCounts,
+    slot_times: TimeGrid,
 }
 
 impl Driver {
@@ -117,6 +119,7 @@ impl Driver {
         updates: UpdateState,
     ) -> Self {
         Self {
+            slot_times: TimeGrid::from_slots(core.get_network(), core.get_relay_id()),
             core,
             pacer,
             clock,
@@ -144,6 +147,7 @@ impl Driver {
     pub(crate) fn apply_network(&mut self, network: Arc<Network>) {
         self.access.load_credentials(&network);
         self.recorder.handle_network(network.clone());
+        self.slot_times = TimeGrid::from_slots(&network, self.core.get_relay_id());
         self.core.handle_network(self.clock.now_ns(), network);
         self.detach_revoked_clients();
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
 use flatwire_flow::prefetch_value;
-use flatwire_model::timing::{MAX_BOUND_NS, TICK_NS};
+use flatwire_model::timing::{MAX_BOUND_NS, MIN_TICK_NS};
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
 use flatwire_node::ConnectionId;
 use flatwire_proto::{ForwarderEvent, LinkState};
@@ -15,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Driver;
 
-const SLICE_NS: u64 = 200 * NS_PER_US;
+pub(super) const SLICE_NS: u64 = 200 * NS_PER_US;
 /// The slice of each kind of work other than messages during a burst.
 const BURST_SLICE_NS: u64 = 40 * NS_PER_US;
 /// A burst ends when no step has left messages waiting for this long.
@@ -44,16 +44,26 @@ pub(super) struct QueuedRequests {
     pub _permit: Arc<OwnedSemaphorePermit>,
 }
 
+/// What a step has left.
+#[derive(Clone, Copy)]
+pub(super) struct StepResult {
+    /// The time at which the next step is due.
+    pub due_ns: u64,
+    /// Whether messages, which have a bound, may be waiting.
+    pub has_messages: bool,
+}
+
 impl Driver {
-    /// Feeds waiting input and timers to the core, and delivers its outputs. Returns the time at
-    /// which the next step is due.
-    pub(crate) fn step_core(&mut self) -> u64 {
+    /// Feeds waiting input and timers to the core, and delivers its outputs. Each kind of work other
+    /// than messages gets at most `max_slice_ns`.
+    pub(super) fn step_core(&mut self, max_slice_ns: u64) -> StepResult {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
             | self.run_slice(SLICE_NS, Self::feed_queued_requests)
             | self.run_slice(SLICE_NS, Self::feed_message_records);
         let resume_ns = self.track_burst(has_messages);
-        let slice_ns = if resume_ns.is_some() { BURST_SLICE_NS } else { SLICE_NS };
+        let slice_ns =
+            if resume_ns.is_some() { BURST_SLICE_NS } else { SLICE_NS }.min(max_slice_ns);
         let has_acknowledgements =
             resume_ns.is_none() && self.run_slice(slice_ns, Self::feed_acknowledgements);
         let has_input = self.run_slice(slice_ns, Self::feed_control_record) || !is_ring_empty;
@@ -67,17 +77,18 @@ impl Driver {
         let feed_ns = self.pacer.feed_records();
         let flush_ns = self.flush_connections(resume_ns.is_some());
         if has_messages || has_acknowledgements || has_input || has_outputs {
-            return 0;
+            return StepResult { due_ns: 0, has_messages: has_messages || !is_ring_empty };
         }
         let awaits_pacer = self.pacer.has_backlog() || self.queued_requests.count_items() > 0;
-        let retry_ns = awaits_pacer.then(|| self.clock.now_ns() + TICK_NS);
+        let retry_ns = awaits_pacer.then(|| self.clock.now_ns() + MIN_TICK_NS);
         let edge_ns = resume_ns.or_else(|| self.core.get_edge().poll_timeout());
-        edge_ns
+        let due_ns = edge_ns
             .into_iter()
             .chain(feed_ns)
             .chain(retry_ns)
             .chain(self.core.poll_control_timeout())
-            .fold(flush_ns, u64::min)
+            .fold(flush_ns, u64::min);
+        StepResult { due_ns, has_messages: false }
     }
 
     /// Passes one batch of acknowledgements to the core. Returns whether there was any.

@@ -9,8 +9,10 @@ use std::io::Write;
 use std::task::Poll;
 use std::time::Duration;
 
-use flatwire_model::timing::TICK_NS;
-use flatwire_model::{NS_PER_S, NS_PER_US};
+use flatwire_attachment::FrameTick;
+use flatwire_config::PaddingConfig;
+use flatwire_model::timing::MAX_TICK_NS;
+use flatwire_model::{NS_PER_S, NS_PER_US, TimeGrid};
 use flatwire_pacer::{PacerStatus, RelayClock};
 use flatwire_sys::clock::sleep_for;
 use flatwire_sys::thread::has_realtime_priority;
@@ -18,10 +20,9 @@ use flatwire_sys::vm_generation::VmGeneration;
 use tokio::time::timeout;
 
 use super::SharedDriver;
+use super::step::{SLICE_NS, StepResult};
+use super::window::{TickPlan, TickWindow, TickWork};
 
-/// With paced attachments, a tick's work is padded to this length, so its CPU time and the send time of
-/// its frames do not follow the load. On a two-core virtual machine, 2% of a heavy storm's ticks overrun it.
-const WINDOW_NS: u64 = 200 * NS_PER_US;
 /// A tick ends after this many passes over the runnable tasks in which the core had no input. An
 /// event reaches its socket in three.
 const QUIET_ROUND_COUNT: usize = 6;
@@ -31,6 +32,7 @@ const EXIT_ERROR: i32 = 2;
 /// Steps the core in every tick, and blocks the runtime's thread between two ticks.
 pub(crate) async fn run_ticks(
     driver: SharedDriver,
+    padding: PaddingConfig,
     vm_generation: VmGeneration,
 ) -> anyhow::Result<()> {
     let clock = driver.lock().clock.clone();
@@ -40,24 +42,33 @@ pub(crate) async fn run_ticks(
         let scheduler = scheduler.clone();
         driver.lock().pacer.handle.set_event_callback(move || scheduler.step_needed.notify_one());
     }
-    let mut end_ns = clock.now_ns();
+    let (mut end_ns, mut window) = (clock.now_ns(), TickWindow::default());
     loop {
         exit_if_restored(vm_generation);
-        let previous_end_ns = end_ns;
-        end_ns = compute_end_ns(previous_end_ns, clock.now_ns());
-        driver.lock().paced_attachments.read_frames(&driver);
-        let window_end_ns = clock.now_ns() + WINDOW_NS;
-        run_steps(&driver, &clock, end_ns).await;
-        let is_attached = driver.lock().paced_attachments.count_attachments() > 0;
-        driver.lock().tick_counts.total_count += 1;
-        driver.lock().tick_counts.overrun_count += u64::from(clock.now_ns() > window_end_ns);
+        let (start_ns, previous_end_ns) = (clock.now_ns(), end_ns);
+        let (attachment_count, ticks) = {
+            let driver = driver.lock();
+            let count = driver.paced_attachments.count_attachments() as u64;
+            // A long tick would only delay the clients of a relay that has no paced attachment.
+            (count, driver.slot_times.to_ticks(count > 0 || driver.attachments.is_empty()))
+        };
+        end_ns = compute_end_ns(ticks, previous_end_ns, start_ns);
         // The pacer's core has no time for the padding, and a loop that has lost its priority needs
         // a low utilization to regain it.
-        if is_attached && has_own_cpu && has_realtime_priority() {
-            while clock.now_ns() < window_end_ns {}
-        }
-        driver.lock().paced_attachments.write_frames((end_ns - previous_end_ns).div_ceil(TICK_NS));
-        if is_attached || has_priority {
+        let is_padded = attachment_count > 0 && has_own_cpu && has_realtime_priority();
+        let extra_work_ns = u64::from(padding.work_us) * NS_PER_US * ticks.step_ns / MAX_TICK_NS;
+        driver
+            .lock()
+            .recorder
+            .set_padded_bytes(u32::from(is_padded) * padding.log_bytes_per_second);
+        let plan = TickPlan { attachment_count, is_padded, extra_work_ns, end_ns };
+        let tick_count = (end_ns - previous_end_ns).div_ceil(ticks.step_ns);
+        let mut work =
+            RelayWork { driver: &driver, clock: &clock, tick_count, tick_ns: ticks.step_ns };
+        let has_overrun = window.run_tick(&mut work, start_ns, plan).await;
+        driver.lock().tick_counts.total_count += 1;
+        driver.lock().tick_counts.overrun_count += u64::from(has_overrun);
+        if has_priority || driver.lock().paced_attachments.count_attachments() > 0 {
             sleep_for(end_ns.saturating_sub(clock.now_ns()));
         } else {
             step_until_attached(&driver, &clock, vm_generation).await;
@@ -83,7 +94,7 @@ async fn step_until_attached(
     let scheduler = driver.lock().read_scheduler.clone();
     while driver.lock().paced_attachments.count_attachments() == 0 {
         exit_if_restored(vm_generation);
-        let timeout_ns = driver.lock().step_core();
+        let timeout_ns = driver.lock().step_core(SLICE_NS).due_ns;
         match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
             0 => tokio::task::yield_now().await,
             delay_ns => {
@@ -95,38 +106,75 @@ async fn step_until_attached(
 
 /// Returns the end of the tick that starts at `now_ns`. Missed ticks are skipped, and a sleep that
 /// ends before `previous_end_ns` adds none.
-fn compute_end_ns(previous_end_ns: u64, now_ns: u64) -> u64 {
-    (now_ns.max(previous_end_ns) / TICK_NS + 1) * TICK_NS
+fn compute_end_ns(ticks: TimeGrid, previous_end_ns: u64, now_ns: u64) -> u64 {
+    ticks.find_next_ns(now_ns.max(previous_end_ns))
 }
 
-/// Alternates between the core and the other tasks until they are idle, or until `end_ns`. The sockets
-/// and timers are polled at the start, and again only while the core has a backlog.
-async fn run_steps(driver: &SharedDriver, clock: &RelayClock, end_ns: u64) {
-    tokio::task::yield_now().await;
-    loop {
-        driver.take_update();
-        let has_backlog = driver.lock().step_core() <= clock.now_ns();
-        if !has_backlog && !wait_for_update(driver).await || clock.now_ns() >= end_ns {
-            return;
-        } else if has_backlog {
-            tokio::task::yield_now().await;
-        }
+/// The work of one tick of a real relay.
+struct RelayWork<'a> {
+    driver: &'a SharedDriver,
+    clock: &'a RelayClock,
+    /// This tick and the skipped ones before it.
+    tick_count: u64,
+    tick_ns: u64,
+}
+
+impl TickWork for RelayWork<'_> {
+    fn now_ns(&self) -> u64 {
+        self.clock.now_ns()
     }
-}
 
-/// Runs the other runnable tasks, without polling the sockets. Returns whether one updated the driver.
-async fn wait_for_update(driver: &SharedDriver) -> bool {
-    let mut round_count = 0;
-    poll_fn(|context| {
-        let is_updated = driver.take_update();
-        if is_updated || round_count == QUIET_ROUND_COUNT {
-            return Poll::Ready(is_updated);
-        }
-        round_count += 1;
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
+    fn read_frames(&mut self) {
+        self.driver.lock().paced_attachments.read_frames(self.driver, self.clock);
+    }
+
+    async fn poll_sockets(&mut self) {
+        tokio::task::yield_now().await;
+    }
+
+    fn step_core(&mut self, max_slice_ns: u64) -> StepResult {
+        self.driver.take_update();
+        self.driver.lock().step_core(max_slice_ns)
+    }
+
+    async fn run_tasks(&mut self) -> bool {
+        let mut round_count = 0;
+        poll_fn(|context| {
+            let is_updated = self.driver.take_update();
+            if is_updated || round_count == QUIET_ROUND_COUNT {
+                return Poll::Ready(is_updated);
+            }
+            round_count += 1;
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn has_requests(&self) -> bool {
+        self.driver.lock().queued_requests.count_items() > 0
+    }
+
+    fn seal_frames(&mut self, send_ns: u64) {
+        let tick = FrameTick {
+            count: self.tick_count,
+            length_ns: self.tick_ns,
+            send_ns: send_ns.max(self.now_ns()),
+        };
+        self.driver.lock().paced_attachments.seal_frames(tick);
+    }
+
+    fn format_row(&mut self) -> bool {
+        self.driver.lock().recorder.format_row()
+    }
+
+    fn spin_until(&mut self, time_ns: u64) {
+        while self.now_ns() < time_ns {}
+    }
+
+    fn write_frames(&mut self) {
+        self.driver.lock().paced_attachments.write_frames();
+    }
 }
 
 #[cfg(test)]
@@ -135,11 +183,11 @@ mod tests {
 
     #[test]
     fn early_late_and_stalled_wake_ups_keep_the_phase_and_add_no_tick() {
-        let end_ns = 10 * TICK_NS;
-        for (now_ns, expected_index) in
-            [(end_ns - 40_000, 11), (end_ns, 11), (end_ns + 40_000, 11), (25 * TICK_NS + 1, 26)]
+        let ticks = TimeGrid { phase_ns: 7, step_ns: 1_000 };
+        for (now_ns, expected_ns) in
+            [(9_960, 11_007), (10_007, 11_007), (10_040, 11_007), (25_008, 26_007)]
         {
-            assert_eq!(compute_end_ns(end_ns, now_ns), expected_index * TICK_NS);
+            assert_eq!(compute_end_ns(ticks, 10_007, now_ns), expected_ns);
         }
     }
 }

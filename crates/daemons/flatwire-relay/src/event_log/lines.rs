@@ -1,6 +1,6 @@
 //! The lines of a segment: a header, then one JSON object for each row.
 
-use std::io::{self, Write};
+use std::io::Write;
 
 use serde::Deserialize;
 
@@ -10,11 +10,14 @@ pub(super) const HEADER_LINE: &[u8] = b"{\"format_version\":1}\n";
 /// Starts a row's last member: the CRC-32 of the bytes before it. Release 0.3.0 wrote none.
 const CHECKSUM_PREFIX: &str = ",\"crc32\":";
 
-/// Writes `row` as one line.
-pub(super) fn write_row(writer: &mut impl Write, row: &EventRow) -> io::Result<()> {
-    let json = serde_json::to_string(row)?;
-    let members = json.strip_suffix('}').expect("a row is a JSON object");
-    writeln!(writer, "{members}{CHECKSUM_PREFIX}{}}}", crc32fast::hash(members.as_bytes()))
+/// Appends `row` to `lines` as one line.
+pub(super) fn append_row(lines: &mut Vec<u8>, row: &EventRow) {
+    let start_index = lines.len();
+    serde_json::to_writer(&mut *lines, row).expect("a row has only text keys");
+    // The closing brace follows the checksum.
+    lines.pop();
+    let checksum = crc32fast::hash(&lines[start_index..]);
+    writeln!(lines, "{CHECKSUM_PREFIX}{checksum}}}").expect("a vector takes any write");
 }
 
 /// Returns the row in `line`, or `None` if it is damaged.

@@ -3,6 +3,7 @@
 mod early_acknowledgements;
 mod entry;
 mod lines;
+mod padding;
 mod query;
 mod recent_failures;
 mod recorded_legs;

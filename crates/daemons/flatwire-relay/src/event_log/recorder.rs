@@ -115,6 +115,16 @@ impl Recorder {
         self.record_change(EventKind::NetworkApplied, "");
     }
 
+    /// Has the writer pad each of its rounds to `byte_count`, unless that is 0.
+    pub(crate) fn set_padded_bytes(&self, byte_count: u32) {
+        self.queue.padded_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
+    /// Formats one queued event. Returns whether there was one.
+    pub(crate) fn format_row(&self) -> bool {
+        self.queue.format_row()
+    }
+
     /// Adds an event to [`EventStream::Changes`].
     pub(crate) fn record_change(&self, event: EventKind, detail: &str) {
         let detail = truncate_text(detail, MAX_DETAIL_BYTES);

@@ -1,14 +1,14 @@
 //! The files of one stream: `events/STREAM/INDEX.jsonl`, each a header line and one row a line.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use flatwire_sys::memory::evict_cached_pages;
 
-use super::entry::{Entry, EventStream};
-use super::lines::{HEADER_LINE, has_supported_version, write_row};
+use super::entry::EventStream;
+use super::lines::{HEADER_LINE, has_supported_version};
 
 /// A segment takes no further rows once it has this size.
 pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
@@ -16,7 +16,7 @@ pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
 const MAX_SEGMENT_COUNT: usize = 64;
 /// A kernel without preemption allocates and clears the page cache of one write in a single step.
 /// A storm's rows in one write stalled a pacer on the same core for up to 5 ms.
-const WRITE_BYTES: usize = 4_096;
+pub(super) const WRITE_BYTES: usize = 4_096;
 
 struct Segment {
     file: File,
@@ -51,9 +51,9 @@ impl SegmentWriter {
         }
     }
 
-    /// Appends one row for each of `entries` durably. After an error, repeating the call stores no row twice.
-    pub(crate) fn append_rows(&mut self, entries: &[Entry]) -> io::Result<()> {
-        if entries.is_empty() {
+    /// Appends `lines` durably. After an error, repeating the call stores no row twice.
+    pub(crate) fn append_lines(&mut self, lines: &[u8]) -> io::Result<()> {
+        if lines.is_empty() {
             return Ok(());
         }
         let segment = (self.segment.take())
@@ -62,19 +62,15 @@ impl SegmentWriter {
         let segment = self.segment.insert(segment);
         segment.file.set_len(segment.valid_bytes)?;
         segment.file.seek(SeekFrom::Start(segment.valid_bytes))?;
-        let mut writer = BufWriter::with_capacity(WRITE_BYTES, &segment.file);
         if segment.valid_bytes == 0 {
-            writer.write_all(HEADER_LINE)?;
+            segment.file.write_all(HEADER_LINE)?;
         }
-        for entry in entries {
-            write_row(&mut writer, &entry.to_row())?;
-        }
-        writer.flush()?;
+        lines.chunks(WRITE_BYTES).try_for_each(|chunk| segment.file.write_all(chunk))?;
         segment.file.sync_data()?;
         if !segment.is_listed() {
             return Err(io::Error::other(format!("{} was removed", segment.path.display())));
         }
-        segment.valid_bytes = writer.stream_position()?;
+        segment.valid_bytes = segment.file.stream_position()?;
         evict_cached_pages(&segment.file);
         Ok(())
     }
@@ -147,7 +143,7 @@ mod tests {
 
     use tempfile::TempDir;
 
-    use super::super::entry::{EventKind, Fields};
+    use super::super::entry::{Entry, EventKind, Fields};
     use super::super::{EventCursor, EventQuery, read_event_page};
     use super::*;
 
@@ -159,7 +155,9 @@ mod tests {
             event: EventKind::Accepted,
             fields,
         };
-        writer.append_rows(&[entry]).unwrap();
+        let mut lines = Vec::new();
+        super::super::lines::append_row(&mut lines, &entry.to_row());
+        writer.append_lines(&lines).unwrap();
     }
 
     fn read_sequences(directory: &TempDir) -> anyhow::Result<Vec<u64>> {

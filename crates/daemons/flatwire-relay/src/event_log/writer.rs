@@ -1,5 +1,6 @@
 //! The thread that stores events, so that the disk never delays a message.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -13,6 +14,8 @@ use jiff::Timestamp;
 use strum::VariantArray;
 
 use super::entry::{Entry, EventKind, EventStream, Fields};
+use super::lines::append_row;
+use super::padding::WritePadding;
 use super::recent_failures::RecentFailures;
 use super::run_marker::RunMarker;
 use super::segments::SegmentWriter;
@@ -23,23 +26,45 @@ use crate::faults::set_fault;
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Most entries of one stream that wait for the disk.
 const MAX_QUEUED_ENTRY_COUNT: usize = 131_072;
+/// The capacity that a batch keeps for the next round.
+const RETAINED_LINE_BYTES: usize = 1 << 20;
 /// The disk counts as hung after this many calls of `check_progress` during one round of writes.
 const MAX_UNANSWERED_CHECK_COUNT: u32 = 5;
 const FAULT_RESOURCE: &str = "event log";
 
+/// The events of one stream since the writer's last round.
 #[derive(Default)]
 struct Batch {
-    entries: Vec<Entry>,
-    dropped_count: u64,
+    /// The rows of the earliest events, which the event loop has formatted.
+    lines: Vec<u8>,
+    /// The later events.
+    entries: VecDeque<Entry>,
+    /// The events in both.
+    event_count: usize,
+    /// The network of the first event that found no room, and the number of such events.
+    dropped: Option<(Arc<Network>, u64)>,
 }
 
 impl Batch {
-    fn into_entries(mut self) -> Vec<Entry> {
-        if let Some(last) = self.entries.last().filter(|_| self.dropped_count > 0) {
-            let detail = format!("{} events are missing", self.dropped_count);
-            self.entries.push(create_gap(&last.network, detail));
+    /// Moves the first of `entries` to `lines`. Returns whether there was one.
+    fn format_row(&mut self) -> bool {
+        self.entries.pop_front().map(|entry| append_row(&mut self.lines, &entry.to_row())).is_some()
+    }
+
+    /// Formats all events. A gap stands for the dropped ones.
+    fn format_rows(&mut self) {
+        if let Some((network, count)) = self.dropped.take() {
+            self.entries.push_back(create_gap(&network, format!("{count} events are missing")));
         }
-        self.entries
+        while self.format_row() {}
+    }
+
+    /// Empties the batch, and keeps the memory that a storm needs.
+    fn clear(&mut self) {
+        self.lines.clear();
+        self.lines.shrink_to(RETAINED_LINE_BYTES);
+        self.entries.shrink_to(RETAINED_LINE_BYTES / size_of::<Entry>());
+        self.event_count = 0;
     }
 }
 
@@ -55,6 +80,8 @@ pub(crate) struct EntryQueue {
     batches: Arc<[Mutex<Batch>; EventStream::VARIANTS.len()]>,
     /// The calls of `check_progress` since the writer last finished a round.
     unanswered_check_count: Arc<AtomicU32>,
+    /// The size to which each round of writes is padded.
+    pub(super) padded_bytes: Arc<AtomicU32>,
     /// The failed trips of earlier runs, once the writer has read them.
     stored_failures: Arc<Mutex<Option<RecentFailures>>>,
 }
@@ -76,15 +103,22 @@ impl EntryQueue {
 
     pub(super) fn push_entry(&self, stream: EventStream, entry: Entry) {
         let mut batch = self.lock_batch(stream);
-        match batch.entries.len() {
-            MAX_QUEUED_ENTRY_COUNT.. => batch.dropped_count += 1,
-            _ => batch.entries.push(entry),
+        if batch.event_count < MAX_QUEUED_ENTRY_COUNT {
+            batch.event_count += 1;
+            batch.entries.push_back(entry);
+        } else {
+            batch.dropped.get_or_insert((entry.network, 0)).1 += 1;
         }
     }
 
+    /// Formats one waiting entry, which spares the writer thread that work. Returns whether there was one.
+    pub(super) fn format_row(&self) -> bool {
+        EventStream::VARIANTS.iter().any(|&stream| self.lock_batch(stream).format_row())
+    }
+
+    #[cfg(test)]
     pub(super) fn take_entries(&self, stream: EventStream) -> Vec<Entry> {
-        let batch = std::mem::take(&mut *self.lock_batch(stream));
-        batch.into_entries()
+        std::mem::take(&mut *self.lock_batch(stream)).entries.into()
     }
 
     fn lock_batch(&self, stream: EventStream) -> MutexGuard<'_, Batch> {
@@ -126,13 +160,14 @@ pub(crate) fn start_writer(
         stream,
         queue: queue.clone(),
         segments: SegmentWriter::new(state_directory, stream),
-        unwritten_entries: Vec::new(),
+        batch: Batch::default(),
     };
     let mut writers: Vec<_> = EventStream::VARIANTS.iter().map(create_writer).collect();
     let directory = state_directory.display().to_string();
     let start = StartTime { wall_time: Timestamp::now(), monotonic_ns: now_ns };
     let (state_directory, network) = (state_directory.to_owned(), network.clone());
-    let stored_failures = queue.stored_failures.clone();
+    let (stored_failures, padded_bytes) =
+        (queue.stored_failures.clone(), queue.padded_bytes.clone());
     let (stop, stop_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("event-log".to_owned()).spawn(move || {
         let (mut is_running, mut marker_result) = (true, marker.set());
@@ -143,10 +178,14 @@ pub(crate) fn start_writer(
         }
         *stored_failures.lock().expect("no thread panics while it holds the failures") =
             Some(failures);
+        let mut padding = WritePadding::new(&state_directory);
         while is_running {
             is_running =
                 stop_receiver.recv_timeout(SYNC_INTERVAL) == Err(RecvTimeoutError::Timeout);
-            let errors = writers.iter_mut().filter_map(|writer| writer.store_entries().err());
+            let results = Vec::from_iter(writers.iter_mut().map(StreamWriter::store_entries));
+            padding
+                .pad_round(padded_bytes.load(Ordering::Relaxed), results.iter().flatten().copied());
+            let errors = results.into_iter().filter_map(Result::err);
             let describe_error =
                 |error: &std::io::Error| format!("cannot write to {directory}: {error}");
             let causes: Vec<_> = errors.map(|error| describe_error(&error)).collect();
@@ -168,17 +207,24 @@ struct StreamWriter {
     stream: EventStream,
     queue: EntryQueue,
     segments: SegmentWriter,
-    /// The entries of a failed write, which are retried before any later ones.
-    unwritten_entries: Vec<Entry>,
+    /// Empty, or the rows of a failed write, which are retried before any later ones.
+    batch: Batch,
 }
 
 impl StreamWriter {
-    fn store_entries(&mut self) -> std::io::Result<()> {
-        self.segments.append_rows(&self.unwritten_entries)?;
-        self.unwritten_entries = self.queue.take_entries(self.stream);
-        self.segments.append_rows(&self.unwritten_entries)?;
-        self.unwritten_entries = Vec::new();
-        Ok(())
+    /// Returns the number of stored bytes.
+    fn store_entries(&mut self) -> std::io::Result<usize> {
+        let retried_bytes = self.store_batch()?;
+        std::mem::swap(&mut self.batch, &mut self.queue.lock_batch(self.stream));
+        self.batch.format_rows();
+        Ok(retried_bytes + self.store_batch()?)
+    }
+
+    fn store_batch(&mut self) -> std::io::Result<usize> {
+        let byte_count = self.batch.lines.len();
+        self.segments.append_lines(&self.batch.lines)?;
+        self.batch.clear();
+        Ok(byte_count)
     }
 }
 

@@ -6,8 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use flatwire_api::{MAX_REPLY_BYTES, PacedConnector};
-use flatwire_attachment::{MAX_CONNECTION_COUNT, Multiplexer, PacedConnection};
-use flatwire_model::timing::TICK_NS;
+use flatwire_attachment::{FrameTick, MAX_CONNECTION_COUNT, Multiplexer, PacedConnection};
 use flatwire_sys::clock::{read_unslewed_time_ns, sleep_for};
 use flatwire_sys::thread::{disable_timer_slack, set_realtime_priority};
 use tokio::io::Interest;
@@ -75,7 +74,8 @@ impl ProxyAttachment {
     /// Waits for bytes, and returns the number of frames that they complete.
     async fn read_frames(&self) -> io::Result<usize> {
         // The relay opens no stream.
-        let read_frames = || lock_connection(&self.connection).read_frames(|_, _| {});
+        let read_frames =
+            || lock_connection(&self.connection).read_frames(read_unslewed_time_ns, |_, _| {});
         let mut writer_error = self.writer_error.clone();
         tokio::select! {
             // A refusal of the certificate also fails the writer, but only the read gives its cause.
@@ -100,9 +100,13 @@ fn write_frames(connection: &Weak<Mutex<PacedConnection>>) -> io::Result<()> {
         sleep_for(send_ns.saturating_sub(read_unslewed_time_ns()));
         let Some(connection) = connection.upgrade() else { return Ok(()) };
         let mut connection = lock_connection(&connection);
-        let tick_count = 1 + read_unslewed_time_ns().saturating_sub(send_ns) / TICK_NS;
-        connection.write_frames(tick_count, SILENCE_TIMEOUT)?;
+        let tick_ns = connection.get_peer_tick_ns();
+        let now_ns = read_unslewed_time_ns();
+        let tick_count = 1 + now_ns.saturating_sub(send_ns) / tick_ns;
+        let tick = FrameTick { count: tick_count, length_ns: tick_ns, send_ns: now_ns };
+        connection.seal_frames(tick, SILENCE_TIMEOUT)?;
+        connection.write_frames()?;
         send_ns =
-            (send_ns + tick_count * TICK_NS).saturating_add_signed(connection.take_phase_step_ns());
+            (send_ns + tick_count * tick_ns).saturating_add_signed(connection.take_phase_step_ns());
     }
 }

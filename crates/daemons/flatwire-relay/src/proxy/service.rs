@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use flatwire_api::wire::proto::JsonDocument;
 use flatwire_api::wire::service::relay_server::{Relay, RelayServer};
-use flatwire_api::wire::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, is_urgent_batch};
-use flatwire_attachment::{MessageReceiver, MessageStream, Service};
+use flatwire_api::wire::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, add_proxy_limits, is_urgent_batch};
+use flatwire_attachment::{MessageStream, Service};
 use flatwire_flow::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Server;
@@ -54,16 +55,23 @@ impl ProxyService {
 
 #[tonic::async_trait]
 impl Relay for ProxyService {
-    type AttachStream = MessageReceiver;
+    type AttachStream = BoxStream<'static, Result<Bytes, Status>>;
 
     async fn attach(
         &self,
         request: Request<Streaming<Bytes>>,
-    ) -> Result<Response<MessageReceiver>, Status> {
+    ) -> Result<Response<Self::AttachStream>, Status> {
         let MessageStream { sender, receiver } = self.open_stream(Service::Attach).await?;
         let batches = request.into_inner().map_ok(|batch| (batch.clone(), is_urgent_batch(&batch)));
         tokio::spawn(sender.forward_messages(batches));
-        Ok(Response::new(receiver))
+        let events = stream::unfold(receiver, async |mut receiver| {
+            let batch = receiver.next().await?;
+            Some((
+                batch.map(|batch| add_proxy_limits(batch, || receiver.get_offset_limits())),
+                receiver,
+            ))
+        });
+        Ok(Response::new(events.boxed()))
     }
 
     async fn manage(

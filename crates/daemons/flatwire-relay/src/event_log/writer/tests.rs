@@ -64,8 +64,10 @@ fn unstored_rows_leave_a_gap_and_a_hung_write_is_a_fault() {
 #[test]
 fn overflow_gap_covers_the_time_of_the_dropped_entries() {
     let directory = TempDir::new().unwrap();
-    let batch = Batch { entries: vec![create_entry(Timestamp::UNIX_EPOCH)], dropped_count: 1 };
+    let entries = [create_entry(Timestamp::UNIX_EPOCH)].into();
+    let mut batch = Batch { entries, dropped: Some((Arc::default(), 1)), ..Batch::default() };
+    batch.format_rows();
     let mut segments = SegmentWriter::new(directory.path(), EventStream::Trips);
-    segments.append_rows(&batch.into_entries()).unwrap();
+    segments.append_lines(&batch.lines).unwrap();
     assert_eq!(read_events(&directory, Timestamp::from_second(60).ok()), [EventKind::Gap]);
 }

@@ -55,6 +55,9 @@ pub(crate) struct Arguments {
     /// Confine all threads of each relay to the core of its pacer
     #[arg(long)]
     one_core: bool,
+    /// Connect the clients and the planner of a watched relay to its own sockets, not through a proxy
+    #[arg(long, conflicts_with = "proxies")]
+    local_clients: bool,
     /// Bytes stored of each captured frame
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u16).range(64..))]
     snapshot_bytes: u16,

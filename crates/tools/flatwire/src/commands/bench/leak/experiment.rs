@@ -81,6 +81,11 @@ pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Res
         add_idle_relay(&mut scenario.network)?;
     }
     let watched_relays = Vec::from_iter(arguments.watch.iter().map(|role| role.to_relay()));
+    if !arguments.local_clients && !arguments.cluster.proxies {
+        let roles = [Role::Ingress, Role::ControlCenter].into_iter();
+        options.proxied_relays =
+            roles.filter(|role| arguments.watch.contains(role)).map(Role::to_relay).collect();
+    }
     add_setup_headroom(&mut scenario.network, &watched_relays);
     if let Some(cells_per_second) = arguments.cells_per_second {
         for &relay in &watched_relays {
