@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::choose_item;
-use crate::Random;
+use crate::{HostTiming, Random};
 
 /// The least cover rate, which is that of the slowest leased line.
 const MIN_COVER_BPS: u64 = 1_500_000;
@@ -43,6 +43,9 @@ fn add_site(network: &mut Network, name: &str, is_control_center: bool, random: 
         relays.push(network.add_relay(&format!("{name}r{index}"), site).expect(UNIQUE));
         // The simulator charges no processing time, and must be able to fill links.
         network.relays[relays[index].to_index()].speed_percent = flatwire_model::MAX_SPEED_PERCENT;
+        // This is the clients' true latency at typical timing, so it leaves their ages no margin.
+        network.relays[relays[index].to_index()].min_client_latency_ns =
+            HostTiming::Typical.get_local_latency_ns();
         network.add_endpoint(&format!("{name}e{index}"), &relays[index..]).expect(UNIQUE);
     }
     if relays.len() == 2 {

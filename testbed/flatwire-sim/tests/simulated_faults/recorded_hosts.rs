@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flatwire_host_trace::{ForwardingRule, HostTraces};
 use flatwire_model::{Link, NS_PER_US, RelayId, Schedule, Site};
-use flatwire_sim::{MessageReport, Simulation, SimulationResult};
+use flatwire_sim::{HostTiming, MessageReport, Simulation, SimulationResult};
 
 use crate::grid::{Grid, MS};
 
@@ -25,6 +25,7 @@ pub(crate) fn create_ladder(duration_s: f64) -> Grid {
             .unwrap();
         for plane in 0..PLANE_COUNT {
             let relay = network.add_relay(&format!("s{site}-r{plane}"), id).unwrap();
+            network.relays[relay.to_index()].min_client_latency_ns = 300 * NS_PER_US;
             let neighbors = (0..plane).map(|other| get_relay(site, other));
             for neighbor in neighbors.chain(site.checked_sub(1).map(|site| get_relay(site, plane)))
             {
@@ -56,9 +57,10 @@ pub(crate) fn create_ladder(duration_s: f64) -> Grid {
     grid
 }
 
-fn simulate_on_contended_hosts(grid: Grid) -> SimulationResult {
-    let directory =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../flatwire-host-trace/recordings/contended-a");
+fn simulate_on_contended_hosts(grid: Grid, recording: &str) -> SimulationResult {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../flatwire-host-trace/recordings")
+        .join(recording);
     let mut simulation = Simulation::new(Arc::new(grid.scenario), grid.options).unwrap();
     simulation.replay_host_traces(&HostTraces::read(&directory).unwrap());
     simulation.open_initial_flows(|_| {}).unwrap();
@@ -69,7 +71,7 @@ fn simulate_on_contended_hosts(grid: Grid) -> SimulationResult {
 
 #[test]
 fn contended_hosts_break_no_safety_check_and_cost_few_trips() {
-    let result = simulate_on_contended_hosts(create_ladder(10.0));
+    let result = simulate_on_contended_hosts(create_ladder(10.0), "contended-a");
     let failures = result.list_failures();
     assert!(failures.iter().all(|(name, _)| name == "OwedMiss"), "{failures:?}");
     let MessageReport { trip_count, misses, latency, delivery_overstatement, floor, .. } =
@@ -90,4 +92,15 @@ fn contended_hosts_break_no_safety_check_and_cost_few_trips() {
         "{} trips were missed",
         misses.len()
     );
+}
+
+#[test]
+fn ages_on_contended_hosts_stay_tight_upper_bounds_at_the_drift_limit() {
+    let mut grid = create_ladder(5.0);
+    grid.options.host_timing = HostTiming::Limit;
+    let result = simulate_on_contended_hosts(grid, "contended-b");
+    let failures = result.list_failures();
+    assert!(failures.iter().all(|(name, _)| name == "OwedMiss"), "{failures:?}");
+    let overstatement = &result.messages.as_ref().unwrap().delivery_overstatement;
+    assert!(overstatement.p99_ns < 5 * MS, "{overstatement}");
 }
