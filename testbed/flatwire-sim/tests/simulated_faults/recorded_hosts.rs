@@ -79,16 +79,14 @@ fn contended_hosts_break_no_safety_check_and_cost_few_trips() {
     let trips = result.history.get_class("trip");
     assert_eq!([*trip_count as u64, misses.len() as u64], [3_000, trips.missed_count]);
     // No forwarding rule is faster than the last, so a lower median would show that delays are missing.
-    let [two_routes, three_planes] =
-        [ForwardingRule::TwoRoutes, ForwardingRule::ThreePlanesCrossCopied]
-            .map(|rule| floor.get_row(rule, true));
-    let expected_ns = three_planes.latency.p50_ns..two_routes.latency.p50_ns + 5 * MS / 2;
+    let three_planes = floor.get_row(ForwardingRule::ThreePlanesCrossCopied, true);
+    let expected_ns = three_planes.latency.p50_ns..three_planes.latency.p50_ns + 5 * MS / 2;
     assert!(expected_ns.contains(&latency.p50_ns), "{latency} is outside {expected_ns:?}");
-    // Release 0.8.0 overstates by 13.7 ms, and misses 9.8% where this limit is 3.1%.
-    assert!(delivery_overstatement.p99_ns < 7 * MS, "{delivery_overstatement}");
-    let [.., floor_fraction] = two_routes.missed_fractions;
+    // The links' fastest recent cells alone exceed the least latency by 2.5 ms at p99. Release 0.9.0 has 5.4 ms.
+    assert!(delivery_overstatement.p99_ns < 7 * MS / 2, "{delivery_overstatement}");
+    let [.., floor_fraction] = three_planes.missed_fractions;
     assert!(
-        misses.len() as f64 <= 2.0 * floor_fraction * *trip_count as f64,
+        misses.len() as f64 <= 1.5 * floor_fraction * *trip_count as f64,
         "{} trips were missed",
         misses.len()
     );
@@ -102,5 +100,5 @@ fn ages_on_contended_hosts_stay_tight_upper_bounds_at_the_drift_limit() {
     let failures = result.list_failures();
     assert!(failures.iter().all(|(name, _)| name == "OwedMiss"), "{failures:?}");
     let overstatement = &result.messages.as_ref().unwrap().delivery_overstatement;
-    assert!(overstatement.p99_ns < 5 * MS, "{overstatement}");
+    assert!(overstatement.p99_ns < 13 * MS / 4, "{overstatement}");
 }
