@@ -8,13 +8,13 @@ use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::compress_network;
 use flatwire_flow::api::FlowInfo;
-use flatwire_model::{FlowId, Network};
+use flatwire_model::{FlowId, Network, Service};
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
 use crate::{
     EventPage, EventQuery, FlowLatency, FlowPage, LogCursor, LogPage, ManagementRequest,
-    NetworkArchive, RelayReport, UpdateProgress,
+    NetworkArchive, RelayReport, ServicePage, UpdateProgress,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -84,6 +84,38 @@ impl ManagementClient {
     /// Returns the network version that the connected relay uses.
     pub async fn get_network(&self) -> Result<Network, ConnectError> {
         self.send_request(ManagementRequest::Network).await
+    }
+
+    /// Returns the network version from which the connected relay takes the services of `endpoint`.
+    pub async fn get_service_version(&self, endpoint: &str) -> Result<u64, ConnectError> {
+        Ok(self.get_service_page(endpoint, None).await?.version)
+    }
+
+    /// Returns a network version, and its services in which `endpoint` takes part.
+    pub async fn list_services(&self, endpoint: &str) -> Result<(u64, Vec<Service>), ConnectError> {
+        let mut table = self.get_service_page(endpoint, Some(0)).await?;
+        while table.next_index.is_some() {
+            let page = self.get_service_page(endpoint, table.next_index).await?;
+            if page.version == table.version {
+                table.services.extend(page.services);
+                table.next_index = page.next_index;
+            } else {
+                table = ServicePage { services: Vec::new(), next_index: Some(0), ..page };
+            }
+        }
+        Ok((table.version, table.services))
+    }
+
+    async fn get_service_page(
+        &self,
+        endpoint: &str,
+        start_index: Option<usize>,
+    ) -> Result<ServicePage, ConnectError> {
+        self.send_request(ManagementRequest::Services {
+            endpoint: endpoint.to_owned(),
+            start_index,
+        })
+        .await
     }
 
     /// Lists every flow in the ledger.

@@ -6,6 +6,7 @@ mod logs;
 mod ranges;
 mod report;
 mod request;
+mod services;
 mod update;
 
 pub use client::{ManagementClient, compute_upload_timeout};
@@ -19,4 +20,5 @@ pub use report::{
     FailedFlow, MAX_FAILED_FLOW_COUNT, RECENT_FAILURE_WINDOW_NS, RelayReport, TripCounters,
 };
 pub use request::{FlowPage, ManagementRequest};
+pub use services::ServicePage;
 pub use update::{NetworkArchive, NetworkId, UpdateProgress, create_refusal};

@@ -2,7 +2,7 @@
 
 use flatwire_control::monitor::MonitorRequest;
 use flatwire_flow::api::FlowInfo;
-use flatwire_model::{FlowId, Role};
+use flatwire_model::{FlowId, Principal, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::{EventQuery, LogCursor};
@@ -19,6 +19,8 @@ pub enum ManagementRequest {
     PlannerStatus { planner: String },
     /// Answered with the [`Network`](flatwire_model::Network) in effect.
     Network,
+    /// Answered with a [`ServicePage`](crate::ServicePage). Whoever may attach as `endpoint` needs no role.
+    Services { endpoint: String, start_index: Option<usize> },
     /// Answered with a [`FlowPage`].
     ListFlows { after: Option<FlowId> },
     /// Answered with a [`LogPage`](crate::LogPage) of `relay`.
@@ -50,12 +52,14 @@ pub enum ManagementRequest {
 }
 
 impl ManagementRequest {
-    /// Returns the least role that may make the request.
-    pub fn get_required_role(&self) -> Role {
+    /// Returns the least role with which `principal` may make the request.
+    pub fn get_required_role(&self, principal: &Principal) -> Role {
         match self {
+            Self::Services { endpoint, .. } if principal.may_attach(endpoint) => Role::Endpoint,
             Self::Status { .. }
             | Self::PlannerStatus { .. }
             | Self::Network
+            | Self::Services { .. }
             | Self::ListFlows { .. }
             | Self::Logs { .. }
             | Self::Events { .. }

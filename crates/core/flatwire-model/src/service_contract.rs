@@ -20,7 +20,7 @@ const MAX_DATAGRAM_BYTES: u32 = 1_472;
 pub const GOOSE_SHARED_MESSAGES_PER_SECOND: u32 = 75;
 
 /// How a service's traffic reaches the gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumString)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::Display, strum::EnumString)]
 #[strum(serialize_all = "snake_case")]
 pub enum Protocol {
     /// Ethernet frames.
@@ -33,16 +33,7 @@ pub enum Protocol {
 
 /// A protocol of the devices, which selects the default [`ServiceContract`].
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    strum::Display,
-    strum::EnumString,
-    strum::VariantNames,
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -120,6 +111,19 @@ impl Profile {
             protection: None,
         }
     }
+}
+
+/// Returns the burst and the rate that carry every frame of a control block whose state changes each
+/// 20 ms, and whose repeats follow after `min_time_ms` and at doubling times.
+pub fn compute_goose_traffic(min_time_ms: f64) -> (u32, u32) {
+    const STATE_INTERVAL_MS: f64 = 20.0;
+    /// One token is kept for a new state, and the others cover a publisher's jitter.
+    const SPARE_TOKEN_COUNT: u32 = 3;
+    let offsets_ms = std::iter::successors(Some(min_time_ms), |offset_ms| Some(2.0 * offset_ms));
+    let frame_count =
+        1 + offsets_ms.take_while(|&offset_ms| offset_ms < STATE_INTERVAL_MS).take(16).count()
+            as u32;
+    (frame_count + SPARE_TOKEN_COUNT, frame_count * (1e3 / STATE_INTERVAL_MS) as u32)
 }
 
 /// What a flow books in addition to the contracts of its services.

@@ -114,6 +114,7 @@ pub(crate) struct Alarms {
     flow_states: Family<Labels<1>, Gauge>,
     lan_states: Family<Labels<1>, Gauge>,
     health_states: Family<Labels<1>, Gauge>,
+    table_version: Gauge,
     is_active: Gauge,
 }
 
@@ -137,6 +138,7 @@ impl Alarms {
             flow_states,
             lan_states,
             health_states,
+            table_version: Gauge::default(),
             is_active,
         })
     }
@@ -213,6 +215,10 @@ impl Alarms {
         self.health_states.get_or_create(&[("service", flow.into())]).set(is_healthy.into());
     }
 
+    pub(crate) fn set_table_version(&self, version: u64) {
+        self.table_version.set(version as i64);
+    }
+
     /// Removes the gauges of a flow whose services are gone.
     pub(crate) fn remove_flow(&self, flow: &str) {
         self.flow_states.remove(&[("service", flow.into())]);
@@ -245,6 +251,11 @@ impl Alarms {
             "healthy",
             "1 if the probes pass, the LAN works and no publisher is silent, else 0",
             self.health_states.clone(),
+        );
+        registry.register(
+            "network_version",
+            "The version whose services.csv is applied",
+            self.table_version.clone(),
         );
         registry.register("active", "1 if active, 0 if standby", self.is_active.clone());
         registry

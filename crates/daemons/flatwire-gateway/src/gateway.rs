@@ -23,6 +23,10 @@ use crate::monitor::{GroupDirectory, serve_monitor};
 use crate::priority::maintain_priority;
 use crate::receipt::{Injection, report_outcomes};
 use crate::redundancy::{Partner, StandbyCause};
+use crate::table::TableFollower;
+
+/// How long a gateway without services of its own waits for the published ones, before it takes messages.
+const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs the gateway until an error. It is meant for a single-threaded runtime, on which a message
 /// passes from a device to the relay without waking another thread.
@@ -38,10 +42,20 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         LanMonitor::start(&config, alarms.clone()).context("cannot monitor the interfaces")?;
     let catalog = Catalog::default().create_successor(config.list_groups(), &lan);
     let catalogs = watch::Sender::new(Arc::new(catalog));
-    let directory = GroupDirectory::default();
+    let (directory, mut first_table) = (GroupDirectory::default(), catalogs.subscribe());
+    TableFollower {
+        config: config.clone(),
+        lan: lan.clone(),
+        alarms: alarms.clone(),
+        catalogs: catalogs.clone(),
+    }
+    .start_thread()?;
     tokio::spawn(maintain_priority());
     tokio::spawn(monitor_clocks());
     tokio::spawn(serve_monitor(config.monitor_address, alarms.clone(), directory.clone()));
+    if config.services.is_empty() {
+        let _ = tokio::time::timeout(FIRST_TABLE_TIMEOUT, first_table.changed()).await;
+    }
     let start_services =
         || Services::start(&config.endpoint, catalogs.subscribe(), &alarms, &directory);
     let Some(redundancy) = config.redundancy.clone() else {
@@ -152,7 +166,10 @@ impl Services {
     /// Starts, changes and stops the groups that differ from the latest catalog.
     fn apply_catalog(&mut self, client: Option<&Client>) {
         let catalog = self.catalogs.borrow_and_update().clone();
-        for (name, _) in self.groups.extract_if(|name, _| !catalog.0.contains_key(name)) {
+        let is_obsolete = |name: &String, handle: &mut GroupHandle| {
+            catalog.0.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
+        };
+        for (name, _) in self.groups.extract_if(is_obsolete) {
             self.alarms.remove_flow(&name);
         }
         for (name, entry) in &catalog.0 {

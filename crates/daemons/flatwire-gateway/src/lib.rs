@@ -28,6 +28,7 @@ mod route;
 mod service;
 mod silence;
 mod supervision;
+mod table;
 mod tcp;
 mod udp;
 mod uplink;
@@ -38,5 +39,6 @@ pub use gateway::run_gateway;
 pub use goose::fuzz_goose_frame;
 #[cfg(any(test, fuzzing))]
 pub use message::fuzz_gateway_message;
+pub use message::hash_text;
 pub use priority::maintain_priority;
 pub use supervision::ProbeSample;

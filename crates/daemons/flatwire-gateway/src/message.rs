@@ -80,7 +80,7 @@ impl Message {
 }
 
 /// Returns a nonzero hash that is the same on every host and in every release.
-pub(crate) fn hash_text(text: &str) -> u32 {
+pub fn hash_text(text: &str) -> u32 {
     let bytes = *digest(&SHA256, text.as_bytes()).as_ref().first_chunk().expect("it has 32 bytes");
     u32::from_be_bytes(bytes).max(1)
 }

@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use flatwire_client::{
-    Delivery, FlowClass, FlowSender, FlowState, MessageResult, Outcome, PendingMessage, Rejection,
+    Delivery, FlowClass, FlowSender, FlowState, MessageResult, Outcome, Rejection,
 };
 use flatwire_model::{PROBES_PER_SECOND, Protocol, TRIP_PROBES_PER_SECOND};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::alarm::AlarmKind;
@@ -206,7 +207,7 @@ impl RunningGroup {
 
     /// Sends the probes, and records their outcomes. Never returns.
     pub(crate) async fn send_probes(self: Arc<Self>) {
-        let mut pending = VecDeque::<(SentProbe, PendingMessage)>::new();
+        let mut pending = VecDeque::<(SentProbe, JoinHandle<(MessageResult, Instant)>)>::new();
         let mut turn = std::pin::pin!(self.wait_for_probe(Instant::now()));
         let mut sequence: u32 = rand::random();
         loop {
@@ -217,16 +218,20 @@ impl RunningGroup {
                 outcomes.await
             };
             tokio::select! {
-                result = wait_for_outcomes => {
+                Ok((result, end)) = wait_for_outcomes => {
                     let (probe, _) = pending.pop_front().expect("its outcomes have just arrived");
-                    self.record_result(probe, result);
+                    self.record_result(probe, result, end);
                 }
                 () = &mut turn => {
                     if let Some(sender) = self.find_probe_sender() {
                         let probe = SentProbe { sequence, time: Instant::now(), sender };
                         match probe.sender.send_tracked(self.build_probe(&probe)) {
-                            Ok(outcomes) => pending.push_back((probe, outcomes)),
-                            Err(rejection) => self.record_result(probe, Err(rejection)),
+                            Ok(outcomes) => {
+                                // A task of its own times the outcome, which may precede an earlier probe's.
+                                let task = tokio::spawn(async { (outcomes.await, Instant::now()) });
+                                pending.push_back((probe, task));
+                            }
+                            Err(rejection) => self.record_result(probe, Err(rejection), Instant::now()),
                         }
                         sequence = sequence.wrapping_add(1);
                     }
@@ -268,7 +273,7 @@ impl RunningGroup {
     }
 
     /// A rejection says nothing about the peers, and the flow's own alarms give its cause.
-    fn record_result(&self, probe: SentProbe, result: MessageResult) {
+    fn record_result(&self, probe: SentProbe, result: MessageResult, end: Instant) {
         let info = probe.sender.get_info();
         for (index, endpoint) in info.spec.destinations.iter().enumerate() {
             let outcome = result.as_ref().map(|outcomes| outcomes[index]);
@@ -286,7 +291,7 @@ impl RunningGroup {
                     Ok(outcome) => Some(outcome.as_str().to_owned()),
                     Err(rejection) => Some(Rejection::to_string(rejection)),
                 },
-                latency_us: probe.time.elapsed().as_micros() as u64,
+                latency_us: (end - probe.time).as_micros() as u64,
                 bound_us: info.bound_ns / 1_000,
                 fault: self.find_fault(),
             });

@@ -25,7 +25,8 @@ pub struct CheckReport {
 /// together with the files that it names.
 pub fn check_path(path: &Path) -> anyhow::Result<CheckReport> {
     if path.is_dir() {
-        let inventory = DeploymentInventory::read(path)?;
+        let mut inventory = DeploymentInventory::read(path)?;
+        inventory.add_service_flows(&Network::default())?;
         let network = merge_network(&Network::default(), &inventory.network, &inventory.planners)?;
         check_planner_paths(&network)
             .with_context(|| path.join("links.csv").display().to_string())?;

@@ -56,6 +56,7 @@ pub fn configure_network(
         network_file.exists().then(|| read_accepted_version(&network_file)).transpose()?;
     let previous = derive_previous_version(accepted.as_ref(), &options.authority_key);
     check_optional_tables(inventory_directory, &previous)?;
+    inventory.add_service_flows(&previous)?;
     let mut warnings = inventory.list_warnings();
     keep_schedules(&mut inventory, &previous)?;
     inventory.keep_drains(&previous);

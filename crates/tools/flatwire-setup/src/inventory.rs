@@ -14,6 +14,7 @@ use crate::access::{read_rules, read_users};
 use crate::links::{Interface, read_link_ends};
 use crate::nodes::{RelaySettings, read_planners, read_relay_settings};
 use crate::schedules::read_schedules;
+use crate::services::{count_service_circuits, read_services};
 
 /// The lab's inventory tables with keys and addresses, and the tables that only a deployment has.
 pub struct DeploymentInventory {
@@ -39,6 +40,7 @@ impl DeploymentInventory {
         let interfaces = read_link_ends(&directory.join("links.csv"), &mut network)?;
         network.policy.rules = read_rules(&directory.join("policy.csv"), &network)?;
         read_users(&directory.join("users.csv"), &mut network)?;
+        network.services = read_services(&directory.join("services.csv"), &network)?;
         let is_scheduled = read_schedules(&directory.join("schedule.csv"), &mut network)?;
         let has_forecast = directory.join("flows.csv").exists();
         let flows = has_forecast.then(|| read_deployment_flows(directory, &network)).transpose()?;
@@ -87,8 +89,10 @@ impl DeploymentInventory {
 /// Fails if an optional table or column is absent although `previous` has elements from it. Only an
 /// edit of their rows removes those.
 pub(crate) fn check_optional_tables(directory: &Path, previous: &Network) -> anyhow::Result<()> {
+    let circuit_count = previous.circuits.get_entries().len() - count_service_circuits(previous);
     let uses = [
-        ("flows.csv", "standing", "circuits", previous.circuits.get_entries().len()),
+        ("flows.csv", "standing", "circuits", circuit_count),
+        ("services.csv", "source", "services", previous.services.len()),
         ("users.csv", "certificate_file", "certificates", previous.policy.credentials.len()),
         (
             "users.csv",

@@ -1,5 +1,7 @@
 //! From the example inventory to successive network versions.
 
+mod services;
+
 use std::fs;
 use std::path::Path;
 

@@ -56,6 +56,9 @@ pub enum NetworkError {
     /// The named endpoint has no home relay, a repeated one, or more than two.
     #[error("endpoint {0:?} must have one home relay or two different ones")]
     InvalidHomeRelays(String),
+    /// No gateway can run the named service, for this reason.
+    #[error("service {0:?}: {1}")]
+    InvalidService(String, String),
 }
 
 /// Topology, schedules and public keys. Elements are appended with the `add_*` methods, which

@@ -36,6 +36,12 @@ impl ServiceGroup {
         Self { name, peers, protocol, flow, is_published: false, services: vec![service.into()] }
     }
 
+    /// Returns whether `other` differs only in its services, and in the size of its flow.
+    pub(crate) fn has_same_flows(&self, other: &Self) -> bool {
+        (&self.peers, self.protocol, self.flow.is_some())
+            == (&other.peers, other.protocol, other.flow.is_some())
+    }
+
     /// Returns the digest of this gateway's probes, and the one that it expects in those of its peers.
     /// Each is a sum over the services, of the name and of what the sender does with the devices.
     pub(crate) fn compute_digests(&self) -> [u32; 2] {

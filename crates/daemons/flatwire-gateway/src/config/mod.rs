@@ -3,6 +3,7 @@
 mod flow_table;
 mod group;
 mod profile;
+mod published;
 mod service;
 
 use std::fmt;
@@ -32,6 +33,7 @@ struct ConfigFile {
     _format_version: FormatVersion,
     endpoint: String,
     relays: Spanned<Vec<RelayAddress>>,
+    interface: Option<String>,
     monitor_address: Option<SocketAddr>,
     syslog_socket: Option<PathBuf>,
     redundancy: Option<RedundancyConfig>,
@@ -56,6 +58,8 @@ pub(crate) struct RedundancyConfig {
 pub struct GatewayConfig {
     pub(crate) endpoint: String,
     pub(crate) relays: Vec<RelayAddress>,
+    /// The LAN of the published GOOSE services that name none.
+    pub(crate) interface: Option<String>,
     pub(crate) monitor_address: SocketAddr,
     pub(crate) syslog_socket: PathBuf,
     pub(crate) redundancy: Option<RedundancyConfig>,
@@ -84,6 +88,7 @@ impl GatewayConfig {
         let mut config = Self {
             endpoint: file.endpoint,
             relays: file.relays.into_inner(),
+            interface: file.interface,
             monitor_address: file
                 .monitor_address
                 .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_MONITOR_PORT).into()),

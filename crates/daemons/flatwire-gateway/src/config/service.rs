@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use flatwire_client::{FlowClass, FlowOptions};
-use flatwire_model::{MAX_DESTINATION_COUNT, Profile, Protocol, validate_name};
+use flatwire_model::{
+    MAX_DESTINATION_COUNT, MAX_INTERFACE_NAME_BYTES, Profile, Protocol, validate_name,
+};
 use macaddr::MacAddr6;
 use serde::Deserialize;
 
@@ -15,7 +17,6 @@ use crate::message::{ServiceId, hash_text};
 
 /// Limits the size of the kernel's packet filter.
 const MAX_GROUP_COUNT: usize = 256;
-const MAX_INTERFACE_NAME_BYTES: usize = 15;
 
 /// One kind of device traffic.
 #[derive(Clone, Debug, PartialEq)]

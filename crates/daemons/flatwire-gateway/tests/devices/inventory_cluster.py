@@ -40,6 +40,10 @@ class InventoryCluster(Cluster):
     def publish_flows(self, flow_rows: list[str]) -> None:
         """Replace the flows.csv of the running network."""
         (self.directory / "inventory/flows.csv").write_text("\n".join(flow_rows) + "\n")
+        self.publish_inventory()
+
+    def publish_inventory(self) -> None:
+        """Make the present tables the next version of the running network."""
         self.configure_network()
         [relay] = self.summary["endpoints"]["west"]
         run_flatwire("publish", self.directory / "network.toml", "--relay", relay)

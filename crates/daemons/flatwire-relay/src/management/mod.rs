@@ -7,7 +7,7 @@ use flatwire_control::messages::{
 };
 use flatwire_control::monitor::Connectivity;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_management::{FlowPage, LogPage, ManagementRequest};
+use flatwire_management::{FlowPage, LogPage, ManagementRequest, ServicePage};
 use flatwire_model::{FlowId, NS_PER_S, Principal, Role};
 use flatwire_node::{Query, QueryReply, RelayStatus};
 use serde::Serialize;
@@ -31,7 +31,7 @@ pub(crate) async fn serve_management_request(
     let request: ManagementRequest = serde_json::from_str(json).map_err(|error| {
         Status::invalid_argument(format!("invalid management request: {error}"))
     })?;
-    let role = request.get_required_role();
+    let role = request.get_required_role(principal);
     if principal.role < role {
         tracing::warn!(principal = principal.name, %role, "management request denied");
         return Err(Status::permission_denied(format!(
@@ -79,6 +79,13 @@ async fn execute_request(
         ManagementRequest::Network => {
             let network = driver.lock().core.get_network().clone();
             run_blocking(move || encode_reply(&network)).await
+        }
+        ManagementRequest::Services { endpoint, start_index } => {
+            let network = driver.lock().core.get_network().clone();
+            let encode_page =
+                move || encode_reply(&ServicePage::new(&network, &endpoint, start_index));
+            // Each gateway asks for the version alone twice a second, which needs no other thread.
+            if start_index.is_some() { run_blocking(encode_page).await } else { encode_page() }
         }
         ManagementRequest::ListFlows { after } => list_flows(driver, after).await,
         ManagementRequest::Logs { relay, cursor } => {

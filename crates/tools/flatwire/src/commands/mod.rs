@@ -2,9 +2,11 @@
 
 mod audit;
 mod bench;
+mod circuit;
 mod demo;
 mod doctor;
 mod endpoint;
+mod import;
 mod lab;
 mod link;
 mod manual;
@@ -47,6 +49,12 @@ pub(crate) enum Command {
     Plan(plan::Command),
     #[command(flatten)]
     Audit(audit::Command),
+    /// Test a gateway's circuit
+    #[command(subcommand)]
+    Circuit(circuit::Command),
+    /// Write services from the files of other tools
+    #[command(subcommand)]
+    Import(import::Command),
     /// Generate scenarios and run them on real processes or in virtual time
     #[command(subcommand)]
     Lab(lab::Command),
@@ -70,6 +78,8 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Operate(command) => operate::run_command(command),
         Command::Plan(command) => plan::run_command(command),
         Command::Audit(command) => audit::run_command(command),
+        Command::Circuit(command) => circuit::run_command(command),
+        Command::Import(command) => import::run_command(command),
         Command::Lab(command) => lab::run_command(command),
         Command::Doctor(command) => doctor::run_command(command),
         Command::Link(command) => link::run_command(command).map(|()| ExitCode::SUCCESS),

@@ -209,3 +209,14 @@ fn service_of_a_shared_flow_takes_no_token_beyond_its_contract() {
     }
     assert_eq!(sent_count, contract.burst_messages);
 }
+
+#[test]
+fn contract_from_a_min_time_keeps_every_repeat_of_states_20_ms_apart() {
+    for min_time_ms in [1, 2, 3, 4, 5, 10, 20, 100] {
+        let offsets_ms =
+            Vec::from_iter([0].into_iter().chain((0..8).map(|index| min_time_ms << index)));
+        let frames = publish_states(0, &Vec::from_iter((0..200).step_by(20)), &offsets_ms);
+        let (burst, rate) = flatwire_model::compute_goose_traffic(min_time_ms as f64);
+        assert_eq!(find_drops_on_flow(1, burst, rate, frames), [], "{min_time_ms} ms");
+    }
+}

@@ -1,0 +1,29 @@
+//! The rows of `services.csv` that concern one gateway.
+
+use flatwire_model::{Network, Service};
+use serde::{Deserialize, Serialize};
+
+/// Keeps a page to about 50 kB, so that it delays no message on the same connection for long.
+const MAX_PAGE_ROW_COUNT: usize = 128;
+
+/// Consecutive services of one endpoint.
+#[derive(Serialize, Deserialize)]
+pub struct ServicePage {
+    /// The network version in effect.
+    pub version: u64,
+    /// In the order of that version.
+    pub services: Vec<Service>,
+    /// The `start_index` of the next page, if there is one.
+    pub next_index: Option<usize>,
+}
+
+impl ServicePage {
+    /// Returns the services of `endpoint` from `start_index` of the network's table on, or none without it.
+    pub fn new(network: &Network, endpoint: &str, start_index: Option<usize>) -> Self {
+        let rows = network.services.iter().enumerate().skip(start_index.unwrap_or(usize::MAX));
+        let mut rows = rows.filter(|(_, service)| service.has_endpoint(endpoint));
+        let services = rows.by_ref().take(MAX_PAGE_ROW_COUNT).map(|(_, service)| service.clone());
+        let services = services.collect();
+        Self { version: network.version, services, next_index: rows.next().map(|(index, _)| index) }
+    }
+}

@@ -1,0 +1,123 @@
+//! The pairs of rows that cannot both work.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use flatwire_gateway::hash_text;
+use flatwire_model::{GooseSelection, Protocol, Service, Transport};
+
+/// The services so far. The maps hold indices into `services`.
+#[derive(Default)]
+pub(super) struct ServiceIndex {
+    pub services: Vec<Service>,
+    names: HashSet<String>,
+    /// The first service of each flow name.
+    flows: HashMap<String, usize>,
+    /// By flow name, and the hash by which a message names its service.
+    identifiers: HashMap<(String, u32), usize>,
+    /// By source and port.
+    listeners: HashMap<(String, Protocol, u16), Vec<usize>>,
+    /// By group address and APPID. A row without an APPID overlaps all others of its group.
+    selections: HashMap<[u8; 6], HashMap<Option<u16>, Vec<usize>>>,
+}
+
+impl ServiceIndex {
+    /// Appends `service`, or returns its conflict with an earlier one.
+    pub(super) fn insert_service(&mut self, service: Service) -> Result<(), String> {
+        if self.names.contains(&service.name) {
+            return Err(format!("service name {:?} is already defined", service.name));
+        }
+        let (index, identifier) =
+            (self.services.len(), (service.flow.clone(), hash_text(&service.name)));
+        let flow_member = self.flows.get(&service.flow).map(|&index| &self.services[index]);
+        if let Some(other) = flow_member.filter(|other| !can_share_flow(other, &service)) {
+            return Err(format!(
+                "service {:?} has flow {:?} with other endpoints, or another protocol, class or protection",
+                other.name, service.flow
+            ));
+        }
+        if let Some(&other) = self.identifiers.get(&identifier) {
+            let name = &self.services[other].name;
+            return Err(format!(
+                "the name has the same hash as service {name:?} on its flow; change either"
+            ));
+        }
+        match &service.transport {
+            Transport::Goose(selection) => {
+                let app_ids = self.selections.entry(selection.group).or_default();
+                let candidates: Vec<_> = match selection.app_id {
+                    None => app_ids.values().collect(),
+                    app_id => [app_id, None].iter().filter_map(|key| app_ids.get(key)).collect(),
+                };
+                let mut others =
+                    candidates.into_iter().flatten().map(|&index| &self.services[index]);
+                others.try_for_each(|other| check_selections(&service, selection, other))?;
+                app_ids.entry(selection.app_id).or_default().push(index);
+            }
+            Transport::Udp { listen, .. } | Transport::Tcp { listen, .. } => {
+                let key = (service.source.clone(), service.transport.get_protocol(), listen.port());
+                let listeners = self.listeners.entry(key).or_default();
+                let mut others = listeners.iter().map(|&index| &self.services[index]);
+                let has_address = |other: &&Service| {
+                    matches!(other.transport, Transport::Udp { listen: used, .. } | Transport::Tcp { listen: used, .. }
+                        if used == *listen || used.ip().is_unspecified() || listen.ip().is_unspecified())
+                };
+                if let Some(other) = others.find(has_address) {
+                    return Err(format!(
+                        "service {:?} already listens at {listen} of {:?}",
+                        other.name, other.source
+                    ));
+                }
+                listeners.push(index);
+            }
+        }
+        self.names.insert(service.name.clone());
+        self.flows.entry(service.flow.clone()).or_insert(index);
+        self.identifiers.insert(identifier, index);
+        self.services.push(service);
+        Ok(())
+    }
+}
+
+fn can_share_flow(first: &Service, second: &Service) -> bool {
+    let describe_flow = |Service { source, destinations, contract, transport, .. }: &Service| {
+        let protocol = transport.get_protocol();
+        let endpoints = BTreeSet::from_iter(destinations.iter().chain([source]).cloned());
+        let publisher = (protocol == Protocol::Goose).then(|| source.clone());
+        (protocol, publisher, endpoints, contract.class, contract.protection)
+    };
+    describe_flow(first) == describe_flow(second)
+}
+
+/// Fails if a frame that both services select would reach one LAN twice, or return to the overlay.
+fn check_selections(
+    service: &Service,
+    selection: &GooseSelection,
+    other: &Service,
+) -> Result<(), String> {
+    let Transport::Goose(other_selection) = &other.transport else { return Ok(()) };
+    let references = selection.control_block.as_ref().zip(other_selection.control_block.as_ref());
+    if references.is_some_and(|(first, second)| first != second) {
+        return Ok(());
+    }
+    let feeds = |(first, outgoing): (&Service, &GooseSelection),
+                 (second, incoming): (&Service, &GooseSelection)| {
+        first.destinations.contains(&second.source)
+            && outgoing.destination_interface == incoming.source_interface
+    };
+    let (new, old) = ((service, selection), (other, other_selection));
+    let shared_destination =
+        service.destinations.iter().find(|name| other.destinations.contains(name));
+    match shared_destination {
+        Some(name)
+            if (&service.source, &selection.source_interface)
+                == (&other.source, &other_selection.source_interface) =>
+        {
+            Err(format!("service {:?} already carries these frames to {name:?}", other.name))
+        }
+        _ if feeds(new, old) || feeds(old, new) => Err(format!(
+            "this service and {:?} select the same frames, and one delivers to the other's source; tell them apart by app_id or control_block",
+            other.name
+        )),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,126 @@
+//! `services.csv`, and its import from SCL files.
+
+mod scl;
+
+use flatwire_model::{Circuit, Network};
+
+use super::Workspace;
+
+const HEADER: &str =
+    "name,profile,source,destinations,listen,connect,group,app_id,control_block,protocol,flow\n";
+const TRIP: &str = "trip,goose,north-gateway,center-gateway,,,01:0c:cd:01:00:01,0x10,A/LLN0$GO$a\n";
+
+fn format_rtus(count: u16) -> String {
+    let format_row = |index| {
+        format!(
+            "rtu-{index},iec104,center-gateway,north-gateway,192.0.2.1:{},192.0.2.9:2404\n",
+            20_000 + index
+        )
+    };
+    (0..count).map(format_row).collect()
+}
+
+/// Returns a workspace whose policy permits nothing, and which has no forecast.
+fn create_workspace() -> Workspace {
+    let workspace = Workspace::create();
+    workspace.edit_table("policy", |text| text.lines().next().unwrap().to_owned());
+    std::fs::remove_file(workspace.directory.path().join("flows.csv")).unwrap();
+    workspace
+}
+
+fn configure_rows(workspace: &Workspace, rows: &str) -> anyhow::Result<Network> {
+    workspace.edit_table("services", |_| format!("{HEADER}{rows}"));
+    let configuration = workspace.configure_network()?;
+    assert_eq!(configuration.warnings.len(), 1, "{:?}", configuration.warnings);
+    Ok(Network::clone(configuration.network.get_network()))
+}
+
+fn list_circuits(network: &Network) -> Vec<Circuit> {
+    let mut circuits = Vec::from_iter(network.circuits.iter_circuits());
+    circuits.sort_by_key(|circuit| (circuit.name.clone(), circuit.spec.source));
+    circuits
+}
+
+#[test]
+fn services_with_equal_peers_and_class_share_a_circuit_that_the_policy_permits() {
+    let workspace = create_workspace();
+    let reverse = "log,Modbus,north-gateway,center-gateway,0.0.0.0:502,192.0.2.1:502\n";
+    let second_trip = TRIP.replace("trip", "other").replace("$a", "$b");
+    let network =
+        configure_rows(&workspace, &[&format_rtus(200), reverse, TRIP, &second_trip].concat())
+            .unwrap();
+    let describe_circuit = |Circuit { name, spec, .. }: Circuit| {
+        assert_eq!(network.check_policy(&spec, 0), Ok(()));
+        assert!(network.check_policy(&spec, 1).is_err());
+        (
+            name,
+            spec.max_message_bytes,
+            spec.burst_messages,
+            1_000_000_000 / spec.message_interval_ns,
+        )
+    };
+    let control = ("control-tcp-center-gateway+north-gateway".to_owned(), 274, 12, 640);
+    let trip = ("trip-goose-north-gateway+center-gateway".to_owned(), 512, 17, 510);
+    assert_eq!(
+        Vec::from_iter(list_circuits(&network).into_iter().map(describe_circuit)),
+        [control.clone(), control, trip]
+    );
+    let stored =
+        flatwire_config::SignedNetwork::read(&workspace.directory.path().join("network.toml"))
+            .unwrap();
+    assert_eq!(stored.get_network().services, network.services);
+    workspace.edit_table("services", super::reverse_rows);
+    assert!(!workspace.configure_network().unwrap().is_changed);
+}
+
+#[test]
+fn changed_table_leaves_every_circuit_covering_its_predecessor() {
+    let workspace = create_workspace();
+    let configure_rtus =
+        |count| list_circuits(&configure_rows(&workspace, &(format_rtus(count) + TRIP)).unwrap());
+    let first = configure_rtus(100);
+    assert_eq!(configure_rtus(101), first);
+    let grown = configure_rtus(150);
+    assert!(std::iter::zip(&grown, &first).all(|(new, old)| new.spec.covers(&old.spec)));
+    assert_ne!(grown[0].spec, first[0].spec);
+    assert_eq!(grown[2].flow, first[2].flow);
+    assert_eq!(configure_rtus(1), grown);
+    std::fs::remove_file(workspace.directory.path().join("services.csv")).unwrap();
+    let error = workspace.configure_network().err().unwrap().to_string();
+    assert!(error.contains("has 2 services, which require services.csv"), "{error}");
+    assert_eq!(list_circuits(&configure_rows(&workspace, "").unwrap()), []);
+}
+
+#[test]
+fn bad_row_gets_its_line_and_cause_and_changes_nothing() {
+    let (workspace, rtu) = (create_workspace(), format_rtus(1));
+    let rows = format!("{rtu}{TRIP}");
+    configure_rows(&workspace, &rows).unwrap();
+    let network_file = workspace.directory.path().join("network.toml");
+    let network_text = std::fs::read(&network_file).unwrap();
+    let (other_rtu, other_trip) = (rtu.replace("rtu-0", "new"), TRIP.replace("trip", "new"));
+    for (row, expected) in [
+        (rtu.clone(), "name \"rtu-0\" is already defined"),
+        (other_rtu.replace("192.0.2.1", "0.0.0.0"), "\"rtu-0\" already listens"),
+        (other_rtu.replace(":2404", ""), "connect \"192.0.2.9\" is not"),
+        (other_rtu.replace("north", "south"), "\"south-gateway\" is not defined"),
+        (other_rtu.replace("north", "center"), "must all be different"),
+        (other_rtu.replace("iec104", "profinet"), "profile \"profinet\" is not"),
+        (other_rtu.replace('\n', ",01:0c:cd:01:00:01"), "group must be empty"),
+        (
+            other_rtu.replace('\n', ",,,,udp,control-tcp-center-gateway+north-gateway"),
+            "another protocol",
+        ),
+        (other_trip.replace("0x10", "10"), "the prefix 0x is required"),
+        (other_trip.replace(",01:", ",00:"), "group must be a multicast"),
+        (other_trip.replace("0x10", ""), "\"trip\" already carries these frames"),
+        (
+            other_trip.replace("north-gateway,center", "center-gateway,north"),
+            "delivers to the other's source",
+        ),
+    ] {
+        let error = configure_rows(&workspace, &format!("{rows}{row}")).unwrap_err().to_string();
+        assert!(error.contains("services.csv, line 4") && error.contains(expected), "{error}");
+    }
+    assert_eq!(std::fs::read(&network_file).unwrap(), network_text);
+}
