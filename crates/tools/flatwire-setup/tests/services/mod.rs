@@ -83,7 +83,7 @@ fn changed_table_leaves_every_circuit_covering_its_predecessor() {
     let grown = configure_rtus(150);
     assert!(std::iter::zip(&grown, &first).all(|(new, old)| new.spec.covers(&old.spec)));
     assert_ne!(grown[0].spec, first[0].spec);
-    assert_eq!(grown[2].flow, first[2].flow);
+    assert_eq!(grown[2], first[2]);
     assert_eq!(configure_rtus(1), grown);
     std::fs::remove_file(workspace.directory.path().join("services.csv")).unwrap();
     let error = workspace.configure_network().err().unwrap().to_string();
