@@ -85,7 +85,9 @@ def write_scl(directory: Path, ied_count: int) -> None:
             f'<P type="MAC-Address">01-0C-CD-01-00-01</P><P type="APPID">{index:04X}</P>'
             "</Address><MinTime>4</MinTime><MaxTime>1000</MaxTime></GSE></ConnectedAP>"
         )
-        data = [f'ldInst="P" lnClass="PTRC" lnInst="{i}" doName="Tr"' for i in range(20)]
+        data = [
+            f'ldInst="P" lnClass="PTRC" lnInst="{i}" doName="Tr"' for i in range(20)
+        ]
         members = "".join(f"<FCDA {item}/>\n" for item in data)
         inputs = "".join(f'<ExtRef iedName="I{publisher}" {item}/>\n' for item in data)
         ieds.append(

@@ -1,7 +1,7 @@
 //! The running services of one flow name, and the dispatch of the peers' messages to them.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -11,11 +11,19 @@ use tokio::task::JoinSet;
 
 use crate::alarm::Alarms;
 use crate::catalog::GroupEntry;
+use crate::config::Service;
 use crate::flow::OutgoingFlow;
+use crate::lan::LanStatus;
 use crate::message::{Message, ServiceId};
 use crate::receipt::Injection;
 use crate::service::RunningService;
 use crate::supervision::Supervision;
+
+/// The published services without trips that start in one `START_INTERVAL`, in all groups together.
+/// Thousands at once would delay the trips.
+const START_BATCH_SIZE: usize = 16;
+const START_INTERVAL: Duration = Duration::from_millis(1);
+static START_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 struct Member {
     service: Arc<RunningService>,
@@ -26,6 +34,10 @@ struct Member {
 #[derive(Default)]
 struct State {
     members: HashMap<ServiceId, Member>,
+    /// The services that have yet to start.
+    queue: VecDeque<(Arc<Service>, LanStatus)>,
+    /// Empties `queue`.
+    starter: JoinSet<()>,
     /// See [`crate::config::ServiceGroup::compute_digests`].
     digests: [u32; 2],
     is_active: bool,
@@ -45,15 +57,15 @@ impl RunningGroup {
         let group = &entry.group;
         // A file does not say whether the peers send.
         let is_receiver = group.flow.is_none() || group.protocol != Protocol::Goose;
-        let running = Self {
+        let running = Arc::new(Self {
             flow: OutgoingFlow::new(group.clone(), alarms.clone()),
             supervision: Supervision::new(&group.peers, group.is_published && is_receiver),
             alarms,
             endpoint,
             state: Mutex::default(),
-        };
+        });
         running.apply_entry(entry);
-        Arc::new(running)
+        running
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -61,45 +73,76 @@ impl RunningGroup {
     }
 
     /// Stops the services that `entry` lacks or has changed, and starts its others.
-    pub(crate) fn apply_entry(&self, GroupEntry { group, statuses }: &GroupEntry) {
+    pub(crate) fn apply_entry(self: &Arc<Self>, GroupEntry { group, statuses }: &GroupEntry) {
         self.flow.set_group(group.clone());
         let state = &mut *self.lock_state();
-        let mut previous = std::mem::take(&mut state.members);
+        let mut previous =
+            std::mem::replace(&mut state.members, HashMap::with_capacity(statuses.len()));
+        state.queue.clear();
         for (service, lan) in group.services.iter().zip(statuses) {
             let is_same = |member: &Member| Arc::ptr_eq(&member.service.uplink.service, service);
-            let member = previous.remove(&service.id).filter(is_same).unwrap_or_else(|| {
-                let running = RunningService::new(
-                    service.clone(),
-                    self.flow.clone(),
-                    lan.clone(),
-                    &self.alarms,
-                );
-                let mut member = Member { service: running, tasks: JoinSet::new() };
-                if service.selects_frames() {
-                    member
-                        .tasks
-                        .spawn(member.service.clone().maintain_adapter(self.endpoint.clone()));
+            match previous.remove(&service.id).filter(is_same) {
+                Some(member) => drop(state.members.insert(service.id, member)),
+                None if service.carries_trips || !group.is_published => {
+                    self.start_member(state, service.clone(), lan.clone())
                 }
-                if state.is_active {
-                    self.activate_member(&mut member, Duration::ZERO);
-                }
-                member
-            });
-            state.members.insert(service.id, member);
+                None => state.queue.push_back((service.clone(), lan.clone())),
+            }
         }
         state.digests = group.compute_digests();
+        self.restart_starter(state);
+    }
+
+    fn start_member(&self, state: &mut State, service: Arc<Service>, lan: LanStatus) {
+        let running = RunningService::new(service.clone(), self.flow.clone(), lan, &self.alarms);
+        let mut member = Member { service: running, tasks: JoinSet::new() };
+        if service.selects_frames() {
+            member.tasks.spawn(member.service.clone().maintain_adapter(self.endpoint.clone()));
+        }
+        if state.is_active {
+            self.activate_member(&mut member, Duration::ZERO);
+        }
+        state.members.insert(service.id, member);
+    }
+
+    fn restart_starter(self: &Arc<Self>, state: &mut State) {
+        state.starter = JoinSet::new();
+        if state.is_active && !state.queue.is_empty() {
+            state.starter.spawn(Self::start_queued_services(Arc::downgrade(self)));
+        }
+    }
+
+    async fn start_queued_services(group: Weak<Self>) {
+        let start_batch = || {
+            let group = group.upgrade()?;
+            let state = &mut *group.lock_state();
+            for _ in 0..START_BATCH_SIZE {
+                let (service, lan) = state.queue.pop_front()?;
+                group.start_member(state, service, lan);
+            }
+            Some(())
+        };
+        let mut has_more = true;
+        while has_more {
+            let _turn = START_LOCK.lock().await;
+            has_more = start_batch().is_some();
+            tokio::time::sleep(START_INTERVAL).await;
+        }
     }
 
     /// Opens the other sockets. No gateway may have been active for `gap_duration`.
-    pub(crate) fn activate_services(&self, gap_duration: Duration) {
+    pub(crate) fn activate_services(self: &Arc<Self>, gap_duration: Duration) {
         let state = &mut *self.lock_state();
         state.is_active = true;
         state.members.values_mut().for_each(|member| self.activate_member(member, gap_duration));
+        self.restart_starter(state);
     }
 
     fn activate_member(&self, Member { service, tasks }: &mut Member, gap_duration: Duration) {
         service.uplink.end_standby(gap_duration);
-        tasks.spawn(service.clone().report_lan_losses());
+        if service.uplink.service.device.get_protocol() != Protocol::Tcp {
+            tasks.spawn(service.clone().report_lan_losses());
+        }
         if !service.uplink.service.selects_frames() {
             tasks.spawn(service.clone().maintain_adapter(self.endpoint.clone()));
         }
@@ -107,7 +150,7 @@ impl RunningGroup {
 
     /// Closes the sockets, although a task or a reader of the samples may still hold the group.
     pub(crate) fn stop_services(&self) {
-        self.lock_state().members.clear();
+        *self.lock_state() = State::default();
     }
 
     /// Fails if no service takes the message.

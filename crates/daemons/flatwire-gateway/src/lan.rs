@@ -1,6 +1,6 @@
 //! Watches the interfaces and addresses on which the services and the heartbeats depend.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -93,6 +93,17 @@ impl Port {
 
     fn has_fault(&self) -> bool {
         self.state.borrow().fault.is_some()
+    }
+
+    /// Returns the `listen` address if the port's state depends on nothing else.
+    fn get_shared_address(&self) -> Option<IpAddr> {
+        let (Device::Udp { listen: Some(address), connect: None } | Device::TcpListen(address)) =
+            self.device
+        else {
+            return None;
+        };
+        let has_no_device = *self.devices.borrow() == KnownDevices::default();
+        (address.is_ipv4() && has_no_device).then_some(address.ip())
     }
 
     fn has_silent_device(&self) -> bool {
@@ -324,7 +335,9 @@ impl LanMonitor {
         for port in previous.iter().filter(|port| !names.contains(&port.service)) {
             self.alarms.remove_lan_state(&port.service);
         }
-        self.update_or_report(&ports);
+        let known = HashSet::<_>::from_iter(previous.iter().map(Arc::as_ptr));
+        let new_ports = ports.iter().filter(|port| !known.contains(&Arc::as_ptr(port)));
+        self.update_or_report(&Vec::from_iter(new_ports.cloned()));
         let filters = ports.iter().filter_map(|port| match &port.device {
             Device::Goose { interface, filter } if !filter.groups.is_empty() => {
                 Some((interface.clone(), filter.clone()))
@@ -427,36 +440,22 @@ impl LanMonitor {
         let table = InterfaceTable::read()?;
         let addresses = table.0.iter().filter_map(|entry| Some((entry.index, entry.mac_address?)));
         self.host_addresses.send_replace(addresses.collect());
+        // The thousands of listeners of a control center have a few addresses, and so a few states.
+        let mut transitions = HashMap::<IpAddr, [PortState; 2]>::new();
         for port in ports {
             let old_state = port.state.borrow().clone();
-            let mut best_route = old_state.best_route.clone();
-            let (interface, result) = match self.find_interface(port, &table, &mut best_route) {
-                Ok(Some(name)) => (Some(name.to_owned()), check_interface(&self.socket, name)),
-                result => (None, result.map(drop)),
+            let shared_address = port.get_shared_address();
+            let transition = shared_address.and_then(|address| transitions.get(&address));
+            let state = match transition.filter(|[previous, _]| *previous == old_state) {
+                Some([_, state]) => state.clone(),
+                None => {
+                    let state = self.compute_state(port, &old_state, &table);
+                    transitions.extend(
+                        shared_address.map(|address| (address, [old_state.clone(), state.clone()])),
+                    );
+                    state
+                }
             };
-            // The kernel also knows the interface's alternative names.
-            let top = interface
-                .as_deref()
-                .and_then(|name| table.find_by_index(if_nametoindex(name).ok()?));
-            let mut physical =
-                top.map(|top| old_state.physical.resolve(&table, top)).unwrap_or_default();
-            let mut has_lost_port = physical.has_lost_port(&old_state.physical);
-            // Only the port behind which the bridge has learned the `connect` device matters to it.
-            if let Device::Udp { connect: Some(device), .. } | Device::TcpConnect(device) =
-                port.device
-                && (physical.fault.is_some() || has_lost_port)
-                && let Some(index) = find_bridge_port(device)
-                && physical.groups.iter().flatten().any(|other| *other == index)
-            {
-                (physical.fault, has_lost_port) = (None, false);
-            }
-            let fault = result.err().map(|error| format!("{error:#}")).or(physical.fault.clone());
-            let has_failed = fault.is_some() && old_state.fault.is_none()
-                || interface == old_state.interface && has_lost_port;
-            let fault_count = old_state.fault_count + u64::from(has_failed);
-            let has_controller = top.is_some_and(|top| top.controller.is_some());
-            let state =
-                PortState { interface, fault, physical, has_controller, fault_count, best_route };
             if state != old_state {
                 port.state.send_replace(state.clone());
             }
@@ -470,6 +469,39 @@ impl LanMonitor {
             }
         }
         Ok(())
+    }
+
+    fn compute_state(
+        &self,
+        port: &Port,
+        old_state: &PortState,
+        table: &InterfaceTable,
+    ) -> PortState {
+        let mut best_route = old_state.best_route.clone();
+        let (interface, result) = match self.find_interface(port, table, &mut best_route) {
+            Ok(Some(name)) => (Some(name.to_owned()), check_interface(&self.socket, name)),
+            result => (None, result.map(drop)),
+        };
+        // The kernel also knows the interface's alternative names.
+        let top =
+            interface.as_deref().and_then(|name| table.find_by_index(if_nametoindex(name).ok()?));
+        let mut physical =
+            top.map(|top| old_state.physical.resolve(table, top)).unwrap_or_default();
+        let mut has_lost_port = physical.has_lost_port(&old_state.physical);
+        // Only the port behind which the bridge has learned the `connect` device matters to it.
+        if let Device::Udp { connect: Some(device), .. } | Device::TcpConnect(device) = port.device
+            && (physical.fault.is_some() || has_lost_port)
+            && let Some(index) = find_bridge_port(device)
+            && physical.groups.iter().flatten().any(|other| *other == index)
+        {
+            (physical.fault, has_lost_port) = (None, false);
+        }
+        let fault = result.err().map(|error| format!("{error:#}")).or(physical.fault.clone());
+        let has_failed = fault.is_some() && old_state.fault.is_none()
+            || interface == old_state.interface && has_lost_port;
+        let fault_count = old_state.fault_count + u64::from(has_failed);
+        let has_controller = top.is_some_and(|top| top.controller.is_some());
+        PortState { interface, fault, physical, has_controller, fault_count, best_route }
     }
 
     /// Returns the interface through which the device of `port` is reached, or `None` if it can be

@@ -49,9 +49,14 @@ pub(crate) async fn serve_monitor(
     let listener = bind_listener(address, &alarms).await;
     let registry = Arc::new(alarms.build_registry());
     let get_metrics = async move || {
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
-            .expect("writing to a String succeeds");
+        // With thousands of services this takes longer than a trip may wait.
+        let encode_metrics = move || {
+            let mut text = String::new();
+            prometheus_client::encoding::text::encode(&mut text, &registry)
+                .expect("writing to a String succeeds");
+            text
+        };
+        let text = tokio::task::spawn_blocking(encode_metrics).await.unwrap_or_default();
         ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)
     };
     let get_alarms = async move || {

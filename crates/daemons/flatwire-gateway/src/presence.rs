@@ -43,6 +43,8 @@ pub(crate) struct PresenceMonitor {
     /// The time of the first unanswered request, and their number.
     probes: Option<(Instant, u32)>,
     is_silent: bool,
+    /// How long after the last check nothing is due, unless a datagram is sent.
+    pub idle_duration: Duration,
 }
 
 impl PresenceMonitor {
@@ -53,6 +55,7 @@ impl PresenceMonitor {
             send_times: VecDeque::new(),
             probes: None,
             is_silent: false,
+            idle_duration: Duration::ZERO,
         }
     }
 
@@ -77,6 +80,7 @@ impl PresenceMonitor {
             lan.check_carrier().ok().and_then(|()| find_neighbor(source, device).ok()?);
         let Some(neighbor) = neighbor.filter(is_dynamic) else {
             (self.send_times, self.probes) = Default::default();
+            self.idle_duration = IDLE_PROBE_INTERVAL;
             return;
         };
         let now = Instant::now();
@@ -117,6 +121,10 @@ impl PresenceMonitor {
         if is_asked {
             self.probes.get_or_insert((now, 0)).1 += 1;
         }
+        self.idle_duration = match self.probes {
+            Some(_) => Duration::ZERO,
+            None => interval.saturating_sub(neighbor.confirmation_age),
+        };
     }
 
     fn report_datagrams(&mut self, uplink: &Uplink, cause: &str) {

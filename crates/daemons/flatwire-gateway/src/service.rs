@@ -22,7 +22,7 @@ use crate::udp::UdpAdapter;
 use crate::uplink::Uplink;
 
 /// Longest time between two checks of a socket, or two attempts to open it.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The sockets of one service.
@@ -37,6 +37,10 @@ pub(crate) trait Adapter: Send + Sync {
     ) -> Injection;
     /// Reports the losses that only the kernel has seen. Returns false if the socket must be replaced.
     fn check_socket(&self, lan: &LanStatus) -> bool;
+    /// Returns the longest time until the next [`Self::check_socket`].
+    fn get_check_interval(&self) -> Duration {
+        CHECK_INTERVAL
+    }
     /// Returns whether `device_silent` holds for a publisher or stream.
     fn has_silent_sender(&self) -> bool {
         false
@@ -141,7 +145,7 @@ impl RunningService {
                 Ok(adapter) => {
                     self.adapter.send_replace(Some(adapter.clone()));
                     while adapter.check_socket(&lan) {
-                        lan.wait_for_change(CHECK_INTERVAL).await;
+                        lan.wait_for_change(adapter.get_check_interval()).await;
                     }
                     self.adapter.send_replace(None);
                     tasks.shutdown().await;

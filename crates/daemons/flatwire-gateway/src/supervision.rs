@@ -31,6 +31,8 @@ const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
 /// The probes of a TCP flow take turns with its segments, so a flow has none if they would take over
 /// a tenth of its rate.
 const MAX_TCP_INTERVAL_NS: u64 = PROBE_INTERVAL.as_nanos() as u64 / 10;
+/// How long the published services of two gateways may differ, since they get a version at different times.
+const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
 const SAMPLE_QUEUE_CAPACITY: usize = 256;
 
 /// What became of one probe.
@@ -61,11 +63,22 @@ struct Peer {
     outgoing_fault: Option<&'static str>,
     /// The intervals since its last matching probe, if it has sent one or must.
     silent_count: Option<u32>,
+    /// The time since which its probes have shown other services.
+    mismatch_time: Option<Instant>,
     is_confirmed: bool,
     is_reported: bool,
 }
 
 impl Peer {
+    /// Takes one of its probes. Returns whether that matches, or has differed for less than `tolerance`.
+    fn record_probe(&mut self, now: Instant, has_same_services: bool, tolerance: Duration) -> bool {
+        self.mismatch_time = (!has_same_services).then(|| self.mismatch_time.unwrap_or(now));
+        let is_match = self.mismatch_time.is_none_or(|time| now < time + tolerance);
+        self.silent_count = self.silent_count.filter(|_| !is_match).or(Some(0));
+        self.is_confirmed |= is_match;
+        is_match
+    }
+
     /// Takes the outcome of a probe that was sent at `time`.
     fn record_outcome(&mut self, time: Instant, outcome: Outcome) {
         if outcome == Outcome::Confirmed {
@@ -130,17 +143,14 @@ impl RunningGroup {
     /// Returns whether `probe` is confirmed.
     pub(crate) fn handle_probe(&self, delivery: &Delivery, probe: Probe) -> bool {
         let (peer, [_, expected_digest]) = (&delivery.flow.source, self.get_digests());
-        let failure = if probe.digest == expected_digest {
-            if let Some(state) = self.supervision.lock_peers().get_mut(peer) {
-                (state.silent_count, state.is_confirmed) = (Some(0), true);
-            }
-            (!self.has_lan()).then_some("no service of the flow has its LAN")
-        } else {
-            // The two gateways get a new version at different times, so one such probe is no fault.
-            if let Some(state) = self.supervision.lock_peers().get_mut(peer) {
-                state.silent_count.get_or_insert(0);
-            }
-            Some("the peer gateway has other services on this flow")
+        let tolerance =
+            if self.flow.get_group().is_published { ROLLOUT_TIMEOUT } else { Duration::ZERO };
+        let is_match = self.supervision.lock_peers().get_mut(peer).is_some_and(|state| {
+            state.record_probe(Instant::now(), probe.digest == expected_digest, tolerance)
+        });
+        let failure = match is_match {
+            true => (!self.has_lan()).then_some("no service of the flow has its LAN"),
+            false => Some("the peer gateway has other services on this flow"),
         };
         for (service, client) in probe.clients {
             self.restore_client(service, peer, client);
@@ -316,6 +326,22 @@ mod tests {
 
     /// The latest outcome of a probe of a 40 ms flow.
     const OUTCOME_DELAY: Duration = Duration::from_millis(1_040);
+
+    #[test]
+    fn other_services_are_tolerated_only_while_a_version_spreads() {
+        let (mut peer, start) = (Peer::default(), Instant::now());
+        assert!(!Peer::default().record_probe(start, false, Duration::ZERO));
+        for (time_s, has_same_services, expected) in [
+            (0, false, true),
+            (29, false, true),
+            (30, false, false),
+            (31, true, true),
+            (32, false, true),
+        ] {
+            let now = start + Duration::from_secs(time_s);
+            assert_eq!(peer.record_probe(now, has_same_services, ROLLOUT_TIMEOUT), expected);
+        }
+    }
 
     #[test]
     fn stopped_peer_is_lost_within_3_s_at_either_probe_rate_and_a_short_stall_is_not() {

@@ -152,6 +152,15 @@ impl<F: Fn(Bytes, Instant) -> Injection + Send + Sync> Adapter for TcpInjector<F
         (self.handle_message)(message.clone(), expiry.into())
     }
 
+    /// A gateway can have thousands of TCP services, so each wakes only when its device is due.
+    fn get_check_interval(&self) -> Duration {
+        self.presence.as_ref().map_or(Duration::MAX, |presence| {
+            let idle_duration =
+                presence.lock().expect("no holder of the lock panics").idle_duration;
+            idle_duration.max(crate::service::CHECK_INTERVAL)
+        })
+    }
+
     fn check_socket(&self, lan: &LanStatus) -> bool {
         if let Some(presence) = &self.presence {
             let mut presence = presence.lock().expect("no holder of the lock panics");

@@ -124,3 +124,15 @@ fn bad_row_gets_its_line_and_cause_and_changes_nothing() {
     }
     assert_eq!(std::fs::read(&network_file).unwrap(), network_text);
 }
+
+#[test]
+fn compact_trip_profile_fits_a_ring_of_2_048_kbit_s_lines() {
+    let workspace = create_workspace();
+    workspace.edit_table("links", |text| text.replace(",2,0,10000000,", ",1,0.8,2048000,"));
+    let row = TRIP.replace("goose", "goose_compact");
+    let [circuit] = &list_circuits(&configure_rows(&workspace, &row).unwrap())[..] else {
+        panic!("expected one circuit")
+    };
+    let expected = (40_000_000, flatwire_model::Protection::Full);
+    assert_eq!((circuit.spec.deadline_ns, circuit.spec.protection), expected);
+}

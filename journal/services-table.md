@@ -1,0 +1,56 @@
+# One table of services
+
+One RTU took three edited files and eight commands, and restarted two gateways. With a flow for each device, the reference grid admitted a third of 12,000.
+Options without numbers were rejected by argument.
+
+## How a gateway gets its rows
+
+| Option | Verdict |
+|---|---|
+| `configure` writes each gateway's file, and a signal reloads it | Needs a copy to each host, and the two ends can differ for days |
+| An event on the client's stream | A control center's rows are megabytes, ahead of its trips. It also changes the protocol of every client |
+| A paged management request, polled twice a second | Kept. An unchanged version costs one small call, and the rate does not depend on the load |
+
+A thread of its own fetches, converts and compares the rows. An unchanged service is the same `Arc` in the next catalog, so the forwarding thread touches only the changed groups.
+
+## Sharing a flow
+
+- **The protocol is part of the key.** A flow books its largest message for each token, so one UDP service of 1,490 bytes would multiply the booking of 200 RTUs by six.
+  So is the protection: "the strongest available" and `relay` have no maximum that satisfies both.
+- **TCP reserves 3 messages a second for each service,** because it can wait: one for the keepalive of a connection, and two for data and acknowledgements. Any service may use the whole flow.
+- **Turns are reservations in a token bucket, not a lock.** A stream that held a lock could wait for its device's address meanwhile, and stop 199 others.
+- **Frames and datagrams cannot wait,** so their contracts add up, and each service is policed alone. They borrow nothing from each other, unlike the control blocks of a file's service.
+  One row for each control block also removes [C10](bugs/C10-goose-shares.md).
+- **A circuit never shrinks.** The client library moves a sender without a loss only to a circuit that covers its contract. The gateway only attaches, and takes the circuit's contract: had it
+  requested its own, a home that has the version before the circuit is in effect would refuse it, or open an online flow.
+
+## The trip profile for 2.048 Mbit/s
+
+`flatwire plan`, for a ring of 1 ms lines and a protected trip each way between two neighbors. The figures include the probes.
+
+| Bytes, burst, rate | 3 or 4 relays | 5 relays | 6 relays |
+|---|---|---|---|
+| 512, 9, 260 (`goose`) | Refused | Refused | Refused |
+| 256, 5, 110 (`goose_compact`) | 40 ms | Refused at 40 ms, admitted at 50 | Refused at 50 ms, admitted at 60 |
+| 256, 2, 110; 256, 3, 30; 200, 5, 110 | Not run | Refused at 40 ms | Refused at 40 ms |
+
+I expected a smaller burst to reach larger rings. It does not: the long way round is limited by its hops, so the profile keeps a burst of 4.
+
+## The importer
+
+`roxmltree` refuses an undeclared prefix, which vendors' files have, and holds the whole tree. `quick-xml` streams, and an element counts if it has the prefix of the root. In the two
+public sample files, with each IED at its own site, it writes 1 and 4 services, and names 2 and 8 subscriptions: control blocks without an address, and references to `Bus1TripEventCn`
+where the block is `Bus1TripEventCb`. The data of those would identify the block, but that would be a guess. The import rewrites `services.csv`, and not a second table, since the
+deletion of a second file would remove trips without an error.
+
+## What is left
+
+- **The console and `flow list` still show only the routes.** The gateway has the `healthy` metric and the alarms. The ingress's recorder already recognizes probes (`Trip::is_probe`), so it could
+  keep each flow's last outcomes for `RelayReport`. That is also the place for the history of a circuit's state, and for `flatwire report availability`. Neither is started, nor are the counting of
+  unchanged repeats and the mark for simulated frames.
+- **A silent publisher is reported 0.5 to 1.5 s after its `timeAllowedToLive`,** so within 3 s only if that is at most 1.5 s.
+- **The steps in the manual run in the gateway suite on two relays,** not between dual-homed substations.
+- **Each version carries the whole table** to every relay, and each gateway fetches all its rows again. Circuits already travel as changes.
+- **`flatwire plan` does not read the table,** and the warnings of `configure` about a derived flow begin with `flows.csv`.
+- **TCP turns are equal, not weighted** by `reserved_messages_per_second`.
+- **The frame size is not imported.** It needs the data type templates.
