@@ -1,6 +1,7 @@
 //! One round of route searches: in parallel against a snapshot, then booked one at a time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use flatwire_admission::{Ledger, Outages};
@@ -19,6 +20,9 @@ const MAX_INLINE_TASK_COUNT: usize = 8;
 const CACHED_TASKS_PER_SEARCH: usize = 8;
 /// A job starts no further task of a list after this time, since a new repair waits for the job.
 const LIST_TIME_LIMIT: Duration = Duration::from_millis(4);
+/// The limit for opens while nothing more urgent waits. No search runs between two jobs, and under load
+/// the service takes some milliseconds to start the next.
+const UNCONTESTED_TIME_LIMIT: Duration = Duration::from_millis(16);
 
 /// Searches to run on the speculative ledger, after `released` is subtracted from it.
 pub(crate) struct SearchJob {
@@ -30,6 +34,8 @@ pub(crate) struct SearchJob {
     /// Each list has its own time limit.
     pub(super) task_lists: [Vec<SearchTask>; 2],
     pub(super) move_task: Option<Box<MoveTask>>,
+    /// Set if the job has a trip or alarm, or once a repair or an open of a higher class waits for it.
+    pub(super) is_contested: Arc<AtomicBool>,
 }
 
 /// The speculative ledger with every successful result booked.
@@ -61,7 +67,15 @@ impl SearchJob {
     }
 
     fn run_searches(self, executor: &Executor, is_parallel: bool) -> SearchOutput {
-        let Self { mut ledger, released, outages, updates_reserves, task_lists, move_task } = self;
+        let Self {
+            mut ledger,
+            released,
+            outages,
+            updates_reserves,
+            task_lists,
+            move_task,
+            is_contested,
+        } = self;
         if updates_reserves {
             ledger.reserve_replacements(&outages);
         }
@@ -70,8 +84,15 @@ impl SearchJob {
             ledger.release_hold(grant.flow);
         }
         let mut output = SearchOutput { ledger, results: Vec::new(), skipped_tasks: Vec::new() };
+        // A simulated job ends before its time passes, so it would never learn of a contest.
+        let may_extend = executor.has_threads() && task_lists[0].is_empty() && move_task.is_none();
+        let get_time_limit = || match may_extend && !is_contested.load(Ordering::Relaxed) {
+            true => UNCONTESTED_TIME_LIMIT,
+            false => LIST_TIME_LIMIT,
+        };
         for mut tasks in task_lists {
-            let searched_count = output.search_list(executor, is_parallel, &outages, &tasks);
+            let searched_count =
+                output.search_list(executor, is_parallel, &outages, &tasks, get_time_limit);
             output.skipped_tasks.extend(tasks.drain(searched_count..));
         }
         if let Some(task) = move_task {
@@ -89,6 +110,7 @@ impl SearchOutput {
         is_parallel: bool,
         outages: &Outages,
         tasks: &[SearchTask],
+        get_time_limit: impl Fn() -> Duration,
     ) -> usize {
         let Self { ledger, results, .. } = self;
         let other_thread_count = if is_parallel { executor.count_threads() - 1 } else { 0 };
@@ -115,7 +137,7 @@ impl SearchOutput {
                 results.push(task.book_candidate(ledger, outages, candidate));
             }
             let simulated_time = executor.simulated_search_time * searched_count as u32;
-            if start.map_or(simulated_time, |start| start.elapsed()) >= LIST_TIME_LIMIT {
+            if start.map_or(simulated_time, |start| start.elapsed()) >= get_time_limit() {
                 break;
             }
         }
@@ -181,6 +203,7 @@ pub(super) mod tests {
                 true,
                 &Outages::default(),
                 &tasks[output.results.len()..],
+                || LIST_TIME_LIMIT,
             );
         }
         let results = output.results;

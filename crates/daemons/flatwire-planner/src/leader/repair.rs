@@ -70,6 +70,12 @@ impl RepairQueue {
         matches!(first, Some((RepairState::Urgent, (class, _))) if has_precedence(context, class))
     }
 
+    /// Returns whether any flow awaits a search.
+    pub(crate) fn has_due_flows(&self) -> bool {
+        let first = self.states.find_first(RepairState::Urgent);
+        matches!(first, Some((RepairState::Urgent | RepairState::Due, _)))
+    }
+
     pub(crate) fn is_in_progress(&self, flow: FlowId) -> bool {
         self.states.get_state(flow) == Some(RepairState::InProgress)
     }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use flatwire_admission::{Ledger, MoveCandidates, Outages};
 use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_S, Refusal};
@@ -15,7 +16,7 @@ use crate::epoch;
 use crate::ledger::Reservation;
 
 /// A job takes back the opens for which it has no time, so more would only be copied.
-const MAX_JOB_OPEN_COUNT: usize = 128;
+const MAX_JOB_OPEN_COUNT: usize = 256;
 /// A job starts for this many released reservations alone.
 const MAX_RELEASED_COUNT: usize = 512;
 /// One open in this many ignores the route cache, so that a detour does not outlast its congestion.
@@ -53,6 +54,9 @@ pub(super) struct Sequencer {
     next_move_ns: u64,
     next_alarm_move_ns: u64,
     move_timer_ns: Option<u64>,
+    /// The lowest class among the opens of the running job, and its [`SearchJob::is_contested`].
+    job_class: FlowClass,
+    is_job_contested: Arc<AtomicBool>,
     open_task_count: u64,
     next_revision: u64,
     max_skipped_revision: u64,
@@ -72,6 +76,8 @@ impl Sequencer {
             next_move_ns: 0,
             next_alarm_move_ns: 0,
             move_timer_ns: None,
+            job_class: FlowClass::Trip,
+            is_job_contested: Arc::default(),
             open_task_count: 0,
             next_revision,
             max_skipped_revision: next_revision + MAX_SKIPPED_REVISION_COUNT,
@@ -222,7 +228,13 @@ impl Sequencer {
         context: &Context,
         repairs: &mut RepairQueue,
     ) -> Option<SearchJob> {
-        self.ledger.as_ref()?;
+        if self.ledger.is_none() {
+            let mut higher_queues = self.queues.range(..self.job_class);
+            let is_contested =
+                repairs.has_due_flows() || higher_queues.any(|(_, queue)| !queue.is_empty());
+            self.is_job_contested.fetch_or(is_contested, Ordering::Relaxed);
+            return None;
+        }
         // While admitted flows wait for their first search, only new trips compete with them.
         let last_class =
             if repairs.has_urgent_flows(context) { FlowClass::Trip } else { FlowClass::Other };
@@ -238,6 +250,11 @@ impl Sequencer {
                 SearchTask::Open(open, grant.filter(|_| !is_refresh).cloned())
             }));
         }
+        self.job_class =
+            open_tasks.last().and_then(SearchTask::get_open_class).unwrap_or(FlowClass::Trip);
+        // The results of trips and alarms must not wait for a long job either.
+        let first_class = open_tasks.first().and_then(SearchTask::get_open_class);
+        self.is_job_contested.store(first_class <= Some(FlowClass::Alarm), Ordering::Relaxed);
         let task_lists = [repair_tasks, open_tasks];
         let may_move = last_class != FlowClass::Trip;
         let move_task = may_move.then(|| self.take_move_task(context, repairs)).flatten();
@@ -258,6 +275,7 @@ impl Sequencer {
             outages: context.outages.clone(),
             updates_reserves,
             move_task,
+            is_contested: self.is_job_contested.clone(),
             task_lists,
         })
     }

@@ -135,10 +135,17 @@ impl Service {
                 () = clock.sleep_until(Some(deadline_ns)) => None,
             };
             role = role.or_else(subscribe_to_role);
+            // The state machine waits for the lock, so decoding and encoding are outside it.
+            let decoded =
+                requests.drain(..).filter_map(|IncomingRequest { relay, handle, body }| {
+                    Some((relay, handle, decode(&body)?))
+                });
+            let decoded = Vec::from_iter(decoded);
             let is_snapshot_due = replica.run_locked(|replica| {
-                self.process_inputs(replica, event, requests.drain(..));
+                self.process_inputs(replica, event, decoded);
                 replica.take_snapshot_request(*self.resources.rpc.last_chunk_time.lock())
             });
+            self.tenure.iter_mut().for_each(Tenure::send_requests);
             if is_snapshot_due && let Some(raft) = self.resources.gate.get_raft() {
                 // A stopped Raft node ends the planner through its own task.
                 let _ = raft.trigger().snapshot().await;
@@ -150,7 +157,7 @@ impl Service {
         &mut self,
         replica: &mut Replica,
         mut first_event: Option<TenureEvent>,
-        requests: impl Iterator<Item = IncomingRequest>,
+        requests: Vec<DecodedRequest>,
     ) {
         let now_ns = self.resources.clock.read_ns();
         let applied_batches = std::mem::take(&mut replica.applied_batches);
@@ -160,8 +167,10 @@ impl Service {
             .fetch_or(replica.has_verifying_leader, Ordering::Relaxed);
         self.update_network(now_ns, &replica.state);
         self.update_role(now_ns, replica);
-        let mut requests: Vec<_> =
-            requests.filter_map(|request| self.serve_locally(now_ns, request)).collect();
+        let mut requests: Vec<_> = requests
+            .into_iter()
+            .filter_map(|request| self.serve_locally(now_ns, request))
+            .collect();
         self.link_state.expire_recent_outages(now_ns);
         let outages = self.link_state.outages.clone();
         // The context borrows the cache while `self` changes.
@@ -275,10 +284,10 @@ impl Service {
         }
     }
 
-    /// Answers `request` if it does not need the leader, and returns it decoded otherwise.
-    fn serve_locally(&mut self, now_ns: u64, request: IncomingRequest) -> Option<DecodedRequest> {
-        let IncomingRequest { relay, handle, body } = request;
-        let reply = match decode(&body)? {
+    /// Answers `request` if it does not need the leader, and returns it otherwise.
+    fn serve_locally(&mut self, now_ns: u64, request: DecodedRequest) -> Option<DecodedRequest> {
+        let (relay, handle, request) = request;
+        let reply = match request {
             PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
             PlannerRequest::LinkState { down_links } => {
                 self.link_state.handle_report(now_ns, &self.network, relay, down_links);

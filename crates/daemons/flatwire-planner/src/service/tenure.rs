@@ -80,6 +80,8 @@ pub(super) struct Tenure {
     announced_count: usize,
     /// The latest sequence number with which each relay was asked to read its flows again.
     reread_sequences: BTreeMap<RelayId, u64>,
+    /// See [`Self::send_requests`].
+    unsent_requests: Vec<OutgoingRequest>,
     pub network_update: Option<PendingUpdate>,
     /// The rank and number of the latest version that this tenure has compared with the ledger's.
     pub adopted_version: Option<(u64, u64)>,
@@ -132,6 +134,7 @@ impl Tenure {
             reports: Reports::new(),
             announced_count: 0,
             reread_sequences: BTreeMap::new(),
+            unsent_requests: Vec::new(),
             network_update: None,
             adopted_version: None,
             next_sequence,
@@ -333,7 +336,7 @@ impl Tenure {
                     let _ = self.batches.send(batch);
                 }
                 Output::Search(job) => self.spawn_search(job),
-                Output::Send(request) => self.send_request(request),
+                Output::Send(request) => self.unsent_requests.push(request),
                 Output::Reply(handle, reply) => self.rpc.send_reply(handle, encode(&reply)),
                 Output::QueryClients { relay, clients } => {
                     let query = query_clients(self.rpc.clone(), relay, clients);
@@ -394,6 +397,13 @@ impl Tenure {
             let _ = events.send(TenureEvent::Searched(job.run(executor).await));
             recorder.record_activity(Activity::Search, start);
         });
+    }
+
+    /// Encodes and sends the requests of [`Self::flush_outputs`], which needs no lock on the replica.
+    pub(crate) fn send_requests(&mut self) {
+        for request in std::mem::take(&mut self.unsent_requests) {
+            self.send_request(request);
+        }
     }
 
     fn send_request(&self, OutgoingRequest { request, delivery }: OutgoingRequest) {
