@@ -38,6 +38,13 @@ has 2,732 distinct pairs of homes. No variant refused a setup at one, three or f
 
 **The cost:** after the forecast storm, further trips filled the grid at 1,896 flows where searches left room for 1,902. After five times the forecast it was 1,723 against 1,751. Trips themselves always get a search.
 
+That was with release 0.9.0's plan. This release's plan leaves less room, and these grids were not used for tuning:
+
+| Refused setups, searching always / with the cache | Forecast load | Twice | Four times |
+|---|---|---|---|
+| 400 relays, seed 62, of 8,000 | 0 / 0 | 0 / 0 | 352 / **384** |
+| 200 relays in rings, seed 63, of 4,000 | 1,402 / 1,402 | 1,573 / 1,569 | 1,929 / 1,913 |
+
 Every replica fills its cache from the log, so a new leader needs no transfer. An entry remembers the outages under which it was found. Clearing the cache whenever a link
 returns would be simpler, but on hosts that stall that happens several times a second.
 
