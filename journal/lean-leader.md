@@ -61,7 +61,21 @@ returns would be simpler, but on hosts that stall that happens several times a s
 | A page of flows is an array with a bit mask; channels to planners keep their buffers | Under 2% each |
 | A job of ordinary opens may last 16 ms if nothing more urgent waits; requests are coded outside the lock | No search ran between two jobs. See the results |
 
-RESULTS
+## Results
+
+One run of each on 32 quiet cores, seed 61, without the last row above. The changes were not timed apart on that host.
+
+| Setups a second | Leader's µs a setup, before / after | Granted of those offered | p99, ms |
+|---|---|---|---|
+| 2,000 | 596 / 474 | all | 122 / 79 |
+| 2,000 again | 649 / 531 | all | 63 / 80 |
+| 5,000 | 490 / 347 | all | 155 / 100 |
+| 10,000 | 488 / 251 for each grant | 58% / 91% | 1,054 / 698 |
+
+Through a simulated leader crash on 2.5 cores, in a storm of 2 s, p50 / p99 fell from 77 / 272 to 68 / 213 ms. That is what earlier runs had with no CPU time at all.
+
+The quiet host was twice as fast as the study's, so the search was a smaller part than expected. At 2,000 a second the rest is flat: the transport, the allocator,
+the kernel's wake-ups and the link tables each take 10 to 15%, mostly in cache misses.
 
 ## What was not built
 
