@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use flatwire_flow::api::RequestId;
 use flatwire_model::FlowId;
 
-/// The references to the generations of one flow name.
+/// The references to the flows of one name.
 #[derive(Default)]
 struct Entry {
-    /// An open without a result may be starting or continuing the session of any generation.
+    /// An open without a result may be starting or continuing the session of any of them.
     pending_open_count: usize,
     sender_counts: BTreeMap<FlowId, usize>,
 }

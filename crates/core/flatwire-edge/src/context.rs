@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use crate::advertised_receivers::AdvertisedReceivers;
 use crate::endpoint_keys::EndpointKeys;
 use crate::keys::MessageKeys;
+use crate::pause_sums::{PauseNotices, PauseTotals};
 use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 
@@ -40,9 +41,9 @@ pub(crate) struct Context {
     pub boot_ns: u64,
     pub is_registered: bool,
     pub clock_pauses: flatwire_model::ClockPauses,
-    pub pause_totals: crate::ingress::PauseTotals,
+    pub pause_totals: PauseTotals,
     /// Has an entry for each connection that takes notices of clock pauses.
-    pub pause_notices: BTreeMap<ConnectionId, crate::edge::clock_pause::PauseNotices>,
+    pub pause_notices: BTreeMap<ConnectionId, PauseNotices>,
     /// In increasing order.
     pub down_links: Arc<[flatwire_model::LinkId]>,
     /// The relays that have restarted and cannot deliver yet, in increasing order.

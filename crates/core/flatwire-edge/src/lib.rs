@@ -17,6 +17,7 @@ mod keys;
 mod move_candidates;
 mod operations;
 mod output;
+mod pause_sums;
 mod peer;
 mod receipt;
 mod replay;

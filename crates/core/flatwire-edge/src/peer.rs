@@ -7,8 +7,6 @@ use flatwire_flow::api::SessionRank;
 use flatwire_model::{EndpointId, FlowId};
 use serde::{Deserialize, Serialize};
 
-use crate::receipt::WireReceipt;
-
 /// Most entries in the list of one message.
 pub(crate) const MAX_MESSAGE_SESSION_COUNT: usize = 256;
 
@@ -60,6 +58,9 @@ pub(crate) enum PeerMessage {
     /// A `LegReport` follows when one returns.
     UnservedLegs(Vec<FlowLeg>),
 }
+
+/// Flow less the previous entry's flow; leg index and verdict; first sequence number; count.
+pub(crate) type WireReceipt = (u64, u8, [u8; 4], u32);
 
 /// A flow and the index of one of its destinations.
 pub(crate) type FlowLeg = (FlowId, u8);

@@ -8,7 +8,7 @@ use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use crate::EdgeOutput;
 use crate::context::Context;
-use crate::peer::PeerMessage;
+use crate::peer::{PeerMessage, WireReceipt};
 
 /// How long the first receipt after an idle period waits for others from the same burst.
 const HOLD_NS: u64 = 5 * NS_PER_MS;
@@ -32,9 +32,6 @@ pub(crate) struct Receipt {
     pub first_sequence: u32,
     pub count: u32,
 }
-
-/// Flow less the previous entry's flow; leg index and verdict; first sequence number; count.
-pub(crate) type WireReceipt = (u64, u8, [u8; 4], u32);
 
 fn merge_receipts(mut receipts: Vec<Receipt>) -> Vec<Receipt> {
     receipts.sort_unstable();

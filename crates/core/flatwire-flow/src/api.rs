@@ -10,8 +10,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::endpoint::Outcome;
-
 /// The version of this protocol.
 pub const PROTOCOL_VERSION: u32 = 2;
 /// Sender sessions start at pseudorandom 56-bit sequence numbers, so numbers this close share a session.
@@ -145,6 +143,28 @@ pub enum ClientRequest {
     ReportOutcome(OutcomeReport),
 }
 
+/// The final outcome of a message for one destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The receiving application took the message within the bound.
+    Confirmed,
+    /// The message was not delivered and never will be.
+    NotDelivered,
+    /// No conclusive receipt arrived. The message was delivered within the bound or not at all.
+    Unconfirmed,
+}
+
+impl Outcome {
+    /// Returns the name used in histories and command output.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Confirmed => "confirmed",
+            Self::NotDelivered => "not_delivered",
+            Self::Unconfirmed => "unconfirmed",
+        }
+    }
+}
+
 /// The result that a sender got for a trip, from all its homes together.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutcomeReport {
@@ -165,13 +185,13 @@ pub struct OutcomeReport {
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum RelayEvent {
     /// Answers `Attach`. `home_count` is the endpoint's number of home relays. `total_pause_ns`
-    /// is the sum of the earlier pauses of this run of the relay, or 0 before release 0.8.0.
+    /// is the sum of the earlier pauses of this run of the relay.
     Attached { relay: String, home_count: u8, client_ns: u64, relay_ns: u64, total_pause_ns: u64 },
     /// The relay ends the connection, and a retry would fail again.
     Detached { reason: String },
     /// Answers `Ping`. `has_receiver` is whether a receiver of the endpoint is connected to this
-    /// relay and has pinged it within a second. Relays before release 0.6.0 omit it.
-    /// `has_other_client` is whether another client has sent `GetEndpointKey` in that time, from release 0.8.0.
+    /// relay and has pinged it within a second.
+    /// `has_other_client` is whether another client has sent `GetEndpointKey` in that time.
     Pong {
         client_ns: u64,
         relay_ns: u64,
@@ -179,7 +199,7 @@ pub enum RelayEvent {
         min_latency_ns: u64,
         /// What a proxy on the client's host has measured. A relay leaves it unset.
         proxy_limits: Option<crate::OffsetLimits>,
-        has_receiver: Option<bool>,
+        has_receiver: bool,
         has_other_client: Option<bool>,
     },
     /// The relay's clock was stopped for `length_ns`. No earlier `Deliver` allows for that.

@@ -9,7 +9,7 @@ use crate::ids::{DirectedLinkId, EndpointId, FlowId, RelayId};
 /// A reservation, as the ledger stores it and as ingress and egress relays install it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
-    /// Identifies this generation of the flow.
+    /// A name gets another identifier whenever it is reopened or replaced.
     pub flow: FlowId,
     /// Increases whenever the routes change.
     pub version: u32,

@@ -66,7 +66,7 @@ define_id! {
     PlannerId(u8)
 }
 define_id! {
-    /// One generation of a named flow. The ledger assigns it in increasing order.
+    /// One flow of a name, from its open to its close. The ledger assigns it in increasing order.
     FlowId(u64)
 }
 

@@ -30,7 +30,7 @@ pub enum FlowChange<E = EndpointId> {
     Open(FlowSpec<E>),
     /// An open flow with another specification closes in the commit that books the new one.
     Replace(FlowSpec<E>),
-    /// Closes the given generation, or else whichever is open.
+    /// Closes the given flow, or else whichever is open.
     Close(Option<FlowId>),
 }
 

@@ -8,13 +8,6 @@ use super::Edge;
 use crate::ConnectionId;
 use crate::context::Context;
 
-/// The sums of the lengths in the `ClockPaused` events of one connection.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct PauseNotices {
-    pub sent_ns: u64,
-    pub unconfirmed_ns: u64,
-}
-
 impl Edge {
     /// Adds `pause` to the age of the messages that preceded it, and notifies the clients.
     pub fn handle_clock_pause(&mut self, pause: ClockPause) {

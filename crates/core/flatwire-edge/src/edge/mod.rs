@@ -1,6 +1,6 @@
 //! The composition of client connections, ingress and egress.
 
-pub(crate) mod clock_pause;
+mod clock_pause;
 mod lookahead;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -411,7 +411,7 @@ impl Edge {
             }
             ClientRequest::Ping { client_ns } => {
                 ingress.unserved_senders.record_ping(now_ns, client);
-                let has_receiver = Some(egress.handle_ping(now_ns, client));
+                let has_receiver = egress.handle_ping(now_ns, client);
                 let has_other_client = egress.has_other_client(now_ns, client.endpoint);
                 let pong = RelayEvent::Pong {
                     client_ns,

@@ -26,7 +26,6 @@ use self::claim::Claim;
 use self::egress_checks::EgressChecks;
 use self::flow::IngressFlow;
 use self::other_home::ClaimReports;
-pub(crate) use self::rate_limiter::PauseTotals;
 pub(crate) use self::route::LocalFragment;
 use self::status::Scan;
 use self::unserved_senders::UnservedSenders;

@@ -3,26 +3,13 @@
 use std::ops::RangeInclusive;
 
 use flatwire_model::timing::POLICING_TOLERANCE_NS;
-use flatwire_model::{ClockPause, NS_PER_MS, TokenBucket};
+use flatwire_model::{NS_PER_MS, TokenBucket};
+
+use crate::pause_sums::PauseTotals;
 
 /// Extra policing tolerance for changes in the client's estimate of this relay's clock. The shaper
 /// keeps it out of the demand on the links.
 const CLOCK_TOLERANCE_NS: u64 = 5 * NS_PER_MS;
-
-/// The sums over all pauses of this boot. A flow applies them at its next message, so that the cost
-/// of a pause does not grow with the flow count.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct PauseTotals {
-    length_ns: u64,
-    proven_ns: u64,
-}
-
-impl PauseTotals {
-    pub(crate) fn add_pause(&mut self, pause: ClockPause) {
-        self.length_ns = self.length_ns.saturating_add(pause.length_ns);
-        self.proven_ns = self.proven_ns.saturating_add(pause.proven_ns);
-    }
-}
 
 #[derive(Clone, Copy)]
 pub(super) struct RateLimiter {
@@ -82,6 +69,8 @@ impl RateLimiter {
 
 #[cfg(test)]
 mod tests {
+    use flatwire_model::ClockPause;
+
     use super::*;
 
     const INTERVAL_NS: u64 = 100 * NS_PER_MS;

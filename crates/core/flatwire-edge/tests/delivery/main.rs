@@ -15,6 +15,7 @@ mod protocol;
 mod random_faults;
 mod replacement;
 mod requests;
+mod rival_receivers;
 mod routes;
 mod sender;
 mod sessions;

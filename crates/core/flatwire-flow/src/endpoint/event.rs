@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flatwire_model::{FlowId, FlowState, NS_PER_S, Refusal};
 
+pub use crate::api::Outcome;
 use crate::api::{
     ClientRequest, FlowInfo, IncomingFlow, Priority, Rejection, RequestId, SessionKind,
 };
@@ -53,28 +54,6 @@ pub enum EndpointOutput {
     /// The relay stopped answering. The core already regards the connection as closed; the driver
     /// closes it and connects again.
     Reconnect { home_index: usize },
-}
-
-/// The final outcome of a message for one destination.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// The receiving application took the message within the bound.
-    Confirmed,
-    /// The message was not delivered and never will be.
-    NotDelivered,
-    /// No conclusive receipt arrived. The message was delivered within the bound or not at all.
-    Unconfirmed,
-}
-
-impl Outcome {
-    /// Returns the name used in histories and command output.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Confirmed => "confirmed",
-            Self::NotDelivered => "not_delivered",
-            Self::Unconfirmed => "unconfirmed",
-        }
-    }
 }
 
 /// The reason why an operation has no positive result.

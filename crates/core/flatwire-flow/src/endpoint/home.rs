@@ -363,13 +363,13 @@ impl Context {
     pub(crate) fn record_receiver(
         &mut self,
         home_index: usize,
-        has_receiver: Option<bool>,
+        has_receiver: bool,
         has_other_client: Option<bool>,
     ) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
-            connection.has_receiver = has_receiver;
+            connection.has_receiver = Some(has_receiver);
             connection.has_other_client = has_other_client;
-            connection.had_receiver |= has_receiver == Some(true);
+            connection.had_receiver |= has_receiver;
         }
     }
 

@@ -224,6 +224,11 @@ impl Session {
 
     /// Returns the time at which the session becomes active unless a home reports something new.
     pub(crate) fn compute_start_ns(&mut self, context: &Context, now_ns: u64) -> u64 {
+        self.compute_routed_ns(context, now_ns).max(self.compute_ordered_ns(context))
+    }
+
+    /// Returns the time at which the starting session stops waiting for its homes and routes.
+    fn compute_routed_ns(&mut self, context: &Context, now_ns: u64) -> u64 {
         let statuses = &self.statuses[..context.homes.len()];
         let state = self.compute_health(context).state;
         let is_settled = statuses.iter().enumerate().all(|(home_index, status)| match status {
@@ -233,27 +238,31 @@ impl Session {
             // The installation may still be on its way to this home.
             Some(IngressStatus::Absent) => state == FlowState::Protected,
         });
-        let wait_ns = match state {
+        match state {
             FlowState::Down if !is_settled || statuses.iter().all(Option::is_none) => {
-                START_TIMEOUT_NS
+                self.started_ns + START_TIMEOUT_NS
             }
-            FlowState::Down => DOWN_START_TIMEOUT_NS,
-            FlowState::Degraded if is_settled && self.lacks_first_routes(context) => {
-                *self.routed_ns.get_or_insert(now_ns) - self.started_ns + DEGRADED_START_TIMEOUT_NS
+            FlowState::Down => self.started_ns + DOWN_START_TIMEOUT_NS,
+            _ if !is_settled => self.started_ns + PARTIAL_START_TIMEOUT_NS,
+            FlowState::Degraded if self.lacks_first_routes(context) => {
+                *self.routed_ns.get_or_insert(now_ns) + DEGRADED_START_TIMEOUT_NS
             }
-            _ if is_settled => 0,
-            _ => PARTIAL_START_TIMEOUT_NS,
-        };
-        let start_ns = self.drained_ns.max(self.started_ns + wait_ns);
-        // A home that has not answered may have just sent an earlier session's message.
+            _ => self.started_ns,
+        }
+    }
+
+    /// Returns the time after which no message of an earlier session of the name can be delivered.
+    fn compute_ordered_ns(&self, context: &Context) -> u64 {
+        let has_all_answers = self.statuses[..context.homes.len()].iter().all(Option::is_some);
         let own_bound_ns = if self.has_sole_ingress(context) { 0 } else { self.info.bound_ns };
         let bound_ns = own_bound_ns.max(self.predecessor_bound_ns);
-        if statuses.iter().all(Option::is_some) || bound_ns == 0 || self.predecessor.is_some() {
-            return start_ns;
+        if has_all_answers || bound_ns == 0 || self.predecessor.is_some() {
+            return self.drained_ns;
         }
-        let drained_ns = self.started_ns.max(self.fenced_ns) + bound_ns + SESSION_MARGIN_NS;
+        // The home that has not answered may serve an earlier session until it gets the forwarded claim.
+        let expiry_ns = self.started_ns.max(self.fenced_ns) + bound_ns + SESSION_MARGIN_NS;
         let forwarding_ns = if self.awaits_forwarding { FORWARDING_TIMEOUT_NS } else { 0 };
-        start_ns.max(drained_ns).max(self.started_ns + forwarding_ns)
+        self.drained_ns.max(expiry_ns).max(self.started_ns + forwarding_ns)
     }
 
     /// Returns whether a home has reported a later grant version since the last call.

@@ -80,7 +80,7 @@ impl BootGate {
 
     /// On the leader, commits a new entry and reports it. The suspect planner that asks takes no
     /// part in Raft, so a quorum without it holds the entry.
-    pub(crate) async fn commit_fence(&self) -> Option<MemberReport> {
+    pub(crate) async fn commit_barrier(&self) -> Option<MemberReport> {
         let Stage::Cleared { raft, ledger_id, .. } = self.stage.lock().clone() else { return None };
         let log_id = raft.write_blank().await.ok()?.log_id;
         let voters = raft.voter_ids().collect();

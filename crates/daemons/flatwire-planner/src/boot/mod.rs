@@ -58,7 +58,7 @@ pub(crate) async fn start_raft(
     let voter_reset = voter_reset::plan_voter_reset(poller, membership.effective(), &mut round);
     let Round { ledger_id, clearance, .. } = round;
     poller.rpc.watermark.set_clearance(ledger_id, clearance);
-    // A fence can end before the local log, whose entries Raft acknowledges without another write.
+    // A barrier can end before the local log, whose entries Raft acknowledges without another write.
     poller.rpc.watermark.raise_floor(last_log_id);
     vote.into_iter().for_each(|vote| poller.rpc.watermark.raise_vote(vote));
     storage.write_transaction(|transaction| {

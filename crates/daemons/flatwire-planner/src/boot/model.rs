@@ -44,7 +44,7 @@ enum Role {
     Suspect {
         reports: BTreeMap<PlannerId, Report<Vote, LogId>>,
         first_round: Option<Clearance<Vote, LogId>>,
-        fence: Option<LogId>,
+        barrier: Option<LogId>,
         watermark: Option<Clearance<Vote, LogId>>,
     },
     Follower,
@@ -85,8 +85,8 @@ enum Step {
     /// Reboots with the disk of the time at which the log had this length.
     RollBack(usize),
     Poll(usize),
-    RequestFence(usize),
-    AcceptFence,
+    RequestBarrier(usize),
+    AcceptBarrier,
     AcceptWatermark,
     ChangeMembership,
 }
@@ -157,7 +157,7 @@ impl BootModel {
         };
         let reports = BTreeMap::from([(PlannerId::from_index(id), report)]);
         node.floor = None;
-        node.role = Role::Suspect { reports, first_round: None, fence: None, watermark };
+        node.role = Role::Suspect { reports, first_round: None, barrier: None, watermark };
     }
 
     fn create_report(&self, node: &Node) -> Report<Vote, LogId> {
@@ -308,15 +308,15 @@ impl BootModel {
                     }
                 }
             }
-            (Step::RequestFence(peer_id), Role::Suspect { fence: fence @ None, .. }) => {
+            (Step::RequestBarrier(peer_id), Role::Suspect { barrier: barrier @ None, .. }) => {
                 let leader = &mut state.nodes[peer_id];
                 matches!(leader.role, Role::Leader { .. }).then(|| leader.append_entry())?;
-                *fence = get_last_log_id(&leader.log);
+                *barrier = get_last_log_id(&leader.log);
             }
-            (Step::AcceptFence, &mut Role::Suspect { fence: Some(floor @ (vote, length)), .. })
-                if state.committed.get(..length.into()).and_then(get_last_log_id)
-                    == Some(floor) =>
-            {
+            (
+                Step::AcceptBarrier,
+                &mut Role::Suspect { barrier: Some(floor @ (vote, length)), .. },
+            ) if state.committed.get(..length.into()).and_then(get_last_log_id) == Some(floor) => {
                 self.apply_clearance(node, Clearance { vote, floor });
             }
             (Step::AcceptWatermark, &mut Role::Suspect { watermark: Some(clearance), .. }) => {
@@ -355,8 +355,8 @@ impl Model for BootModel {
             let peers = (0..self.node_count).filter(|peer_id| *peer_id != id);
             let mut steps: Vec<_> = match node.role {
                 Role::Suspect { .. } => peers
-                    .flat_map(|peer| [Step::Poll(peer), Step::RequestFence(peer)])
-                    .chain([Step::AcceptFence, Step::AcceptWatermark])
+                    .flat_map(|peer| [Step::Poll(peer), Step::RequestBarrier(peer)])
+                    .chain([Step::AcceptBarrier, Step::AcceptWatermark])
                     .collect(),
                 Role::Follower if id >= self.candidate_count => Vec::new(),
                 Role::Follower => vec![Step::Campaign],

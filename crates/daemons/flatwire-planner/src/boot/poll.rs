@@ -43,12 +43,12 @@ pub(crate) struct Poller {
 pub(super) struct Round {
     pub ledger_id: LedgerId,
     pub clearance: Clearance<LeaderId, LogId>,
-    /// `None` if a fence or the watermark ended the round.
+    /// `None` if a barrier or the watermark ended the round.
     pub reports: Option<BTreeMap<PlannerId, Report<LeaderId, LogId>>>,
 }
 
 impl Poller {
-    /// Waits for a fence from a leader or for two rounds of reports from all voters. If a
+    /// Waits for a barrier from a leader or for two rounds of reports from all voters. If a
     /// voter is silent, the own watermark or its final one suffices.
     /// Fails if one of `unknown_planners`, which the local
     /// log has never added to the group, has been a voter.
@@ -73,7 +73,7 @@ impl Poller {
         Ok(Round { clearance: clearance.merge_round(second.clearance), ..second })
     }
 
-    /// Waits for a fence or for one report from each possible voter, whichever comes first.
+    /// Waits for a barrier or for one report from each possible voter, whichever comes first.
     async fn run_round(
         &self,
         local: MemberReport,
@@ -86,7 +86,8 @@ impl Poller {
         let peers = members.iter().filter(|peer| **peer != self.id);
         let mut replies: FuturesUnordered<_> = peers
             .flat_map(|&peer| {
-                [false, true].map(|is_fence| self.request_report(peer, is_fence, Duration::ZERO))
+                [false, true]
+                    .map(|is_barrier| self.request_report(peer, is_barrier, Duration::ZERO))
             })
             .collect();
         let (mut ledger_id, mut foreign_planners) = (local.ledger_id, BTreeSet::new());
@@ -115,7 +116,7 @@ impl Poller {
                 tracing::info!("a ledger reaches the watermark that the relay has kept");
                 return Ok(round);
             }
-            let (peer, is_fence, reply) = tokio::select! {
+            let (peer, is_barrier, reply) = tokio::select! {
                 biased;
                 Some(reply) = replies.next() => reply,
                 round = &mut watermark, if may_use_watermark && watermark_round.is_none() => {
@@ -142,7 +143,7 @@ impl Poller {
             if reply.ledger_id.is_some() && reply.ledger_id != ledger_id {
                 // A minority with another ledger counts as silent, and exits by this rule itself.
                 let (planner, is_new) = (self.get_name(peer), foreign_planners.insert(peer));
-                if is_fence
+                if is_barrier
                     || local.ledger_id.is_none()
                     || 2 * foreign_planners.len() >= members.len()
                 {
@@ -150,7 +151,7 @@ impl Poller {
                 } else if is_new {
                     tracing::warn!(planner, "ignoring a planner that holds another ledger");
                 }
-                replies.push(self.request_report(peer, is_fence, RETRY_INTERVAL));
+                replies.push(self.request_report(peer, is_barrier, RETRY_INTERVAL));
                 continue;
             }
             foreign_planners.remove(&peer);
@@ -160,7 +161,7 @@ impl Poller {
                     self.get_name(peer)
                 )));
             }
-            match (is_fence, ledger_id, reply.report.last_log_id) {
+            match (is_barrier, ledger_id, reply.report.last_log_id) {
                 (true, Some(ledger_id), Some(floor)) => {
                     let clearance = Clearance { vote: floor.leader_id, floor };
                     return Ok(Round { ledger_id, clearance, reports: None });
@@ -209,7 +210,7 @@ impl Poller {
     async fn request_report(
         &self,
         peer: PlannerId,
-        is_fence: bool,
+        is_barrier: bool,
         delay: Duration,
     ) -> (PlannerId, bool, MemberReport) {
         if !delay.is_zero() {
@@ -218,10 +219,10 @@ impl Poller {
         let client =
             PeerClient { rpc: self.rpc.clone(), peer, priority: ControlPriority::Consensus };
         loop {
-            let request = if is_fence { PeerRequest::Fence } else { PeerRequest::Report };
+            let request = if is_barrier { PeerRequest::Barrier } else { PeerRequest::Report };
             let retry = tokio::time::sleep(RETRY_INTERVAL);
             match client.call_peer(request).await {
-                Ok(report) => return (peer, is_fence, report),
+                Ok(report) => return (peer, is_barrier, report),
                 Err(_) => retry.await,
             }
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Standing;
 
-/// The source endpoint and name that identify a flow across its generations.
+/// The source endpoint and name that stay the same when a flow is reopened or replaced.
 pub(crate) type FlowKey = (EndpointId, String);
 
 /// Returns the key of the flow that `grant` describes.

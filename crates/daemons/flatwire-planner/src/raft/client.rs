@@ -57,7 +57,7 @@ pub(crate) enum PeerRequest {
     /// [`MemberReport`](crate::boot::MemberReport).
     Report,
     /// [`MemberReport`](crate::boot::MemberReport) of an entry that the leader has just committed.
-    Fence,
+    Barrier,
     /// The [`LogId`] at the end of the log, if the leader of this vote does not answer a probe.
     ProbeLeader(Vote),
     /// The `usize` number of relays that the planner's relay reaches over links in service.

@@ -20,12 +20,12 @@ pub(crate) async fn wait_for_read_barrier(gate: &BootGate, rpc: &RpcClient) {
 async fn apply_new_entry(gate: &BootGate, rpc: &RpcClient) -> Option<()> {
     let raft = gate.get_raft()?;
     let peer = raft.current_leader().await?;
-    let fence: MemberReport = if peer == *raft.node_id() {
-        gate.commit_fence().await?
+    let barrier: MemberReport = if peer == *raft.node_id() {
+        gate.commit_barrier().await?
     } else {
         let client = PeerClient { rpc: rpc.clone(), peer, priority: ControlPriority::Consensus };
-        client.call_peer(PeerRequest::Fence).await.ok()?
+        client.call_peer(PeerRequest::Barrier).await.ok()?
     };
-    let log_index = fence.report.last_log_id?.index;
+    let log_index = barrier.report.last_log_id?.index;
     raft.wait(None).applied_index_at_least(Some(log_index), "read barrier").await.ok().map(drop)
 }

@@ -56,7 +56,7 @@ impl PeerServer {
     pub(crate) async fn serve_request(&self, body: &[u8]) -> Vec<u8> {
         match (decode(body), self.gate.get_raft()) {
             (Some(PeerRequest::Report), _) => encode(&self.gate.read_report().await),
-            (Some(PeerRequest::Fence), _) => encode(&self.gate.commit_fence().await),
+            (Some(PeerRequest::Barrier), _) => encode(&self.gate.commit_barrier().await),
             (Some(PeerRequest::ProbeLeader(vote)), Some(_)) => {
                 encode(&self.failover.probe_leader(vote).await)
             }

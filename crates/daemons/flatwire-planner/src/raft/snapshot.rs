@@ -19,7 +19,7 @@ pub(crate) fn decode_state(image: &[u8]) -> Result<LedgerState, PlannerError> {
     Ok(LedgerState::from_image(decode(image).ok_or(PlannerError::Malformed("snapshot"))?)?)
 }
 
-/// Holds the current snapshot and its generation.
+/// Holds the current snapshot and its snapshot number.
 #[derive(Clone)]
 pub(crate) struct SnapshotStore {
     pub(super) current: Arc<Mutex<Option<(u64, Snapshot)>>>,
@@ -33,25 +33,25 @@ impl SnapshotStore {
     /// log appends wait for one chunk at most.
     pub(super) async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
         let mut current = self.current.lock().await;
-        let generation = match &*current {
+        let snapshot_number = match &*current {
             Some((_, stored)) if stored.meta.last_log_id >= snapshot.meta.last_log_id => {
                 return Ok(());
             }
-            Some((generation, _)) => generation + 1,
+            Some((snapshot_number, _)) => snapshot_number + 1,
             None => 0,
         };
         for (chunk_index, chunk) in (0..).zip(snapshot.snapshot.chunks(SNAPSHOT_CHUNK_BYTES)) {
             let chunk = chunk.to_vec();
             let write = self.writer.commit_write(move |transaction| {
-                tables::write_snapshot_chunk(transaction, generation, chunk_index, &chunk)
+                tables::write_snapshot_chunk(transaction, snapshot_number, chunk_index, &chunk)
             });
             write.await?;
         }
-        let header = SnapshotHeader { generation, meta: snapshot.meta.clone() };
+        let header = SnapshotHeader { snapshot_number, meta: snapshot.meta.clone() };
         self.writer
             .commit_write(move |transaction| tables::commit_snapshot(transaction, &header))
             .await?;
-        *current = Some((generation, snapshot));
+        *current = Some((snapshot_number, snapshot));
         Ok(())
     }
 }

@@ -79,9 +79,10 @@ impl Storage {
         let ledger_id: Option<LedgerId> = self.read_value(tables::LEDGER_ID_KEY)?;
         let vote: Option<Vote> = self.read_value(tables::VOTE_KEY)?;
         let purged_log_id: Option<LogId> = self.read_value(tables::PURGED_KEY)?;
-        let snapshot = self.read_snapshot()?.map(|(generation, snapshot)| {
+        let snapshot = self.read_snapshot()?.map(|(snapshot_number, snapshot)| {
             let image = decode_image(&snapshot.snapshot);
-            let header = SnapshotHeader { generation: generation + 1, meta: snapshot.meta };
+            let header =
+                SnapshotHeader { snapshot_number: snapshot_number + 1, meta: snapshot.meta };
             image.map(|image| (header, encode(&image))).ok_or(PlannerError::Malformed("snapshot"))
         });
         let snapshot = snapshot.transpose()?;

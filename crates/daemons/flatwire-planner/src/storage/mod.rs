@@ -193,7 +193,11 @@ impl Storage {
         let hash = digest(&SHA256, &image);
         let ledger_id: &LedgerId = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
         Ok(self.write_transaction(|transaction| {
-            tables::write_snapshot(transaction, &SnapshotHeader { generation: 0, meta }, &image)?;
+            tables::write_snapshot(
+                transaction,
+                &SnapshotHeader { snapshot_number: 0, meta },
+                &image,
+            )?;
             tables::purge_entries(transaction, log_id)?;
             tables::write_value(
                 transaction,
@@ -218,12 +222,12 @@ impl Storage {
             return Ok(());
         }
         let (_, meta) = create_initial_meta(network);
-        if let Some((generation, snapshot)) = self.read_snapshot()?
+        if let Some((snapshot_number, snapshot)) = self.read_snapshot()?
             && snapshot.meta.last_log_id == meta.last_log_id
             && let Some(image) = decode::<LedgerImage>(&snapshot.snapshot)
             && image.get_committed_network().version < network.version
         {
-            let header = SnapshotHeader { generation, meta };
+            let header = SnapshotHeader { snapshot_number, meta };
             self.write_transaction(|transaction| tables::commit_snapshot(transaction, &header))?;
         }
         Ok(())
@@ -273,20 +277,21 @@ impl Storage {
         entries.ok_or(PlannerError::Malformed("log"))
     }
 
-    /// Returns the current snapshot and its generation.
+    /// Returns the current snapshot and its snapshot number.
     pub(crate) fn read_snapshot(&self) -> Result<Option<(u64, Snapshot)>, PlannerError> {
-        let Some(SnapshotHeader { generation, meta }) = self.read_value(tables::SNAPSHOT_KEY)?
+        let Some(SnapshotHeader { snapshot_number, meta }) =
+            self.read_value(tables::SNAPSHOT_KEY)?
         else {
             return Ok(None);
         };
         let image = self.read_transaction(|transaction| {
             let mut image = Vec::new();
             let chunks = transaction.open_table(SNAPSHOT_CHUNKS)?;
-            for row in chunks.range((generation, 0)..(generation + 1, 0))? {
+            for row in chunks.range((snapshot_number, 0)..(snapshot_number + 1, 0))? {
                 image.extend_from_slice(self.strip_checksum(row?.1.value()));
             }
             Ok(image)
         })?;
-        Ok(Some((generation, Snapshot { meta, snapshot: Arc::new(image) })))
+        Ok(Some((snapshot_number, Snapshot { meta, snapshot: Arc::new(image) })))
     }
 }

@@ -11,7 +11,7 @@ use crate::raft::{Entry, LogId, SnapshotMeta};
 pub(super) const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
 /// Entries by log index.
 pub(super) const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
-/// Parts of ledger images by generation and chunk index.
+/// Parts of ledger images by snapshot number and chunk index.
 pub(super) const SNAPSHOT_CHUNKS: TableDefinition<(u64, u64), &[u8]> =
     TableDefinition::new("snapshot_chunks");
 
@@ -27,7 +27,7 @@ pub(super) const SNAPSHOT_KEY: &str = "snapshot";
 /// Selects the chunks that form the current snapshot.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SnapshotHeader {
-    pub generation: u64,
+    pub snapshot_number: u64,
     pub meta: SnapshotMeta,
 }
 
@@ -86,26 +86,28 @@ pub(crate) fn purge_entries(transaction: &WriteTransaction, log_id: LogId) -> Re
 
 pub(crate) fn write_snapshot_chunk(
     transaction: &WriteTransaction,
-    generation: u64,
+    snapshot_number: u64,
     chunk_index: u64,
     chunk: &[u8],
 ) -> Result<(), Error> {
     let mut chunks = transaction.open_table(SNAPSHOT_CHUNKS)?;
     if chunk_index == 0 {
-        // A crash may have left chunks of an incomplete snapshot with this generation.
-        chunks.retain_in((generation, 0).., |_, _| false)?;
+        // A crash may have left chunks of an incomplete snapshot with this snapshot number.
+        chunks.retain_in((snapshot_number, 0).., |_, _| false)?;
     }
-    let key = (generation, chunk_index);
+    let key = (snapshot_number, chunk_index);
     chunks.insert(key, append_checksum(&key, chunk).as_slice())?;
     Ok(())
 }
 
-/// Makes the chunks of `header.generation` the current snapshot and deletes earlier ones.
+/// Makes the chunks of `header.snapshot_number` the current snapshot and deletes earlier ones.
 pub(crate) fn commit_snapshot(
     transaction: &WriteTransaction,
     header: &SnapshotHeader,
 ) -> Result<(), Error> {
-    transaction.open_table(SNAPSHOT_CHUNKS)?.retain_in(..(header.generation, 0), |_, _| false)?;
+    transaction
+        .open_table(SNAPSHOT_CHUNKS)?
+        .retain_in(..(header.snapshot_number, 0), |_, _| false)?;
     write_value(transaction, SNAPSHOT_KEY, header)
 }
 
@@ -116,7 +118,7 @@ pub(super) fn write_snapshot(
     image: &[u8],
 ) -> Result<(), Error> {
     for (chunk_index, chunk) in (0..).zip(image.chunks(SNAPSHOT_CHUNK_BYTES)) {
-        write_snapshot_chunk(transaction, header.generation, chunk_index, chunk)?;
+        write_snapshot_chunk(transaction, header.snapshot_number, chunk_index, chunk)?;
     }
     commit_snapshot(transaction, header)
 }

@@ -31,7 +31,7 @@ fn renumber_peers(node: &Node, old_ids: &[usize]) -> Node {
     let replies = old_ids.iter().map(|&id| get_reply(&node.role, id));
     let new_ids = replies.clone().enumerate().filter(|(_, reply)| *reply > 0).map(|(id, _)| id);
     let role = match &node.role {
-        Role::Suspect { reports, first_round, fence, watermark } => {
+        Role::Suspect { reports, first_round, barrier, watermark } => {
             // A clearance depends only on who reported, and on the greatest vote and log.
             let merged = reports.values().cloned().reduce(|mut merged, report| {
                 merged.vote = merged.vote.max(report.vote);
@@ -44,7 +44,7 @@ fn renumber_peers(node: &Node, old_ids: &[usize]) -> Node {
             Role::Suspect {
                 reports: reports.collect(),
                 first_round: *first_round,
-                fence: *fence,
+                barrier: *barrier,
                 watermark: *watermark,
             }
         }

@@ -56,8 +56,8 @@ fn classify_step(step: Step) -> (usize, usize) {
         Step::Reboot => (5, 0),
         Step::RollBack(_) => (6, 0),
         Step::Poll(peer) => (7, peer),
-        Step::RequestFence(peer) => (8, peer),
-        Step::AcceptFence => (9, 0),
+        Step::RequestBarrier(peer) => (8, peer),
+        Step::AcceptBarrier => (9, 0),
         Step::AcceptWatermark => (10, 0),
         Step::ChangeMembership => (11, 0),
     }
