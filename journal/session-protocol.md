@@ -41,13 +41,18 @@ So tokens were not built, and the envelope has none. The sender's token is its 5
 
 | Scope | Faults | States | Result |
 |---|---|---|---|
-STATE_COUNTS
+| The receivers that one message reaches | any number | 2.8 million | holds |
+| The outcome of one message that the earlier, or the later, receiver fails | any number | 3.7 and 3.4 million | holds |
+| The order of two messages | 1 | 8.9 million | holds |
+
+That run takes 4 minutes on 4 busy cores: `cargo test -p flatwire-edge --lib any_number -- --ignored`.
 
 A fault is a lost connection, a restart of a home, a lost path, a late query or a reversal of the ranks. Pauses and lost control messages are not counted, since every step may be late.
 The ordinary test run permits two faults, and none for the order. Each of ten planted errors breaks the property that it should.
 
 **Not modeled:** the lease's duration and clock errors (a successor waits until its predecessor's messages have expired), the forwarding of claims between a sender's homes,
 and liveness beyond "a home queries while rivals exist". The client's rules are restated in the model, not run.
+`tests/delivery/rival_receivers.rs` runs them under random faults, and passed 1,200 seeds with 450,000 deliveries.
 
 ## Four wrong answers that the model found
 
@@ -86,6 +91,21 @@ These tests were solely of removed clients, and are gone:
 | `sessions.rs` | `legacy_receiver_is_ready_only_once_its_messages_pass`, `legacy_receiver_that_starts_in_a_partition_gets_its_first_trips`, `legacy_receiver_that_starts_in_a_partition_keeps_both_routes` (Y2) |
 | `protocol.rs` | `session_that_starts_below_an_earlier_one_is_delivered_or_rejected`, `restarted_ingress_delivers_or_rejects_a_session_that_starts_below_an_earlier_one` (TE2), `senders_without_a_session_number_are_separate_sessions` |
 | `copies.rs` | `receiver_without_a_rank_gets_no_spare_copy_behind_a_gap` |
+
+## Size
+
+The aim was 3,000 fewer lines in `edge`, `flow` and `planner` than release 0.8.0 had, and it was missed. Without tests and models they had 27,369 lines then, and 28,536 before this change.
+The change removed 478 lines from `edge` and added 112 to `flow`, most of them the table of timers and its comments. The estimate had counted on tokens replacing the lease and the homes' queries.
+
+Two further deletions were considered, and not made:
+
+| Candidate | Reason to keep it |
+|---|---|
+| The two contested states | A receiver that returns after a rival would no longer wait out that rival's lease, and could overtake it in the last 2 ms of a bound |
+| The sender's own request to move a flow, beside the homes' query | The query misses a sender while another process of its endpoint sends at the other home |
+
+Module imports in `edge` and `flow` have no cycle at the top level. Two remain inside the ingress and the egress, around the spare copies.
+A *fence* now only excludes a superseded session or leader, a *generation* is part of a rank (the hypervisor's counter keeps its name), and an *epoch* is the ledger's (or the zero of a clock).
 
 ## What failed
 

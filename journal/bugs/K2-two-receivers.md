@@ -71,3 +71,5 @@ A restarted home is `starting` for 720 ms for each dual-homed sender that does n
 
 **Rejected.** A grant without an expiry would survive the grantor's crash, but a restarted home could then serve no such sender while the other is down.
 A lease for each destination needs fewer bytes, but stops an unprotected flow whose only route ends at the other home.
+
+**Closed in 0.10.0.** The clients that were still affected are [refused at `Attach`](../session-protocol.md#clients-of-earlier-releases), and the code for them is gone.

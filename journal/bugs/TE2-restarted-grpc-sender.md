@@ -23,3 +23,5 @@ But a transit relay that withholds one route's copy for 2 s, and then states a f
 `session_that_a_receiver_takes_for_an_expired_one_gets_a_failure_notice` failed before.
 
 **Not built.** Delivery needs a session identifier that both homes seal alike. The header has room only in the high bits of a small number, and a client without `session` has no common value.
+
+**Closed in 0.10.0.** The clients that were still affected are [refused at `Attach`](../session-protocol.md#clients-of-earlier-releases), and the code for them is gone.

@@ -15,3 +15,5 @@
 
 **Still open.** Both routes could serve such a receiver only if each message named its session, since a home may have admitted another after its advertisement. The header has no room for that.
 Binding the session into the tag would need trial decryptions, for programs of earlier releases only. It was not built: the state is true, and `confirms_subscription` gives both routes.
+
+**Closed in 0.10.0.** The clients that were still affected are [refused at `Attach`](../session-protocol.md#clients-of-earlier-releases), and the code for them is gone.
