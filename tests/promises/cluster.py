@@ -67,7 +67,8 @@ class Cluster:
             "--capture=6",
             "--share-cores",
             f"--schedule={directory}/scenario/schedule.csv",
-            "--max-relay-slot-rate=4000",
+            # The previous release, on which the upgrade plans start, has only this name.
+            "--max-relay-cell-rate=4000",
         ]
         with (directory / "lab.log").open("w") as log:
             self.lab = subprocess.Popen(
