@@ -17,7 +17,7 @@ use crate::masking::MAX_DELAY_FACTOR;
 const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
 /// The range of the secret part of the lead. A core that the load keeps awake oversleeps less, so
 /// the share of oversleeps that outlast the lead must not be constant.
-const LEAD_RANGE_NS: u64 = 200 * NS_PER_US;
+const LEAD_RANGE_NS: u64 = 60 * NS_PER_US;
 /// An upper estimate for the read of each KiB of full cells.
 const READ_KIB_COST_NS: u64 = 2_500;
 /// [`LINK_COST_NS`] covers this many bytes of local records, however small a link's slots are.
@@ -28,10 +28,10 @@ const EXTRA_SLOT_COST_NS: u64 = 2 * NS_PER_US;
 const MAX_EXTRA_WORK_NS: u64 = 300 * NS_PER_US;
 const MAX_EXTRA_SLOT_COUNT: u64 = 15;
 /// Exceeds the time for which a send call is longer if it wakes another CPU, which depends on the load.
-const CALL_PADDING_NS: u64 = 30 * NS_PER_US;
+const CALL_PADDING_NS: u64 = 15 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
-const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
+const GAP_RANGE_NS: u64 = 24 * NS_PER_US;
 /// The range of the white noise in the shared part. It hides a change in the spread of the wake-ups.
 const DITHER_RANGE_NS: u64 = 96 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
