@@ -29,6 +29,10 @@ const MAX_EXTRA_WORK_NS: u64 = 300 * NS_PER_US;
 const MAX_EXTRA_SLOT_COUNT: u64 = 15;
 /// Exceeds the time for which a send call is longer if it wakes another CPU, which depends on the load.
 const CALL_PADDING_NS: u64 = 15 * NS_PER_US;
+/// The kernel prepares each further cell of a call for about this long before the first reaches the device.
+const SEGMENTATION_COST_NS: u64 = 500;
+/// A window of large slots is behind if its reads end this long after its planned cut-off.
+const MAX_READ_OVERRUN_NS: u64 = 150 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
 const GAP_RANGE_NS: u64 = 24 * NS_PER_US;
@@ -214,11 +218,26 @@ impl Window {
         }
     }
 
+    /// Returns the timing of a window whose reads ended `overrun_ns` after its planned cut-off. Large
+    /// slots leave little of the period and of the send jitter, so they catch up without gaps.
+    pub fn to_overrun_window(self, overrun_ns: u64) -> Self {
+        if self.is_shortened && self.max_extra_slot_count == 0 && overrun_ns > MAX_READ_OVERRUN_NS {
+            Self { gap_range_ns: 0, call_padding_ns: 0, ..self }
+        } else {
+            self
+        }
+    }
+
     /// Returns the time from the start of a send call for `slot_count` slots of `schedule` to the
     /// start of the next gap.
     pub fn compute_call_ns(&self, schedule: Schedule, slot_count: u64) -> u64 {
         let extra_slot_ns = estimate_send_ns(schedule) - SEND_CALL_COST_NS + EXTRA_SLOT_COST_NS;
         estimate_send_ns(schedule) + (slot_count - 1) * extra_slot_ns + self.call_padding_ns
+    }
+
+    /// Returns the part of that time that precedes the transmit timestamp of an uninterrupted call.
+    pub fn estimate_segmentation_ns(schedule: Schedule, slot_count: u64) -> u64 {
+        (u64::from(schedule.cells_per_slot) * slot_count - 1) * SEGMENTATION_COST_NS
     }
 }
 

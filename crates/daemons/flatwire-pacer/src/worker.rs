@@ -65,6 +65,8 @@ struct PendingSend {
     gap_ns: u64,
     /// The planned length of the call.
     call_ns: u64,
+    /// The part of `call_ns` that may precede the transmit timestamp.
+    segmentation_ns: u64,
     /// The planned time from the end of this call to the start of the window's last one.
     remaining_ns: u64,
 }
@@ -236,15 +238,17 @@ impl Worker {
 
     /// Records a send call. If its thread still `is_leading`, the window continues from its end.
     pub(crate) fn finish_call(&mut self, result: CallResult, is_leading: bool) {
-        // An interrupt before the cell reached the device would otherwise shorten the next gap.
-        let start_ns = result.sent_ns.max(result.transmit_ns.unwrap_or(0));
+        let (sent_ns, transmit_ns) = (result.sent_ns, result.transmit_ns.unwrap_or(0));
         self.channels.load.record_lateness(result.compute_lateness_ns());
         self.record_activity(Activity::Send, result.sent_ns);
         if let Some(port) = find_port(&mut self.ports, result.get_port()) {
             port.finish_call(result, &mut self.forwarder);
         }
         if let (Stage::Call { index }, true) = (self.stage, is_leading) {
-            self.plan_release(index + 1, start_ns + self.pending_sends[index].call_ns);
+            // An interrupt before the cell reached the device would otherwise shorten the next gap.
+            let PendingSend { call_ns, segmentation_ns, .. } = self.pending_sends[index];
+            let start_ns = sent_ns.max(transmit_ns.saturating_sub(segmentation_ns));
+            self.plan_release(index + 1, start_ns + call_ns);
         } else if matches!(self.get_wait(), Wait::Sleep(_)) {
             // The other thread has planned that sleep without this link.
             self.plan_sleep();
@@ -343,6 +347,8 @@ impl Worker {
     /// the end of the guard.
     fn fill_slots(&mut self, cutoff_ns: u64) {
         let start_ns = self.clock.now_ns();
+        let overrun_ns = start_ns.saturating_sub(self.window_ns + self.shift_ns);
+        self.window = self.window.to_overrun_window(overrun_ns);
         self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns)
             + self.shift.sample_dither_ns(self.planned_window.dither_range_ns);
         self.lead_ns = self.planned_window.lead_ns
@@ -356,11 +362,19 @@ impl Worker {
                 let due_count = 1 + (cutoff_ns - slot.prepare_ns) / slot.schedule.period_ns();
                 let slot_count = due_count.min(1 + self.window.extra_slot_count);
                 let call_ns = self.window.compute_call_ns(slot.schedule, slot_count);
+                let segmentation_ns = Window::estimate_segmentation_ns(slot.schedule, slot_count);
                 let gap_ns = self.gap.sample_delay_ns(cutoff_ns, self.window.gap_range_ns);
                 let position = self.gap.sample_index(self.pending_sends.len() + 1);
                 self.pending_sends.insert(
                     position,
-                    PendingSend { port_index, slot_count, gap_ns, call_ns, remaining_ns: 0 },
+                    PendingSend {
+                        port_index,
+                        slot_count,
+                        gap_ns,
+                        call_ns,
+                        segmentation_ns,
+                        remaining_ns: 0,
+                    },
                 );
             }
         }
