@@ -35,7 +35,7 @@ const SEGMENTATION_COST_NS: u64 = 500;
 const MAX_READ_OVERRUN_NS: u64 = 150 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
-const GAP_RANGE_NS: u64 = 24 * NS_PER_US;
+const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
 /// The range of the white noise in the shared part. It hides a change in the spread of the wake-ups.
 const DITHER_RANGE_NS: u64 = 96 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
