@@ -1,8 +1,8 @@
 //! The lengths of the phases of a window, which depend on the published schedules alone.
 //!
 //! ```text
-//! wake-up        cut-off              release      release
-//!    | lead: read   | guard: fill  | gap | call | gap | call | sleep
+//! wake-up        cut-off        release      release
+//!    | lead: read   | guard: fill  | call | gap | call | sleep
 //! ```
 
 use flatwire_model::timing::SEND_JITTER_NS;
