@@ -25,7 +25,7 @@ const MIN_COMMAND_BYTES: u64 = 1_024;
 /// Replaces the costs for each link and call in a link's further slots of one window.
 const EXTRA_SLOT_COST_NS: u64 = 2 * NS_PER_US;
 /// The further slots of a late window delay its first ones by at most this much.
-const MAX_EXTRA_WORK_NS: u64 = 300 * NS_PER_US;
+const MAX_EXTRA_WORK_NS: u64 = 400 * NS_PER_US;
 const MAX_EXTRA_SLOT_COUNT: u64 = 15;
 /// Exceeds the time for which a send call is longer if it wakes another CPU, which depends on the load.
 const CALL_PADDING_NS: u64 = 15 * NS_PER_US;
