@@ -18,7 +18,7 @@ use flatwire_model::timing::{
 };
 pub(crate) use offset_correction::CorrectionSums;
 use offset_correction::OffsetCorrection;
-use pause_evidence::PauseEvidence;
+use pause_evidence::{PauseEvidence, RefutedCorrection};
 use round_trip_floor::RoundTripFloor;
 use round_trip_limit::RoundTripLimit;
 
@@ -117,6 +117,7 @@ pub(crate) struct ClockFilter {
     floor: RoundTripFloor,
     correction: OffsetCorrection,
     evidence: Option<PauseEvidence>,
+    refuted_correction: Option<RefutedCorrection>,
     /// The slot time of the latest cell, on the neighbor's clock.
     peer_time_ns: u64,
     /// By how much that cell exceeded the minimum.
@@ -146,6 +147,7 @@ impl ClockFilter {
             floor: RoundTripFloor::new(offset_ns),
             correction: OffsetCorrection::default(),
             evidence: None,
+            refuted_correction: None,
             peer_time_ns: send_ns,
             excess_ns: 0,
             close_cell_ns: arrival_ns,
@@ -197,6 +199,7 @@ impl ClockFilter {
         // A smaller fall is jitter, or a pause far below those that a link can show.
         if is_minimum_measured && self.is_settled() && fall_ns > FILTER_ERROR_NS as i64 {
             self.record_fall(fall_ns);
+            self.check_refuted_correction();
         }
         self.check_floor();
         // While the minimum still slews, the cells are queued or the rise is too recent to be lasting.

@@ -1,6 +1,6 @@
 //! What one link's latest cells show of a pause of the local clock, until the other links decide.
 
-use flatwire_model::timing::{FILTER_ERROR_NS, PAUSE_BACKLOG_NS};
+use flatwire_model::timing::{FILTER_ERROR_NS, PAUSE_BACKLOG_NS, SEND_JITTER_NS};
 
 use super::{ClockFilter, MAX_OFFSET_NS, ROUND_TRIP_MARGIN_NS};
 use crate::pause_backlog::MAX_FALSE_PAUSE_NS;
@@ -46,6 +46,16 @@ impl PauseEvidence {
         self.fall_ns = self.fall_ns.saturating_sub(length_ns);
         length_ns - corrected_ns
     }
+}
+
+/// The part of the neighbor's correction by which its cell was not late. Either the link has become
+/// faster, or the cell waited through a local pause, which cancels the neighbor's in the offset.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RefutedCorrection {
+    length_ns: i64,
+    /// The minimum inbound offset at that cell.
+    minimum_ns: i64,
+    expiry_ns: u64,
 }
 
 impl ClockFilter {
@@ -99,10 +109,33 @@ impl ClockFilter {
         let rise_ns =
             if self.excess_ns > min_excess_ns { stated_ns } else { stated_ns.min(self.excess_ns) };
         let fall_ns = (rise_ns - self.excess_ns).max(0);
-        self.minimum_ns += rise_ns - fall_ns;
-        self.excess_ns -= rise_ns - fall_ns;
+        // The neighbor has measured its pause only to within the filter's error.
+        let step_ns = (rise_ns + rise_ns.min(FILTER_ERROR_NS as i64)).min(self.excess_ns);
+        self.minimum_ns += step_ns;
+        self.excess_ns -= step_ns;
         if fall_ns > 0 {
             self.record_fall(fall_ns);
+        }
+        if rise_ns < stated_ns {
+            let earlier =
+                self.refuted_correction.filter(|refuted| self.updated_ns < refuted.expiry_ns);
+            self.refuted_correction = Some(RefutedCorrection {
+                length_ns: earlier
+                    .map_or(0, |refuted| refuted.length_ns)
+                    .saturating_add(stated_ns - rise_ns),
+                minimum_ns: earlier.map_or(self.minimum_ns, |refuted| refuted.minimum_ns),
+                expiry_ns: self.updated_ns + PAUSE_BACKLOG_NS,
+            });
+        }
+    }
+
+    /// Counts a refuted correction as a fall if the minimum has gone on falling. A faster link has no
+    /// further fall, but each later cell that waited through a local pause has one.
+    pub(super) fn check_refuted_correction(&mut self) {
+        let limit_ns = self.minimum_ns + SEND_JITTER_NS as i64 + self.floor.get_tolerance_ns();
+        let refuted = self.refuted_correction.take_if(|refuted| refuted.minimum_ns > limit_ns);
+        if let Some(refuted) = refuted.filter(|refuted| self.updated_ns < refuted.expiry_ns) {
+            self.record_fall(refuted.length_ns);
         }
     }
 

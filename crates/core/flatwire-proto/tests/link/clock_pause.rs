@@ -534,6 +534,27 @@ fn simultaneous_pauses_at_both_ends_of_the_only_link_are_measured() {
 }
 
 #[test]
+fn neighbors_pause_that_arrives_during_a_longer_local_one_cancels_none_of_it() {
+    // The local pause covers the time from 20 to 30 ms, in which the neighbor's cells are missing.
+    for (least_ms, gap_ms) in
+        [0, 20].into_iter().flat_map(|least_ms| [1, 4, 8].map(|gap_ms| (least_ms, gap_ms)))
+    {
+        let mut network = create_line(2, Schedule::default(), 100_000_000);
+        (network.links[0].min_latency_ns, network.links[0].latency_ns) = (least_ms * MS, 20 * MS);
+        let mut harness = Harness::new(network);
+        harness.get_channel(1, 0).extra_latency_ns = (least_ms as i64 - 20) * MS as i64;
+        harness.run_for(600 * MS);
+        harness.send_stream(&[0, 1], 0..30, MS);
+        for (relay, pause_ms, gap_ms) in [(0, 10, gap_ms), (1, 23, 0)] {
+            harness.pause_with_clock(relay, pause_ms * MS);
+            harness.run_for((pause_ms + gap_ms) * MS);
+        }
+        // The harness checks that no age is too low.
+        harness.assert_delivered(1, 30, u64::MAX);
+    }
+}
+
+#[test]
 fn three_close_pauses_at_the_ends_of_a_link_hide_no_age() {
     for least_ms in [0, 20] {
         for pauses_ms in [[50, 55, 36], [43, 9, 16], [40, 9, 9]] {

@@ -62,8 +62,8 @@ fn measure_understatements_ns(seed: u64) -> [u64; 2] {
 
 #[test]
 fn random_pauses_leave_no_later_age_too_low() {
-    // The last three seeds have three close pauses at the two ends of one link.
-    for seed in (0..200).chain([4_519, 5_231, 6_902]) {
+    // The further seeds have close pauses at the ends of one link.
+    for seed in (0..200).chain([254, 767, 4_340, 4_519, 5_231, 6_651, 6_902]) {
         let [waiting_ns, later_ns] = measure_understatements_ns(seed);
         // A pause that is no longer than a period can end before the next cell shows it.
         assert!(waiting_ns < Schedule::default().period_ns(), "seed = {seed}, {waiting_ns}");
