@@ -27,6 +27,7 @@ logged none and missed all; a later one did not get its planners ready there. So
 
 **Limit.** The least round trip is measured, so the rule is statistical where no least latency is declared. Links that are all faster than in the last 5 to 10 s are still a pause ([K12](K12-latency-fall.md)).
 
-**Open regression.** A model tester paused one or two relays of a line of three with their clocks, 30 times for 3 to 1,500 ms, with a least latency of 0. None of 13,796 trips was stale, duplicated or reordered.
+**Regression X2, fixed in 0.10.0.** A model tester paused one or two relays of a line of three with their clocks, 30 times for 3 to 1,500 ms, with a least latency of 0. None of 13,796 trips was stale, duplicated or reordered.
 But after a pause of 30 ms, trips failed for 98 ms more, against 51 ms on release 0.8.0; after 10 ms, for 62 against 52 ms. By reading, `has_negative_round_trip` holds for the evidence's whole 50 ms, and each cell in
-that time makes a further 50 ms of ages unknown. In 0.8.0 that ended when the neighbor's report had followed. Ending it at the echo is the untried fix.
+that time makes a further 50 ms of ages unknown. In 0.8.0 that ended when the neighbor's report had followed. It now tests the latest round trip, which the echo makes positive.
+`ages_are_known_again_one_backlog_time_after_the_echo_of_a_pause` failed before. I did not repeat the tester's run on real processes.

@@ -14,3 +14,17 @@ The middle pause and a neighbor's cancel in the offset, and each relay guessed h
 
 **The reported case did not fail on either release.** With 50, 55 and 36 ms, I ran 600 seeds in virtual time. On real processes, I ran 24 trials with a least latency of 0 and 24 with 20 ms,
 without pausing the clients. So the tester's cause may be another, perhaps in a client on a paused host.
+
+## Third attempt
+
+**Reproduced in virtual time,** by running all 7,000 seeds of `random_pauses.rs`. Three had four or five records that were 2 to 9 ms too young, each on a 20 ms link whose ends paused in turn.
+
+**Cause.** The neighbor's pause, and its stated correction, arrived during the relay's own pause. The two cancel in the offset, so the cell with the correction was not late, and the relay took it for a faster link.
+
+**Fix.** A faster link has no further fall, but each later cell of a backlog has one. A refuted correction now counts after all if the minimum falls by a further 1 ms.
+`neighbors_pause_that_arrives_during_a_longer_local_one_cancels_none_of_it` failed before. Of 2,160 sequences of two or three alternating pauses, 94 had an age that was too low by over 1 ms, and now 48.
+
+**Still open.** In the remaining case that I traced, the relay resumes while the neighbor's cells are still missing, and passes on what waited. No input has shown the rest of the pause by then, which is [K1](K1-stale-after-clock-pause.md).
+I did not run the tester's case on real processes.
+
+**Cost.** A link whose two directions get faster more than 1 ms apart can count both falls as a pause at one end ([K12](K12-latency-fall.md)).
