@@ -59,7 +59,7 @@ returns would be simpler, but on hosts that stall that happens several times a s
 | Due bytes are enumerated by record, up to 128 | Finding the staircase's steps is a chain of divisions, 16% of a setup on one thread |
 | The proof of a ledger version is computed once for each entry | 43% of the leader's cryptography |
 | A page of flows is an array with a bit mask; channels to planners keep their buffers | Under 2% each |
-| A job of ordinary opens may last 16 ms if nothing more urgent waits; requests are coded outside the lock | No search ran between two jobs. See the results |
+| A job of ordinary opens may last 16 ms if nothing more urgent waits; requests are coded outside the lock | No search ran between two jobs. Its gain was not measured |
 
 ## Results
 
