@@ -96,6 +96,16 @@ fn has_admissible_path(network: &Network, grant: &Grant, failures: &[Failure]) -
     false
 }
 
+/// Returns whether `failures` are two relays of linked sites. Their trips must change planes within a site.
+fn are_in_adjacent_sites(network: &Network, failures: &[Failure]) -> bool {
+    let &[Failure::Relay(first), Failure::Relay(second)] = failures else { return false };
+    let get_site = |relay| network.get_relay(relay).site;
+    let mut neighbors =
+        network.get_relay(first).ports.iter().map(|&port| network.get_receiver(port));
+    get_site(first) != get_site(second)
+        && neighbors.any(|relay| get_site(relay) == get_site(second))
+}
+
 fn apply_failures(simulation: &mut Simulation, failures: &[Failure], is_failed: bool) {
     for &failure in failures {
         let actions = match failure {
@@ -127,7 +137,10 @@ fn count_failed_trials(scenario: &Arc<Scenario>, options: SimulationOptions) -> 
                     .iter_routes()
                     .map(|route| *list_elements(network, route).choose(&mut random).unwrap()),
             );
-            if failures.len() == 2 && has_admissible_path(network, grant, &failures) {
+            let is_selected = read_parameter("FLATWIRE_ADJACENT_SITES", 0) == 0
+                || are_in_adjacent_sites(network, &failures);
+            if failures.len() == 2 && is_selected && has_admissible_path(network, grant, &failures)
+            {
                 break failures;
             }
         };
@@ -166,13 +179,17 @@ fn count_failed_trials(scenario: &Arc<Scenario>, options: SimulationOptions) -> 
         }
     }
     for ((trial, failures), trips) in failed_trials.iter().filter(|_| !options.no_spare_copies) {
-        println!("seed {}, trial {trial}: {failures:?} cost {}", options.seed, trips.join(", "));
+        let (seed, trip_count) = (options.seed, trips.len());
+        println!(
+            "seed {seed}, trial {trial}: {failures:?} cost {trip_count}: {}",
+            trips.join(", ")
+        );
     }
     failed_trials.len()
 }
 
 /// `FLATWIRE_RELAY_COUNT` and `FLATWIRE_RUN_COUNT` set the size. `FLATWIRE_TRIP_INTERVAL_MS=100` lowers
-/// the load from every flow's peak rate to that of a storm.
+/// the load from every flow's peak rate to that of a storm. `FLATWIRE_ADJACENT_SITES=1` draws only the hardest pairs.
 #[test]
 #[ignore = "slow; .ci/suites/simulation.sh runs it"]
 fn double_failures_that_leave_an_admissible_path_cost_no_trip() {
