@@ -76,23 +76,20 @@ pub struct CopyHeader {
     pub flood_egress: Option<RelayId>,
 }
 
-/// The kinds of spare copies, most urgent first. A trip has two copies, of which one is enough unless
-/// its ingress or egress has failed, so a link that is short of padding sends all first copies first.
+/// The kinds of spare copies, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CopyPriority {
     /// The copy of a trip that has no booked route in service.
     Urgent,
-    /// The copy that accompanies a trip's first route.
-    FirstTrip,
-    /// The copy that accompanies its second route.
-    SecondTrip,
+    /// The copy of any other trip.
+    Trip,
     /// The copy of a message of another class.
     Other,
 }
 
 impl CopyPriority {
     /// Every priority, in order.
-    pub const ALL: [Self; 4] = [Self::Urgent, Self::FirstTrip, Self::SecondTrip, Self::Other];
+    pub const ALL: [Self; 3] = [Self::Urgent, Self::Trip, Self::Other];
 }
 
 /// A record that originates at this relay. A path is not empty and starts with a local port.

@@ -1,36 +1,47 @@
 //! Measures the CPU time that one spare copy adds to a pacer's receive and fill steps, and that
-//! of a search for a detour.
+//! of a search for a detour and of a flood table.
 
 use flatwire_model::{
     CopyHeader, CopyPriority, Link, Network, OutboundRecord, PortIndex, RecordBody, RelayId,
     Schedule, SiteId,
 };
-use flatwire_proto::{Forwarder, ForwarderCommand};
+use flatwire_proto::{FloodTable, Forwarder, ForwarderCommand};
 use rand::{RngExt, SeedableRng};
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/link/harness.rs"]
 mod harness;
 
-use harness::{Harness, MS, add_real_time, create_line};
+use harness::{Harness, LATENCY_NS, MS, add_real_time, create_line, create_private_key};
 
 const SLOT_COUNT: u64 = 5_000;
-const COPIES_PER_SLOT: u64 = 8;
-/// A trip of 96 bytes in its envelope.
-const BODY_BYTES: usize = 131;
+const COPIES_PER_SLOT: u64 = 7;
+/// A trip of 96 bytes in an envelope for two egresses.
+const BODY_BYTES: usize = 164;
 const RUN_COUNT: usize = 9;
 
 /// Returns the receive and fill time of the transit relay, and the receive time of the egress.
-fn measure_line(copies_per_slot: u64) -> [u64; 3] {
+/// The transit relay has `fan_out` ways to the egress, and the copies are flooded if that exceeds 1.
+fn measure_line(copies_per_slot: u64, fan_out: usize) -> [u64; 3] {
     let schedule = Schedule { cell_bytes: 1_400, period_us: 1_000, cells_per_slot: 1 };
-    let mut harness = Harness::connect_network(create_line(3, schedule, 100_000_000));
+    let mut network = create_line(3, schedule, 100_000_000);
+    for index in 3..fan_out + 2 {
+        let relay = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
+        network.relays[index].public_key = create_private_key(index).to_public_key();
+        for end in [1, 2].map(RelayId) {
+            let link = Link::new([end, relay], LATENCY_NS, 100_000_000);
+            network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
+        }
+    }
+    let mut harness = Harness::new(network);
+    harness.run_for(200 * MS);
     harness.verifies_bodies = false;
-    let header =
-        CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip, flood_egress: None };
+    let flood_egress = (fan_out > 1).then_some(RelayId(2));
+    let header = CopyHeader { egress: RelayId(2), priority: CopyPriority::Trip, flood_egress };
     harness.nodes.iter_mut().for_each(|node| node.forwarder.reserve_memory());
     for slot_index in 0..SLOT_COUNT {
         for tag in (0..copies_per_slot).map(|index| slot_index * copies_per_slot + index) {
-            // Like an authentication tag, the last bytes differ between copies.
+            // Like a sequence number and an authentication tag, these bytes differ between copies.
             let mut body = harness.create_body(tag, BODY_BYTES - 8);
             body.extend(tag.wrapping_mul(0x9E37_79B9_7F4A_7C15).to_le_bytes());
             harness.send_copy(header, 38, body);
@@ -62,7 +73,7 @@ fn measure_search(network: &Network) -> [u64; 2] {
     forwarder.reserve_memory();
     forwarder.fill_slot(now_ns, PortIndex(0), &mut Vec::new());
     let header =
-        CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip, flood_egress: None };
+        CopyHeader { egress: RelayId(2), priority: CopyPriority::Trip, flood_egress: None };
     let body = RecordBody::from_iter([1; BODY_BYTES]);
     let copy = OutboundRecord::Copy {
         header,
@@ -88,15 +99,26 @@ fn main() {
         runs.sort_unstable();
         let [total_ns, longest_ns] = runs[RUN_COUNT / 2];
         println!("search at {relay_count} relays: {total_ns} ns, longest step {longest_ns} ns");
+        let mut table_ns = 0;
+        let table = add_real_time(&mut table_ns, || FloodTable::new(&network, RelayId(0)));
+        std::hint::black_box(table);
+        println!("flood table at {relay_count} relays: {table_ns} ns a port");
     }
-    let [idle_runs, loaded_runs] =
-        [0, COPIES_PER_SLOT].map(|copy_count| [(); RUN_COUNT].map(|()| measure_line(copy_count)));
-    for (index, step) in ["transit receive", "transit fill", "egress receive"].iter().enumerate() {
-        let [idle_ns, loaded_ns] = [idle_runs, loaded_runs].map(|mut runs| {
-            runs.sort_by_key(|run| run[index]);
-            runs[RUN_COUNT / 2][index]
-        });
-        let copy_ns = loaded_ns.saturating_sub(idle_ns) / (SLOT_COUNT * COPIES_PER_SLOT);
-        println!("{step}: {copy_ns} ns a copy, {} ns an empty slot", idle_ns / SLOT_COUNT);
+    for fan_out in [1, 4] {
+        let [idle_runs, loaded_runs] = [0, COPIES_PER_SLOT]
+            .map(|copy_count| [(); RUN_COUNT].map(|()| measure_line(copy_count, fan_out)));
+        for (index, step) in
+            ["transit receive", "transit fill", "egress receive"].iter().enumerate()
+        {
+            let [idle_ns, loaded_ns] = [idle_runs, loaded_runs].map(|mut runs| {
+                runs.sort_by_key(|run| run[index]);
+                runs[RUN_COUNT / 2][index]
+            });
+            let trip_ns = loaded_ns.saturating_sub(idle_ns) / (SLOT_COUNT * COPIES_PER_SLOT);
+            println!(
+                "fan-out {fan_out}, {step}: {trip_ns} ns a trip, {} ns an empty slot",
+                idle_ns / SLOT_COUNT
+            );
+        }
     }
 }

@@ -49,26 +49,22 @@ pub(super) fn select_copies(
         if !is_trip && leg_mask & 1 << leg_index == 0 && is_protected() {
             continue;
         }
-        let routes = leg.routes.iter().enumerate();
         let mut local_routes: SmallVec<[_; 2]> =
-            routes.filter(|(_, route)| route.ingress == context.relay).collect();
-        local_routes.sort_by_key(|(_, route)| !is_up(route));
+            leg.routes.iter().filter(|route| route.ingress == context.relay).collect();
+        local_routes.sort_by_key(|route| !is_up(route));
         let is_down = !leg.routes.iter().any(is_up);
-        let select_priority = |route_index| match route_index {
-            _ if !is_trip => CopyPriority::Other,
-            _ if is_down => CopyPriority::Urgent,
-            0 => CopyPriority::FirstTrip,
-            _ => CopyPriority::SecondTrip,
+        let priority = match (is_trip, is_down) {
+            (true, true) => CopyPriority::Urgent,
+            (true, false) => CopyPriority::Trip,
+            (false, _) => CopyPriority::Other,
         };
-        let routed = local_routes.iter().filter_map(|&(route_index, route)| {
-            Some((select_egress(context, leg, route)?, select_priority(route_index)))
-        });
+        let routed = local_routes.iter().filter_map(|route| select_egress(context, leg, route));
         let unrouted = iter_unrouted_egresses(context, grant, leg)
             .filter(|&egress| is_down && can_send_copy(context, egress));
-        let targets = routed.chain(unrouted.clone().map(|egress| (egress, select_priority(0))));
-        let mut targets: SmallVec<[_; 2]> = targets.take(if is_trip { 2 } else { 1 }).collect();
-        targets.dedup_by_key(|(egress, _)| *egress);
-        copies.extend(targets.into_iter().map(|(egress, priority)| {
+        let mut egresses: SmallVec<[_; 2]> =
+            routed.chain(unrouted.clone()).take(if is_trip { 2 } else { 1 }).collect();
+        egresses.dedup();
+        copies.extend(egresses.into_iter().map(|egress| {
             let mut others = leg.routes.iter().map(|route| route.egress).chain(unrouted.clone());
             let other = others.find(|&other| other != egress && can_send_copy(context, other));
             let flood_egress = is_trip.then_some(other.unwrap_or(egress));

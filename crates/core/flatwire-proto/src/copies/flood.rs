@@ -32,7 +32,11 @@ impl FloodKey {
     /// Returns `None` unless the copy is flooded and `body` has an envelope's header. No key is zero.
     pub(crate) fn new(header: CopyHeader, body: &[u8]) -> Option<Self> {
         let [first, second] = [header.egress, header.flood_egress?].map(|relay| u64::from(relay.0));
-        let relays = first.min(second) << 16 | first.max(second);
+        Self::from_fragment(body, first.min(second) << 16 | first.max(second))
+    }
+
+    /// Hashes the fragment in `body` and the encoded `relays`.
+    pub(crate) fn from_fragment(body: &[u8], relays: u64) -> Option<Self> {
         let hash = compute_fragment_key(body)? ^ relays.wrapping_mul(HASH_FACTOR).rotate_left(32);
         Some(Self(((hash.wrapping_mul(HASH_FACTOR) >> 32) as u32).max(1)))
     }
@@ -56,7 +60,7 @@ impl Flooder {
     }
 
     /// Queues the first of a flooded copy's duplicates on the links of its subgraph, except the first
-    /// link of its routed path.
+    /// link of its routed path, which already has it.
     pub(super) fn flood_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
         let CopyRoute { header, path, .. } = copy.route;
         if !FloodKey::new(header, copy.body).is_some_and(|key| self.recent_keys.insert(key)) {

@@ -1,6 +1,6 @@
 //! The routing of spare copies.
 //!
-//! A copy carries its path, and the blocked links that it has met. A relay whose next link is blocked adds
+//! A copy carries its path, and the blocked links that it has met. A relay whose next link is blocked or congested adds
 //! that link, and gives the copy a path that avoids them all. It also remembers what it has just forwarded,
 //! and does the same when the link turns out to be blocked. That work depends on the load and on the size of
 //! the network, so it runs in short steps, which the driver calls outside its send windows. The copy of a
@@ -55,6 +55,18 @@ pub(crate) struct SpareCopy<'a> {
 }
 
 impl SpareCopy<'_> {
+    /// Queues the copy on `link`, which `path` follows. Returns whether the link is too congested for it.
+    fn push_routed(&self, link: &mut Link, path: &[u8]) -> bool {
+        let ([schedule, _], header) = (link.get_schedules(), self.route.header);
+        let copies = link.queue.get_copies_mut();
+        let (rank, is_congested) = copies.select_rank(schedule, header.priority, self.body);
+        if let Some(key) = FloodKey::new(header, self.body) {
+            copies.record_neighbor_key(key);
+        }
+        self.push_to_link(link, CopyRoute { path, ..self.route }, rank, self.times.expiry_ns);
+        is_congested
+    }
+
     /// Queues the copy on `link` until `expiry_ns`, with a `route` that starts after that link.
     fn push_to_link(&self, link: &mut Link, route: CopyRoute, rank: CopyRank, expiry_ns: u64) {
         let CopyTimes { origin_ns, age_excess, included_pause_ns, .. } = self.times;
@@ -200,17 +212,16 @@ impl CopyRouter {
         }
     }
 
-    /// Queues a copy on the first link of its path, and keeps it for a new path. A blocked link gets it
-    /// too, since most stalls end before a detour does.
+    /// Queues a copy on the first link of its path, and keeps it for a new path. A blocked or congested
+    /// link gets it too, since most stalls end before a detour does.
     fn queue_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
         let Some((&port, path)) = copy.route.path.split_first() else { return };
         let port = PortIndex(port);
-        let mut link = links.get_link_mut(port);
-        if let Some(link) = &mut link {
-            let rank = CopyRank::Routed(copy.route.header.priority);
-            copy.push_to_link(link, CopyRoute { path, ..copy.route }, rank, copy.times.expiry_ns);
-        }
-        let Some(link) = link.filter(|link| !link.is_blocked) else {
+        let link = links.get_link_mut(port).and_then(|link| {
+            let needs_detour = copy.push_routed(link, path) || link.is_blocked;
+            (!needs_detour).then_some(link)
+        });
+        let Some(link) = link else {
             // The new path may start on the arrival link, which is not in `links` now.
             return push_blocked(&mut self.blocked, StoredCopy::new(copy, port, 0));
         };
@@ -321,11 +332,8 @@ mod tests {
         for (booked_age_ns, is_accepted) in [(37, false), (38, true)] {
             let (mut router, body) = (CopyRouter::new(RelayId(0)), &[1; 40][..]);
             router.record_booked_fragment(body, booked_age_ns);
-            let header = CopyHeader {
-                egress: RelayId(0),
-                priority: CopyPriority::FirstTrip,
-                flood_egress: None,
-            };
+            let header =
+                CopyHeader { egress: RelayId(0), priority: CopyPriority::Trip, flood_egress: None };
             let times = CopyTimes { origin_ns: 100, expiry_ns: 138, ..CopyTimes::default() };
             let copy = SpareCopy { times, route: CopyRoute::new(header), body };
             assert_eq!(router.accept_copy(&copy), is_accepted);

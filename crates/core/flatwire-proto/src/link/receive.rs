@@ -196,7 +196,7 @@ impl Link {
                     let included_pause_ns = compute_included_ns(origin_ns);
                     let times = CopyTimes { origin_ns, age_excess, included_pause_ns, expiry_ns };
                     if let Some(key) = FloodKey::new(route.header, body) {
-                        self.queue.record_neighbor_key(key);
+                        self.queue.get_copies_mut().record_neighbor_key(key);
                     }
                     route_record(RoutedRecord::Copy(SpareCopy { times, route, body }), events);
                 }

@@ -9,7 +9,7 @@ use crate::wire::record::Record;
 
 /// The size that the estimate of a backlog assumes for each copy.
 pub(crate) const TYPICAL_COPY_BYTES: u64 = 200;
-/// Most queued routed copies. Those of other classes than trips get only the first half.
+/// Most queued routed copies. Those of the lower ranks get only a part.
 const ROUTED_LIMIT: usize = 512;
 /// The range of the limit of queued flooded copies.
 const MIN_FLOOD_LIMIT: usize = 4;
@@ -17,22 +17,26 @@ const MAX_FLOOD_LIMIT: usize = 128;
 /// A link admits the flooded copies that its schedule sends in this time. With a longer queue, an
 /// overloaded link would send only copies that others have overtaken.
 const MAX_FLOOD_BACKLOG_NS: u64 = 12 * NS_PER_MS;
+/// The copy of a trip also takes another path if those before it need more than this time.
+const MAX_ROUTED_BACKLOG_NS: u64 = 8 * NS_PER_MS;
 /// A slot starts at most this many copies for each of its cells.
 const MAX_COPIES_PER_CELL: usize = 8;
-/// A key has the copy's priority above this many bits of its expiry time.
+/// A key has the copy's rank above this many bits of its expiry time.
 const EXPIRY_BITS: u32 = 56;
 
-/// Orders copies by priority, and then by expiry. Flooded copies have the lowest priority.
+/// Orders copies by rank, and then by expiry.
 #[derive(Debug, Default)]
 pub(crate) struct CopyQueue {
     queue: DeadlineQueue<{ ROUTED_LIMIT + MAX_FLOOD_LIMIT }>,
     /// How many more copies the current slot may start.
     slot_quota: usize,
-    /// The size of the routed copies of trips.
-    pub trip_bytes: usize,
+    /// The size of the queued copies of each rank.
+    byte_counts: [usize; CopyRank::Flood as usize + 1],
     flood_count: usize,
     flood_limit: usize,
-    /// The flooded copies that the neighbor has sent, direct-mapped.
+    /// The fragments of recent routed copies of trips, whatever their egresses, direct-mapped.
+    routed_keys: [FloodKey; 32],
+    /// The flooded copies that the neighbor has, or gets as routed copies, direct-mapped.
     neighbor_keys: [[FloodKey; 32]; 8],
 }
 
@@ -47,15 +51,48 @@ impl CopyQueue {
         self.queue.record_count()
     }
 
+    /// Returns the size of the copies up to `rank`.
+    pub(crate) fn count_bytes(&self, rank: CopyRank) -> usize {
+        self.byte_counts[..=rank as usize].iter().sum()
+    }
+
+    /// Returns the rank of a routed copy on a link with `schedule`, and whether its backlog calls for a
+    /// second path. Without both rules, a thin link after two failures delays every copy until it expires.
+    pub(crate) fn select_rank(
+        &mut self,
+        schedule: Schedule,
+        priority: CopyPriority,
+        body: &[u8],
+    ) -> (CopyRank, bool) {
+        let rank = match priority {
+            CopyPriority::Urgent => CopyRank::Urgent,
+            CopyPriority::Trip => CopyRank::Trip,
+            CopyPriority::Other => return (CopyRank::Other, false),
+        };
+        let backlog_bytes = self.count_bytes(rank) as u64;
+        let key = FloodKey::from_fragment(body, 0).unwrap_or_default();
+        let entry = &mut self.routed_keys[key.0 as usize % 32];
+        if *entry == key && backlog_bytes > 0 {
+            (CopyRank::Excess, false)
+        } else if backlog_bytes * schedule.period_ns()
+            > MAX_ROUTED_BACKLOG_NS * schedule.slot_payload_bytes()
+        {
+            (CopyRank::Excess, true)
+        } else {
+            *entry = key;
+            (rank, false)
+        }
+    }
+
     pub(crate) fn record_neighbor_key(&mut self, key: FloodKey) {
         let keys = self.neighbor_keys.as_flattened_mut();
         keys[key.0 as usize % keys.len()] = key;
     }
 
-    /// Returns whether `record` is a copy that is only flooded, and that the neighbor has sent itself.
+    /// Returns whether `record` is a copy that is only flooded, and that the neighbor does not need.
     pub(crate) fn has_neighbor_copy(&self, record: &StoredRecord) -> bool {
         let keys = self.neighbor_keys.as_flattened();
-        if is_flooded(record)
+        if let RecordClass::Copy(CopyClass { rank: CopyRank::Flood, .. }) = record.class
             && let Ok(Some(Record::Copy { route, body, .. })) =
                 Record::read_from(&mut &record.bytes[..])
             && let Some(key) = FloodKey::new(route.header, body)
@@ -85,18 +122,18 @@ impl CopyQueue {
         pool: &RecordPool,
     ) -> bool {
         let routed_count = self.record_count() - self.flood_count;
-        let (priority, has_space) = match class.rank {
-            CopyRank::Flood => (CopyPriority::Other, self.flood_count < self.flood_limit),
-            CopyRank::Routed(priority @ CopyPriority::Other) => {
-                (priority, routed_count < ROUTED_LIMIT / 2)
-            }
-            CopyRank::Routed(priority) => (priority, routed_count < ROUTED_LIMIT),
+        let has_space = match class.rank {
+            CopyRank::Urgent | CopyRank::Trip => routed_count < ROUTED_LIMIT,
+            CopyRank::Excess => routed_count < ROUTED_LIMIT * 3 / 4,
+            CopyRank::Other => routed_count < ROUTED_LIMIT / 2,
+            CopyRank::Flood => self.flood_count < self.flood_limit,
         };
-        let key = (priority as u64) << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
+        let key = (class.rank.min(CopyRank::Other) as u64) << EXPIRY_BITS
+            | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
         let is_queued = has_space && self.queue.push_record(key, 0, handle);
         if is_queued {
-            self.trip_bytes += count_trip_bytes(&pool[handle]);
-            self.flood_count += usize::from(is_flooded(&pool[handle]));
+            self.byte_counts[class.rank as usize] += pool[handle].bytes.len();
+            self.flood_count += usize::from(class.rank == CopyRank::Flood);
         }
         is_queued
     }
@@ -104,16 +141,10 @@ impl CopyQueue {
     /// Removes the first copy, unless the slot's quota is used up.
     pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
         let handle = (self.slot_quota > 0).then(|| self.queue.pop_record(pool))??;
-        self.trip_bytes -= count_trip_bytes(&pool[handle]);
-        self.flood_count -= usize::from(is_flooded(&pool[handle]));
+        if let RecordClass::Copy(class) = pool[handle].class {
+            self.byte_counts[class.rank as usize] -= pool[handle].bytes.len();
+            self.flood_count -= usize::from(class.rank == CopyRank::Flood);
+        }
         Some(handle)
     }
-}
-
-fn is_flooded(record: &StoredRecord) -> bool {
-    matches!(record.class, RecordClass::Copy(CopyClass { rank: CopyRank::Flood, .. }))
-}
-
-fn count_trip_bytes(record: &StoredRecord) -> usize {
-    if record.class.is_trip_copy() { record.bytes.len() } else { 0 }
 }

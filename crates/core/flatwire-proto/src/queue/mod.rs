@@ -10,7 +10,7 @@ mod scheduler;
 
 use std::ops::Range;
 
-pub(crate) use copies::TYPICAL_COPY_BYTES;
+pub(crate) use copies::{CopyQueue, TYPICAL_COPY_BYTES};
 use debt::SupplyDebt;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{AgeExcess, ClockPauses, Schedule};
@@ -19,7 +19,6 @@ pub(crate) use pool::{CopyClass, CopyRank, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
 use scheduler::Scheduler;
 
-use crate::copies::FloodKey;
 use crate::route_source::KnownRevision;
 use crate::wire::cell::{CellWriter, SEGMENT_HEADER_BYTES, Stream};
 use crate::wire::link_message::LinkMessage;
@@ -108,9 +107,8 @@ impl SendQueue {
         self.scheduler.known_revision = revision;
     }
 
-    /// Notes that the neighbor has the flooded copy with `key`, which therefore need not be sent.
-    pub(crate) fn record_neighbor_key(&mut self, key: FloodKey) {
-        self.scheduler.copies.record_neighbor_key(key);
+    pub(crate) fn get_copies_mut(&mut self) -> &mut CopyQueue {
+        &mut self.scheduler.copies
     }
 
     pub(crate) fn has_link_message(&self) -> bool {
@@ -232,7 +230,7 @@ impl SendQueue {
 
     /// Returns the segment size that completes the copies of trips.
     fn count_trip_copy_bytes(&self) -> usize {
-        let queued_bytes = self.scheduler.count_trip_copy_bytes();
+        let queued_bytes = self.scheduler.copies.count_bytes(CopyRank::Excess);
         let started_bytes =
             self.transmissions[Stream::Copy as usize].as_ref().map_or(0, |started| {
                 let record = &self.pool[started.handle];

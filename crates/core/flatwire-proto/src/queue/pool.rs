@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use flatwire_model::{AgeExcess, BudgetIndex, ControlPriority, CopyPriority};
+use flatwire_model::{AgeExcess, BudgetIndex, ControlPriority};
 
 use crate::RouteSource;
 use crate::prefault::PREFAULT_STEP_COUNT;
@@ -42,12 +42,18 @@ pub(crate) struct CopyClass {
     pub rank: CopyRank,
 }
 
-/// Why a copy is on a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The order in which a link sends copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CopyRank {
-    /// The link is on its path.
-    Routed(CopyPriority),
-    /// The link is in its flood's subgraph. Such a copy replaces only padding.
+    /// A routed copy with [`CopyPriority::Urgent`](flatwire_model::CopyPriority::Urgent).
+    Urgent,
+    /// The routed copy of another trip.
+    Trip,
+    /// The routed copy of a trip that met a long backlog, or a duplicate of its fragment in a backlog.
+    Excess,
+    /// Another routed copy. This rank and the next replace only padding, in one order.
+    Other,
+    /// A copy for which the link is only in the flood's subgraph.
     Flood,
 }
 
@@ -67,7 +73,7 @@ pub(crate) enum RecordClass {
 impl RecordClass {
     /// Returns whether this is a routed copy of a trip, which may precede control records.
     pub(crate) fn is_trip_copy(&self) -> bool {
-        matches!(self, Self::Copy(copy) if matches!(copy.rank, CopyRank::Routed(priority) if priority != CopyPriority::Other))
+        matches!(self, Self::Copy(copy) if copy.rank < CopyRank::Other)
     }
 }
 

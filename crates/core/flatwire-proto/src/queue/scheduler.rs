@@ -83,10 +83,6 @@ impl Scheduler {
         self.served_until_ns + URGENT_NS
     }
 
-    pub(crate) fn count_trip_copy_bytes(&self) -> usize {
-        self.copies.trip_bytes
-    }
-
     pub(crate) fn has_link_message(&self) -> bool {
         self.control.has_link_message()
     }

@@ -1,5 +1,7 @@
 //! The routing of spare copies, and its limits.
 
+use std::collections::BTreeMap;
+
 use flatwire_model::*;
 
 use crate::harness::*;
@@ -27,7 +29,7 @@ fn start_network(network: Network) -> Harness {
 }
 
 const HEADER: CopyHeader =
-    CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip, flood_egress: None };
+    CopyHeader { egress: RelayId(2), priority: CopyPriority::Trip, flood_egress: None };
 
 /// Sends a copy whose body is only its time and `tag`, so that each is distinct in the duplicate table.
 fn send_short_copy(harness: &mut Harness, header: CopyHeader, tag: u64) {
@@ -167,8 +169,7 @@ fn egress_drops_a_copy_that_follows_its_booked_record() {
 /// Copies of trips may delay only those control records.
 #[test]
 fn flood_of_copies_changes_no_other_arrival() {
-    let loads =
-        [(0, CopyPriority::Other), (50, CopyPriority::Other), (50, CopyPriority::FirstTrip)];
+    let loads = [(0, CopyPriority::Other), (50, CopyPriority::Other), (50, CopyPriority::Trip)];
     let [without_copies, with_copies, with_trip_copies] = loads.map(|(copy_count, priority)| {
         let mut harness = Harness::connect_line(3);
         harness.get_channel(0, 1).loss_rate = 0.05;
@@ -192,7 +193,13 @@ fn flood_of_copies_changes_no_other_arrival() {
     assert!(with_copies.2.copy_bytes > 10_000 && with_copies.2.dropped_copies > 10_000);
     assert!(with_copies.0.len() > 280 && with_copies.2.retransmitted_records > 0);
     assert!(with_trip_copies.2.copy_bytes > 10_000 && with_trip_copies.2.dropped_records == 0);
-    assert_eq!(with_trip_copies.0, without_copies.0);
+    // A delayed control record leaves its share of the next link to the others, which may then be earlier.
+    assert_eq!(with_trip_copies.0.len(), without_copies.0.len());
+    let [actual, expected] = [&with_trip_copies.0, &without_copies.0]
+        .map(|ages_ns| BTreeMap::from_iter(ages_ns.clone()));
+    for (actual, expected) in actual.into_iter().zip(expected) {
+        assert!(actual.0 == expected.0 && actual.1 <= expected.1, "{actual:?}, {expected:?}");
+    }
     assert_eq!((with_copies.0, with_copies.1), (without_copies.0, without_copies.1));
     assert_eq!(with_copies.2.dropped_records, 0);
 }

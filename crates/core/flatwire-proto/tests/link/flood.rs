@@ -37,7 +37,7 @@ fn start_network(network: Network) -> Harness {
 
 fn create_header([egress, flood_egress]: [u16; 2]) -> CopyHeader {
     let flood_egress = Some(RelayId(flood_egress));
-    CopyHeader { egress: RelayId(egress), priority: CopyPriority::FirstTrip, flood_egress }
+    CopyHeader { egress: RelayId(egress), priority: CopyPriority::Trip, flood_egress }
 }
 
 /// Floods one copy from relay 0, and returns the relays that pass it on, once for each delivery.
@@ -150,4 +150,40 @@ fn overloaded_flood_delays_no_other_record_and_keeps_its_queue_short() {
     let statistics = with_flood.2;
     assert!(statistics.copy_bytes > 10_000 && statistics.dropped_copies > 100, "{statistics:?}");
     assert!(statistics.queued_records < 32, "{statistics:?}");
+}
+
+/// Relays 2 to 4 are a slower way from relay 0 to relay 1, with too many hops for the flood.
+#[test]
+fn copies_beyond_the_capacity_of_their_path_take_another() {
+    let mut network = Network::default();
+    add_relays(&mut network, 5);
+    [[0, 1], [0, 2], [2, 3], [3, 4], [4, 1]]
+        .into_iter()
+        .for_each(|ends| add_link(&mut network, ends));
+    let mut harness = start_network(network);
+    // The direct link carries 2.7 of these 4 copies a millisecond.
+    for tag in 0..240 {
+        harness.send_copy(create_header([1, 1]), 25, harness.create_body(tag, BODY_BYTES));
+        harness.run_for(MS / 4);
+    }
+    harness.run_for(50 * MS);
+    assert_eq!(harness.nodes[1].deliveries.len(), 240);
+}
+
+#[test]
+fn link_with_a_backlog_sends_each_fragment_once_before_any_twice() {
+    let mut harness = Harness::connect_line(3);
+    for (tag, egress) in (0..8).flat_map(|tag| [(tag, 1), (tag, 2)]) {
+        let mut body = harness.create_body(tag, BODY_BYTES);
+        // The two seals of a fragment differ in their tags.
+        body[BODY_BYTES - 1] = egress as u8 * 100 + tag as u8;
+        harness.send_copy(create_header([egress, egress]), 40, body);
+    }
+    harness.verifies_bodies = false;
+    harness.run_for(50 * MS);
+    let [first, second] = [1, 2].map(|relay| {
+        Vec::from_iter(harness.nodes[relay].deliveries.iter().map(|delivery| delivery.true_age_ns))
+    });
+    assert_eq!([first.len(), second.len()], [8, 8]);
+    assert!(first[7] + LATENCY_NS < second[0], "{first:?}, {second:?}");
 }

@@ -147,7 +147,7 @@ fn copies_are_rerouted_only_in_the_first_part_of_a_sleep() {
     simulate_step(&mut worker, 0, &mut Vec::new());
     let cutoff_ns = worker.clock.now_ns();
     let header =
-        CopyHeader { egress: RelayId(1), priority: CopyPriority::FirstTrip, flood_egress: None };
+        CopyHeader { egress: RelayId(1), priority: CopyPriority::Trip, flood_egress: None };
     for tag in 0..500_u64 {
         let body = RecordBody::from_iter(tag.to_le_bytes());
         let copy = OutboundRecord::Copy {
