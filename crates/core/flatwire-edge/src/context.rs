@@ -56,6 +56,7 @@ pub(crate) struct Context {
     pub reachable_relays: Option<FxHashSet<RelayId>>,
     pub advertised_receivers: AdvertisedReceivers,
     pub keys: MessageKeys,
+    pub alarm_floods: flatwire_model::TokenBucket,
     pub endpoint_keys: EndpointKeys,
     pub counters: EdgeCounters,
     pub outputs: VecDeque<EdgeOutput>,

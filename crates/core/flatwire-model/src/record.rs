@@ -83,13 +83,15 @@ pub enum CopyPriority {
     Urgent,
     /// The copy of any other trip.
     Trip,
-    /// The copy of a message of another class.
+    /// The copy of a message of another class, whose booked routes may not suffice.
     Other,
+    /// The copy of an alarm whose routes are in service. It is only flooded, and an egress limits their rate.
+    Optional,
 }
 
 impl CopyPriority {
     /// Every priority, in order.
-    pub const ALL: [Self; 3] = [Self::Urgent, Self::Trip, Self::Other];
+    pub const ALL: [Self; 4] = [Self::Urgent, Self::Trip, Self::Other, Self::Optional];
 }
 
 /// A record that originates at this relay. A path is not empty and starts with a local port.

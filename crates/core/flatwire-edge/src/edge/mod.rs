@@ -62,6 +62,7 @@ impl Edge {
             reachable_relays: None,
             advertised_receivers: Default::default(),
             keys: Default::default(),
+            alarm_floods: crate::ingress::copies::create_alarm_flood_limit(),
             endpoint_keys: EndpointKeys::default(),
             counters: Default::default(),
             outputs: VecDeque::new(),

@@ -2,8 +2,8 @@
 
 use flatwire_flow::api::Message;
 use flatwire_model::{
-    CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, OutboundRecord, Protection,
-    RelayId, Route, assess_leg,
+    CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, NS_PER_MS, OutboundRecord,
+    Protection, RelayId, Route, TokenBucket, assess_leg,
 };
 use smallvec::SmallVec;
 
@@ -14,8 +14,16 @@ use crate::context::Context;
 use crate::envelope::RecordKind;
 use crate::keys::MAX_SHARED_PAYLOAD_BYTES;
 
-/// The copies of a larger trip are only routed, since its flood would displace those of many others.
+/// The copies of a larger message are not flooded, since its flood would displace those of many others.
 const MAX_FLOODED_MESSAGE_BYTES: usize = 512;
+/// The burst and the interval of the alarms that a relay floods. Admission books no CPU time for them.
+const ALARM_BURST_COUNT: u32 = 16;
+const ALARM_INTERVAL_NS: u64 = NS_PER_MS;
+
+/// Creates the limit of the alarms that a relay floods.
+pub(crate) fn create_alarm_flood_limit() -> TokenBucket {
+    TokenBucket::new(ALARM_BURST_COUNT, ALARM_INTERVAL_NS, 0)
+}
 
 /// One spare copy of each message of a flow.
 pub(super) struct SpareCopy {
@@ -28,7 +36,7 @@ pub(super) type SpareCopies = SmallVec<[SpareCopy; 1]>;
 /// Returns the copies that this relay sends of a flow in `state`: one for each of its routes of a
 /// trip flow, and otherwise one for each leg that is degraded, down or in `leg_mask`. A leg that is
 /// down and has no route from here gets them too, since a repair may drop a route before it books the next.
-/// The copies of a trip are also flooded.
+/// The copies of trips and alarms are also flooded, and each other leg of an alarm gets an optional copy.
 pub(super) fn select_copies(
     context: &Context,
     grant: &Grant,
@@ -36,17 +44,20 @@ pub(super) fn select_copies(
     leg_mask: u64,
 ) -> SpareCopies {
     let (mut copies, is_trip) = (SpareCopies::new(), grant.spec.class == FlowClass::Trip);
-    if !is_trip && state == FlowState::Protected && leg_mask == 0 {
+    let is_flooded = is_trip || grant.spec.class == FlowClass::Alarm;
+    if !is_flooded && state == FlowState::Protected && leg_mask == 0 {
         return copies;
     }
     let is_up = |route: &Route| context.is_route_up(grant.flow, route);
     let (source, protection) = (grant.spec.source, grant.spec.protection);
     for (leg_index, leg) in grant.legs.iter().enumerate() {
         let is_protected = || {
-            assess_leg(&context.network, source, protection, leg, is_up).state
-                == FlowState::Protected
+            state == FlowState::Protected && leg_mask == 0
+                || assess_leg(&context.network, source, protection, leg, is_up).state
+                    == FlowState::Protected
         };
-        if !is_trip && leg_mask & 1 << leg_index == 0 && is_protected() {
+        let is_optional = !is_trip && leg_mask & 1 << leg_index == 0 && is_protected();
+        if is_optional && !is_flooded {
             continue;
         }
         let mut local_routes: SmallVec<[_; 2]> =
@@ -56,6 +67,7 @@ pub(super) fn select_copies(
         let priority = match (is_trip, is_down) {
             (true, true) => CopyPriority::Urgent,
             (true, false) => CopyPriority::Trip,
+            (false, _) if is_optional => CopyPriority::Optional,
             (false, _) => CopyPriority::Other,
         };
         let routed = local_routes.iter().filter_map(|route| select_egress(context, leg, route));
@@ -67,7 +79,7 @@ pub(super) fn select_copies(
         copies.extend(egresses.into_iter().map(|egress| {
             let mut others = leg.routes.iter().map(|route| route.egress).chain(unrouted.clone());
             let other = others.find(|&other| other != egress && can_send_copy(context, other));
-            let flood_egress = is_trip.then_some(other.unwrap_or(egress));
+            let flood_egress = is_flooded.then_some(other.unwrap_or(egress));
             SpareCopy { leg_index, header: CopyHeader { egress, priority, flood_egress } }
         }));
     }
@@ -101,17 +113,23 @@ fn select_egress(context: &Context, leg: &Leg, route: &Route) -> Option<RelayId>
 
 impl SpareCopy {
     /// Sends `message` to those of the copy's egresses that are not in `rival_mask`, and returns their mask.
-    pub(crate) fn send_message(
+    pub(super) fn send_message(
         &self,
         context: &mut Context,
+        now_ns: u64,
         grant: &GrantSummary,
         message: &Message,
         rival_mask: u64,
     ) -> u64 {
         let compute_mask = |egress| grant.compute_route_mask(self.leg_index, Some(egress));
         let CopyHeader { egress, priority, flood_egress } = self.header;
-        let flood_egress =
-            flood_egress.filter(|_| message.payload.len() <= MAX_FLOODED_MESSAGE_BYTES);
+        let flood_egress = flood_egress.filter(|_| {
+            message.payload.len() <= MAX_FLOODED_MESSAGE_BYTES
+                && (priority <= CopyPriority::Trip || context.alarm_floods.try_take_token(now_ns))
+        });
+        if priority == CopyPriority::Optional && flood_egress.is_none() {
+            return 0;
+        }
         let mut egresses = [egress].into_iter().chain(flood_egress);
         let Some(egress) = egresses.find(|&egress| compute_mask(egress) & rival_mask == 0) else {
             return 0;

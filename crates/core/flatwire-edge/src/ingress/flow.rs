@@ -9,7 +9,7 @@ use flatwire_flow::{prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::timing::INGRESS_ALLOWANCE_NS;
 use flatwire_model::{
-    FlowHealth, FlowState, Grant, NS_PER_MS, NS_PER_US, RelayId, Route, assess_flow,
+    CopyPriority, FlowHealth, FlowState, Grant, NS_PER_MS, NS_PER_US, RelayId, Route, assess_flow,
     is_route_intact,
 };
 
@@ -222,9 +222,11 @@ impl IngressFlow {
         let routes = self.routes.iter().map(|route| (route.leg_index, route.egress, Some(route)));
         let can_deliver = |copy: &&SpareCopy| {
             let mut routes = grant.legs[copy.leg_index].routes.iter();
-            !routes.any(|route| {
-                route.egress == copy.header.egress && context.is_egress_starting(grant.flow, route)
-            })
+            copy.header.priority != CopyPriority::Optional
+                && !routes.any(|route| {
+                    route.egress == copy.header.egress
+                        && context.is_egress_starting(grant.flow, route)
+                })
         };
         let copies = self
             .copies
@@ -378,7 +380,7 @@ impl IngressFlow {
             self.update_copies(context);
         }
         for copy in &self.copies {
-            route_mask |= copy.send_message(context, &self.summary, message, rival_mask);
+            route_mask |= copy.send_message(context, now_ns, &self.summary, message, rival_mask);
         }
         if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
     }

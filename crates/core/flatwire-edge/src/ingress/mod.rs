@@ -2,7 +2,7 @@
 
 mod circuits;
 mod claim;
-mod copies;
+pub(crate) mod copies;
 mod egress_checks;
 mod fallback;
 mod flow;

@@ -286,3 +286,18 @@ fn first_message_on_crossed_routes_is_delivered() {
     harness.run_until_outcomes();
     assert!(harness.copies.is_empty());
 }
+
+#[test]
+fn protected_alarms_are_flooded_up_to_the_limit_of_their_ingress() {
+    let mut grant = build_single_homed_grant();
+    (grant.spec.class, grant.spec.burst_messages) = (FlowClass::Alarm, 20);
+    let mut harness = start_with_copies(grant);
+    harness.run_ms(1_000);
+    set_booked_conditions(&mut harness, LOST);
+    for index in 0..20 {
+        harness.send(SENDER, vec![index]).unwrap();
+    }
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER).concat(), Vec::from_iter(0..16));
+    assert_eq!(harness.get_outcomes(SENDER)[..16], [Confirmed; 16]);
+}

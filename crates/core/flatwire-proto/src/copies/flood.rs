@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use flatwire_model::envelope::compute_fragment_key;
-use flatwire_model::{CopyHeader, PortIndex};
+use flatwire_model::{CopyHeader, CopyPriority, PortIndex};
 
 use super::SpareCopy;
 use super::duplicates::FloodKeySet;
@@ -67,13 +67,15 @@ impl Flooder {
             return;
         }
         let route = CopyRoute { avoided: &[], path: &[], ..copy.route };
+        let is_trip = header.priority <= CopyPriority::Trip;
+        let rank = if is_trip { CopyRank::TripFlood } else { CopyRank::AlarmFlood };
         for (port, latency_ns) in self.select_ports(route).unwrap_or_default() {
             let expiry_ns = copy.times.expiry_ns.saturating_sub(latency_ns.into());
             if expiry_ns > now_ns
                 && path.first() != Some(&port.0)
                 && let Some(link) = links.get_link_mut(port)
             {
-                copy.push_to_link(link, route, CopyRank::Flood, expiry_ns);
+                copy.push_to_link(link, route, rank, expiry_ns);
             }
         }
     }

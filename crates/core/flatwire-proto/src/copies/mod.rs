@@ -4,7 +4,7 @@
 //! that link, and gives the copy a path that avoids them all. It also remembers what it has just forwarded,
 //! and does the same when the link turns out to be blocked. That work depends on the load and on the size of
 //! the network, so it runs in short steps, which the driver calls outside its send windows. The copy of a
-//! trip is also [flooded](flood) from each relay that it reaches.
+//! trip or an alarm is also [flooded](flood) from each relay that it reaches.
 
 mod duplicates;
 mod flood;
@@ -18,7 +18,8 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use duplicates::{DuplicateTable, FragmentTable};
 use flatwire_model::{
-    AgeExcess, CopyHeader, CopyPriority, LinkId, Network, PortIndex, RecordBody, RelayId,
+    AgeExcess, CopyHeader, CopyPriority, LinkId, NS_PER_US, Network, PortIndex, RecordBody,
+    RelayId, TokenBucket,
 };
 pub(crate) use flood::FloodKey;
 use flood::Flooder;
@@ -36,6 +37,9 @@ use crate::wire::record::{Record, Timing};
 const STORED_COPY_LIMIT: usize = 512;
 /// Most stored copies that one step examines.
 const STEP_COPY_COUNT: usize = 8;
+/// The burst and the interval of the optional copies that an egress opens. Admission books no CPU time for them.
+const OPTIONAL_BURST_COUNT: u32 = 64;
+const OPTIONAL_INTERVAL_NS: u64 = 250 * NS_PER_US;
 
 /// The times of a spare copy, on the local clock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,6 +115,7 @@ pub(crate) struct CopyRouter {
     flooder: Flooder,
     duplicates: DuplicateTable,
     booked_fragments: FragmentTable,
+    optional_copies: TokenBucket,
     /// When the links were last checked for a blockage.
     checked_ns: u64,
     /// When a link last became blocked.
@@ -131,6 +136,7 @@ impl CopyRouter {
             flooder: Flooder::default(),
             duplicates: DuplicateTable::default(),
             booked_fragments: FragmentTable::default(),
+            optional_copies: TokenBucket::new(OPTIONAL_BURST_COUNT, OPTIONAL_INTERVAL_NS, 0),
             checked_ns: 0,
             blockage_ns: 0,
             unscanned: 0..0,
@@ -184,6 +190,8 @@ impl CopyRouter {
         }
         self.flooder.flood_copy(links, now_ns, copy);
         self.accept_copy(copy)
+            && (copy.route.header.priority != CopyPriority::Optional
+                || self.optional_copies.try_take_token(now_ns))
     }
 
     /// Returns whether `copy` is for this relay and new, and no booked record has made it useless.
@@ -198,7 +206,9 @@ impl CopyRouter {
     /// Gives a path and a flood scope to a copy that originates here, and forwards it.
     pub(crate) fn send_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
         let header = copy.route.header;
-        let path = self.paths.find_path(header.egress, &AvoidedLinks::new()).unwrap_or_default();
+        let is_routed = header.priority != CopyPriority::Optional;
+        let path = is_routed.then(|| self.paths.find_path(header.egress, &AvoidedLinks::new()));
+        let path = path.flatten().unwrap_or_default();
         let scope = self.flooder.create_scope(header);
         let copy = SpareCopy { route: CopyRoute { scope, path: &path, ..copy.route }, ..*copy };
         self.queue_copy(links, now_ns, &copy);
@@ -317,7 +327,7 @@ impl CopyRouter {
 
 fn push_blocked(blocked: &mut VecDeque<StoredCopy>, copy: StoredCopy) {
     // As in a link's queue, half of the capacity is for trips.
-    let divisor = if copy.header.priority == CopyPriority::Other { 2 } else { 1 };
+    let divisor = if copy.header.priority >= CopyPriority::Other { 2 } else { 1 };
     if blocked.len() < STORED_COPY_LIMIT / divisor {
         blocked.push_back(copy);
     }

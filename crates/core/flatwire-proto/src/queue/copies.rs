@@ -31,7 +31,7 @@ pub(crate) struct CopyQueue {
     /// How many more copies the current slot may start.
     slot_quota: usize,
     /// The size of the queued copies of each rank.
-    byte_counts: [usize; CopyRank::Flood as usize + 1],
+    byte_counts: [usize; CopyRank::AlarmFlood as usize + 1],
     flood_count: usize,
     flood_limit: usize,
     /// The fragments of recent routed copies of trips, whatever their egresses, direct-mapped.
@@ -67,7 +67,7 @@ impl CopyQueue {
         let rank = match priority {
             CopyPriority::Urgent => CopyRank::Urgent,
             CopyPriority::Trip => CopyRank::Trip,
-            CopyPriority::Other => return (CopyRank::Other, false),
+            CopyPriority::Other | CopyPriority::Optional => return (CopyRank::Other, false),
         };
         let backlog_bytes = self.count_bytes(rank) as u64;
         let key = FloodKey::from_fragment(body, 0).unwrap_or_default();
@@ -92,7 +92,7 @@ impl CopyQueue {
     /// Returns whether `record` is a copy that is only flooded, and that the neighbor does not need.
     pub(crate) fn has_neighbor_copy(&self, record: &StoredRecord) -> bool {
         let keys = self.neighbor_keys.as_flattened();
-        if let RecordClass::Copy(CopyClass { rank: CopyRank::Flood, .. }) = record.class
+        if matches!(record.class, RecordClass::Copy(class) if class.rank.is_flood())
             && let Ok(Some(Record::Copy { route, body, .. })) =
                 Record::read_from(&mut &record.bytes[..])
             && let Some(key) = FloodKey::new(route.header, body)
@@ -126,14 +126,15 @@ impl CopyQueue {
             CopyRank::Urgent | CopyRank::Trip => routed_count < ROUTED_LIMIT,
             CopyRank::Excess => routed_count < ROUTED_LIMIT * 3 / 4,
             CopyRank::Other => routed_count < ROUTED_LIMIT / 2,
-            CopyRank::Flood => self.flood_count < self.flood_limit,
+            CopyRank::TripFlood => self.flood_count < self.flood_limit,
+            CopyRank::AlarmFlood => self.flood_count < self.flood_limit / 2,
         };
-        let key = (class.rank.min(CopyRank::Other) as u64) << EXPIRY_BITS
-            | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
+        let order = if class.rank == CopyRank::TripFlood { CopyRank::Other } else { class.rank };
+        let key = (order as u64) << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
         let is_queued = has_space && self.queue.push_record(key, 0, handle);
         if is_queued {
             self.byte_counts[class.rank as usize] += pool[handle].bytes.len();
-            self.flood_count += usize::from(class.rank == CopyRank::Flood);
+            self.flood_count += usize::from(class.rank.is_flood());
         }
         is_queued
     }
@@ -143,7 +144,7 @@ impl CopyQueue {
         let handle = (self.slot_quota > 0).then(|| self.queue.pop_record(pool))??;
         if let RecordClass::Copy(class) = pool[handle].class {
             self.byte_counts[class.rank as usize] -= pool[handle].bytes.len();
-            self.flood_count -= usize::from(class.rank == CopyRank::Flood);
+            self.flood_count -= usize::from(class.rank.is_flood());
         }
         Some(handle)
     }

@@ -51,10 +51,18 @@ pub(crate) enum CopyRank {
     Trip,
     /// The routed copy of a trip that met a long backlog, or a duplicate of its fragment in a backlog.
     Excess,
-    /// Another routed copy. This rank and the next replace only padding, in one order.
+    /// Another routed copy. From this rank on, copies replace only padding. The next has the same order.
     Other,
-    /// A copy for which the link is only in the flood's subgraph.
-    Flood,
+    /// The copy of a trip, for which the link is only in the flood's subgraph.
+    TripFlood,
+    /// Such a copy of an alarm.
+    AlarmFlood,
+}
+
+impl CopyRank {
+    pub(crate) fn is_flood(self) -> bool {
+        self >= Self::TripFlood
+    }
 }
 
 /// How a record is scheduled.

@@ -187,3 +187,41 @@ fn link_with_a_backlog_sends_each_fragment_once_before_any_twice() {
     assert_eq!([first.len(), second.len()], [8, 8]);
     assert!(first[7] + LATENCY_NS < second[0], "{first:?}, {second:?}");
 }
+
+fn send_optional_copy(harness: &mut Harness, egress: u16, body: RecordBody) {
+    let header = CopyHeader { priority: CopyPriority::Optional, ..create_header([egress; 2]) };
+    harness.send_copy(header, 40, body);
+}
+
+#[test]
+fn flood_of_alarms_delays_that_of_a_trip_by_at_most_the_copy_in_progress() {
+    let [without_alarms, with_alarms] = [0, 8].map(|alarm_count| {
+        let mut harness = start_network(create_ladder());
+        // Only the flood reaches the egress without a wait for the routed copy's detour.
+        harness.nodes[3].paused_until_ns = harness.now_ns + 40 * MS;
+        for tag in 1..=alarm_count {
+            let body = harness.create_body(tag, BODY_BYTES);
+            send_optional_copy(&mut harness, 9, body);
+        }
+        harness.send_copy(create_header([9, 9]), 40, harness.create_body(0, BODY_BYTES));
+        harness.run_for(50 * MS);
+        let deliveries = &harness.nodes[9].deliveries;
+        assert_eq!((deliveries.len() as u64, deliveries[0].tag), (1 + alarm_count, 0));
+        deliveries[0].true_age_ns
+    });
+    assert!(with_alarms <= without_alarms + MS, "{without_alarms}, {with_alarms}");
+}
+
+#[test]
+fn egress_opens_at_most_4_optional_copies_a_millisecond() {
+    let schedule = Schedule { cell_bytes: 1_472, ..Schedule::default() };
+    let mut harness = Harness::connect_network(create_line(2, schedule, 100_000_000));
+    for tag in 0..700 {
+        let body = harness.create_body(tag, 17);
+        send_optional_copy(&mut harness, 1, body);
+        harness.run_for(MS / 7);
+    }
+    harness.run_for(10 * MS);
+    assert_eq!(harness.get_statistics(1, 0).received_copies, 700);
+    assert!((450..=64 + 404).contains(&harness.nodes[1].deliveries.len()));
+}
