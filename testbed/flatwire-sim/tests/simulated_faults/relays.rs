@@ -142,7 +142,7 @@ fn alarm_keeps_its_standby_route_only_while_the_home_may_have_stalled() {
 fn site_loss_reroutes_flows_that_crossed_it_twice() {
     let mut grid = Grid::create_ring(MEDIUM, 2.5);
     grid.add_flow("d", "f", 5);
-    grid.add_flow("a", "c", 5).spec.class = FlowClass::Alarm;
+    grid.add_flow("a", "c", 5).spec.class = FlowClass::Control;
     grid.add_fault(500, CrashSite(SiteId(1)));
     let result = grid.run_checked();
     assert_no_missed_trip(&result);
@@ -156,7 +156,7 @@ fn paused_relay_costs_protected_flows_nothing_and_delivers_nothing_stale() {
         let mut grid = Grid::create_ring(MEDIUM, 2.0);
         grid.add_flow("d", "f", 5);
         let spec = &mut grid.add_flow("d0", "f0", 5).spec;
-        (spec.class, spec.protection) = (FlowClass::Alarm, Protection::None);
+        (spec.class, spec.protection) = (FlowClass::Control, Protection::None);
         grid.add_fault(200, PauseRelayMs(grid.get_relay(name), pause_ms as f64));
         let result = grid.run_checked();
         assert_no_missed_trip(&result);
