@@ -92,6 +92,10 @@ These tests were solely of removed clients, and are gone:
 | `protocol.rs` | `session_that_starts_below_an_earlier_one_is_delivered_or_rejected`, `restarted_ingress_delivers_or_rejects_a_session_that_starts_below_an_earlier_one` (TE2), `senders_without_a_session_number_are_separate_sessions` |
 | `copies.rs` | `receiver_without_a_rank_gets_no_spare_copy_behind_a_gap` |
 
+## Cost for trips
+
+None on the recorded hosts. `lab simulate` on the ladder, just before and after the change, missed 147 of 13,200 trips on `contended-a` and 14 on `contended-b`, with equal latency percentiles.
+
 ## Size
 
 The aim was 3,000 fewer lines in `edge`, `flow` and `planner` than release 0.8.0 had, and it was missed. Without tests and models they had 27,369 lines then, and 28,536 before this change.
