@@ -28,3 +28,4 @@ the devices' gateways: without it, the order of the datagrams cannot tell that m
 
 **What remains unknowable.** A device that sends to a fixed port does not say whom it answers, so the first client gets that. So it does with the first datagram of a device without `connect`
 after the restart of that device's gateway, and with the replies of such a device to several peers that all have `connect`.
+`reply_of_a_device_without_connect_names_its_client_after_a_restart` is the expected failure.

@@ -27,3 +27,21 @@ impl ServicePage {
         Self { version: network.version, services, next_index: rows.next().map(|(index, _)| index) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{NamePattern, Principal, Role};
+
+    use crate::ManagementRequest;
+
+    #[test]
+    fn gateway_reads_only_its_own_services_without_a_role() {
+        let endpoints = vec![NamePattern::new("north-*")];
+        let principal = Principal { name: "gateway".into(), endpoints, role: Role::Endpoint };
+        for (endpoint, expected) in [("north-gateway", Role::Endpoint), ("east", Role::Observer)] {
+            let request =
+                ManagementRequest::Services { endpoint: endpoint.into(), start_index: Some(0) };
+            assert_eq!(request.get_required_role(&principal), expected);
+        }
+    }
+}

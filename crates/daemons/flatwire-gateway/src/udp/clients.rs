@@ -226,6 +226,19 @@ mod tests {
         assert_eq!(find_address(&mut table, now, key), Some(first));
     }
 
+    /// A restarted gateway cannot know that a device without `connect` still owes a reply.
+    #[test]
+    #[should_panic = "known issue GU1"]
+    fn reply_of_a_device_without_connect_names_its_client_after_a_restart() {
+        let (now, device) = (Instant::now(), build_address(1, 1));
+        let (mut table, requester) = (ClientTable::default(), ClientId { endpoint: 1, client: 5 });
+        record_request(&mut table, now, device);
+        table.select_recipient(now, None, Some(requester)).unwrap();
+        table = ClientTable::default();
+        let envelope = table.record_datagram(now, device, None).unwrap();
+        assert_eq!(envelope.destination, Destination::Client(requester), "known issue GU1");
+    }
+
     #[test]
     fn restarted_client_gets_the_events_of_its_old_port_but_not_the_replies() {
         let (mut table, now) = (ClientTable::default(), Instant::now());

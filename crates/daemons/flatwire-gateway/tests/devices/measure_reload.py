@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+from inventory_cluster import run_flatwire
 from test_contracts import build_state
 from test_services import HEADER, Grid, format_trip
 
@@ -62,9 +63,11 @@ def measure_reloads(grid: Grid, device_count: int) -> None:
         ]
         lines = [HEADER + COLUMNS, format_trip("A"), *rows]
         grid.services_file.write_text("\n".join(lines))
-        grid.cluster.publish_inventory()
+        grid.cluster.configure_network()
+        [relay] = grid.cluster.summary["endpoints"]["west"]
         latencies_ms.clear()
         start = time.monotonic()
+        run_flatwire("publish", grid.directory / "network.toml", "--relay", relay)
         while True:
             time.sleep(0.02)
             with socket.socket() as master:
@@ -72,7 +75,7 @@ def measure_reloads(grid: Grid, device_count: int) -> None:
                     break
         duration_s = time.monotonic() - start
         time.sleep(2)
-        report_trips(f"{count} RTUs: listening {duration_s:.2f} s after publish")
+        report_trips(f"{count} RTUs: listening {duration_s:.2f} s after publish began")
     pids = [gateway.process.pid for gateway in grid.gateways]
     start_times_s = list(map(read_cpu_time_s, pids))
     time.sleep(5)
