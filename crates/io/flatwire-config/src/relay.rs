@@ -88,7 +88,9 @@ pub struct PaddingConfig {
     /// The time in each millisecond for setups, receipts and log rows, after the frames are written.
     /// The default holds a storm of 1,500 messages and 375 setups a second on a small virtual machine.
     pub work_us: u32,
-    /// The event log's writes are padded to this many bytes, and to a fixed number of syncs.
+    /// The event log's writes are padded to this many bytes, and to a fixed number of syncs. It is 0 by
+    /// default, since no leak test has shown a gain and 512 KiB are 45 GB a day of flash wear. Turn it on
+    /// where the disk's interrupts share a core with the links (`journal/constant-input.md`).
     pub log_bytes_per_second: u32,
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
 use flatwire_flow::prefetch_value;
-use flatwire_model::timing::{MAX_BOUND_NS, MIN_TICK_NS};
+use flatwire_model::timing::{MAX_BOUND_NS, MAX_TICK_NS, MIN_TICK_NS};
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
 use flatwire_node::ConnectionId;
 use flatwire_proto::{ForwarderEvent, LinkState};
@@ -16,6 +16,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::Driver;
 
 pub(super) const SLICE_NS: u64 = 200 * NS_PER_US;
+/// The slice of each kind of deferrable work in a padded tick.
+pub(super) const PADDED_SLICE_NS: u64 = 15 * NS_PER_US;
+/// The part of its wait limit for which the requests that exceed a whole padded tick are deferred. A
+/// bound of 40 ms is never deferred, and a plan leaves this part of a bound unallocated where it can.
+const DEFERRAL_DIVISOR: u64 = 32;
 /// The slice of each kind of work other than messages during a burst.
 const BURST_SLICE_NS: u64 = 40 * NS_PER_US;
 /// A burst ends when no step has left messages waiting for this long.
@@ -49,21 +54,29 @@ pub(super) struct QueuedRequests {
 pub(super) struct StepResult {
     /// The time at which the next step is due.
     pub due_ns: u64,
-    /// Whether messages, which have a bound, may be waiting.
+    /// Whether messages that no padded tick defers may be waiting.
     pub has_messages: bool,
 }
 
 impl Driver {
-    /// Feeds waiting input and timers to the core, and delivers its outputs. Each kind of work other
-    /// than messages gets at most `max_slice_ns`.
-    pub(super) fn step_core(&mut self, max_slice_ns: u64) -> StepResult {
+    /// Feeds waiting input and timers to the core, and delivers its outputs. With the `padding_end_ns`
+    /// of a padded tick, all work other than messages gets short slices.
+    pub(super) fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
-            | self.run_slice(SLICE_NS, Self::feed_queued_requests)
+            | self.run_slice(SLICE_NS, |driver, now_ns| {
+                padding_end_ns.is_none_or(|end_ns| driver.has_due_requests(now_ns, end_ns))
+                    && driver.feed_queued_requests(now_ns)
+            })
             | self.run_slice(SLICE_NS, Self::feed_message_records);
         let resume_ns = self.track_burst(has_messages);
-        let slice_ns =
-            if resume_ns.is_some() { BURST_SLICE_NS } else { SLICE_NS }.min(max_slice_ns);
+        let slice_ns = match (padding_end_ns, resume_ns) {
+            (Some(_), _) => PADDED_SLICE_NS,
+            (None, Some(_)) => BURST_SLICE_NS,
+            (None, None) => SLICE_NS,
+        };
+        let has_requests =
+            padding_end_ns.is_some() && self.run_slice(slice_ns, Self::feed_queued_requests);
         let has_acknowledgements =
             resume_ns.is_none() && self.run_slice(slice_ns, Self::feed_acknowledgements);
         let has_input = self.run_slice(slice_ns, Self::feed_control_record) || !is_ring_empty;
@@ -76,7 +89,7 @@ impl Driver {
         self.pacer.flush_backlog();
         let feed_ns = self.pacer.feed_records();
         let flush_ns = self.flush_connections(resume_ns.is_some());
-        if has_messages || has_acknowledgements || has_input || has_outputs {
+        if has_messages || has_requests || has_acknowledgements || has_input || has_outputs {
             return StepResult { due_ns: 0, has_messages: has_messages || !is_ring_empty };
         }
         let awaits_pacer = self.pacer.has_backlog() || self.queued_requests.count_items() > 0;
@@ -89,6 +102,14 @@ impl Driver {
             .chain(self.core.poll_control_timeout())
             .fold(flush_ns, u64::min);
         StepResult { due_ns, has_messages: false }
+    }
+
+    /// Returns whether a padded tick that ends at `padding_end_ns` must not defer the next request.
+    /// Operations have the longest wait limit, and count as other work.
+    pub(super) fn has_due_requests(&self, now_ns: u64, padding_end_ns: u64) -> bool {
+        let is_message = |limit_ns| limit_ns < WaitLimit::MAX.to_ns();
+        now_ns < padding_end_ns && self.queued_requests.peek_wait_limit_ns().is_some_and(is_message)
+            || self.queued_requests.has_waited(now_ns + MAX_TICK_NS + MIN_TICK_NS, DEFERRAL_DIVISOR)
     }
 
     /// Passes one batch of acknowledgements to the core. Returns whether there was any.

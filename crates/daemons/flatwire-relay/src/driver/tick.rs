@@ -20,7 +20,7 @@ use flatwire_sys::vm_generation::VmGeneration;
 use tokio::time::timeout;
 
 use super::SharedDriver;
-use super::step::{SLICE_NS, StepResult};
+use super::step::StepResult;
 use super::window::{TickPlan, TickWindow, TickWork};
 
 /// A tick ends after this many passes over the runnable tasks in which the core had no input. An
@@ -94,7 +94,7 @@ async fn step_until_attached(
     let scheduler = driver.lock().read_scheduler.clone();
     while driver.lock().paced_attachments.count_attachments() == 0 {
         exit_if_restored(vm_generation);
-        let timeout_ns = driver.lock().step_core(SLICE_NS).due_ns;
+        let timeout_ns = driver.lock().step_core(None).due_ns;
         match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
             0 => tokio::task::yield_now().await,
             delay_ns => {
@@ -132,9 +132,9 @@ impl TickWork for RelayWork<'_> {
         tokio::task::yield_now().await;
     }
 
-    fn step_core(&mut self, max_slice_ns: u64) -> StepResult {
+    fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult {
         self.driver.take_update();
-        self.driver.lock().step_core(max_slice_ns)
+        self.driver.lock().step_core(padding_end_ns)
     }
 
     async fn run_tasks(&mut self) -> bool {
@@ -151,8 +151,8 @@ impl TickWork for RelayWork<'_> {
         .await
     }
 
-    fn has_requests(&self) -> bool {
-        self.driver.lock().queued_requests.count_items() > 0
+    fn has_due_requests(&self, padding_end_ns: u64) -> bool {
+        self.driver.lock().has_due_requests(self.now_ns(), padding_end_ns)
     }
 
     fn seal_frames(&mut self, send_ns: u64) {

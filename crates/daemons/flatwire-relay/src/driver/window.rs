@@ -8,14 +8,12 @@
 use flatwire_model::timing::FRAME_WRITE_DELAY_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_US};
 
-use super::step::{SLICE_NS, StepResult};
+use super::step::StepResult;
 
 /// What each attachment adds to the time before the write, and to the write.
 const ATTACHMENT_NS: u64 = 20 * NS_PER_US;
 /// No step of deferrable work starts this close to the end of its phase.
 const STEP_MARGIN_NS: u64 = 60 * NS_PER_US;
-/// The time slice of each kind of such work, so that a step fits in that margin.
-const PADDED_SLICE_NS: u64 = 15 * NS_PER_US;
 /// No row of the event log is formatted this close to the end of a phase.
 const ROW_MARGIN_NS: u64 = 20 * NS_PER_US;
 /// A backlog that lasts longer gets the whole core, so the window does not limit a relay's throughput.
@@ -28,11 +26,11 @@ pub(super) trait TickWork {
     fn read_frames(&mut self);
     /// Polls the other sockets and the timers with one system call, and runs the runnable tasks.
     async fn poll_sockets(&mut self);
-    fn step_core(&mut self, max_slice_ns: u64) -> StepResult;
+    fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult;
     /// Runs the runnable tasks without a system call. Returns whether one gave the core input.
     async fn run_tasks(&mut self) -> bool;
-    /// Returns whether a task has queued a message since the last step.
-    fn has_requests(&self) -> bool;
+    /// Returns whether a request waits that a tick which ends at `padding_end_ns` must not defer.
+    fn has_due_requests(&self, padding_end_ns: u64) -> bool;
     /// Prepares the frames, which leave no earlier than `send_ns`.
     fn seal_frames(&mut self, send_ns: u64);
     /// Formats one row of the event log. Returns whether there was one.
@@ -51,6 +49,15 @@ pub(super) struct TickPlan {
     pub extra_work_ns: u64,
     /// The start of the next tick.
     pub end_ns: u64,
+}
+
+/// The times from which a phase leaves work to the next.
+#[derive(Clone, Copy)]
+struct Deferral {
+    /// For all work other than messages.
+    other_ns: u64,
+    /// For the clients' messages with a long bound.
+    request_ns: u64,
 }
 
 /// The state that outlasts a tick.
@@ -72,11 +79,18 @@ impl TickWindow {
             && self
                 .backlog_start_ns
                 .is_none_or(|backlog_ns| start_ns < backlog_ns + MAX_DEFERRAL_NS);
-        let get_deferral_ns = |end_ns: u64| defers_work.then(|| end_ns - STEP_MARGIN_NS);
         let write_ns = start_ns + FRAME_WRITE_DELAY_NS + plan.attachment_count * ATTACHMENT_NS;
+        // An overrun of the first phase shortens the second, so that the tick still ends on time.
+        let end_ns = (write_ns + plan.attachment_count * ATTACHMENT_NS + plan.extra_work_ns)
+            .min(plan.end_ns.max(write_ns));
+        let get_deferral = |phase_end_ns: u64| {
+            let [other_ns, request_ns] =
+                [phase_end_ns, end_ns].map(|time_ns| time_ns - STEP_MARGIN_NS);
+            defers_work.then_some(Deferral { other_ns, request_ns })
+        };
         work.read_frames();
         work.poll_sockets().await;
-        let mut has_backlog = run_steps(work, get_deferral_ns(write_ns), plan.end_ns).await;
+        let mut has_backlog = run_steps(work, get_deferral(write_ns), plan.end_ns).await;
         work.seal_frames(if plan.is_padded { write_ns } else { 0 });
         let mut has_overrun = work.now_ns() > write_ns;
         if plan.is_padded {
@@ -84,11 +98,8 @@ impl TickWindow {
         }
         work.write_frames();
         if plan.is_padded && plan.extra_work_ns > 0 {
-            // An overrun of the first phase shortens this one, so that the tick still ends on time.
-            let end_ns = (write_ns + plan.attachment_count * ATTACHMENT_NS + plan.extra_work_ns)
-                .min(plan.end_ns);
             if has_backlog && work.now_ns() + STEP_MARGIN_NS < end_ns {
-                has_backlog = run_steps(work, get_deferral_ns(end_ns), plan.end_ns).await;
+                has_backlog = run_steps(work, get_deferral(end_ns), plan.end_ns).await;
                 has_overrun |= work.now_ns() > end_ns;
             }
             pad_phase(work, end_ns);
@@ -104,21 +115,21 @@ fn pad_phase(work: &mut impl TickWork, end_ns: u64) {
     work.spin_until(end_ns);
 }
 
-/// Alternates between the core and the other tasks until they are idle, or until `end_ns`. From
-/// `deferral_ns` on, only messages continue that, since they have a bound. Returns whether work is left.
-async fn run_steps(work: &mut impl TickWork, deferral_ns: Option<u64>, end_ns: u64) -> bool {
+/// Alternates between the core and the other tasks until they are idle, until `end_ns`, or until the
+/// rest is deferred. Returns whether work is left.
+async fn run_steps(work: &mut impl TickWork, deferral: Option<Deferral>, end_ns: u64) -> bool {
     loop {
-        let step = work.step_core(deferral_ns.map_or(SLICE_NS, |_| PADDED_SLICE_NS));
+        let step = work.step_core(deferral.map(|deferral| deferral.request_ns));
         let has_backlog = step.due_ns <= work.now_ns();
-        let deferral_ns = deferral_ns.filter(|_| !step.has_messages);
-        if has_backlog && deferral_ns.is_none() {
+        let deferral = deferral.filter(|_| !step.has_messages);
+        if has_backlog && deferral.is_none() {
             // A trip of a client without a proxy overtakes the backlog.
             work.poll_sockets().await;
         } else if !work.run_tasks().await && !has_backlog {
             return false;
         }
-        let limit_ns = deferral_ns.filter(|_| !work.has_requests()).unwrap_or(end_ns);
-        if work.now_ns() >= limit_ns.min(end_ns) {
+        let deferral = deferral.filter(|deferral| !work.has_due_requests(deferral.request_ns));
+        if work.now_ns() >= deferral.map_or(end_ns, |deferral| deferral.other_ns.min(end_ns)) {
             return true;
         }
     }

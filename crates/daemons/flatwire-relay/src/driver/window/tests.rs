@@ -3,6 +3,7 @@
 use flatwire_model::timing::MAX_TICK_NS;
 use futures_util::FutureExt;
 
+use super::super::step::{PADDED_SLICE_NS, SLICE_NS};
 use super::*;
 
 const ITEM_NS: u64 = 10 * NS_PER_US;
@@ -62,7 +63,8 @@ impl TickWork for VirtualRelay {
         self.make_call("poll");
     }
 
-    fn step_core(&mut self, max_slice_ns: u64) -> StepResult {
+    fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult {
+        let max_slice_ns = padding_end_ns.map_or(SLICE_NS, |_| PADDED_SLICE_NS);
         let message_count = self.message_count.min(SLICE_NS / ITEM_NS);
         let setup_count = self.setup_count.min(max_slice_ns.div_ceil(ITEM_NS));
         self.message_count -= message_count;
@@ -80,7 +82,7 @@ impl TickWork for VirtualRelay {
         false
     }
 
-    fn has_requests(&self) -> bool {
+    fn has_due_requests(&self, _: u64) -> bool {
         false
     }
 
