@@ -7,6 +7,8 @@ client packet, 3.5 and 2.0 with the same packets read in a tick, and 0.9 and 1.0
 **Result.** With clients and planners behind a proxy, the pooled z fell from 23 to 26 to between 0.9 and 3.8 in runs of 300 blocks. In 1,500 blocks on 20 hosts, **a leak remains** (z 4.0, p = 0.007), at the receiving end.
 The attachment costs a trip about 2 ms at the median on these hosts, and a relay 0.4 cores. One client host with eight attachments stalled, and up to 13% of the trips were missed; with two on each host, none was.
 
+That was release 0.9.0. [A later entry](tick-budget.md) traces the remaining leak, and has the tick of 1 ms.
+
 ## The observer
 
 Each host reduces its captures to scores under the 1,000 labellings that all hosts share. Sums and maxima of those can be formed anywhere, and keep the correlation between hosts. One host's file has 310 kB.
@@ -100,7 +102,3 @@ In them, 8 and 12 of the 12 trip flows were degraded for a while with the attach
 - **A burst at the admission limit looked slower:** the slowest of 1,939 alarms took 30 to 34 ms against 22 to 26, on three cores for all processes, and one debug run missed 152. On eight cores it took 21.7, 8.9 and 9.3 ms against 25.1, 8.6 and 10.2.
 - **A flag on `EventBatch`** broke a script that decodes batches by hand. Only requests carry it now.
 
-## The remaining leak: questions for the cluster
-
-Which of the candidates leaks on a two-core virtual machine, and does a tick of 1 ms keep the trips? Five grids run side by side for 900 blocks, each with its own seed, so that none can show another's storm.
-Each has a four-core load host for each site with clients. The builds differ by environment variables: the former behavior; all changes; those without an event log; those with padded writes of the log; and one-core relays.

@@ -35,7 +35,7 @@ master_host=center-apps
 # Starts the proxy of the site $1. The other arguments are further options.
 start_proxy() {
     run_on "$1-apps" flatwired proxy --relay "tls://${lan_prefixes[$1]}.1:7461" --relay-certificate "$1-1.crt" \
-        --certificate "inventory/$1-apps.crt" --private-key /etc/flatwire/proxy.pem "${@:2}" 2>"$1-proxy.log" &
+        --certificate /etc/flatwire/proxy.crt --private-key /etc/flatwire/proxy.pem "${@:2}" 2>"$1-proxy.log" &
 }
 
 create_hosts
@@ -51,7 +51,8 @@ create_keys center-apps
 for site in center north; do
     run_on "$site-1" flatwire key certificate /etc/flatwire/keys/api.{crt,pem}
     run_on "$site-1" cp /etc/flatwire/keys/api.crt "$site-1.crt"
-    run_on "$site-apps" flatwire key certificate "inventory/$site-apps.crt" /etc/flatwire/proxy.pem
+    run_on "$site-apps" flatwire key certificate /etc/flatwire/proxy.{crt,pem}
+    run_on "$site-apps" cp /etc/flatwire/proxy.crt "inventory/$site-apps.crt"
     sed -i "/^$site-1,/s/\$/${lan_prefixes[$site]}.1:7461/" inventory/relays.csv
 done
 
