@@ -82,12 +82,11 @@ pub struct PacerConfig {
 }
 
 /// The `[padding]` table: the work that a relay with a paced attachment does at any load.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PaddingConfig {
-    /// The time in each millisecond for setups, receipts and log rows, after the frames are written.
-    /// The default holds a storm of 1,500 messages and 375 setups a second on a small virtual machine.
-    pub work_us: u32,
+    /// The padded time in each millisecond. The default follows the circuits that end at the relay.
+    pub work_us: Option<u32>,
     /// The event log's writes are padded to this many bytes, and to a fixed number of syncs. It is 0 by
     /// default, since no leak test has shown a gain and 512 KiB are 45 GB a day of flash wear. Turn it on
     /// where the disk's interrupts share a core with the links (`journal/constant-input.md`).
@@ -95,8 +94,8 @@ pub struct PaddingConfig {
 }
 
 impl PaddingConfig {
-    /// The rest of a millisecond holds the first phase of a tick, and the sleep that keeps its priority.
-    pub const MAX_WORK_US: u32 = 500;
+    /// The rest of a millisecond holds the reads, the writes, and the sleep that keeps its priority.
+    pub const MAX_WORK_US: u32 = 700;
     /// The size of one segment of the event log.
     pub const MAX_LOG_BYTES_PER_SECOND: u32 = 4 << 20;
 
@@ -106,7 +105,7 @@ impl PaddingConfig {
 
     fn check_limits(&self) -> Result<(), String> {
         let limits = [
-            ("work_us", self.work_us, Self::MAX_WORK_US),
+            ("work_us", self.work_us.unwrap_or(0), Self::MAX_WORK_US),
             ("log_bytes_per_second", self.log_bytes_per_second, Self::MAX_LOG_BYTES_PER_SECOND),
         ];
         match limits.into_iter().find(|(_, value, limit)| value > limit) {
@@ -115,12 +114,6 @@ impl PaddingConfig {
             }
             None => Ok(()),
         }
-    }
-}
-
-impl Default for PaddingConfig {
-    fn default() -> Self {
-        Self { work_us: 250, log_bytes_per_second: 0 }
     }
 }
 

@@ -4,6 +4,7 @@ mod clients;
 mod deadline_queue;
 mod deferred;
 mod flushes;
+mod padded_time;
 mod records;
 mod step;
 mod tick;
@@ -29,6 +30,7 @@ use self::clients::Attachment;
 use self::deadline_queue::DeadlineQueue;
 use self::deferred::DeferredQueue;
 use self::flushes::FlushQueue;
+use self::padded_time::estimate_padded_ns;
 use self::records::RecordQueue;
 use self::step::QueuedRequests;
 pub(crate) use self::tick::run_ticks;
@@ -107,6 +109,8 @@ pub(crate) struct Driver {
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
     tick_counts: TickCounts,
     slot_times: TimeGrid,
+    /// The default of `padding.work_us`.
+    padded_ns: u64,
 }
 
 impl Driver {
@@ -120,6 +124,7 @@ impl Driver {
     ) -> Self {
         Self {
             slot_times: TimeGrid::from_slots(core.get_network(), core.get_relay_id()),
+            padded_ns: estimate_padded_ns(core.get_network(), core.get_relay_id()),
             core,
             pacer,
             clock,
@@ -147,6 +152,7 @@ impl Driver {
     pub(crate) fn apply_network(&mut self, network: Arc<Network>) {
         self.access.load_credentials(&network);
         self.recorder.handle_network(network.clone());
+        self.padded_ns = estimate_padded_ns(&network, self.core.get_relay_id());
         self.slot_times = TimeGrid::from_slots(&network, self.core.get_relay_id());
         self.core.handle_network(self.clock.now_ns(), network);
         self.detach_revoked_clients();
