@@ -65,7 +65,7 @@ The wait for a frame then replaces the wait for a slot, and both allowances stay
 Chosen before it ran. It uses one build of main, 1,500 blocks and seed 111, and load drivers without real-time priority.
 
 1. **The test:** two grids with default settings, so 20 two-core hosts, of which 6 serve planners. One pooled test at 1% over both ends of all their links decides.
-2. One grid with `work_us = 375` and the log padded to 512 KiB (seed 112), and one grid of one-core relays (seed 113). Each has its own test.
+2. One grid without padding (`work_us = 0`, seed 112), and one grid of one-core relays (seed 113). Each has its own test.
 3. On ten further hosts in turn, 300 blocks each (seed 114): release 0.9.0 without proxies, as the positive control; main with clients and planners on the relays' hosts; release 0.9.0 with proxies; and main with proxies.
 
 FINAL

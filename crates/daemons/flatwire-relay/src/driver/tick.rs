@@ -20,6 +20,7 @@ use flatwire_sys::vm_generation::VmGeneration;
 use tokio::time::timeout;
 
 use super::SharedDriver;
+use super::padded_time::MIN_PADDED_NS;
 use super::step::StepResult;
 use super::window::{TickPlan, TickWindow, TickWork};
 
@@ -55,13 +56,18 @@ pub(crate) async fn run_ticks(
         end_ns = compute_end_ns(ticks, previous_end_ns, start_ns);
         // The pacer's core has no time for the padding, and a loop that has lost its priority needs
         // a low utilization to regain it.
-        let is_padded = attachment_count > 0 && has_own_cpu && has_realtime_priority();
-        let extra_work_ns = u64::from(padding.work_us) * NS_PER_US * ticks.step_ns / MAX_TICK_NS;
+        let is_padded = attachment_count > 0
+            && padding.work_us != Some(0)
+            && has_own_cpu
+            && has_realtime_priority();
+        let configured_ns = padding.work_us.map(|work_us| u64::from(work_us) * NS_PER_US);
+        let padded_ns = configured_ns.unwrap_or_else(|| driver.lock().padded_ns);
+        let work_ns = (padded_ns * ticks.step_ns / MAX_TICK_NS).max(MIN_PADDED_NS);
         driver
             .lock()
             .recorder
             .set_padded_bytes(u32::from(is_padded) * padding.log_bytes_per_second);
-        let plan = TickPlan { attachment_count, is_padded, extra_work_ns, end_ns };
+        let plan = TickPlan { attachment_count, is_padded, work_ns, end_ns };
         let tick_count = (end_ns - previous_end_ns).div_ceil(ticks.step_ns);
         let mut work =
             RelayWork { driver: &driver, clock: &clock, tick_count, tick_ns: ticks.step_ns };

@@ -45,8 +45,8 @@ pub(super) trait TickWork {
 pub(super) struct TickPlan {
     pub attachment_count: u64,
     pub is_padded: bool,
-    /// The length of the phase after the write.
-    pub extra_work_ns: u64,
+    /// The length of both phases. The first has at most [`FRAME_WRITE_DELAY_NS`].
+    pub work_ns: u64,
     /// The start of the next tick.
     pub end_ns: u64,
 }
@@ -79,9 +79,15 @@ impl TickWindow {
             && self
                 .backlog_start_ns
                 .is_none_or(|backlog_ns| start_ns < backlog_ns + MAX_DEFERRAL_NS);
-        let write_ns = start_ns + FRAME_WRITE_DELAY_NS + plan.attachment_count * ATTACHMENT_NS;
+        let first_ns = if plan.is_padded {
+            plan.work_ns.min(FRAME_WRITE_DELAY_NS)
+        } else {
+            FRAME_WRITE_DELAY_NS
+        };
+        let second_ns = plan.work_ns.saturating_sub(first_ns);
+        let write_ns = start_ns + first_ns + plan.attachment_count * ATTACHMENT_NS;
         // An overrun of the first phase shortens the second, so that the tick still ends on time.
-        let end_ns = (write_ns + plan.attachment_count * ATTACHMENT_NS + plan.extra_work_ns)
+        let end_ns = (write_ns + plan.attachment_count * ATTACHMENT_NS + second_ns)
             .min(plan.end_ns.max(write_ns));
         let get_deferral = |phase_end_ns: u64| {
             let [other_ns, request_ns] =
@@ -97,7 +103,7 @@ impl TickWindow {
             pad_phase(work, write_ns);
         }
         work.write_frames();
-        if plan.is_padded && plan.extra_work_ns > 0 {
+        if plan.is_padded && second_ns > 0 {
             if has_backlog && work.now_ns() + STEP_MARGIN_NS < end_ns {
                 has_backlog = run_steps(work, get_deferral(end_ns), plan.end_ns).await;
                 has_overrun |= work.now_ns() > end_ns;

@@ -39,7 +39,7 @@ impl VirtualRelay {
             let start_ns = self.now_ns.max(index * MAX_TICK_NS);
             self.now_ns = start_ns;
             let end_ns = (index + 1) * MAX_TICK_NS;
-            let plan = TickPlan { attachment_count: 1, is_padded, extra_work_ns: 150_000, end_ns };
+            let plan = TickPlan { attachment_count: 1, is_padded, work_ns: 350_000, end_ns };
             let has_overrun = window.run_tick(self, start_ns, plan).now_or_never().unwrap();
             self.make_call("sleep");
             totals[0] += u64::from(has_overrun);
