@@ -122,6 +122,7 @@ cannot keep the bound anyway. The lab's receivers forward nothing, so no figure 
 | Idea | Outcome |
 |---|---|
 | Two-step samples, with the actual send time in a later cell | Not built. A cell already states its release time, with its lateness and masking delay, and arrivals have kernel timestamps. On loopback, the measured floor of real relays is 30 to 45 µs, which limits the gain. The recordings contain the send call too. Real hosts measured 3.6 to 3.8 ms with 0.9.0, and the simulator 3.9 on a recording of them |
+| An exact offset for a client on its relay's host | Not built. Over one emulated link of real processes, such clients were overstated by 1.05 / 1.2 ms (0.9.0: 1.08 / 1.4), mostly because pings wait for the relay's tick. An interval that contains the shared offset does not prove a shared clock, so the relay would have to state it for each connection |
 | A slower rise of the minimum | 200 ppm in place of 250 gains 0.04 to 0.09 ms in all |
 | A measured rate of drift | 10 ppm would gain 0.5 to 1.0 ms, but a clock may change its rate within its 100 ppm, and ages would then be too low |
 | Relays pass on a copy for 2 ms past its bound, since the receiver may find it younger | 348 misses, as before |
@@ -129,7 +130,7 @@ cannot keep the bound anyway. The lab's receivers forward nothing, so no figure 
 
 ## What still misses
 
-Of the 334 misses on the given recording, 55 reached no egress in time, 60 were discarded there, 80 reached the receiver late, and it discarded 139. Nearly all of those were read after 36 ms, so waits for a predecessor no longer matter.
+Of the 334 misses on the given recording, 55 reached no egress in time, 60 were discarded there, 80 reached the receiver late, and it discarded 139. All of those were read after 36 ms, so waits for a predecessor no longer matter.
 The median is 2.9 ms above the three-plane floor. From 348 misses, removing one part of the model gives:
 
 | Without | Missed | Median falls by, ms |
@@ -138,4 +139,5 @@ The median is 2.9 ms above the three-plane floor. From 348 misses, removing one 
 | The event loop's delay of 0.3 ms | 317 | 0.4 |
 | The event loop's stalls | 334 | 0.1 |
 
-The first is the price of the pacer's guard and gaps, which hide the load. The periods of 2 ms within a site cost another 0.5 ms.
+The first is the price of the pacer's guard and gaps, which hide the load. The periods of 2 ms within a site cost another 0.5 ms: with 384 bytes every millisecond there,
+the given recording misses 264 trips, b misses 10, and a misses 102, not 84. The medians are then 2.4, 2.1 and 2.5 ms above the floor.

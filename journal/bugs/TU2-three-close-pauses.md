@@ -1,4 +1,4 @@
-# TU2: three close pauses on a link's two ends understate ages (one cause fixed; the report is not reproduced)
+# TU2: three close pauses on a link's two ends understate ages (two causes fixed; the report is not reproduced)
 
 - **Found by** the model that tested the fix of TN5.
 - **Showed as** 4 to 6 trips that were 132 to 138 ms old against a bound of 120 ms, in 31 of 50 trials. The two relays paused in turn, for 50, 55 and 36 ms, 11 to 25 ms apart, on a 20 ms link.
@@ -17,12 +17,13 @@ without pausing the clients. So the tester's cause may be another, perhaps in a 
 
 ## Third attempt
 
-**Reproduced in virtual time,** by running all 7,000 seeds of `random_pauses.rs`. Three had four or five records that were 2 to 9 ms too young, each on a 20 ms link whose ends paused in turn.
+**Reproduced in virtual time,** by running all 7,000 seeds of `random_pauses.rs`. Three had a few records that were 2 to 9 ms too young, each on a 20 ms link whose ends paused in turn.
 
 **Cause.** The neighbor's pause, and its stated correction, arrived during the relay's own pause. The two cancel in the offset, so the cell with the correction was not late, and the relay took it for a faster link.
 
 **Fix.** A faster link has no further fall, but each later cell of a backlog has one. A refuted correction now counts after all if the minimum falls by a further 1 ms.
 `neighbors_pause_that_arrives_during_a_longer_local_one_cancels_none_of_it` failed before. Of 2,160 sequences of two or three alternating pauses, 94 had an age that was too low by over 1 ms, and now 48.
+In 7,000 further seeds, no age was too low by 1 ms.
 
 **Still open.** In the remaining case that I traced, the relay resumes while the neighbor's cells are still missing, and passes on what waited. No input has shown the rest of the pause by then, which is [K1](K1-stale-after-clock-pause.md).
 I did not run the tester's case on real processes.
