@@ -1,6 +1,8 @@
 //! Small random networks with random schedules.
 
-use flatwire_model::{Link, NS_PER_US, Network, RelayId, Schedule, Site};
+use flatwire_model::{
+    Link, MAX_CELL_BYTES, NS_PER_US, Network, RelayId, STANDARD_CELL_BYTES, Schedule, Site,
+};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -68,6 +70,13 @@ fn generate_schedule(random: &mut Random) -> Schedule {
     schedule
 }
 
+/// Returns `schedule` with one cell for each slot, if that is a jumbo cell.
+fn merge_cells(schedule: Schedule) -> Schedule {
+    let cell_bytes = u16::try_from(schedule.slot_bytes()).unwrap_or(u16::MAX);
+    let is_jumbo = (STANDARD_CELL_BYTES + 1..=MAX_CELL_BYTES).contains(&cell_bytes);
+    if is_jumbo { Schedule { cell_bytes, cells_per_slot: 1, ..schedule } } else { schedule }
+}
+
 /// Links `relays` unless they already have a link.
 fn add_link(network: &mut Network, relays: [RelayId; 2], random: &mut Random) {
     if network.find_direction(relays[0], relays[1]).is_some() {
@@ -86,6 +95,10 @@ fn add_link(network: &mut Network, relays: [RelayId; 2], random: &mut Random) {
     if latency_us % 3 == 0 {
         link.min_latency_ns = (latency_us / 4).max(150) * NS_PER_US;
         link.floor_latency_ns = Some(link.min_latency_ns.midpoint(link.latency_ns));
+    }
+    if latency_us % 4 == 1 {
+        link.mtu = Some(9_000);
+        link.schedules = link.schedules.map(merge_cells);
     }
     if !is_local {
         let link_count = network.links.len();

@@ -189,6 +189,18 @@ fn cells_are_late_for_less_than_four_times_the_length_of_a_stall() {
 }
 
 #[test]
+fn relay_with_large_slots_omits_its_gaps_before_a_short_stall_makes_a_cell_late() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (mut worker, mut calls) = (create_worker(LONG_SLOTS, &sink), Vec::new());
+    for _ in 0..200 {
+        (0..5).for_each(|_| simulate_step(&mut worker, FULL_CELL_NS, &mut calls));
+        advance_time(worker.window_ns + 320 * NS_PER_US - worker.clock.now_ns());
+    }
+    assert_eq!((calls.len(), count_late_calls(&calls)), (1_000 * LINK_COUNT, 0));
+}
+
+#[test]
 fn a_relay_with_small_slots_catches_up_in_few_windows() {
     for stall_ms in [5, 10, 30] {
         let calls = simulate_relay(Schedule::default(), FULL_CELL_NS, &[stall_ms * 1_000]);
