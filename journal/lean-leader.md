@@ -59,7 +59,7 @@ returns would be simpler, but on hosts that stall that happens several times a s
 | Due bytes are enumerated by record, up to 128 | Finding the staircase's steps is a chain of divisions, 16% of a setup on one thread |
 | The proof of a ledger version is computed once for each entry | 43% of the leader's cryptography |
 | A page of flows is an array with a bit mask; channels to planners keep their buffers | Under 2% each |
-| A job of ordinary opens may last 16 ms if nothing more urgent waits; requests are coded outside the lock | No search ran between two jobs. Its gain was not measured |
+| A job of ordinary opens may last 16 ms if nothing more urgent waits; requests are coded outside the lock | No search ran between two jobs. With it and the new plan, three other seeds granted 98 to 100% of 10,000 a second; it was not timed alone |
 
 ## Results
 
@@ -73,6 +73,7 @@ One run of each on 32 quiet cores, seed 61, without the last row above. The chan
 | 10,000 | 488 / 251 for each grant | 58% / 91% | 1,054 / 698 |
 
 Through a simulated leader crash on 2.5 cores, in a storm of 2 s, p50 / p99 fell from 77 / 272 to 68 / 213 ms. That is what earlier runs had with no CPU time at all.
+The [final figures](../docs/performance.md#setups-on-400-relays) are from other seeds.
 
 The quiet host was twice as fast as the study's, so the search was a smaller part than expected. At 2,000 a second the rest is flat: the transport, the allocator,
 the kernel's wake-ups and the link tables each take 10 to 15%, mostly in cache misses.
