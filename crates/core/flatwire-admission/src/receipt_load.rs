@@ -1,6 +1,7 @@
 //! The capacity that receipts take on the cheapest control route from each egress to each ingress.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::{Arc, OnceLock};
 
 use flatwire_model::control_cost::compute_control_cost_ns;
@@ -8,7 +9,6 @@ use flatwire_model::{
     AdminState, DirectedLinkId, EndpointId, FlowClass, FlowSpec, NS_PER_S, Network, Protection,
     Refusal, RelayId, Route, Schedule,
 };
-use pathfinding::directed::dijkstra::dijkstra_all;
 use rayon::prelude::*;
 
 use crate::demand::iter_route_demands;
@@ -27,29 +27,28 @@ type Tree = Vec<Option<DirectedLinkId>>;
 
 /// Of equally cheap routes, this takes the one that a relay's own search finds first.
 fn build_tree(network: &Network, root: RelayId) -> Tree {
-    let iter_links = |id: RelayId| {
-        let relay = network.get_relay(id);
-        let may_forward = id == root || relay.transit && relay.state != AdminState::Removed;
-        let directions = relay.ports.iter().filter(move |_| may_forward);
-        directions.filter_map(|&id| Some((id, compute_control_cost_ns(network, id)?)))
-    };
-    let parents = dijkstra_all(&root, |&relay| {
-        iter_links(relay).map(|(direction, cost_ns)| (network.get_receiver(direction), cost_ns))
-    });
-    let mut senders =
-        Vec::from_iter(parents.iter().map(|(&relay, &(_, cost_ns))| (cost_ns, relay)));
-    senders.push((0, root));
-    senders.sort_unstable();
-    let mut tree = vec![None; network.relays.len()];
-    for (sender_cost_ns, sender) in senders {
-        for (direction, cost_ns) in iter_links(sender) {
+    let mut labels = vec![(u64::MAX, None); network.relays.len()];
+    labels[root.to_index()].0 = 0;
+    let mut frontier = BinaryHeap::from([Reverse((0, root))]);
+    while let Some(Reverse((sender_cost_ns, sender))) = frontier.pop() {
+        let relay = network.get_relay(sender);
+        let may_forward = sender == root || relay.transit && relay.state != AdminState::Removed;
+        if !may_forward || sender_cost_ns > labels[sender.to_index()].0 {
+            continue;
+        }
+        for &direction in &relay.ports {
             let receiver = network.get_receiver(direction);
-            if parents.get(&receiver).is_some_and(|parent| parent.1 == sender_cost_ns + cost_ns) {
-                tree[receiver.to_index()].get_or_insert(direction);
+            let label = &mut labels[receiver.to_index()];
+            if label.0 > sender_cost_ns
+                && let Some(cost_ns) = compute_control_cost_ns(network, direction)
+                && sender_cost_ns + cost_ns < label.0
+            {
+                *label = (sender_cost_ns + cost_ns, Some(direction));
+                frontier.push(Reverse((label.0, receiver)));
             }
         }
     }
-    tree
+    labels.into_iter().map(|(_, direction)| direction).collect()
 }
 
 /// The routes between one ingress and one egress. The first count is of those with receipts of their own,

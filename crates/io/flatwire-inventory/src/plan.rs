@@ -9,6 +9,7 @@ use flatwire_admission::{
     split_oversized_cells,
 };
 use flatwire_model::{FlowId, Network};
+use rayon::prelude::*;
 
 use crate::FileError;
 use crate::circuit_file::{read_circuits, write_circuits};
@@ -58,9 +59,8 @@ impl PlanArguments {
 /// before [`create_forecast`](crate::create_forecast), or no capacity is planned for such flows.
 pub fn resolve_protection(network: &Network, flows: &mut [Flow]) {
     let ledger = Ledger::new(Arc::new(network.clone()));
-    for flow in flows.iter_mut().filter(|flow| !flow.has_explicit_protection) {
-        flow.spec.protection = find_best_protection(&ledger, &flow.spec);
-    }
+    (flows.par_iter_mut().with_min_len(64).filter(|flow| !flow.has_explicit_protection))
+        .for_each(|flow| flow.spec.protection = find_best_protection(&ledger, &flow.spec));
 }
 
 /// Gives `network` the schedules and circuits that [`write_plan`] wrote to `directory`, and makes

@@ -176,7 +176,10 @@ impl Optimizer<'_> {
         let (mut has_step, mut restored_indices) = (false, BTreeSet::new());
         for &index in forecast_indices {
             let loss_count = self.loss_counts.entry(index).or_default();
-            *loss_count += 1;
+            // The intermediate steps save capacity for the other classes.
+            let skips_steps = self.attempt.has_only_trips && *loss_count > 0;
+            *loss_count =
+                if skips_steps { FINAL_LOSS_COUNT.max(*loss_count + 1) } else { *loss_count + 1 };
             let loss_count = *loss_count;
             has_step |= loss_count <= FINAL_LOSS_COUNT;
             for path in baseline.list_paths(index) {

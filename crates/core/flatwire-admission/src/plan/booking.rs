@@ -17,6 +17,7 @@ use super::{LARGE_FLOW_COUNT, PlanError, RestorationGap, is_link_limit};
 use crate::demand::iter_route_demands;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
+use crate::receipt_load::ReceiptLoads;
 use crate::search::search_placement;
 use crate::topology::Outages;
 
@@ -92,9 +93,12 @@ impl Optimizer<'_> {
         &mut self,
     ) -> Result<(Network, Vec<Booking>, Vec<RestorationGap>, usize), PlanError> {
         let mut outcomes = vec![Ok(Vec::new()); self.flows.len()];
+        // Restrictions and trimming hardly move the control routes.
+        let receipt_loads = ReceiptLoads::default().with_network(&self.network);
+        receipt_loads.build_trees(&self.network);
         let (mut ledger, order) = loop {
             let mut ledger = Ledger::new(Arc::new(self.network.clone()));
-            ledger.receipt_loads.build_trees(&self.network);
+            ledger.receipt_loads = receipt_loads.clone();
             let mut order = self.book_retired_circuits(&mut ledger);
             let last_position = order.iter().rposition(|&index| self.flows[index].is_guaranteed);
             let later_order = order.split_off(last_position.map_or(0, |position| position + 1));
@@ -121,13 +125,7 @@ impl Optimizer<'_> {
             replacements: list_replacements(flow),
         };
         let bookings: Vec<Booking> = self.flows.iter().zip(outcomes).map(to_booking).collect();
-        // Where the room for online flows is short, they may use what is left of each slot.
-        let is_short =
-            |booking: &Booking| booking.role != Role::Standing && booking.lacks_capacity();
-        let network = match bookings.iter().any(is_short) {
-            true => self.trim_slots(&ledger, &self.list_online_slot_bytes(replacement_bytes)),
-            false => self.trim_slots(&ledger, &replacement_bytes),
-        };
+        let network = self.trim_slots(&ledger, &self.list_online_slot_bytes(replacement_bytes));
         Ok((network, bookings, gaps, ledger.count_receipt_shortfalls()))
     }
 
@@ -161,13 +159,13 @@ impl Optimizer<'_> {
         }
     }
 
-    /// Raises `slot_bytes` toward the present slots on the chosen paths of the online flows. A
+    /// Raises `slot_bytes` toward the present slots on the chosen paths of the refused placeholders. A
     /// direction that is far from full gets twice its need and [`ONLINE_SPARE_RATE`].
     fn list_online_slot_bytes(&self, mut slot_bytes: Vec<u64>) -> Vec<u64> {
         let legs = self
             .flows
             .iter()
-            .filter(|flow| flow.role != Role::Standing)
+            .filter(|flow| flow.role != Role::Standing && !flow.is_active)
             .flat_map(|flow| &flow.legs);
         let paths = legs.flat_map(|leg| leg.get_choice().iter());
         for direction in BTreeSet::from_iter(paths.flat_map(|path| &path.directions)) {
@@ -205,7 +203,7 @@ impl Optimizer<'_> {
             }
         }
         self.refit_legs_within(ledger, flow).or_else(|refusal| {
-            let may_search = may_search || flow.is_trip();
+            let may_search = may_search || flow.is_trip() && flow.is_active;
             may_search.then(|| search_legs(ledger, flow)).flatten().ok_or(refusal)
         })
     }

@@ -36,6 +36,8 @@ pub(super) struct LinkModel {
     pub receipt_rate: f64,
     /// See [`setup_margin`](super::setup_margin).
     pub margin_rate: f64,
+    /// On a link between two gateways of one site, the trips that pass the site. Their copies change planes here.
+    pub copied_trip_count: usize,
     pub max_rate: f64,
     /// The cost of one byte a second.
     pub weight: f64,
@@ -67,6 +69,7 @@ impl LinkModel {
             min_rate: 0.0,
             receipt_rate: 0.0,
             margin_rate: 0.0,
+            copied_trip_count: 0,
             max_rate: f64::MAX,
             weight,
             reserve_ratio: 0.0,
@@ -141,7 +144,12 @@ impl LinkModel {
 
     /// Returns the cost of one more byte a second, taking an overloaded direction as full.
     pub(crate) fn compute_marginal_cost(&self) -> f64 {
-        let rate = self.compute_needed_rate().min(self.max_rate);
+        self.compute_cost_slope(self.compute_needed_rate())
+    }
+
+    /// Like [`Self::compute_marginal_cost`], at `rate`.
+    pub(crate) fn compute_cost_slope(&self, rate: f64) -> f64 {
+        let rate = rate.min(self.max_rate);
         self.compute_cost(rate + 1.0) - self.compute_cost(rate)
     }
 }

@@ -76,7 +76,7 @@ pub(super) struct Optimizer<'a> {
     pub min_period_us: u32,
     /// Whether a full direction keeps no room for replacement routes.
     pub spares_full_links: bool,
-    attempt: Attempt,
+    pub attempt: Attempt,
     random: ChaCha8Rng,
 }
 
@@ -290,6 +290,7 @@ impl<'a> Optimizer<'a> {
     }
 
     pub(crate) fn choose_periods(&mut self, saves_slots: bool) -> Result<(), PlanError> {
+        self.update_copied_trips();
         let mut paths = Vec::new();
         for flow in self.flows.iter().filter(|flow| flow.is_active) {
             for leg in &flow.legs {

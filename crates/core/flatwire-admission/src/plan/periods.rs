@@ -37,9 +37,13 @@ const LENGTHENED_WAIT_SHARES: [f64; 2] = [0.5, 0.7];
 /// The steps by which a host's limit lengthens periods: the longest period, and the largest part of
 /// its slack that the slot waits of a working path may take. A host that may grow takes only the first.
 const LIMIT_STEPS: [(u32, f64); 4] =
-    [(4_000, 0.6), (4_000, MAX_WAIT_SHARE), (8_000, 1.0), (MAX_PERIOD_US, f64::MAX)];
+    [(4_000, 0.5), (4_000, MAX_WAIT_SHARE), (8_000, 1.0), (MAX_PERIOD_US, f64::MAX)];
 /// Under a host's limit, a trip's path counts as this many other paths.
 const TRIP_WEIGHT: f64 = 100.0;
+/// The harm of one byte a nanosecond of further cover.
+const COVER_HARM: f64 = 30_000.0;
+/// The harm of each millisecond of a period to each trip whose copies can cross the link.
+const COPY_HARM_PER_MS: f64 = 0.3;
 /// The harm of a period that leaves a trip no slack, which exceeds that to any number of other paths.
 const LOST_TRIP_HARM: f64 = 1e9;
 /// The weight of a replacement path, relative to that of a working path.
@@ -315,11 +319,24 @@ impl<'a> PeriodChooser<'a> {
         }))
     }
 
+    /// Returns the bytes a nanosecond by which a change of its `delays` raises the cover of a path.
+    fn compute_added_cover(&self, path_index: usize, delays: [Delay; 2]) -> f64 {
+        let [old_ns, new_ns] = delays.map(|delay| {
+            let slack_ns = self.paths[path_index].slack_ns - delay.serialization_ns;
+            (slack_ns - delay.wait_ns / 2.0).max(BUDGET_GRID_NS[0] as f64)
+        });
+        self.path_worths[path_index] * (1.0 / new_ns - 1.0 / old_ns)
+    }
+
     /// Returns what the next period of a direction saves, if that is allowed and positive.
     fn compute_gain(&self, index: usize) -> Option<f64> {
         let direction = &self.directions[index];
         let [old, new] = [0, 1].map(|step| direction.formats.get(direction.format_index + step));
         let is_full = direction.marginal_cost > 4.0 * self.links[index].weight;
+        // The copies of trips have no budget, so the period is their whole wait.
+        if self.links[index].copied_trip_count > 0 && new?.schedule.period_us > BASE_PERIOD_US {
+            return None;
+        }
         let max_period_us = if is_full { FULL_LINK_PERIOD_US } else { PREFERRED_PERIOD_US };
         // The limit of a slot's serialization can leave a longer period less capacity.
         let needed_rate = RATE_HEADROOM_FACTOR * compute_guaranteed_rate(old?.schedule);
@@ -341,9 +358,7 @@ impl<'a> PeriodChooser<'a> {
             {
                 return None;
             }
-            let [old_ns, new_ns] =
-                delays.map(|delay| path.slack_ns - delay.serialization_ns - delay.wait_ns / 2.0);
-            gain -= self.path_worths[path_index] * (1.0 / new_ns - 1.0 / old_ns);
+            gain -= self.compute_added_cover(path_index, delays);
         }
         (gain > 0.0).then_some(gain)
     }
@@ -379,6 +394,8 @@ impl<'a> PeriodChooser<'a> {
             resource.measure_schedule(old.least) - resource.measure_schedule(new.least);
         // The first term stands for control traffic.
         let mut harm = f64::from(new.schedule.period_us) / f64::from(MAX_PERIOD_US);
+        let added_ms = f64::from(new.schedule.period_us - old.schedule.period_us) / 1e3;
+        harm += COPY_HARM_PER_MS * added_ms * self.links[index].copied_trip_count as f64;
         if new.max_rate < compute_guaranteed_rate(old.schedule) {
             // A slot takes at most 1 ms of its line, so the longer period would lose capacity.
             if max_share < 1.0 {
@@ -400,6 +417,7 @@ impl<'a> PeriodChooser<'a> {
             };
             let class_weight = if path.is_trip { TRIP_WEIGHT } else { 1.0 };
             let weight = if path.is_replacement { REPLACEMENT_WEIGHT } else { 1.0 };
+            harm += COVER_HARM * self.compute_added_cover(path_index, delays);
             harm += class_weight * weight * (compute_risk(new_share) - compute_risk(old_share));
         }
         Some(harm / saved_load.max(1) as f64)

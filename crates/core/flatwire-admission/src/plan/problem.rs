@@ -26,7 +26,7 @@ use crate::repair::is_route_draining;
 use crate::topology::is_leased;
 
 /// The cost of cover inside a site, relative to leased cover. It takes only processing time.
-const SITE_WEIGHT: f64 = 0.35;
+const SITE_WEIGHT: f64 = 0.15;
 
 /// The capacity for an online trip with a burst is planned without this fraction of its slack, since
 /// the online search divides the slack less well and may find other flows there first.

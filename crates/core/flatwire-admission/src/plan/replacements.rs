@@ -72,7 +72,7 @@ impl<'a> Context<'a> {
     }
 
     /// Returns the cost of more demand on `direction` in a failure that adds `loads`. It is low
-    /// where another failure needs more.
+    /// where another failure needs more, and high on a line that is nearly full.
     fn compute_cost_ns(&self, direction: DirectedLinkId, loads: &Loads) -> u64 {
         let link = &self.links[direction.to_index()];
         let Background { shared, worst } = self.compute_background(direction, loads);
@@ -81,7 +81,7 @@ impl<'a> Context<'a> {
         let fill = own_rate / rate.max(link.min_rate).max(1.0);
         let steep_fill = (0..4).fold(fill, |value, _| value * value);
         let factor = SHARED_CAPACITY_WEIGHT + (1.0 - SHARED_CAPACITY_WEIGHT) * steep_fill;
-        compute_hop_cost_ns(link.weight * factor) as u64
+        compute_hop_cost_ns(link.compute_cost_slope(own_rate) * factor) as u64
     }
 
     /// Fits the first feasible of `paths` for `case`, on top of the `loads` of the other

@@ -19,8 +19,8 @@ const LATER_SLOT_MARGINS: [f64; 4] = [DEFAULT_SLOT_MARGIN, 1.25, DEFAULT_SLOT_MA
 /// With fewer flows than this, each refusal is worth many rounds and tries with other periods.
 pub(super) const SMALL_FLOW_COUNT: usize = 100;
 /// The most later rounds of a solve, each with the flow count below which that applies.
-const ROUND_COUNTS: [(usize, usize); 3] =
-    [(SMALL_FLOW_COUNT, 16), (LARGE_FLOW_COUNT, 4), (usize::MAX, 1)];
+const ROUND_COUNTS: [(usize, usize); 4] =
+    [(SMALL_FLOW_COUNT, 16), (600, 4), (LARGE_FLOW_COUNT, 2), (usize::MAX, 1)];
 
 /// The settings of one solve.
 #[derive(Clone, Copy)]
@@ -100,7 +100,8 @@ impl<'a> Problem<'a> {
         let mut round_count = round_limit.map_or(0, |limit| limit.1);
         let requests = self.list_requests(attempt.has_only_trips);
         let has_placeholders = flows.iter().any(|flow| flow.role == Role::Online);
-        let skips_trips = flows.iter().any(|flow| flow.is_trip() && !flow.is_active);
+        let skips_trips =
+            !attempt.has_only_trips && flows.iter().any(|flow| flow.is_trip() && !flow.is_active);
         let flows = sort_by_priority(self.network, flows);
         let mut optimizer = Optimizer::new(self, flows, rules.clone(), attempt, baseline)?;
         let mut sweeps = create_sweeps(
@@ -124,7 +125,10 @@ impl<'a> Problem<'a> {
             let trip_count = solution.admissions.trip_count;
             let gains_trips =
                 best.as_ref().is_some_and(|best| best.admissions.trip_count < trip_count);
-            if optimizer.baseline.is_some() && (gains_trips || round == 0 && skips_trips) {
+            if attempt.has_only_trips && !admits_all {
+                // The rounds then add up their gains at different lines.
+                optimizer.raise_baseline(self, &solution);
+            } else if optimizer.baseline.is_some() && (gains_trips || round == 0 && skips_trips) {
                 // The next round keeps these trips, and wins back the flows that this one has lost.
                 round_count = round_count.max(round + usize::from(gains_trips));
                 optimizer.raise_baseline(self, &solution);

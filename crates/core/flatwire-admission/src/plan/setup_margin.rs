@@ -19,8 +19,8 @@ use crate::demand::Traffic;
 use crate::link::RESERVED_PERCENT;
 use crate::topology::is_leased;
 
-/// The online search sees one request at a time, and so packs a link less tightly than the optimizer.
-const PACKING_FACTOR: f64 = 1.1;
+/// The online search packs a link less tightly than the optimizer, so it gets this multiple of the reserve.
+const RESERVE_FACTOR: f64 = 1.2;
 /// The standard deviations of a Poisson load by which a link's requests may exceed the forecast's peak.
 const DEVIATION_COUNT: f64 = 1.3;
 /// The load of a link is sampled at the times of this many requests, and at as many peaks of groups.
@@ -192,7 +192,7 @@ impl Optimizer<'_> {
             };
             let spread_rate = DEVIATION_COUNT * crossings.square_sum.sqrt();
             link.margin_rate =
-                (PACKING_FACTOR * peak_rate - placed_rate + spread_rate + reserved_rate).max(0.0);
+                (peak_rate - placed_rate + spread_rate + RESERVE_FACTOR * reserved_rate).max(0.0);
         });
     }
 }

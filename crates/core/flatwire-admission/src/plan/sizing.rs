@@ -1,14 +1,16 @@
 //! Sizes each direction's slot to its load, within the link's capacity and the limits of its hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{
-    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, Network, Schedule, compute_record_bytes,
+    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, Network, Relay, Schedule,
+    compute_record_bytes,
 };
 use rayon::prelude::*;
 
+use super::flows::Role;
 use super::hosts::divide_host_limit;
 use super::link_model::LinkModel;
 use super::load::RATE_COLUMN;
@@ -18,9 +20,12 @@ use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
 use crate::receipt_load::{ReceiptLoads, RouteCounts, compute_excess_rate};
+use crate::topology::is_leased;
 
 /// Every direction has this many bytes a second for control traffic and unforecast flows.
 const IDLE_RATE: f64 = 225_000.0;
+/// The same for a link on which the copies of trips change planes.
+const COPY_RATE: f64 = 350_000.0;
 /// Receipts and acknowledgments take up to this fraction of the opposite direction's rate.
 const REVERSE_RATE_FRACTION: f64 = 1.0 / 16.0;
 /// Covers the reserved share, of which `update_slots` lets a schedule in use lack half.
@@ -75,6 +80,30 @@ impl Optimizer<'_> {
                 0 | 1 => 0.0,
                 _ => crossings.max_record_bytes as f64,
             };
+        }
+    }
+
+    /// Finds the links between two gateways of a site that trips pass.
+    pub(crate) fn update_copied_trips(&mut self) {
+        let network = &self.network;
+        let mut site_trip_counts = vec![0; network.sites.len()];
+        let trips = self.flows.iter().filter(|flow| flow.is_active && flow.is_trip());
+        for leg in trips.filter(|flow| flow.role != Role::Margin).flat_map(|flow| &flow.legs) {
+            let directions = leg.get_choice().iter().flat_map(|path| &path.directions);
+            let relays = directions
+                .filter(|&&id| is_leased(network, id))
+                .flat_map(|&id| network.get_link(id).relays);
+            for site in BTreeSet::from_iter(relays.map(|relay| network.get_relay(relay).site)) {
+                site_trip_counts[site.to_index()] += 1;
+            }
+        }
+        for (id, link) in network.iter_directions().zip(&mut self.links) {
+            let ends = network.get_link(id).relays.map(|relay| network.get_relay(relay));
+            let is_gateway =
+                |relay: &&Relay| relay.ports.iter().any(|&port| is_leased(network, port));
+            let joins_gateways = !is_leased(network, id) && ends.iter().all(is_gateway);
+            link.copied_trip_count =
+                if joins_gateways { site_trip_counts[ends[0].site.to_index()] } else { 0 };
         }
     }
 
@@ -187,8 +216,11 @@ impl Optimizer<'_> {
                 link.cell_limit.create_schedule(link.schedule.period_us, link.max_slot_bytes);
             link.max_rate = compute_guaranteed_rate(rule.constrain_schedule(largest));
             let paid_rate = rule.get_least_schedule().map_or(0.0, compute_guaranteed_rate);
-            link.min_rate =
-                compute_unbooked_rate(id).max(paid_rate).min(link.max_rate * MAX_UNBOOKED_FRACTION);
+            let copy_rate = if link.copied_trip_count > 0 { COPY_RATE } else { 0.0 };
+            link.min_rate = compute_unbooked_rate(id)
+                .max(copy_rate)
+                .max(paid_rate)
+                .min(link.max_rate * MAX_UNBOOKED_FRACTION);
         }
     }
 

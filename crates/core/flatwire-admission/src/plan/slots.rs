@@ -1,6 +1,8 @@
 //! Conversions between slot sizes, link capacities and schedules.
 
-use flatwire_model::{CELL_OVERHEAD_BYTES, Link, MIN_CELL_BYTES, PACKET_OVERHEAD_BYTES, Schedule};
+use flatwire_model::{
+    CELL_OVERHEAD_BYTES, Link, MIN_CELL_BYTES, PACKET_OVERHEAD_BYTES, STANDARD_CELL_BYTES, Schedule,
+};
 
 /// The largest cell on a link without an `mtu`. This size also fits IPv6 and common tunnels.
 const DEFAULT_CELL_LIMIT_BYTES: u64 = 1_400;
@@ -58,7 +60,11 @@ impl CellLimit {
     /// Returns the schedule with `period_us` that carries the most within `wire_bps`, if any fits.
     pub fn fit_schedule(self, period_us: u32, wire_bps: u64) -> Option<Schedule> {
         let wire_bytes = wire_bps.saturating_mul(period_us.into()) / 8_000_000;
-        let iter_schedules = (1..=self.count_max_cells()).map_while(|cell_count| {
+        // Full cells carry the most, so only the last cell is in question.
+        let full_count = wire_bytes / (self.cell_bytes + PACKET_OVERHEAD_BYTES);
+        let cell_counts =
+            [full_count, full_count + 1].map(|count| count.clamp(1, self.count_max_cells()));
+        let iter_schedules = cell_counts.into_iter().filter_map(|cell_count| {
             let cell_bytes = (wire_bytes / cell_count).saturating_sub(PACKET_OVERHEAD_BYTES);
             let cell_bytes = cell_bytes.min(self.cell_bytes) as u16;
             let schedule = Schedule { cell_bytes, period_us, cells_per_slot: cell_count as u16 };
@@ -76,8 +82,11 @@ impl CellLimit {
             let schedule = self.fit_schedule(time_us, capacity_bps / 100 * MAX_CAPACITY_PERCENT)?;
             Some(schedule.slot_payload_bytes())
         };
-        let timely_bytes =
-            fit_slot_bytes(MAX_SERIALIZATION_US).unwrap_or(0).max(self.cell_payload_bytes());
+        // A slot of one cell may take longer. A jumbo cell would then cost more slack than it saves headers.
+        let standard_bytes = self
+            .cell_payload_bytes()
+            .min(u64::from(STANDARD_CELL_BYTES) - CELL_OVERHEAD_BYTES as u64);
+        let timely_bytes = fit_slot_bytes(MAX_SERIALIZATION_US).unwrap_or(0).max(standard_bytes);
         Some(fit_slot_bytes(period_us)?.min(timely_bytes))
     }
 

@@ -42,24 +42,23 @@ impl<'a> Problem<'a> {
         let options =
             PlanOptions { failure_headroom: FailureHeadroom::None, ..self.options.clone() };
         let problem = Problem { options: &options, is_planning_trips: true, ..self.clone() };
-        let solve = |(has_short_periods, trip_wait_share)| {
-            let attempt = Attempt {
-                trip_wait_share,
-                has_short_periods,
-                has_only_trips: true,
-                is_thorough: true,
-            };
+        let solve = |(has_short_periods, trip_wait_share), is_thorough| {
+            let attempt =
+                Attempt { trip_wait_share, has_short_periods, has_only_trips: true, is_thorough };
             problem.solve(trips.clone(), problem.list_rules(|_| SlotRule::Free), attempt, None)
         };
-        let first = solve((false, MAX_WAIT_SHARE))?;
+        let first = solve((false, MAX_WAIT_SHARE), false)?;
         if first.admits_all() {
             return Ok(first);
         }
         let settings =
             [false, true].map(|is_short| TRIP_WAIT_SHARES.map(|share| (is_short, share)));
         let try_count = if options.min_period_us < BASE_PERIOD_US { 2 } else { 1 };
-        let others: Vec<_> =
-            settings[..try_count].concat()[1..].par_iter().copied().map(solve).collect();
+        let others: Vec<_> = settings[..try_count]
+            .concat()
+            .into_par_iter()
+            .map(|setting| solve(setting, true))
+            .collect();
         others.into_iter().try_fold(first, |best, next| {
             next.map(|next| if next.admissions > best.admissions { next } else { best })
         })
