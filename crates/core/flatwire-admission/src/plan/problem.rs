@@ -27,6 +27,8 @@ use crate::topology::is_leased;
 
 /// The cost of cover inside a site, relative to leased cover. It takes only processing time.
 const SITE_WEIGHT: f64 = 0.15;
+/// The same between two gateways, in the search for working routes. One that changes planes there blocks both for its replacements.
+const GATEWAY_WEIGHT: f64 = 1.0;
 
 /// The capacity for an online trip with a burst is planned without this fraction of its slack, since
 /// the online search divides the slack less well and may find other flows there first.
@@ -59,6 +61,13 @@ pub(super) struct Problem<'a> {
     pub setup_loads: Arc<SetupLoads>,
     /// Whether the trips are being planned alone, which is one stage of the progress.
     pub is_planning_trips: bool,
+}
+
+/// Returns whether `direction` is inside a site, between two relays that have leased links.
+pub(super) fn joins_gateways(network: &Network, direction: DirectedLinkId) -> bool {
+    let is_gateway =
+        |&relay| network.get_relay(relay).ports.iter().any(|&id| is_leased(network, id));
+    !is_leased(network, direction) && network.get_link(direction).relays.iter().all(is_gateway)
 }
 
 impl<'a> Problem<'a> {
@@ -109,7 +118,11 @@ impl<'a> Problem<'a> {
         };
         problem.report_progress("finding routes", 0, 1);
         let specs = Vec::from_iter(forecast.iter().map(|flow| &flow.spec));
-        let mut choices = problem.finder.list_choices(&specs, &problem.weights);
+        let route_weights =
+            Vec::from_iter(network.iter_directions().map(|id| {
+                if joins_gateways(network, id) { GATEWAY_WEIGHT } else { get_weight(id) }
+            }));
+        let mut choices = problem.finder.list_choices(&specs, &route_weights);
         for (index, choices) in choices.iter_mut().enumerate() {
             if problem
                 .find_circuit(index)

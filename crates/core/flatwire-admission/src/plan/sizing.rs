@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{
-    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, Network, Relay, Schedule,
-    compute_record_bytes,
+    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, Network, Schedule, compute_record_bytes,
 };
 use rayon::prelude::*;
 
@@ -15,6 +14,7 @@ use super::hosts::divide_host_limit;
 use super::link_model::LinkModel;
 use super::load::RATE_COLUMN;
 use super::optimizer::{DEFAULT_SLOT_MARGIN, Optimizer};
+use super::problem::joins_gateways;
 use super::slots::{CellLimit, MIN_SLOT_BYTES, SlotRule, compute_guaranteed_rate};
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
@@ -98,12 +98,9 @@ impl Optimizer<'_> {
             }
         }
         for (id, link) in network.iter_directions().zip(&mut self.links) {
-            let ends = network.get_link(id).relays.map(|relay| network.get_relay(relay));
-            let is_gateway =
-                |relay: &&Relay| relay.ports.iter().any(|&port| is_leased(network, port));
-            let joins_gateways = !is_leased(network, id) && ends.iter().all(is_gateway);
+            let site = network.get_relay(network.get_sender(id)).site;
             link.copied_trip_count =
-                if joins_gateways { site_trip_counts[ends[0].site.to_index()] } else { 0 };
+                if joins_gateways(network, id) { site_trip_counts[site.to_index()] } else { 0 };
         }
     }
 
