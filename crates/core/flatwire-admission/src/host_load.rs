@@ -13,7 +13,7 @@ pub enum HostResource {
     SlotsOut,
     BytesIn,
     BytesOut,
-    /// Its limit follows from the relay's `speed_percent`.
+    /// Its limit follows from the relay's `speed_percent`. A jumbo cell counts as the standard cells that it replaces.
     CellsOut,
 }
 
@@ -53,7 +53,7 @@ impl HostResource {
         let slot_amount = match self {
             Self::SlotsIn | Self::SlotsOut => 1,
             Self::BytesIn | Self::BytesOut => schedule.slot_bytes(),
-            Self::CellsOut => schedule.cells_per_slot.into(),
+            Self::CellsOut => schedule.count_standard_cells() as u64,
         };
         (slot_amount * 1_000_000).div_ceil(schedule.period_us.into())
     }

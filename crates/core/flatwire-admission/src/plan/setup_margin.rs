@@ -20,7 +20,7 @@ use crate::link::RESERVED_PERCENT;
 use crate::topology::is_leased;
 
 /// The online search packs a link less tightly than the optimizer, so it gets this multiple of the reserve.
-const RESERVE_FACTOR: f64 = 1.2;
+const RESERVE_FACTOR: f64 = 1.3;
 /// The standard deviations of a Poisson load by which a link's requests may exceed the forecast's peak.
 const DEVIATION_COUNT: f64 = 1.3;
 /// The load of a link is sampled at the times of this many requests, and at as many peaks of groups.
