@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_admission::{compute_delay_limit_ns, compute_hop_uncertainty_ns};
+use flatwire_admission::{
+    PlanOptions, ScheduleOrigin, compute_delay_limit_ns, compute_hop_uncertainty_ns, is_leased,
+};
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{Failure, FlowClass, Grant, Network, RelayId, Route, Schedule};
 use flatwire_replay::ObservationKind;
@@ -271,7 +273,18 @@ fn count_times_without_route(crashed_relays: [String; 2]) -> usize {
     for link in &mut grid.scenario.network.links {
         (link.latency_ns, link.min_latency_ns, link.floor_latency_ns) = (MS / 2, MS / 2, None);
     }
-    plan_schedules(&mut grid.scenario, &Default::default()).unwrap();
+    // The room that a plan leaves for copies inside a site would hold the replacement too.
+    let network = &mut grid.scenario.network;
+    let schedule_origins = Vec::from_iter(network.iter_directions().map(|direction| {
+        if is_leased(network, direction) {
+            return ScheduleOrigin::New;
+        }
+        let schedule = Schedule { cell_bytes: 508, period_us: 2_000, cells_per_slot: 1 };
+        network.set_schedule(direction, schedule);
+        ScheduleOrigin::Fixed
+    }));
+    let options = PlanOptions { schedule_origins, ..Default::default() };
+    plan_schedules(&mut grid.scenario, &options).unwrap();
     let crashed_relays = crashed_relays.map(|name| grid.get_relay(&name));
     crashed_relays.iter().for_each(|&relay| grid.add_fault(100, FaultAction::CrashRelay(relay)));
     let mut simulation = grid.start_simulation();
