@@ -24,6 +24,26 @@ A thread of its own fetches, converts and compares the rows. An unchanged servic
 - **A circuit never shrinks.** The client library moves a sender without a loss only to a circuit that covers its contract. The gateway only attaches, and takes the circuit's contract: had it
   requested its own, a home that has the version before the circuit is in effect would refuse it, or open an online flow.
 
+## 12,000 services in one gateway
+
+`measure_reload.py`, with 12,000 TCP services on each of two gateways, and a trip after every 5 ms. The first version woke each service twice a second, looked up its
+route and neighbor, and opened all new sockets at once. Three changes were measured only together: a listener has no timer and a device is checked when its ARP request is due;
+listeners on one address share a LAN state; and services without trips start 16 a millisecond. Three alternating runs on 32 cores, of `b0752ce3` and `6512eeb7`:
+
+| Figure | Before | After |
+|---|---|---|
+| Idle cores, listening | 0.21 to 0.25 | 0.04 |
+| Idle cores, connecting | 0.74 to 0.83 | 0.35 to 0.37 |
+| Slowest trip while idle (3 to 5 ms without RTUs) | 15, 48 and 33 ms | 6, 7 and 6 ms |
+| Slowest trip in the 2 s after publishing all 12,000 | 8, 1,365 and 12 ms | 9, 9 and 6 ms |
+| The same after one more RTU, of nine | 8 to 14 ms | 4 to 28 ms |
+
+The last two rows have a flaw: their window began when `publish` returned, and a gateway has often reloaded by then. The script now includes `publish`. With that window, a debug build on three cores
+that also ran both relays and the planner took 2.2 to 4.5 s from the start of `publish`, and its slowest trips took 35 to 54 ms. None was lost, but the flow's bound was 4 s.
+**That a 40 ms trip survives the reload of 12,000 services is therefore not shown.** The connecting gateway's remaining CPU time is probably one route lookup a second for each device, on the LAN monitor's thread.
+
+The first runs also raised `peer_lost` for a whole flow when one gateway had a version 1.5 s before the other. Published services may now differ for 30 s.
+
 ## The trip profile for 2.048 Mbit/s
 
 `flatwire plan`, for a ring of 1 ms lines and a protected trip each way between two neighbors. The figures include the probes.
