@@ -1,26 +1,25 @@
-# 10.6: the solver gave up most alarms for a few trips
+# 10.6: the solver gave up alarms for a few trips
 
 **Found by** a model's study of release 0.8.0, whose patched solver kept a plan with 5 more trips and 92% fewer alarms than one that it had found.
 
-**Cause.** After a refused trip, the solver plans the trips alone, and books the rest on those schedules. On the reference grid with three slow substations, that
-plan has 1,000 trips and 3,340 of 12,000 alarms. It then lets all slots grow by one common factor, with the trips' periods. If that loses a single trip, the
-small plan wins. The unpatched solver escaped on that grid (11,731 alarms), so the 92% was not reproduced; a chain of four links shows the same kind.
+**Cause.** After a refused trip, the solver planned the trips alone, and let all slots grow from there by one common factor. If that lost a single trip, the small plan won.
 
-**Fix.** The order of trips before alarms stays. A last stage pins the admitted trips, frees all schedules, and after each lost trip restricts only that trip's slowest
-links. Its result replaces the plan only if it ranks higher, so no plan has fewer trips than before.
+**First fix (0.9.0).** A last stage pinned the admitted trips, and restricted a lost trip's slowest links in up to ten further solves. It still refused alarms on a tight trip's own links.
 
-Alarms admitted on the chain's three fast links, of 40 each. The tight trips cross the first two, and every plan has all 4 trips.
+**Fix.** The trips are planned first, and the one solve of all flows restricts only the links of a trip that it loses ([planning once](../planning-once.md)). A trip that does
+not fit by itself restricts nothing. If a restriction refuses flows, the next round lifts it and gives that trip's links shorter periods.
 
-| Deadline of the tight trips | Before | Only larger slots | Periods free too (chosen) |
-|---|---|---|---|
-| 18.25 ms | 30, 30, 13 | 34, 34, 24 | 34, 34, 40 |
-| 21.25 ms | 28, 28, 13 | 31, 31, 24 | 31, 31, 40 |
-| 24.25 ms | 24, 24, 24 | 24, 24, 24 | 40, 40, 40 |
+Alarms admitted on the three fast links of a chain, of 40 each. Three tight trips cross a slow link and the first two fast ones, and every plan has all trips.
 
-My first guess was that only slot sizes were at fault. A slot takes at most 1 ms of its line, so the trips' 2 ms period also halves a link. Of 72 chains, 5 gained alarms and
-none lost a trip. Eight generated grids of 24 to 60 relays with slow lines admit the same counts as before. The stage costs one round if it gains nothing, and at most ten.
+| Deadline of the tight trips | 0.8.0 | 0.9.0 | Only cuts of slots | With shorter periods | With the baseline's budgets (chosen) |
+|---|---|---|---|---|---|
+| 18.25 ms | 30, 30, 13 | 34, 34, 40 | 8, 16, 40 | 8, 16, 40 | 40, 40, 40 |
+| 19.75 ms | | 40, 40, 40 | 15, 15, 40 | 40, 40, 40 | 40, 40, 40 |
+| 21.25 ms | 28, 28, 13 | 31, 31, 40 | 35, 35, 40 | 40, 40, 40 | 40, 40, 40 |
 
-**Test.** `tight_trips_cost_no_alarm_that_fits_beside_them`.
+I took the last row's losses for slots that were too large. A trace showed the three trips being lost in rotation at any slot size: each greedy refit took a budget on the
+slow link that left the third none. A lost trip now keeps its baseline's budgets on full links, and shortens only those on links that have grown.
 
-**Limit.** The search is still a heuristic on a tight trip's own links: at 19.75 ms all 40 fit, so they would at 21.25 ms too. Fixing the slow link's slot from the start gained
-nothing there; it would have to shrink. The stage was not run on 400 relays.
+**Test.** `tight_trips_cost_no_alarm_that_fits_beside_them`, now at seven deadlines and on all three links.
+
+**Limit.** The search is a heuristic, so it does not prove that a refused alarm fits in no plan. A forecast of 3,000 flows or more gets one further round, with periods down to 0.5 ms.
