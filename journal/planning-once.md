@@ -13,13 +13,13 @@ The trips are solved alone, which gives a baseline: routes and schedules that fi
 seven steps, each on its own links only: an earlier booking with the baseline's budgets, the baseline's supply, cuts of the added serialization on the slowest line
 first, and last the baseline itself. Only the trips are booked again for each step. [Bug 10.6](bugs/10.6-alarms-discarded-for-trips.md) has what each step gains.
 
-| Grid of 100 relays | Trips, 0.9.0 / now | Alarms, 0.9.0 / first version |
+| Grid of 100 relays | Trips, 0.9.0 / best version measured | Alarms, 0.9.0 / first version |
 |---|---|---|
 | Rings | 245 / 245 | 1,796 / 1,932 |
 | Radial spurs | 250 / 250 | 2,703 / 2,707 |
 | Four slow sites and skewed bursts | 239 / 241 | 2,340 / 2,386 |
 
-The first version had 238 trips on the last grid. Each round gained at one line and lost at another, so the rounds for trips now keep their predecessor as a baseline. That
+The first version had 238 trips on the last grid, and 241 is the count of its trips alone. Each round gained at one line and lost at another, so the rounds for trips now keep their predecessor as a baseline. That
 first tripled their time, because every step rebuilt the receipts' 400 shortest-path trees. Nothing proves that a plan never has fewer trips than one of 0.9.0.
 
 Later rounds used to drop all replacement routes for a few more admissions: three slow sites cost 6,524 of them across the grid. Now only full links drop theirs.

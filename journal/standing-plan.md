@@ -1,5 +1,7 @@
 # Solving standing flows together
 
+Its margins, its cap on cells and its order of solves were replaced by [planning once](planning-once.md).
+
 Release 0.3.0 admitted the forecast online, grew links wherever a flow or a repair did not fit, and replayed until the sizes settled
 ([choosing schedules](choosing-schedules.md)). That took 18 to 31 Gbit/s between sites on 400 relays. A model showed that the unknown
 order cost a factor of 1.8, and room to restore every flow another 1.7 to 2.1. Circuits remove the first, so `plan` became an optimizer.
