@@ -26,6 +26,8 @@ pub struct FeederGroup {
     pub relays: Vec<RelayId>,
     /// One core for each.
     pub cores: Vec<usize>,
+    /// Whether they keep the calm rate in a storm too, as a control.
+    pub is_idle: bool,
 }
 
 /// The records of one group.
@@ -46,7 +48,7 @@ pub fn start_feeders(
     let network = Arc::new(cluster.get_network().clone());
     let duration_ns = cluster.get_scenario().manifest.duration_ns();
     let mut threads = ThreadGroup::new();
-    for FeederGroup { relays, cores } in groups.iter().cloned() {
+    for FeederGroup { relays, cores, is_idle } in groups.iter().cloned() {
         let get_uplink = |index: usize| network.get_relay(relays[index % relays.len()]).ports[0];
         let start_feeder = |index: usize| {
             let relay = relays[index];
@@ -61,7 +63,8 @@ pub fn start_feeders(
         };
         let mut feeders = (0..relays.len()).map(start_feeder).collect::<Result<Vec<_>, _>>()?;
         let full_rate = compute_full_record_rate(network.get_schedule(get_uplink(0)));
-        let (replay_start_ns, storms_ns) = (cluster.watch_replay_start(), storms_ns.to_vec());
+        let replay_start_ns = cluster.watch_replay_start();
+        let storms_ns = if is_idle { Vec::new() } else { storms_ns.to_vec() };
         threads.spawn_thread("feeders", move |stop_flag| {
             set_affinity(&cores).ok();
             let mut total_count = 0;

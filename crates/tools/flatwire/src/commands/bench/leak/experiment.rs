@@ -119,7 +119,12 @@ pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Res
     let groups =
         options.external_relays.chunks(FEEDER_COUNT).zip(feeder_cores.chunks(FEEDER_COUNT));
     let feeders = groups
-        .map(|(relays, cores)| FeederGroup { relays: relays.into(), cores: cores.into() })
+        .zip(&arguments.watch)
+        .map(|((relays, cores), &role)| FeederGroup {
+            relays: relays.into(),
+            cores: cores.into(),
+            is_idle: role == Role::Idle,
+        })
         .collect();
     move_unwatched_ledgers(&mut options, network, &arguments.watch)?;
     Ok(Experiment { scenario, blocks, options, feeders })
