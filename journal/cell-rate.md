@@ -155,3 +155,29 @@ A heap profile then showed 13 of the 23 MB that churn allocates in the event log
 read the full segment back to learn that it was full, and it converted a second's entries to rows before it
 wrote the first. It now checks the file's length and converts one entry at a time, which gave 63 MiB. Three later
 runs peaked at 56 to 60 MiB, against 76 to 81 MiB for 0.1.0. What remains follows the churn rate: closed flows (5 MB) and a second of log entries with their grants (7 MB).
+
+## Winning back the rate that AES-GCM-SIV cost
+
+With [that cipher](bugs/9.4-repeated-nonces.md) the highest rate had fallen from 281,000–304,000 to 215,000–244,000. But at 200,000 a second the work took only 55% of the core, and overloaded relays worked for 77% of the time. **The waits were the limit, not the cipher.**
+
+1. Each call was padded from its transmit timestamp. That follows the segmentation of all its cells, which the padding also allows for, so about a tenth of the period was charged twice.
+2. A window dropped its gaps only after a wake-up that was 0.5 ms late. By then its last cells were late.
+
+Late full cells per million on the idle host (EPYC family 25), in three interleaved runs; 4 s at 200,000 a second, and 1 s at the other rates:
+
+| Change | 200,000 | 251,000 | 281,000 | 311,000 |
+|---|---|---|---|---|
+| Neither | 17,731; 1,652; 0 | 882,172; 93,262; 3,371 | over 650,000 | over 980,000 |
+| Segmentation counts as a part of the call | 337; 135; 0 | 52,723; 3,236; 0 | 10,250; 901,963; 405 | over 800,000 |
+| Also no gaps once the reads end 150 µs late (**chosen**) | 0; 0; 2,899 | 0; 0; 0 | 0; 0; 15,643 | 18,740; 152,230; 48,810 |
+
+The second change costs masking in those windows. It applies only to a busy relay with large slots, whose storm shows anyway.
+
+| Not adopted | Why |
+|---|---|
+| Plain AES-GCM, as an upper bound | Reads and fills took 33 to 39% of the core, against 36 to 39%, in another series on that host. The library has no vector AES for it |
+| AES-GCM with 32 random nonce bits | Needs 4 bytes of each cell, or a shorter tag, and only makes a harmful repeat unlikely |
+| A synthetic IV from two AES-GCM passes | Sealing 488 bytes took 640 ns against 508 on a busy host with AVX-512. It won only for jumbo cells: 1,887 against 5,171 |
+| The `polyval` and `aes` crates with fixed keys | 564 ns for 488 bytes |
+| Two half windows in each period | Would double the margin, but the event loop's tick relies on one phase for all links |
+| Filling on other cores | Not built. The fill is a fifth of the work, and the guard covers it twice |
