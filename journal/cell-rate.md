@@ -181,3 +181,5 @@ The second change costs masking in those windows. It applies only to a busy rela
 | The `polyval` and `aes` crates with fixed keys | 564 ns for 488 bytes |
 | Two half windows in each period | Would double the margin, but the event loop's tick relies on one phase for all links |
 | Filling on other cores | Not built. The fill is a fifth of the work, and the guard covers it twice |
+
+The final build was not timed against release 0.9.0, and the leak test at 200,000 cells a second was not repeated. Its idle relay had been no control, because that relay's feeders filled its cells too. They now stay calm.
