@@ -48,7 +48,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 |---|---|
 | [end-to-end-delivery.md](end-to-end-delivery.md) | Once, in order and never late, with two homes at each end |
 | [spare-copies.md](spare-copies.md) | Sending trips through the padding: a third route, cross-copies, a flood or detours; stalls of a home; the alarms that a storm misses |
-| [deadline-flood.md](deadline-flood.md) | Flooding trips against routed copies on recorded hosts, with the prototype's [patch](deadline-flood.patch) |
+| [deadline-flood.md](deadline-flood.md) | The flood of trips and alarms, one copy for two homes, and congestion after double failures |
 | [relay-api.md](relay-api.md) | The relay daemon and its client API |
 | [receiver-replacement.md](receiver-replacement.md) | Fencing a stalled receiver |
 | [name-succession.md](name-succession.md) | Order, fencing and release follow a flow's name; how a sender moves to a new circuit |

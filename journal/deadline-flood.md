@@ -1,15 +1,128 @@
-# The deadline-limited flood of trips
+# The deadline-limited flood of trips and alarms
 
 **Problem.** With routed [spare copies](spare-copies.md), 8-hop trips on contended hosts miss about as often as the floor's two routes. Three cross-copied planes miss 10 to 100 times less.
-The target is twice that floor at 35.5 ms, with the same client stalls.
+The target is twice that floor at 35.5 ms, with the same client stalls. About 1% of double failures also cost trips although a path remained ([K26](bugs/K26-double-failures.md)).
 
-**Result.** On the same recordings the flood never missed more than routed copies, and on the four most contended ones 2.8 to 7 times less. **It meets the target on only 4 of 11 recordings.**
-The rest is overstated ages and stalls at the two ends, which no further path removes.
+**Decision.** Each ingress seals one copy of a trip for both homes. Relays flood it in the padding, and it also keeps one routed path for failures that cut the flood. Alarms are flooded below trips.
+[The wire format](../docs/wire-format.md#spare-copies) has the rules. A [prototype](#the-prototype) chose the subgraph.
 
-**None of this is in the product.** `deadline-flood.patch` applies to 8aa5428a, and `FLATWIRE_FLOOD` selects its variants. Its shared key is an **insecure stand-in**: a constant, without a replay
-filter. It gives the right record sizes and deliveries, and must never ship.
+## Results
+
+```sh
+benchmarks/grids.py ladder grid --duration-s 45
+flatwire lab simulate grid --min-period-us 1000 --host-traces recording --output-directory out
+```
+
+RESULTS
+
+## One copy for two homes
+
+| Option | Bytes of a 96-byte trip's record | Outcome |
+|---|---|---|
+| A copy for each home | 2 × 143 | The prototype missed 4.3% against 3.6%, and failed double-failure trials |
+| A key that the ingress sends to both homes | 143 | Not built. It needs its own distribution, acknowledgement and replacement after any of three restarts, and each home can forge for the other |
+| A one-time key that the first home derives and the second unwraps | 162 | Not built. The second home can change the payload for the first |
+| **A one-time key, wrapped for each** | 178 | No new state. It works as soon as the pairwise keys do |
+
+The mask of each wrapped key is a MAC of the ciphertext, so it is also that home's authentication. Two tags and a key take 48 bytes in any such scheme. The price is queueing on thin links:
+the first version missed 4.1% on the given recording, where the prototype with its constant key missed 3.7%. The construction has tests, but no independent review.
+
+## The flood does not replace the path
+
+I first built the flood alone, with a routed copy only while a flow is down. It passed 24 trials, but a fixed subgraph cannot go around a ring: the graph model of [spare copies](spare-copies.md) has it cut in
+0.4 to 0.6% of the cases. So the two share one record. The ingress's copy carries a path, and each relay that it reaches floods it, also on a detour. That costs no second seal.
+
+The path's detours then compete with the flood. The flood already passes short stalls, so a link now counts as blocked 4 ms later. These runs preceded the tighter [ages](message-ages.md).
+
+| Given recording, 13,200 trips | Missed | Copies received for each trip |
+|---|---|---|
+| Routed copies alone | 1,706 | 60 |
+| Flood and path, with detours after 1 ms as before | 627 | 113 |
+| After 3 ms | 588 | 90 |
+| **After 5 ms** | **567** | 81 |
+| After 9 ms; after 31 ms | 563; 557 | 75; 72 |
+| The flood without a path | 525 | 64 |
+
+| Tried | Result |
+|---|---|
+| A detour of 1 hop; of 3 | 907 and 539 missed, against 536. The prototype's 1 sufficed because its limit counted from the farther egress |
+| Short paths first in a link's queue | 540 against 536 |
+| The flood before control records | 538 against 536 |
+| No flooded copy on a link that has the routed one queued (kept) | 382 against 385, with 2% fewer copies |
+| Links within a site at 268 bytes each 1 ms, not 508 each 2 ms; at 384; at 508; at 1,000 each 2 ms | 524; 463; 463; 534, against 567. The plan now gives them room for copies |
+
+## The limit
+
+The plan cannot limit the flood, since it does not know the online flows, so each link admits its own share. The limits hold for any load.
+
+| Resource | Limit |
+|---|---|
+| Booked and control records | A flooded copy replaces only padding. A test compares their arrival times with and without an overloaded flood |
+| A link's queue | 12 ms of its payload. Without that, an overloaded link would send only copies that are about to expire |
+| The pacer's window | A cell brings at most 8 copies. Each is queued on at most 4 links for each egress, found by a table lookup |
+| The tables | Two searches for each port, on the event loop, at each network version: 0.17 ms a port at 400 relays and 0.35 ms at 1,000 |
+| The two ends | A trip costs one seal at each ingress, as before. Alarms have a token bucket at each end |
+
+CPU
+
+## Double failures
+
+The flood alone did not help. In 576 trials on 24 new grids of 100 relays, routed copies failed 6, and the flood with its path also 6. All missed trips of the latter were sent within 108 ms of the failures.
+
+**Wrong guess:** that the copies ran into dead ends. I traced two trials. In both, two relays of adjacent sites had failed, and the copies of all trips on their two planes changed to the third over one link of 240 or 305 bytes a millisecond.
+Its queue grew to 33 ms, and then every copy was late. Half of them belonged to flows that still had a route, many trips were queued twice, and parallel links had room.
+
+| Rule for a link with a backlog | Missed trips in four of those failures |
+|---|---|
+| None | 3, 8, 0, 2 |
+| A fragment's second copy goes last | 0, 4, 3, 1 |
+| A copy behind 6 ms also takes another path | 0, 2, 0, 9 |
+| **Both** (kept, with 8 ms) | 0, 1, 0, 1 |
+
+The first rule replaces the fixed priorities of a trip's first and second copy. `FLATWIRE_ADJACENT_SITES=1` draws only such pairs, with every flow at its peak rate.
+
+| 256 trials of that kind, on 8 new grids of 100 relays | Failed trials | Missed trips |
+|---|---|---|
+| Neither the flood nor those rules | 18 | 452 |
+| The flood | 21 | 254 |
+| **The flood and both rules** | **3** | **6** |
+
+DOUBLE
+
+The ladder with crashes of `s2-r0` and `s6-r1` misses and rejects none of 13,200 trips. [An earlier change](missed-trips.md#two-crashes) had already made an ingress without a route accept them.
+
+## Alarms
+
+I added 12 alarm flows to the ladder, at half the trips' rate.
+
+| | Given recording: alarms missed of 6,600 | Trips missed of 13,200 | c1: alarms |
+|---|---|---|---|
+| Two booked routes | 1,265 | 352 | 12 |
+| Flooded and routed, in the trips' flood rank | 248 | 376 | 7 |
+| **Only flooded, in a lower rank** | **272** | **349** | not run |
+
+That is still 4% on the given recording, against a target of 0.1%. The three-plane floor misses 0.33% there at 40 ms. The limits at the two ends mean that a burst of thousands of alarms is mostly not flooded.
+
+## The relay's own latency
+
+The 1.4 ms that the prototype left untraced is mostly the time from a pacer's read to its send, which the floor does not have. The simulator draws it from 0 to 250 µs on each of about nine hops.
+These runs preceded the plan's room for copies.
+
+| Without | Given: median, ms | Missed | c2: median, ms |
+|---|---|---|---|
+| Nothing | 25.09 | 332 | 14.57 |
+| The time from read to send | 23.88 | 216 | 13.55 |
+| The event loop's delay and stalls | 24.59 | 300 | 14.27 |
+| The 2 ms periods within a site (384 bytes each 1 ms) | 24.55 | 261 | 14.49 |
+| All three | 22.75 | 164 | 13.17 |
+| The three-plane floor | 22.2 | 125 at 35.5 ms | 12.4 |
+
+Each 10 µs of a pacer's guard and gaps thus costs about 0.09 ms over 8 hops, and 3% more misses on the given recording. They [hide the load](pacer-masking.md), so I did not shorten them, and did not measure the real pacer's value against the model's.
+Stalls at the two ends remain too: on c1 the three-plane floor with its clients misses 24 trips, and the flood only lowers 30 misses to 27.
 
 ## The prototype
+
+Commit 54897482 has it as `journal/deadline-flood.patch`, in which `FLATWIRE_FLOOD` selects the variants. Its shared key is an insecure constant. The rest of this page describes it, on the ages of release 0.9.0.
 
 A flooded copy has no path. It carries up to two egresses and a hop limit, which is the ingress's distance to the farther egress plus a detour. That takes 3 bytes.
 A relay queues the first copy of a fragment on each link for which both tests hold:
@@ -36,7 +149,7 @@ benchmarks/grids.py ladder grid --duration-s 45
 FLATWIRE_FLOOD=flood=2,shared_key,merge,cancel,full_age,priority=1 flatwire lab simulate grid --min-period-us 1000 --host-traces recording --output-directory out
 ```
 
-## What each step gains
+### What each step gains
 
 Each entry is one deterministic run of 13,200 trips with seed 0. On the given recording, seed 1 gave 13.0% for routed copies and 3.5% for one flood.
 No ladder run had a duplicate, stale or reordered delivery, or an age below the true one.
@@ -78,7 +191,7 @@ No ladder run had a duplicate, stale or reordered delivery, or an age below the 
 
 A link here is one direction, and half of the trips go each way. On quiet hosts routed copies fall to 26 for each trip, while one flood stays at 63.
 
-## All recordings
+### All recordings
 
 I chose the variants on the given recording and a1, and then ran the others once. Entries are missed trips of 13,200. The floors include clients, at 35.5 ms.
 
@@ -98,7 +211,7 @@ I chose the variants on the given recording and a1, and then ran the others once
 
 The small counts are weak evidence: the misses of a2, a3, b1 and b2 are one episode each, and those of b3, b4 and b7 four or five. On the seven calmer b recordings the flood gains little, 67 against 58.
 
-## Who discards the rest
+### Who discards the rest
 
 | | Transit | Egress | Client path | Receiver |
 |---|---|---|---|---|
@@ -112,9 +225,9 @@ The small counts are weak evidence: the misses of a2, a3, b1 and b2 are one epis
   With 1 ms periods within a site, the receiver read every trip that it discarded after 33 ms or more, and only 42 of those 274 followed a missed predecessor.
 - **The two ends.** Of the other nine recordings' 70 misses, 41 took over 10 ms from the egress to the receiver, and 23 over 10 ms to the ingress. Some did both.
 - **The relay's own time.** The median is 2.4 ms above the floor's on the given recording. The 2 ms periods within a site cost 0.5 ms. So does the egress's event loop: without its delay and stalls
-  (`FLATWIRE_IDEAL_EVENT_LOOP=1`), one flood misses 3.0% and on a1 0.40%. Without both it misses 2.5%. I did not trace the other 1.4 ms.
+  (`FLATWIRE_IDEAL_EVENT_LOOP=1`), one flood misses 3.0% and on a1 0.40%. Without both it misses 2.5%. The other 1.4 ms is [traced above](#the-relays-own-latency).
 
-## Storms and double failures
+### Storms and double failures
 
 The storms are `lab generate --crash-leader` on hosts that do not stall. No variant missed a trip, or changed the alarms' misses or p99. The double failures are 32 trials of
 `double_failures_that_leave_an_admissible_path_cost_no_trip`, on 40 relays at the peak rate.
@@ -138,7 +251,7 @@ On 24 relays (seed 61, 10 s), four variants had the same misses in every class, 
 
 CPU time was not measured. At the [0.23 µs](spare-copies.md#cpu-time) of a routed copy, 106 copies take 24 µs over all relays. A first copy also tests each port.
 
-## What failed
+### What failed
 
 - **More copies.** Four separate floods miss more than two, and routed copies beside the flood more than the flood alone. I attribute that to queueing: a link within a site sends three copies each 2 ms, and trips come in bursts.
   Two floods, and one flood with `routed`, also failed double-failure trials that routed copies pass.
@@ -146,20 +259,3 @@ CPU time was not measured. At the [0.23 µs](spare-copies.md#cpu-time) of a rout
 - **The copy's age excess.** I expected a lost trip to cost its successor. Without the hops' allowances, routed copies missed exactly as many trips, and one flood 3 fewer of 470.
 - **A stricter deadline test and a backlog limit** changed nothing. The hop limit, not the deadline, is what limits the flood.
 - **The precedence of trips' copies over control records** slows setups and repairs once those copies are flooded. It gained nothing in 32 trials. Routed copies [needed it](spare-copies.md#detours), in hundreds of trials.
-
-## Recommended design
-
-**One flood with a detour of 2, at priority 2, in place of the routed copies of a trip.** It needs about as many copies as routing does on contended hosts, and up to eleven times as many in a storm on quiet ones.
-Do not ship two floods as an interim step. Routed copies stay for the other classes, and for flows whose flood the plan cannot afford. The target also needs [tighter ages](message-ages.md).
-
-What remains to build:
-
-1. **A key that both homes share.** An ingress could send one key to both homes over its existing sessions, with its own nonces and replay filter. It must be replaced when any of the three restarts, and each home can then forge
-   a copy for the other. Until both have the key, and for a message that names one home, a copy has one egress.
-2. **The hop limit from the plan.** The prototype uses a constant detour, so nothing yet limits a flood to the padding and the CPU. Sum each link's and relay's copies at the storm's rate, and lower the detour of the flows with the most slack first.
-   `min_hops=5` is a crude form of that. It has a flaw: its routed copy reaches one egress, while the ingress counts both.
-3. **The pacer's limits.** The distance tables take two searches for each port, inside `set_network`; compute them outside the pacer. Limit the ports that one copy tests, and the copies that one slot cancels.
-   The flood key adds a seventh cache line to each stored record. Then measure the window's time and repeat the leak test.
-4. **Periods of 1 ms on the links that only floods use,** if the hosts can afford the slots. The plan does not know that these links carry trips.
-5. **Tests.** The patch adds none. Without switches, the tests of `flatwire-proto` and `flatwire-edge` pass. Run some hundreds of double failures at 100 and 400 relays, the sweep and K26. A fixed subgraph cannot take the detours of 6 or 7 extra hops that routed copies have needed,
-   and at priority 2 repairs can take all padding. The recordings other than the given one ran only at priority 1. Nothing ran on real processes.

@@ -37,3 +37,12 @@ The flow's copies took 19 to 26 ms, where its repaired route took 5 ms. The trip
 | The copy goes to the route's own egress, and not to its partner's | 2 |
 
 More copies cost more trips, and another egress does not help, so we infer that the padding was the limit. Neither change was kept. **Wrong guess:** that the repair removes the flow from the copy's egress; it stays there.
+
+## Congestion on one link
+
+"The padding was the limit" was only partly true. Traces showed that the copies of all nearby trips, also of flows that still had a route, met on one thin link while parallel links had room. A link with a backlog now sends
+each fragment once before any twice, and a copy that would wait long also takes another path. [The flood's entry](../deadline-flood.md#double-failures) has the trials.
+
+**Tests.** `copies_beyond_the_capacity_of_their_path_take_another` and `link_with_a_backlog_sends_each_fragment_once_before_any_twice`.
+
+**Still open.** A few trials cost trips, and the expected failure for a path without enough padding remains.
