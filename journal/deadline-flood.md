@@ -13,7 +13,19 @@ benchmarks/grids.py ladder grid --duration-s 45
 flatwire lab simulate grid --min-period-us 1000 --host-traces recording --output-directory out
 ```
 
-RESULTS
+Each entry is one deterministic run of 13,200 trips on the same commit, with the flood on or off. I tuned on the given recording, and looked at c1 and c2. The floors include clients, at 35.5 ms.
+
+| Recording | Floor, two routes | Routed copies alone | With the flood | Target | Median, ms: routed / flood / three-plane floor |
+|---|---|---|---|---|---|
+| Given | 1,515 | 1,548 | 258 (seed 1: 262) | 250 | 27.3 / 24.5 / 22.2 |
+| `contended-a` | 206 | 244 | **101** | 157 | 22.3 / 19.9 / 17.4 |
+| `contended-b` | 6.2 | 16 | 10 | 3.1 | 17.0 / 16.2 / 14.1 |
+| c1 | 38 | 30 | **27** | 47 | 14.3 / 14.1 / 12.3 |
+| c2 | 0 | 0 | **0** | 0 | 14.7 / 14.5 / 12.4 |
+| c3; c4; c5 | 0.6; 0.1; 0.4 | 0 | **0** | 0 | 15.5 / 15.2 / 13.2; 15.5 / 15.2 / 13.0; 15.3 / 15.1 / 13.4 |
+| c6 | 3.0 | 2 | **0** | 0 | 15.5 / 15.0 / 13.2 |
+
+The target is missed on two of nine, and the median is 1.7 to 2.5 ms above the floor's. The two `contended` recordings are short excerpts, which a run repeats. c2 to c6 are too calm to tell the designs apart.
 
 ## One copy for two homes
 
@@ -63,7 +75,15 @@ The plan cannot limit the flood, since it does not know the online flows, so eac
 | The tables | Two searches for each port, on the event loop, at each network version: 0.17 ms a port at 400 relays and 0.35 ms at 1,000 |
 | The two ends | A trip costs one seal at each ingress, as before. Alarms have a token bucket at each end |
 
-CPU
+| `copy_cost`, on an idle EPYC core | Receive | Fill | Egress |
+|---|---|---|---|
+| A routed trip | 0.25 µs | 0.07 µs | 0.19 µs |
+| A trip that a relay floods on 4 links | 0.76 µs | 0.36 µs | 0.68 µs for its 4 copies |
+
+So a full cell of copies adds up to 6 µs to a read, and about 0.7 µs to each link's fill. On real processes (18 relays, seed 7303, a storm with a crash, 3 alternating runs) the relays took 4.77 to 4.79 cores without the flood, and 4.80 to 4.87 with it.
+The worst link's p99 schedule error in the storm was 0.20 to 0.23 ms in both. One run with the flood had 9 of 16,801 cells over 1 ms late, which I did not trace; the other five had none. No run missed a trip, and each missed the same 86 alarms. I did not repeat the leak test.
+
+In simulated storms with `--crash-leader` on 100 relays (seeds 7302 and 7304), the flood changed no class's misses, and raised no p99 latency, of messages or setups. Relays received 7 times as many copies.
 
 ## Double failures
 
@@ -87,7 +107,9 @@ The first rule replaces the fixed priorities of a trip's first and second copy. 
 | The flood | 21 | 254 |
 | **The flood and both rules** | **3** | **6** |
 
-DOUBLE
+After the plan gave the links within a site room for copies, the same seeds failed 1 trial with 6 trips. Without the priority of flows that are down, that trial cost 14. The remaining misses were sent 99 to 122 ms after the failures, when the link state changes; I did not trace them.
+
+At 400 relays, 256 trials did not finish within their 400 s. The one run of 8 whose summary I have missed none of 102,416 trips, and no run had reported a failed trial.
 
 The ladder with crashes of `s2-r0` and `s6-r1` misses and rejects none of 13,200 trips. [An earlier change](missed-trips.md#two-crashes) had already made an ingress without a route accept them.
 
