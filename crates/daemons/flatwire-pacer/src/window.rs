@@ -1,8 +1,8 @@
 //! The lengths of the phases of a window, which depend on the published schedules alone.
 //!
 //! ```text
-//! wake-up        cut-off        release      release
-//!    | lead: read   | guard: fill  | call | gap | call | sleep
+//! wake-up        cut-off              release      release
+//!    | lead: read   | guard: fill  | gap | call | gap | call | sleep
 //! ```
 
 use flatwire_model::timing::SEND_JITTER_NS;
@@ -17,7 +17,7 @@ use crate::masking::MAX_DELAY_FACTOR;
 const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
 /// The range of the secret part of the lead. A core that the load keeps awake oversleeps less, so
 /// the share of oversleeps that outlast the lead must not be constant.
-const LEAD_RANGE_NS: u64 = 60 * NS_PER_US;
+const LEAD_RANGE_NS: u64 = 200 * NS_PER_US;
 /// An upper estimate for the read of each KiB of full cells.
 const READ_KIB_COST_NS: u64 = 2_500;
 /// [`LINK_COST_NS`] covers this many bytes of local records, however small a link's slots are.
@@ -25,10 +25,10 @@ const MIN_COMMAND_BYTES: u64 = 1_024;
 /// Replaces the costs for each link and call in a link's further slots of one window.
 const EXTRA_SLOT_COST_NS: u64 = 2 * NS_PER_US;
 /// The further slots of a late window delay its first ones by at most this much.
-const MAX_EXTRA_WORK_NS: u64 = 400 * NS_PER_US;
+const MAX_EXTRA_WORK_NS: u64 = 300 * NS_PER_US;
 const MAX_EXTRA_SLOT_COUNT: u64 = 15;
 /// Exceeds the time for which a send call is longer if it wakes another CPU, which depends on the load.
-const CALL_PADDING_NS: u64 = 15 * NS_PER_US;
+const CALL_PADDING_NS: u64 = 30 * NS_PER_US;
 /// The kernel prepares each further cell of a call for about this long before the first reaches the device.
 const SEGMENTATION_COST_NS: u64 = 500;
 /// A window of large slots is behind if its reads end this long after its planned cut-off.

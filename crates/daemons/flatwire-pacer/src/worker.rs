@@ -61,7 +61,7 @@ struct PendingSend {
     port_index: usize,
     /// How many of the link's slots are due. The call sends all that the link's capacity allows.
     slot_count: u64,
-    /// The secret delay from the planned end of the previous call.
+    /// The secret delay from the planned end of the previous call, or of the guard.
     gap_ns: u64,
     /// The planned length of the call.
     call_ns: u64,
@@ -377,10 +377,6 @@ impl Worker {
                     },
                 );
             }
-        }
-        // A gap before the first call would delay all links alike, as the shift does without spinning.
-        if let Some(first) = self.pending_sends.first_mut() {
-            first.gap_ns = 0;
         }
         for index in (1..self.pending_sends.len()).rev() {
             let next = self.pending_sends[index];
