@@ -13,13 +13,13 @@ The trips are solved alone, which gives a baseline: routes and schedules that fi
 seven steps, each on its own links only: an earlier booking with the baseline's budgets, the baseline's supply, cuts of the added serialization on the slowest line
 first, and last the baseline itself. Only the trips are booked again for each step. [Bug 10.6](bugs/10.6-alarms-discarded-for-trips.md) has what each step gains.
 
-| Grid of 100 relays | Trips, 0.9.0 / best version measured | Alarms, 0.9.0 / first version |
+| Grid of 100 relays, used for tuning | Trips, 0.9.0 / now | Alarms, 0.9.0 / now |
 |---|---|---|
-| Rings | 245 / 245 | 1,796 / 1,932 |
+| Rings | 245 / 245 | 1,796 / 1,931 |
 | Radial spurs | 250 / 250 | 2,703 / 2,707 |
-| Four slow sites and skewed bursts | 239 / 241 | 2,340 / 2,386 |
+| Four slow sites and skewed bursts | 239 / 240 | 2,340 / 2,364 |
 
-The first version had 238 trips on the last grid, and 241 is the count of its trips alone. Each round gained at one line and lost at another, so the rounds for trips now keep their predecessor as a baseline. That
+The first version had 238 trips on the last grid. Each round gained at one line and lost at another, so the rounds for trips now keep their predecessor as a baseline. That
 first tripled their time, because every step rebuilt the receipts' 400 shortest-path trees. Nothing proves that a plan never has fewer trips than one of 0.9.0.
 
 Later rounds used to drop all replacement routes for a few more admissions: three slow sites cost 6,524 of them across the grid. Now only full links drop theirs.
@@ -49,7 +49,8 @@ periods of up to 4 ms leave each path half of its slack.
 | 30%; 40%; 50% (chosen); 60% | 67; 37; 23 to 28; 16 to 20 |
 
 The limit cost 2% of cover on the held-out grid. Links between the gateways of a site keep 1 ms and 350 kB/s where their hosts allow it, because the flood's copies change
-planes there: on a recorded trace of the ladder, that cut its misses from 567 to 463. Without limits it raises the hosts over 4,000 slots from 87 to 126.
+planes there: on a recorded trace of the ladder, that cut its misses from 567 to 463. In one simulation of that trace, this plan missed 258 of 13,200 trips, and the schedules of 0.9.0 missed 326; the ladder's leased cover is the same in both.
+Without limits the rule raises the hosts over 4,000 slots from 87 to 126.
 
 With the hosts' limit at 1 ms a hop (least 0.3, floor 0.5) on gigabit lines, all trips and alarms fit 40 ms, so no term of the bound was changed.
 
