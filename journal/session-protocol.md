@@ -83,7 +83,10 @@ The client protocol is now version 2, and `Attach` refuses version 1 with the re
 
 `confirms_pauses` and `awaits_forwarding` stay. The first spares a simple gRPC client a duty. The second spares a home one event for each claim when the other home crashes.
 
-These tests were solely of removed clients, and are gone:
+**One client loses by this.** A gRPC sender with two homes and a rank is still accepted if it omits `receivers`. Its homes used to name an unconfirmed receiver for it, and now
+its messages to that receiver fail with a notice. P3 therefore owes them only if the sender names the receiver. I first listed its test as one of a removed client, which a model reviewer corrected.
+
+These tests were of removed clients, or of the leases that served that sender, and are gone. The first one continues with a sender that names the receiver.
 
 | File in `flatwire-edge/tests/delivery` | Tests |
 |---|---|

@@ -54,6 +54,19 @@ fn check_results(harness: &Harness, sender: usize, label: &str) -> usize {
 }
 
 #[test]
+fn receiver_that_never_met_its_failed_home_gets_every_trip_of_a_sender_that_names_it() {
+    let (mut harness, sender) = start_with_unnamed_messages(0);
+    harness.has_naming_senders = true;
+    harness.crash_relay(3);
+    harness.isolate_relay(3);
+    harness.start_receiver();
+    harness.run_ms(1_000);
+    send_trips(&mut harness, sender, 300);
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(sender), [Confirmed; 300]);
+}
+
+#[test]
 fn trips_for_an_unconfirmed_receiver_get_a_failure_notice() {
     let (mut harness, sender) = start_with_unnamed_messages(0);
     harness.peer_delays_ms[2][3] = None;
@@ -80,9 +93,16 @@ fn partition_between_the_homes_of_both_endpoints_duplicates_no_trip() {
 
 #[test]
 fn no_restart_or_loss_of_control_messages_duplicates_a_trip_or_falsifies_its_result() {
+    check_random_faults(24, true);
+    // Without names, an unconfirmed receiver takes nothing, so as many trips need more seeds.
+    check_random_faults(32, false);
+}
+
+fn check_random_faults(seed_count: u64, has_naming_senders: bool) {
     let mut taken_count = 0;
-    for seed in 0..32 {
+    for seed in 0..seed_count {
         let (mut harness, sender) = start_with_unnamed_messages(seed);
+        harness.has_naming_senders = has_naming_senders;
         harness.copy_condition = Condition { delay_ms: 2, jitter_ms: 4, ..Condition::default() };
         let mut receivers = vec![RECEIVER];
         for _ in 0..25 {
