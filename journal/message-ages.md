@@ -114,15 +114,13 @@ Its risk is that one age that is too low lowers later ones. So a gain above the 
 | 2 ms | 348 | 3.33 / 4.29 |
 | **The copy's possible error, at most 4 ms** | 334 | 3.29 / 3.98 |
 
-**The gateways' margin.** On contended hosts nearly every delivery is provisional, and an application that forwards got none in its last 2 ms. The relay may use 1.25 ms of that allowance, so an application that needs more than 0.75 ms
-cannot keep the bound anyway. The lab's receivers forward nothing, so no figure here shows this gain. In 0.9.0, 2 ms were worth 27% of the misses.
-
 ## What did not help
 
 | Idea | Outcome |
 |---|---|
 | Two-step samples, with the actual send time in a later cell | Not built. A cell already states its release time, with its lateness and masking delay, and arrivals have kernel timestamps. On loopback, the measured floor of real relays is 30 to 45 µs, which limits the gain. The recordings contain the send call too. Real hosts measured 3.6 to 3.8 ms with 0.9.0, and the simulator 3.9 on a recording of them |
 | An exact offset for a client on its relay's host | Not built. Over one emulated link of real processes, such clients were overstated by 1.05 / 1.2 ms (0.9.0: 1.08 / 1.4), mostly because pings wait for the relay's tick. An interval that contains the shared offset does not prove a shared clock, so the relay would have to state it for each connection |
+| A margin of 0.75 ms, not 2, for an application that forwards a provisional copy | Built and withdrawn. I took 1.25 ms of the egress allowance for the relay's, but that is the most it uses. A model's review showed that an application which needs up to 2 ms could then fail an owed message. So a gateway on contended hosts still loses the last 2 ms, which the lab's receivers do not show. In 0.9.0 they were worth 27% of the misses |
 | A slower rise of the minimum | 200 ppm in place of 250 gains 0.04 to 0.09 ms in all |
 | A measured rate of drift | 10 ppm would gain 0.5 to 1.0 ms, but a clock may change its rate within its 100 ppm, and ages would then be too low |
 | Relays pass on a copy for 2 ms past its bound, since the receiver may find it younger | 348 misses, as before |

@@ -154,8 +154,8 @@ fn provisional_copy_without_time_to_forward_it_yields_to_the_healthy_route() {
 }
 
 #[test]
-fn application_that_forwards_gets_a_provisional_copy_while_its_part_of_the_allowance_is_left() {
-    let remaining_us = [BOUND_MS - 3, BOUND_MS - 2].map(|age_error_ms| {
+fn application_that_forwards_gets_a_provisional_copy_only_while_the_egress_allowance_is_left() {
+    let remaining_us = [BOUND_MS - 4, BOUND_MS - 3].map(|age_error_ms| {
         let mut harness = Harness::start(build_dual_homed_grant());
         let condition = Condition { delay_ms: 1, age_error_ms, ..Condition::default() };
         harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
@@ -165,7 +165,7 @@ fn application_that_forwards_gets_a_provisional_copy_while_its_part_of_the_allow
         let deliveries = &harness.clients[RECEIVER].deliveries;
         deliveries.first().map(|(_, delivery)| (BOUND_MS * NS_PER_MS - delivery.age_ns) / 1_000)
     });
-    assert!(matches!(remaining_us, [Some(750..2_000), None]), "{remaining_us:?}");
+    assert!(matches!(remaining_us, [Some(2_000..3_000), None]), "{remaining_us:?}");
 }
 
 #[test]

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use event::*;
-use flatwire_model::timing::{EGRESS_ALLOWANCE_NS, MAX_READ_INTERVAL_NS};
+use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{FlowChange, FlowHealth, FlowId, FlowPut, FlowSpec, FlowState};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,10 +31,6 @@ use self::rank::RankClock;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId, SessionKind};
-
-/// The most that the bound leaves an application to pass a message on: the rest of the egress allowance
-/// belongs to the relay. A larger margin would discard timely trips on contended hosts, where all are provisional.
-const FORWARDING_MARGIN_NS: u64 = EGRESS_ALLOWANCE_NS - MAX_READ_INTERVAL_NS;
 
 /// One start of an application. After a batch of inputs, drain `poll_output` and `poll_event`.
 #[derive(Debug)]
@@ -247,7 +243,7 @@ impl EndpointCore {
     /// Like `take_delivery`, but the sender gets no receipt before `acknowledge_delivery`. It skips
     /// a provisional copy that would look expired before the application has passed it on.
     pub fn take_unacknowledged_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
-        self.receiver.as_mut()?.take_message(now_ns, FORWARDING_MARGIN_NS)
+        self.receiver.as_mut()?.take_message(now_ns, EGRESS_ALLOWANCE_NS)
     }
 
     /// Reports `confirmed` or `not_delivered` for a result of `take_unacknowledged_delivery`.
