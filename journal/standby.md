@@ -4,7 +4,9 @@
 An earlier probe without encryption or masking had 4.1% of its slots over 0.7 ms late with one sender, 1.8% with a standby and 1.1% with two that raced.
 The targets were a third of the late slots, and at most 0.4 cores for a quiet relay, with a goal of 0.2.
 
-**Result.** On 20 two-core hosts, in 15 alternating phases of 3.7 s for each build (the `late_slots` example), late slots fell from 10,110 to 3,294 per million: 0.33 of release 0.9.0's.
+**Result: both targets are missed, because the build that met them leaked.** The shorter waits were [reverted](#the-shorter-waits-leaked-on-real-hosts). With the standby alone, late slots fall by a fifth, on 0.50 cores.
+
+**The reverted build** is commit 2040c040. On 20 two-core hosts, in 15 alternating phases of 3.7 s for each build (the `late_slots` example), late slots fell from 10,110 to 3,294 per million: 0.33 of release 0.9.0's.
 Every host improved. The median host's ratio was 0.17, and the worst host went from 64,922 to 33,886. The pacer's threads took 0.36 cores in place of 0.48. **Most of the gain is the shorter waits, not the standby.**
 
 ## What the second thread does
@@ -49,15 +51,23 @@ The pooled test read the transmit timestamps of all 56 links. These are all the 
 |---|---|---|---|---|
 | 60, 15, 24 | 1,500 | 1 µs | **0.006** | Median gap between links, z −4.3 |
 | 200, 30, 40, as before | 800 | 2 µs | 0.32 | z 2.8 |
-| 60, 15, 40, no gap before the first call (**chosen**) | 1,800 | 1 µs | 0.056 | z 3.6 |
+| 60, 15, 40, no gap before the first call (adopted, then reverted) | 1,800 | 1 µs | 0.056 | z 3.6 |
 | 60, 15, 24, another seed | 1,500 | 1 µs | 0.069 | z 3.6 |
 
 With the secret delays subtracted, the median send time was 0.02 to 0.17 µs later in a storm. The first run may have been chance, but its verdict stands, so the gaps keep their range, at a cost of 0.03 cores.
-The chosen row passes without a wide margin. Loopback also has no device thread to wake, which is what the call padding is for.
+The adopted row passes without a wide margin. Loopback also has no device thread to wake, which is what the call padding is for.
 
 **The goal of 0.2 cores is missed.** What remains of 0.36 is about 0.07 for the gaps, 0.05 for the padding, 0.10 for the lead, 0.04 for the guard and 0.02 for the standby, by the planned lengths; the rest is system calls. Removing the padding and the lead's range would give 0.28, and is untested.
 
-Eight small links no longer make a relay busy, so it now keeps its gaps while it catches up. That failed `a_relay_with_small_slots_catches_up_in_few_windows` by one slot. A late window may now add 400 µs of work in place of 300.
+With the shorter waits, eight small links no longer made a relay busy, so it kept its gaps while it caught up. That failed `a_relay_with_small_slots_catches_up_in_few_windows` by one slot. A late window could therefore add 400 µs of work in place of 300. That was reverted with the waits.
+
+## The shorter waits leaked on real hosts
+
+The [final leak run](constant-input.md), on 20 two-core hosts with 1,500 blocks, found the storm at the senders with a pooled z of 24.9. On ten of those hosts, 300 blocks gave z 1.3 for release 0.9.0 and 10.7 for the new build.
+The features were the upper quantiles of the gap between slots, so windows started late or overran more often in a storm. The lead, the call padding and the first gap are back at their former lengths.
+
+**My quiet-host test was no substitute.** It detected 1 µs, but had no device thread, no spare copies, warm caches and cores that woke quickly. I also took the first gap for pure noise, although it absorbs a fill that overruns the guard.
+That is my first suspect, and the shorter lead my second. Which change leaked was not separated; the flood of trips, which adds work to the pacer, was new in that build too. Try a longer guard with the short lead next, on real hosts.
 
 ## The queue of a nearly full line
 
