@@ -66,6 +66,9 @@ With the shorter waits, eight small links no longer made a relay busy, so it kep
 The [final leak run](constant-input.md), on 20 two-core hosts with 1,500 blocks, found the storm at the senders with a pooled z of 24.9. On ten of those hosts, 300 blocks gave z 1.3 for release 0.9.0 and 10.7 for the new build.
 The features were the upper quantiles of the gap between slots, so windows started late or overran more often in a storm. The lead, the call padding and the first gap are back at their former lengths.
 
+A short control on the same 20 hosts, with 132 blocks, gave p = 0.004 with the shorter waits, and p = 0.025 with the former waits, the standby and the flood; one of the latter's two grids alone had 0.004.
+That supports the revert without proving it, and cannot judge the standby. **The released timing has had no long leak run.**
+
 **My quiet-host test was no substitute.** It detected 1 µs, but had no device thread, no spare copies, warm caches and cores that woke quickly. I also took the first gap for pure noise, although it absorbs a fill that overruns the guard.
 That is my first suspect, and the shorter lead my second. Which change leaked was not separated; the flood of trips, which adds work to the pacer, was new in that build too. Try a longer guard with the short lead next, on real hosts.
 
