@@ -109,7 +109,7 @@ The first rule replaces the fixed priorities of a trip's first and second copy. 
 
 After the plan gave the links within a site room for copies, the same seeds failed 1 trial with 6 trips. Without the priority of flows that are down, that trial cost 14. The remaining misses were sent 99 to 122 ms after the failures, when the link state changes; I did not trace them.
 
-At 400 relays, 256 trials did not finish within their 400 s. The one run of 8 whose summary I have missed none of 102,416 trips, and no run had reported a failed trial.
+On 7 new grids of 400 relays (seeds 23000 to 23060), with any pair of failures, 1 of 224 trials cost trips: four that were sent within 6 ms of the crashes. I did not trace them.
 
 The ladder with crashes of `s2-r0` and `s6-r1` misses and rejects none of 13,200 trips. [An earlier change](missed-trips.md#two-crashes) had already made an ingress without a route accept them.
 
