@@ -95,11 +95,11 @@ wait_until run_on center-apps sh -c 'curl -fsS --noproxy "*" 127.0.0.1:9470/metr
 
 echo "--- The Python library carries a trip"
 get_socket() { echo "/proc/${host_pids[$1-apps]}/root/run/flatwire/api.sock"; }
-python trip.py center-program "$(get_socket center)" north-program "$(get_socket north)" | tee trip.log
+timeout 60 python trip.py center-program "$(get_socket center)" north-program "$(get_socket north)" | tee trip.log
 grep -q "received OPEN" trip.log
 
 echo "--- A plain gRPC client is served"
-python plain_grpc_client.py "$(get_socket center)" center-program "$(<protocol-version)"
+timeout 60 python plain_grpc_client.py "$(get_socket center)" center-program "$(<protocol-version)"
 
 echo "--- No relay has input that follows the load"
 for site in center north; do
