@@ -12,7 +12,7 @@ use flatwire_attachment::MAX_CONNECTION_COUNT;
 use flatwire_client::{
     Client, ConnectOptions, FlowClass, FlowOptions, FlowSender, Outcome, Protection, RelayChannel,
 };
-use flatwire_model::timing::MIN_TICK_NS;
+use flatwire_model::timing::MAX_TICK_NS;
 use flatwire_model::{Credential, Principal, RelayId, Role};
 use flatwire_relay::ManagementClient;
 use flatwire_setup::read_fingerprint;
@@ -210,7 +210,7 @@ async fn storm_behind_a_proxy_adds_no_packet_wake_up_or_system_call_at_the_relay
     for sizes in sizes.iter().map(|sizes| sizes.lock().unwrap().split_off(HANDSHAKE_RECORD_COUNT)) {
         assert!(sizes.iter().all(|size| *size == sizes[0]));
         assert!(
-            sizes.len() as f64 <= 1.01 * start.elapsed().as_nanos() as f64 / MIN_TICK_NS as f64
+            sizes.len() as f64 <= 1.01 * start.elapsed().as_nanos() as f64 / MAX_TICK_NS as f64
         );
     }
     let management = ManagementClient::new(RelayChannel::new(site.get_socket("scada")).unwrap());

@@ -49,15 +49,6 @@ impl<T> DeadlineQueue<T> {
         Some(fifos.min_by_key(|fifo| fifo.items[0].0)?.wait_limit_ns)
     }
 
-    /// Returns whether an item will have waited for its wait limit over `divisor` at `time_ns`.
-    pub(crate) fn has_waited(&self, time_ns: u64, divisor: u64) -> bool {
-        self.0.iter().any(|Fifo { wait_limit_ns, items }| {
-            items.front().is_some_and(|(deadline_ns, _)| {
-                deadline_ns - wait_limit_ns + wait_limit_ns / divisor <= time_ns
-            })
-        })
-    }
-
     fn find_fifo(&self, wait_limit_ns: u64) -> Option<usize> {
         self.0.iter().position(|fifo| fifo.wait_limit_ns == wait_limit_ns)
     }
@@ -75,7 +66,6 @@ mod tests {
         }
         assert_eq!((queue.count_items(), queue.get_last_mut(100)), (5, Some(&mut 50)));
         assert_eq!(queue.peek_wait_limit_ns(), Some(40));
-        assert_eq!([19, 20].map(|time_ns| queue.has_waited(time_ns, 4)), [false, true]);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop_item())), [10, 0, 1, 70, 50]);
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
 use flatwire_flow::prefetch_value;
-use flatwire_model::timing::{MAX_BOUND_NS, MAX_TICK_NS, MIN_TICK_NS};
+use flatwire_model::timing::{MAX_BOUND_NS, MIN_TICK_NS};
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
 use flatwire_node::ConnectionId;
 use flatwire_proto::{ForwarderEvent, LinkState};
@@ -18,9 +18,6 @@ use super::Driver;
 pub(super) const SLICE_NS: u64 = 200 * NS_PER_US;
 /// The slice of each kind of deferrable work in a padded tick.
 pub(super) const PADDED_SLICE_NS: u64 = 15 * NS_PER_US;
-/// The part of its wait limit for which the requests that exceed a whole padded tick are deferred. A
-/// bound of 40 ms is never deferred, and a plan leaves this part of a bound unallocated where it can.
-const DEFERRAL_DIVISOR: u64 = 32;
 /// The slice of each kind of work other than messages during a burst.
 const BURST_SLICE_NS: u64 = 40 * NS_PER_US;
 /// A burst ends when no step has left messages waiting for this long.
@@ -54,29 +51,29 @@ pub(super) struct QueuedRequests {
 pub(super) struct StepResult {
     /// The time at which the next step is due.
     pub due_ns: u64,
-    /// Whether messages that no padded tick defers may be waiting.
+    /// Whether messages, which no tick defers, may be waiting.
     pub has_messages: bool,
 }
 
 impl Driver {
-    /// Feeds waiting input and timers to the core, and delivers its outputs. With the `padding_end_ns`
-    /// of a padded tick, all work other than messages gets short slices.
-    pub(super) fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult {
+    /// Feeds waiting input and timers to the core, and delivers its outputs. If `defers_work`,
+    /// all work other than messages gets short slices.
+    pub(super) fn step_core(&mut self, defers_work: bool) -> StepResult {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
             | self.run_slice(SLICE_NS, |driver, now_ns| {
-                padding_end_ns.is_none_or(|end_ns| driver.has_due_requests(now_ns, end_ns))
+                (!defers_work || driver.has_queued_message())
                     && driver.feed_queued_requests(now_ns)
             })
             | self.run_slice(SLICE_NS, Self::feed_message_records);
         let resume_ns = self.track_burst(has_messages);
-        let slice_ns = match (padding_end_ns, resume_ns) {
-            (Some(_), _) => PADDED_SLICE_NS,
-            (None, Some(_)) => BURST_SLICE_NS,
-            (None, None) => SLICE_NS,
+        let slice_ns = match (defers_work, resume_ns) {
+            (true, _) => PADDED_SLICE_NS,
+            (false, Some(_)) => BURST_SLICE_NS,
+            (false, None) => SLICE_NS,
         };
         let has_requests =
-            padding_end_ns.is_some() && self.run_slice(slice_ns, Self::feed_queued_requests);
+            defers_work && self.run_slice(slice_ns, Self::feed_queued_requests);
         let has_acknowledgements =
             resume_ns.is_none() && self.run_slice(slice_ns, Self::feed_acknowledgements);
         let has_input = self.run_slice(slice_ns, Self::feed_control_record) || !is_ring_empty;
@@ -104,12 +101,9 @@ impl Driver {
         StepResult { due_ns, has_messages: false }
     }
 
-    /// Returns whether a padded tick that ends at `padding_end_ns` must not defer the next request.
-    /// Operations have the longest wait limit, and count as other work.
-    pub(super) fn has_due_requests(&self, now_ns: u64, padding_end_ns: u64) -> bool {
-        let is_message = |limit_ns| limit_ns < WaitLimit::MAX.to_ns();
-        now_ns < padding_end_ns && self.queued_requests.peek_wait_limit_ns().is_some_and(is_message)
-            || self.queued_requests.has_waited(now_ns + MAX_TICK_NS + MIN_TICK_NS, DEFERRAL_DIVISOR)
+    /// Returns whether the next queued request is a message. Operations have the longest wait limit.
+    pub(super) fn has_queued_message(&self) -> bool {
+        self.queued_requests.peek_wait_limit_ns().is_some_and(|limit_ns| limit_ns < WaitLimit::MAX.to_ns())
     }
 
     /// Passes one batch of acknowledgements to the core. Returns whether there was any.

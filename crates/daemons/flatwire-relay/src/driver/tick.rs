@@ -100,7 +100,7 @@ async fn step_until_attached(
     let scheduler = driver.lock().read_scheduler.clone();
     while driver.lock().paced_attachments.count_attachments() == 0 {
         exit_if_restored(vm_generation);
-        let timeout_ns = driver.lock().step_core(None).due_ns;
+        let timeout_ns = driver.lock().step_core(false).due_ns;
         match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
             0 => tokio::task::yield_now().await,
             delay_ns => {
@@ -138,9 +138,9 @@ impl TickWork for RelayWork<'_> {
         tokio::task::yield_now().await;
     }
 
-    fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult {
+    fn step_core(&mut self, defers_work: bool) -> StepResult {
         self.driver.take_update();
-        self.driver.lock().step_core(padding_end_ns)
+        self.driver.lock().step_core(defers_work)
     }
 
     async fn run_tasks(&mut self) -> bool {
@@ -157,8 +157,8 @@ impl TickWork for RelayWork<'_> {
         .await
     }
 
-    fn has_due_requests(&self, padding_end_ns: u64) -> bool {
-        self.driver.lock().has_due_requests(self.now_ns(), padding_end_ns)
+    fn has_queued_message(&self) -> bool {
+        self.driver.lock().has_queued_message()
     }
 
     fn seal_frames(&mut self, send_ns: u64) {

@@ -26,11 +26,11 @@ pub(super) trait TickWork {
     fn read_frames(&mut self);
     /// Polls the other sockets and the timers with one system call, and runs the runnable tasks.
     async fn poll_sockets(&mut self);
-    fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult;
+    fn step_core(&mut self, defers_work: bool) -> StepResult;
     /// Runs the runnable tasks without a system call. Returns whether one gave the core input.
     async fn run_tasks(&mut self) -> bool;
-    /// Returns whether a request waits that a tick which ends at `padding_end_ns` must not defer.
-    fn has_due_requests(&self, padding_end_ns: u64) -> bool;
+    /// Returns whether a task has queued a message since the last step.
+    fn has_queued_message(&self) -> bool;
     /// Prepares the frames, which leave no earlier than `send_ns`.
     fn seal_frames(&mut self, send_ns: u64);
     /// Formats one row of the event log. Returns whether there was one.
@@ -49,15 +49,6 @@ pub(super) struct TickPlan {
     pub work_ns: u64,
     /// The start of the next tick.
     pub end_ns: u64,
-}
-
-/// The times from which a phase leaves work to the next.
-#[derive(Clone, Copy)]
-struct Deferral {
-    /// For all work other than messages.
-    other_ns: u64,
-    /// For the clients' messages with a long bound.
-    request_ns: u64,
 }
 
 /// The state that outlasts a tick.
@@ -89,14 +80,10 @@ impl TickWindow {
         // An overrun of the first phase shortens the second, so that the tick still ends on time.
         let end_ns = (write_ns + plan.attachment_count * ATTACHMENT_NS + second_ns)
             .min(plan.end_ns.max(write_ns));
-        let get_deferral = |phase_end_ns: u64| {
-            let [other_ns, request_ns] =
-                [phase_end_ns, end_ns].map(|time_ns| time_ns - STEP_MARGIN_NS);
-            defers_work.then_some(Deferral { other_ns, request_ns })
-        };
+        let get_deferral_ns = |end_ns: u64| defers_work.then(|| end_ns - STEP_MARGIN_NS);
         work.read_frames();
         work.poll_sockets().await;
-        let mut has_backlog = run_steps(work, get_deferral(write_ns), plan.end_ns).await;
+        let mut has_backlog = run_steps(work, get_deferral_ns(write_ns), plan.end_ns).await;
         work.seal_frames(if plan.is_padded { write_ns } else { 0 });
         let mut has_overrun = work.now_ns() > write_ns;
         if plan.is_padded {
@@ -105,7 +92,7 @@ impl TickWindow {
         work.write_frames();
         if plan.is_padded && second_ns > 0 {
             if has_backlog && work.now_ns() + STEP_MARGIN_NS < end_ns {
-                has_backlog = run_steps(work, get_deferral(end_ns), plan.end_ns).await;
+                has_backlog = run_steps(work, get_deferral_ns(end_ns), plan.end_ns).await;
                 has_overrun |= work.now_ns() > end_ns;
             }
             pad_phase(work, end_ns);
@@ -121,21 +108,21 @@ fn pad_phase(work: &mut impl TickWork, end_ns: u64) {
     work.spin_until(end_ns);
 }
 
-/// Alternates between the core and the other tasks until they are idle, until `end_ns`, or until the
-/// rest is deferred. Returns whether work is left.
-async fn run_steps(work: &mut impl TickWork, deferral: Option<Deferral>, end_ns: u64) -> bool {
+/// Alternates between the core and the other tasks until they are idle, or until `end_ns`. From
+/// `deferral_ns` on, only messages continue that, since they have a bound. Returns whether work is left.
+async fn run_steps(work: &mut impl TickWork, deferral_ns: Option<u64>, end_ns: u64) -> bool {
     loop {
-        let step = work.step_core(deferral.map(|deferral| deferral.request_ns));
+        let step = work.step_core(deferral_ns.is_some());
         let has_backlog = step.due_ns <= work.now_ns();
-        let deferral = deferral.filter(|_| !step.has_messages);
-        if has_backlog && deferral.is_none() {
+        let deferral_ns = deferral_ns.filter(|_| !step.has_messages);
+        if has_backlog && deferral_ns.is_none() {
             // A trip of a client without a proxy overtakes the backlog.
             work.poll_sockets().await;
         } else if !work.run_tasks().await && !has_backlog {
             return false;
         }
-        let deferral = deferral.filter(|deferral| !work.has_due_requests(deferral.request_ns));
-        if work.now_ns() >= deferral.map_or(end_ns, |deferral| deferral.other_ns.min(end_ns)) {
+        let limit_ns = deferral_ns.filter(|_| !work.has_queued_message()).unwrap_or(end_ns);
+        if work.now_ns() >= limit_ns.min(end_ns) {
             return true;
         }
     }

@@ -63,8 +63,8 @@ impl TickWork for VirtualRelay {
         self.make_call("poll");
     }
 
-    fn step_core(&mut self, padding_end_ns: Option<u64>) -> StepResult {
-        let max_slice_ns = padding_end_ns.map_or(SLICE_NS, |_| PADDED_SLICE_NS);
+    fn step_core(&mut self, defers_work: bool) -> StepResult {
+        let max_slice_ns = if defers_work { PADDED_SLICE_NS } else { SLICE_NS };
         let message_count = self.message_count.min(SLICE_NS / ITEM_NS);
         let setup_count = self.setup_count.min(max_slice_ns.div_ceil(ITEM_NS));
         self.message_count -= message_count;
@@ -82,7 +82,7 @@ impl TickWork for VirtualRelay {
         false
     }
 
-    fn has_due_requests(&self, _: u64) -> bool {
+    fn has_queued_message(&self) -> bool {
         false
     }
 
