@@ -44,8 +44,8 @@ mod tests {
         let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
         let site = network.add_site(site).unwrap();
         let relays = ["a", "b", "c"].map(|name| network.add_relay(name, site).unwrap());
-        let [source, destination] =
-            [0, 1].map(|index| network.add_endpoint(&format!("e{index}"), &[relays[index]]).unwrap());
+        let [source, destination] = [0, 1]
+            .map(|index| network.add_endpoint(&format!("e{index}"), &[relays[index]]).unwrap());
         network.add_planner("planner", relays[1]).unwrap();
         let spec = FlowSpec {
             source,
@@ -57,7 +57,9 @@ mod tests {
             message_interval_ns: NS_PER_S / 100,
             protection: Protection::None,
         };
-        for (circuit_count, expected_us) in [(0, [80, 280, 80]), (5, [130, 330, 80]), (50, [450, 450, 80])] {
+        for (circuit_count, expected_us) in
+            [(0, [80, 280, 80]), (5, [130, 330, 80]), (50, [450, 450, 80])]
+        {
             network.circuits.set_circuits((0..circuit_count).map(|index| Circuit {
                 name: format!("circuit{index}"),
                 spec: spec.clone(),
@@ -65,7 +67,10 @@ mod tests {
                 legs: Vec::new(),
                 replacements: Vec::new(),
             }));
-            assert_eq!(relays.map(|relay| estimate_padded_ns(&network, relay) / NS_PER_US), expected_us);
+            assert_eq!(
+                relays.map(|relay| estimate_padded_ns(&network, relay) / NS_PER_US),
+                expected_us
+            );
         }
     }
 }

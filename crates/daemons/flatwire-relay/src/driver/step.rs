@@ -62,8 +62,7 @@ impl Driver {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
             | self.run_slice(SLICE_NS, |driver, now_ns| {
-                (!defers_work || driver.has_queued_message())
-                    && driver.feed_queued_requests(now_ns)
+                (!defers_work || driver.has_queued_message()) && driver.feed_queued_requests(now_ns)
             })
             | self.run_slice(SLICE_NS, Self::feed_message_records);
         let resume_ns = self.track_burst(has_messages);
@@ -72,8 +71,7 @@ impl Driver {
             (false, Some(_)) => BURST_SLICE_NS,
             (false, None) => SLICE_NS,
         };
-        let has_requests =
-            defers_work && self.run_slice(slice_ns, Self::feed_queued_requests);
+        let has_requests = defers_work && self.run_slice(slice_ns, Self::feed_queued_requests);
         let has_acknowledgements =
             resume_ns.is_none() && self.run_slice(slice_ns, Self::feed_acknowledgements);
         let has_input = self.run_slice(slice_ns, Self::feed_control_record) || !is_ring_empty;
@@ -103,7 +101,9 @@ impl Driver {
 
     /// Returns whether the next queued request is a message. Operations have the longest wait limit.
     pub(super) fn has_queued_message(&self) -> bool {
-        self.queued_requests.peek_wait_limit_ns().is_some_and(|limit_ns| limit_ns < WaitLimit::MAX.to_ns())
+        self.queued_requests
+            .peek_wait_limit_ns()
+            .is_some_and(|limit_ns| limit_ns < WaitLimit::MAX.to_ns())
     }
 
     /// Passes one batch of acknowledgements to the core. Returns whether there was any.
