@@ -8,7 +8,7 @@ so a byte costs about 0.5%. The goal was 24 to 27 bytes, with the 128-bit tag, a
 | Field | Bits before | Now | Why |
 |---|---|---|---|
 | Ingress and key | 12 + 8 | 3 | The flow names its ingresses, so the egress tries their keys that fit a hint. One pair of ingresses in eight shares a hint, and pays a failed decryption for half of its records |
-| Nonce and flags | 30 + 2 | 22 + 3 | A key is replaced after 2²¹ records. At 100,000 a second between two relays, that is one handshake in 20 s |
+| Nonce and flags | 30 + 2 | 22 + 3 | A key is replaced after 2²¹ records. At 100,000 a second between two relays, that is one handshake in 20 s. With that count lowered to 200, the simulated ladder lost no trip |
 | Flow hint | 20 | 18 | A collision costs only a lookup |
 | Fragment index | 7 | 1, or 9 | Nearly all messages have one fragment |
 | Sequence number | 64 | 56 | 24 bits for the messages in flight, and 32 against a collision of two sessions |

@@ -137,5 +137,14 @@ The median is 2.9 ms above the three-plane floor. From 348 misses, removing one 
 | The event loop's delay of 0.3 ms | 317 | 0.4 |
 | The event loop's stalls | 334 | 0.1 |
 
-The first is the price of the pacer's guard and gaps, which hide the load. The periods of 2 ms within a site cost another 0.5 ms: with 384 bytes every millisecond there,
-the given recording misses 264 trips, b misses 10, and a misses 102, not 84. The medians are then 2.4, 2.1 and 2.5 ms above the floor.
+The first is the price of the pacer's guard and gaps, which hide the load. The periods of 2 ms within a site cost another 0.5 ms.
+All figures above have those periods. The plan now gives these links 402 bytes every millisecond, which leaves the ages as they are:
+
+| As shipped | Given | a | b | c1 | c5 |
+|---|---|---|---|---|---|
+| Missed trips, with 2 ms periods | 334 | 84 | 11 | 27 | 0 |
+| **With 1 ms** | **258** | 101 | 10 | 27 | 0 |
+| Target | 250 | 157 | 3 | 47 | 0 |
+| Median above the three-plane floor, ms | 2.3 | 2.5 | 2.1 | 1.8 | 1.7 |
+
+I did not trace why a rose.
