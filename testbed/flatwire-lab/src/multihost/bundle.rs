@@ -9,16 +9,13 @@ use anyhow::{Context, ensure};
 use flatwire_admission::Plan;
 use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
-use flatwire_model::{
-    CircuitTable, Credential, DirectedLinkId, NS_PER_MS, NodeId, RelayId, Schedule,
-};
+use flatwire_model::{CircuitTable, Credential, DirectedLinkId, NodeId, RelayId, Schedule};
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{Flow, PlanArguments, Scenario};
 use flatwire_setup::create_certificate;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::deadlines::extend_long_trips;
 use super::hosts::{Host, HostRole, list_host_indices, read_hosts};
 use super::observer::select_observed_directions;
 use super::placement::{assign_clients, assign_relays, match_hosts_to_schedules};
@@ -62,9 +59,6 @@ pub struct BundleArguments {
     /// sooner, which makes up for some of the latency between hosts
     #[arg(long, value_name = "BPS", default_value_t = 0)]
     pub min_capacity_bps: u64,
-    /// Deadline of the tenth of the trip flows that have the longest routes
-    #[arg(long, value_name = "MS")]
-    pub long_trip_deadline_ms: Option<u32>,
     /// Also emulate, and so rate-limit, the links that need no added latency or loss
     #[arg(long)]
     pub emulate_all_links: bool,
@@ -152,10 +146,6 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
                 .or(link.floor_latency_ns)
                 .map(|floor_ns| floor_ns.clamp(link.min_latency_ns, link.latency_ns));
         }
-    }
-    if let Some(deadline_ms) = arguments.long_trip_deadline_ms {
-        let deadline_ns = u64::from(deadline_ms) * NS_PER_MS;
-        extend_long_trips(&mut scenario, &arguments.plan.to_options(), deadline_ns)?;
     }
     let plan = plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
     let directory = &arguments.output_directory;

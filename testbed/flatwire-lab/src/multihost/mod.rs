@@ -2,7 +2,6 @@
 //! host's share from an agreed start time, and [`merge_results`] joins what the hosts recorded.
 
 mod bundle;
-mod deadlines;
 mod echo;
 mod floor;
 mod host;
