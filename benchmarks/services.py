@@ -30,7 +30,7 @@ def write_inventory(flatwire: Path, scenario: Path, inventory: Path) -> None:
     """Add the keys, addresses, gateways and services that a deployment has."""
 
     def generate_key(name: str) -> str:
-        command = [flatwire, "key", "generate", inventory / f"keys/{name}.key"]
+        command = [str(flatwire), "key", "generate", f"{inventory}/keys/{name}.key"]
         return subprocess.check_output(command, text=True).strip()
 
     names = ["sites", "relays", "links", "endpoints", "flows"]
