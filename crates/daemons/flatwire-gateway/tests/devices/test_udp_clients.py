@@ -117,8 +117,8 @@ def test_multicast_stream_continues_when_another_program_leaves_its_group(
 def check_reply_isolation(
     device: socket.socket, source: Address, other_master: socket.socket
 ) -> None:
-    """Send replies to `source` for 3 s, none of which `other_master` may get."""
-    for _ in range(30):
+    """Send replies to `source` for 20 s, none of which `other_master` may get."""
+    for _ in range(200):
         device.sendto(b"value", source)
         while select.select([other_master], [], [], 0.1)[0]:
             assert other_master.recv(16) != b"value"
