@@ -62,13 +62,16 @@ def is_open_request(data: bytes) -> bool:
 @contextlib.contextmanager
 def fill_links_before_replace(cluster: Cluster, tables: str) -> Iterator[Gateway]:
     """Enlarge the service of `tables`, and fill the links with trips while its replace is on its way."""
-    options = ["--burst-messages", "1", "--peak-messages-per-second", "200"]
+    options = ["--burst-messages", "1", "--peak-messages-per-second"]
     names = (f"filler-{index}" for index in range(200))
     fillers: list[str] = []
     is_filled = threading.Event()
 
     def reserve_filler(name: str) -> bool:
-        is_granted = cluster.reserve_flow(name, *options)
+        # Links that refuse another 40 ms trip still have rate left, which a longer bound can take.
+        is_granted = cluster.reserve_flow(
+            name, *options, "200"
+        ) or cluster.reserve_flow(name, *options, "1000", deadline_ms=1000)
         fillers.extend([name] * is_granted)
         return is_granted
 
