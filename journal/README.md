@@ -15,6 +15,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [capacity.md](capacity.md) | Flows per leased megabit against FIFO, WFQ and the LP bound |
 | [choosing-schedules.md](choosing-schedules.md) | Sizing each link's cover for a forecast |
 | [standing-plan.md](standing-plan.md) | Solving routes, budgets and schedules of standing flows together |
+| [planning-once.md](planning-once.md) | One solve with the trips first, the hosts' limits, and less cover |
 | [standing-circuits.md](standing-circuits.md) | Running flows without a planner, safely with old disks |
 | [client-homes.md](client-homes.md) | Keeping flows at the homes that their clients reach |
 
@@ -27,6 +28,10 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [message-ages.md](message-ages.md) | Why ages are overstated on contended hosts, and what each change gains |
 | [missed-trips.md](missed-trips.md) | Why 0.8.0 missed half of its trips on contended hosts, with the tracing [patch](missed-trips.patch); replaying recorded hosts |
 | [constant-input.md](constant-input.md) | The event loop's tick, the paced attachment, the pooled leak test, and their runs on small hosts |
+| [tick-budget.md](tick-budget.md) | A tick of 1 ms with a fixed budget, and the leak runs that judged it |
+| [standby.md](standby.md) | A second sender on another core; shorter waits, and their leak |
+| [jumbo-cells.md](jumbo-cells.md) | Cells as large as a link's mtu |
+| [storm-on-small-hosts.md](storm-on-small-hosts.md) | The storm on 27 and 100 hosts, with rate limits and an observer |
 | [small-hosts.md](small-hosts.md) | Every run of trips on two-core hosts, and where the misses are |
 | [pacer-core.md](pacer-core.md) | Keeping other work off the pacer's core, and the leak that is the host's |
 | [fixed-window.md](fixed-window.md) | One pacer mode that sleeps, and which masking steps it needs; it replaces those of the next five files |
@@ -47,6 +52,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | File | Subject |
 |---|---|
 | [end-to-end-delivery.md](end-to-end-delivery.md) | Once, in order and never late, with two homes at each end |
+| [envelope.md](envelope.md) | A shorter envelope |
+| [session-protocol.md](session-protocol.md) | Why fencing tokens lost; the state machine and model check of sessions |
 | [spare-copies.md](spare-copies.md) | Sending trips through the padding: a third route, cross-copies, a flood or detours; stalls of a home; the alarms that a storm misses |
 | [deadline-flood.md](deadline-flood.md) | The flood of trips and alarms, one copy for two homes, and congestion after double failures |
 | [relay-api.md](relay-api.md) | The relay daemon and its client API |
@@ -58,6 +65,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [trips-at-full-rate.md](trips-at-full-rate.md) | Why trips were missed at 200,000 cells a second |
 | [trips-before-other-work.md](trips-before-other-work.md) | Where a trip can still queue behind other classes |
 | [gateway.md](gateway.md) | Carrying GOOSE, UDP and TCP for unchanged devices |
+| [gateway-framing.md](gateway-framing.md) | The header between gateways, and probes |
+| [services-table.md](services-table.md) | One table of services, and its import from SCL |
 | [gateway-faults.md](gateway-faults.md) | The gateway's silent losses |
 
 ## Planner and control traffic
@@ -69,6 +78,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [setup-pauses.md](setup-pauses.md) | Why grants paused without a crash |
 | [setup-latency.md](setup-latency.md) | The stages and the floor of a setup on 400 relays; the planners' CPU time |
 | [setup-overload.md](setup-overload.md) | Setups beyond the planner's or a link's limit |
+| [lean-leader.md](lean-leader.md) | The leader's CPU time for a setup on 400 relays; reusing routes |
+| [replaying-earlier-logs.md](replaying-earlier-logs.md) | Replaying an earlier release's log under other admission rules |
 | [leader-failover.md](leader-failover.md) | Replacing a failed leader before the election timeout |
 | [restoring-protection.md](restoring-protection.md) | Restoring protection after a relay crash |
 | [leads-of-circuits-and-repair.md](leads-of-circuits-and-repair.md) | Leads about circuits and repair, and their results |

@@ -54,3 +54,29 @@ Those hosts lost 0.1 to 0.3 cores to their hypervisor, and 5 to 13% of their slo
   With 1.95 ms no fiber is added to the hosts' own delay, whose median of about 1 ms a hop is that of the grid's long trips.
 - **The plan's 4,000 slots ignore the attachments,** which add 1,000 packets each way for the clients and as many for a planner.
 - `doctor --peer` on two idle hosts gave 11,000 and 17,000 slots a second, and 140 and 36 MB/s. That is three to five times what carried trips here, since it sees neither the tick nor the hypervisor's limit.
+
+After these runs the padding was [sized from the relay's bookings](tick-budget.md). The 27 hosts were not repeated with it, for lack of time, so the next step was taken although this one had passed only without padding.
+
+## The storm on 100 hosts
+
+Seed 7200 with 60 leak blocks, default settings, 3,000 slots a second and ten relays on four cores. The build had the pacer's waits restored. **It missed 10,702 of 111,145 trips**, and 6,220 of the 11,325 over 8 hops;
+[performance](../docs/performance.md#the-storm-on-separate-hosts) has the other figures. The floor, a minute later on 27 of the hosts, had 0.08% late slots, a median of 10.7 ms with clients, and no miss. So the stalls are of the product's own making.
+
+| Host | Cores | Packets received a second | Busy, in cores | Stolen | Late slots |
+|---|---|---|---|---|---|
+| cc07-r0, 9 links | 2 | 11,200 | Pacer 0.57, tick 0.53, tunnel 0.49 | 0.38 | 20% |
+| sub02-r1, 9 links | 4 | 9,200 | Pacer 0.59, spinner 0.18, standby 0.12, tick 0.20, tunnel 0.50 | 1.85 | 13% |
+| cc07-r1, 10 links | 4 | 9,500 | Pacer 0.64, spinner 0.21, standby 0.11, tick 0.36, tunnel 0.63 | 1.40 | 14% |
+| The median relay, 5 links | 2 | | | | 0.2% |
+
+The misses were spread over the whole run, at 97 to 3,168 in each 10 s. Of all classes' rejections, 4,409 were too old at the ingress, 3,215 found their flow not open, and 121 had no connected home.
+I did not trace single trips, the three alarm flows that the audit reports as dropped, or the protection that took 40 s to return. The journals were not kept.
+
+Leads, none tested:
+
+1. **The plan puts too much on the gateways.** With 1.95 ms a hop and a limit of 3,000 slots, 23 hosts exceed 4,000; a limit of 4,000 gave 7 on another seed. The second solver also gives the links among a site's gateways 1 ms periods, for the flood.
+   A limit of 1.5 ms gave 4 such hosts, and emulates one link. Count the attachments' packets in a host's limit, and make the limit binding for all but a tenth.
+2. **Four cores did not help.** Such a relay takes a whole core with a spinner, and two of those hosts had the most stolen time of all. Try them without the spinner.
+3. **Every spinning microsecond costs trips,** but shorter waits [leaked](standby.md). Masking that sleeps, or fewer and larger slots, would serve both.
+4. **Two load hosts stalled too,** with 0.7 and 1.1 cores stolen. Their frame writers took 0.1 of a core for each attachment.
+5. Replace the few hosts that are slow before any load, which earlier runs did.
