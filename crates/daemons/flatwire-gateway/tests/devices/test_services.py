@@ -224,26 +224,30 @@ def test_imported_trip_crosses_between_libiec61850_devices_and_is_supervised(
         ("NORTH_P1PROT/LLN0$GO$LocalTrip", 0x10, 3),
     ]:
         threading.Thread(target=publish_state, args=arguments, daemon=True).start()
+    # The subscriber stops only after the last frame. Its stop holds the GIL, and waits for a
+    # thread whose callback needs the GIL.
     with GooseSubscriber(grid.lans["east"][1], reference) as subscriber:
         subscriber.set_listener(lambda message: states.extend(message.values))
         subscriber.start()
         wait_until(lambda: len(frames) >= 10 and 1 in states)
-    assert all(b"Intertrip\x81" in frame and frame[-1] == 1 for frame in frames)
+        assert all(b"Intertrip\x81" in frame and frame[-1] == 1 for frame in frames)
 
-    def run_test(gateway: Gateway) -> subprocess.CompletedProcess[str]:
-        command = [FLATWIRE, "circuit", "test", name, "--gateway", gateway.address]
-        command += ["--duration-s", "3", "--json"]
-        return subprocess.run(command, check=False, capture_output=True, text=True)
+        def run_test(gateway: Gateway) -> subprocess.CompletedProcess[str]:
+            command = [FLATWIRE, "circuit", "test", name, "--gateway", gateway.address]
+            command += ["--duration-s", "3", "--json"]
+            return subprocess.run(command, check=False, capture_output=True, text=True)
 
-    for gateway, kind in zip(grid.gateways, ["confirmation", "one_way"], strict=True):
-        wait_until(lambda gateway=gateway: run_test(gateway).returncode == 0, 60)
-        [report] = json.loads(run_test(gateway).stdout)["directions"]
-        assert report["latency_kind"] == kind and report["probe_count"] > 0
-    is_done.set()
-    grid.gateways[0].read_alarm("device_silent", "on this LAN")
-    time.sleep(0.5)
-    result = run_test(grid.gateways[0])
-    assert result.returncode == 1 and "a sender is silent" in result.stderr
-    grid.gateways[1].close()
-    grid.gateways[0].read_alarm("peer_lost", "east")
-    assert run_test(grid.gateways[0]).returncode == 1
+        for gateway, kind in zip(
+            grid.gateways, ["confirmation", "one_way"], strict=True
+        ):
+            wait_until(lambda gateway=gateway: run_test(gateway).returncode == 0, 60)
+            [report] = json.loads(run_test(gateway).stdout)["directions"]
+            assert report["latency_kind"] == kind and report["probe_count"] > 0
+        is_done.set()
+        grid.gateways[0].read_alarm("device_silent", "on this LAN")
+        time.sleep(0.5)
+        result = run_test(grid.gateways[0])
+        assert result.returncode == 1 and "a sender is silent" in result.stderr
+        grid.gateways[1].close()
+        grid.gateways[0].read_alarm("peer_lost", "east")
+        assert run_test(grid.gateways[0]).returncode == 1
