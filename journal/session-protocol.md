@@ -121,3 +121,17 @@ A *fence* now only excludes a superseded session or leader, a *generation* is pa
 - Its first two counterexamples were its own: it applied an answer at the time of the query.
 - I took the rule "a confirmed session's failure is final if the rival left before it subscribed" for sound. It is the fourth row above.
 - The first test of the duplicate passed without the fix. With its seed the restarted relay's clock went back, and the check for clock pauses dropped the copy.
+
+## The leases are back in 0.11.0
+
+Removing them had made P3 weaker, which no release may do. `ingress/egress_leases.rs` again lets the two homes of a sender that names no receiver agree on one.
+
+| Option | Verdict |
+|---|---|
+| An unconfirmed receiver at a designated home takes unnamed messages | Rejected by argument: a receiver that was confirmed at the other home before a partition takes the same message |
+| Reject every unnamed message while a receiver is unconfirmed | It keeps P3's wording, but loses all 300 trips of `receiver_that_never_met_its_failed_home_gets_every_trip`, which 0.9.0 delivered |
+| An ingress selects by itself if the message has `is_sole_home` | That flag says only that the other home may lack the message |
+| **Leases, unless the claim has `names_receivers`** | Kept. The libraries set the flag, and pay one branch for each message |
+
+The tests of `unnamed_messages.rs` in the table above are restored, with a ranked sender, except K2's expected failure: if one home of each endpoint is down, such a sender's message is rejected, as in 0.9.0
+([the reason](bugs/K2-two-receivers.md#senders-that-name-nobody)). A sender without the flag finds a restarted home `starting` for 720 ms, while its other home carries the flow.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use flatwire_control::messages::OperationToken;
 use flatwire_flow::api::SessionRank;
-use flatwire_model::{EndpointId, FlowId};
+use flatwire_model::{EndpointId, FlowId, RelayId};
 use serde::{Deserialize, Serialize};
 
 /// Most entries in the list of one message.
@@ -57,6 +57,8 @@ pub(crate) enum PeerMessage {
     /// Tells an ingress that the receivers of these legs without protection reach only their other homes.
     /// A `LegReport` follows when one returns.
     UnservedLegs(Vec<FlowLeg>),
+    /// Passes between the two homes of sources.
+    Leases(LeaseMessage),
 }
 
 /// Flow less the previous entry's flow; leg index and verdict; first sequence number; count.
@@ -64,6 +66,22 @@ pub(crate) type WireReceipt = (u64, u8, [u8; 4], u32);
 
 /// A flow and the index of one of its destinations.
 pub(crate) type FlowLeg = (FlowId, u8);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum LeaseMessage {
+    /// Asks that the messages of each leg that name no receiver go only to one egress. `None` releases the lease.
+    Request { sent_ns: u64, legs: Vec<(FlowLeg, Option<EgressPreference>)> },
+    /// Lists the granted legs of the request from `sent_ns`.
+    Grant { sent_ns: u64, legs: Vec<FlowLeg> },
+}
+
+/// The fields of an `AdvertisedReceiver` by which two ingresses choose between theirs. The greater wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EgressPreference {
+    pub is_live: bool,
+    pub has_route: bool,
+    pub egress: RelayId,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ClaimMessage {

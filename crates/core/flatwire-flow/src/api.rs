@@ -119,11 +119,13 @@ pub enum ClientRequest {
     /// `names` is empty, or has the flow's name and then its destinations. A flow with other names
     /// is absent for this session. With `is_sole_home`, the relay passes the claim on to the other home.
     /// With `awaits_forwarding`, it then reports [`RelayEvent::ClaimForwarded`].
+    /// With `names_receivers`, the sender sets [`Message::receivers`]. Otherwise its homes agree on them.
     Claim {
         flow: FlowId,
         rank: SessionRank,
         names: Vec<String>,
         is_sole_home: bool,
+        names_receivers: bool,
         awaits_forwarding: bool,
     },
     /// Ends this connection's claim. The flow stays open.

@@ -1,8 +1,8 @@
 //! Every timer of the session protocol, for the client library and the relays.
 //!
-//! Only [`LEASE_NS`] bears on safety: it keeps the order of messages when a receiver is replaced. Any
-//! other value decides how soon a fault is noticed or a session is served. The assertions at the end state
-//! how the values depend on each other.
+//! [`LEASE_NS`] keeps the order of messages when a receiver is replaced, and [`EGRESS_RESTRICTION_NS`] prevents
+//! duplicates. Any other value decides how soon a fault is noticed or a session is served. The assertions at
+//! the end state how the values depend on each other.
 
 use flatwire_model::{NS_PER_MS, NS_PER_S};
 
@@ -59,7 +59,15 @@ pub const MAX_REPORT_DELAY_NS: u64 = NS_PER_S;
 pub const ADVERTISEMENT_INTERVAL_NS: u64 = 2 * NS_PER_S;
 /// An ingress drops an advertisement that has not been repeated for this long.
 pub const ADVERTISEMENT_LIFETIME_NS: u64 = 3 * ADVERTISEMENT_INTERVAL_NS;
+/// How long after its request an ingress may name an egress for a sender that names none.
+pub const EGRESS_LEASE_NS: u64 = 700 * NS_PER_MS;
+/// How long the grantor of that lease sends to no other egress. The excess covers the drift of the clocks.
+pub const EGRESS_RESTRICTION_NS: u64 = EGRESS_LEASE_NS + 20 * NS_PER_MS;
+/// How long a changed request for such a lease waits for those of other flows.
+pub const LEASE_REQUEST_DELAY_NS: u64 = NS_PER_MS;
 
+// A lease on an egress outlasts two lost renewals.
+const _: () = assert!(3 * PEER_RETRY_INTERVAL_NS < EGRESS_LEASE_NS);
 // A home that fails suspends no delivery: the receiver gives it up before its lease there ends.
 const _: () = assert!(UNREACHABLE_PING_COUNT as u64 * RECEIVER_PING_INTERVAL_NS < LEASE_NS);
 // A receiver that reaches one home is ready after one lease, and by then the senders can name that home.

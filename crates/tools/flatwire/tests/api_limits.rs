@@ -126,6 +126,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
                 rank: client.create_rank(),
                 names: Vec::new(),
                 is_sole_home: false,
+                names_receivers: false,
                 awaits_forwarding: false,
             },
             Priority::Normal,

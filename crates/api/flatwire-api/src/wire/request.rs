@@ -25,9 +25,23 @@ impl From<ClientRequest> for proto::Request {
                 request: request.0,
                 kind: Some(operation.into()),
             }),
-            ClientRequest::Claim { flow, rank, names, is_sole_home, awaits_forwarding } => {
+            ClientRequest::Claim {
+                flow,
+                rank,
+                names,
+                is_sole_home,
+                names_receivers,
+                awaits_forwarding,
+            } => {
                 let (flow, rank) = (flow.0, Some(rank.into()));
-                Kind::Claim(Claim { flow, rank, names, is_sole_home, awaits_forwarding })
+                Kind::Claim(Claim {
+                    flow,
+                    rank,
+                    names,
+                    is_sole_home,
+                    names_receivers,
+                    awaits_forwarding,
+                })
             }
             ClientRequest::GetEndpointKey => Kind::GetEndpointKey(proto::Empty {}),
             ClientRequest::ConfirmPause { length_ns } => Kind::ConfirmPause(length_ns),
@@ -70,9 +84,16 @@ impl TryFrom<proto::Request> for ClientRequest {
                 request: RequestId(operation.request),
                 operation: require_field(operation.kind, "Operation.kind")?.try_into()?,
             },
-            Kind::Claim(Claim { flow, rank, names, is_sole_home, awaits_forwarding }) => {
+            Kind::Claim(Claim {
+                flow,
+                rank,
+                names,
+                is_sole_home,
+                names_receivers,
+                awaits_forwarding,
+            }) => {
                 let (flow, rank) = (FlowId(flow), require_field(rank, "Claim.rank")?.into());
-                Self::Claim { flow, rank, names, is_sole_home, awaits_forwarding }
+                Self::Claim { flow, rank, names, is_sole_home, names_receivers, awaits_forwarding }
             }
             Kind::GetEndpointKey(_) => Self::GetEndpointKey,
             Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },

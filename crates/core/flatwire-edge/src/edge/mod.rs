@@ -20,7 +20,7 @@ use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress, IngressLegs};
 use crate::endpoint_keys::EndpointKeys;
 use crate::envelope::RecordKind;
-use crate::ingress::{Ingress, LocalFragment};
+use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
 use crate::operations::Operations;
 use crate::peer::{FlowLeg, PeerMessage};
 use crate::receipt::decode_batch;
@@ -192,6 +192,9 @@ impl Edge {
                 }
                 Some(PeerMessage::Claims(claims)) => {
                     ingress.handle_claim_reports(context, now_ns, peer, claims)
+                }
+                Some(PeerMessage::Leases(message)) => {
+                    ingress.handle_lease_message(context, now_ns, peer, message)
                 }
                 Some(PeerMessage::LegQuery(legs)) => egress.handle_leg_query(context, peer, legs),
                 Some(PeerMessage::LegReport(legs)) => {
@@ -437,8 +440,16 @@ impl Edge {
             {
                 return Err(format!("the generation of a rank must not exceed {MAX_GENERATION}"));
             }
-            ClientRequest::Claim { flow, rank, names, is_sole_home, awaits_forwarding } => {
-                ingress.handle_claim(context, now_ns, client, flow, rank, &names)?;
+            ClientRequest::Claim {
+                flow,
+                rank,
+                names,
+                is_sole_home,
+                names_receivers,
+                awaits_forwarding,
+            } => {
+                let request = ClaimRequest { flow, rank, names, names_receivers };
+                ingress.handle_claim(context, now_ns, client, request)?;
                 if is_sole_home {
                     ingress.forward_claim(
                         context,

@@ -75,6 +75,10 @@ pub(super) struct Claim {
     pub identity: Option<FlowIdentity>,
     /// The flow's name, unless the sender has stated none and the flow is not installed.
     pub name: Option<String>,
+    /// Whether the sender has declared that it names the receivers of its messages.
+    pub names_receivers: bool,
+    /// Whether its latest message has named one.
+    pub is_last_named: bool,
     /// That of `rank`.
     pub first_sequence: u64,
     /// The latest connection of the session, which may have ended.
@@ -103,6 +107,8 @@ impl Claim {
             rank,
             identity: None,
             name: None,
+            names_receivers: false,
+            is_last_named: false,
             first_sequence: rank.get_first_sequence(),
             latest_connection: connection,
             drained_ns,

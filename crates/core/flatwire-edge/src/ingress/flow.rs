@@ -53,7 +53,7 @@ pub(super) struct IngressFlow {
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
     /// The advertised receivers that `routes` and `copies` reach, in order of preference.
-    receivers: Box<[AdvertisedReceiver]>,
+    pub receivers: Box<[AdvertisedReceiver]>,
     /// As in [`RouteHealth`].
     default_receivers: Box<[AdvertisedReceiver]>,
     /// The legs with two egresses whose latest receipt on a route from here was `Discarded`.
@@ -322,6 +322,26 @@ impl IngressFlow {
         self.summary.select_routes(is_rival)
     }
 
+    /// Returns whether a message that names no home reaches only unconfirmed receivers on a leg.
+    pub(crate) fn requires_named_home(&self, context: &Context, leg_index: u8) -> bool {
+        let is_listed = |egress| self.iter_live_egresses(leg_index).any(|other| other == egress);
+        self.iter_live_egresses(leg_index).next().is_some()
+            && !is_listed(AdvertisedReceiver::ANY_HOME)
+            && self.routes.iter().filter(|route| route.leg_index == usize::from(leg_index)).all(
+                |route| {
+                    is_listed(route.egress)
+                        || !context.is_route_up(self.grant.flow, route.get_route(&self.grant))
+                },
+            )
+    }
+
+    fn iter_live_egresses(&self, leg_index: u8) -> impl Iterator<Item = RelayId> {
+        let receivers = self.receivers.iter();
+        receivers
+            .filter(move |receiver| receiver.leg_index == leg_index && receiver.is_live)
+            .map(|receiver| receiver.egress)
+    }
+
     /// Polices `message` and sends it on every local route, then as spare copies, except those in
     /// `rival_mask`. Returns the mask of those that carry it.
     pub(crate) fn send_message(
@@ -385,15 +405,25 @@ impl IngressFlow {
         if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
     }
 
-    pub(crate) fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {
+    /// `find_restriction` returns the only egress that the messages of a leg may use, if there is one.
+    pub(crate) fn compute_status(
+        &self,
+        context: &Context,
+        now_ns: u64,
+        find_restriction: impl Fn(u8) -> Option<RelayId>,
+    ) -> IngressStatus {
         match self.check_readiness(context, now_ns) {
-            Ok(()) => IngressStatus::Accepting(self.compute_health(context)),
+            Ok(()) => IngressStatus::Accepting(self.compute_health(context, find_restriction)),
             Err(_) if self.deletion_ns.is_some() => IngressStatus::Absent,
             Err(_) => IngressStatus::Starting,
         }
     }
 
-    fn compute_health(&self, context: &Context) -> RouteHealth {
+    fn compute_health(
+        &self,
+        context: &Context,
+        find_restriction: impl Fn(u8) -> Option<RelayId>,
+    ) -> RouteHealth {
         let (network, grant) = (&*context.network, &*self.grant);
         let is_local = |route: &Route| route.ingress == context.relay;
         let lacks_key = |route: &Route| is_local(route) && !context.has_key(route.egress);
@@ -411,10 +441,9 @@ impl IngressFlow {
         };
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let endpoints = [grant.spec.source, leg.destination];
-            let sole_egress = (self.receivers.iter())
-                .filter(|receiver| usize::from(receiver.leg_index) == leg_index && receiver.is_live)
-                .map(|receiver| receiver.egress)
-                .find(|&egress| egress != AdvertisedReceiver::ANY_HOME);
+            let mut live_egresses = self.iter_live_egresses(leg_index as u8);
+            let sole_egress = find_restriction(leg_index as u8)
+                .or_else(|| live_egresses.find(|&egress| egress != AdvertisedReceiver::ANY_HOME));
             for route in
                 leg.routes.iter().filter(|route| is_route_intact(network, endpoints, route))
             {

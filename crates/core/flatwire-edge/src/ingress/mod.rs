@@ -4,6 +4,7 @@ mod circuits;
 mod claim;
 pub(crate) mod copies;
 mod egress_checks;
+mod egress_leases;
 mod fallback;
 mod flow;
 mod named_claims;
@@ -24,9 +25,11 @@ use rustc_hash::FxHashMap;
 
 use self::claim::Claim;
 use self::egress_checks::EgressChecks;
+use self::egress_leases::EgressLeases;
 use self::flow::IngressFlow;
 use self::other_home::ClaimReports;
 pub(crate) use self::route::LocalFragment;
+pub(crate) use self::session::ClaimRequest;
 use self::status::Scan;
 use self::unserved_senders::UnservedSenders;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
@@ -51,11 +54,12 @@ pub(crate) struct Ingress {
     /// The `claims` whose name is known.
     claim_names: BTreeSet<(EndpointId, String, FlowId)>,
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
-    /// The ends of restart drains, and of the retention of removed flows.
+    /// The ends of restart drains, of restrictions to one egress, and of the retention of removed flows.
     timeouts: BTreeSet<(u64, FlowId)>,
     scan: Scan,
     pub claim_reports: ClaimReports,
     egress_checks: EgressChecks,
+    egress_leases: EgressLeases,
     pub unserved_senders: UnservedSenders,
     /// Fragments for this relay's own egress.
     pub local_fragments: Vec<LocalFragment>,
@@ -144,6 +148,7 @@ impl Ingress {
         context.release_records(now_ns);
         self.advance_scan(context, now_ns);
         self.send_due_reports(context, now_ns);
+        self.send_due_lease_requests(context, now_ns);
         self.send_due_egress_queries(context, now_ns);
         let due = self.timeouts.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true);
         for (_, id) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
@@ -162,6 +167,7 @@ impl Ingress {
             .into_iter()
             .chain(self.scan.poll_timeout())
             .chain(self.claim_reports.poll_timeout())
+            .chain(self.egress_leases.poll_timeout())
             .chain(self.egress_checks.poll_timeout())
             .chain(self.unserved_senders.poll_timeout())
             .min()

@@ -8,6 +8,7 @@ use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
 use super::claim::Claim;
+use super::egress_leases::{find_lease_peer, get_boot_restriction_end_ns};
 use crate::context::{Client, Context};
 use crate::identity::FlowIdentity;
 use crate::receipt::Receipt;
@@ -19,6 +20,14 @@ const MAX_CLAIM_COUNT: usize = 131_072;
 /// only clocks that exceed their drift limit, by up to 0.5% of a ping interval.
 const MAX_ORIGIN_LEAD_NS: u64 = 3 * NS_PER_MS;
 
+/// The fields of a `ClientRequest::Claim` that describe its session.
+pub(crate) struct ClaimRequest {
+    pub flow: FlowId,
+    pub rank: SessionRank,
+    pub names: Vec<String>,
+    pub names_receivers: bool,
+}
+
 impl Ingress {
     /// Starts or resumes a sender session. An error ends the connection.
     pub(crate) fn handle_claim(
@@ -26,9 +35,7 @@ impl Ingress {
         context: &mut Context,
         now_ns: u64,
         client: Client,
-        flow: FlowId,
-        mut rank: SessionRank,
-        names: &[String],
+        ClaimRequest { flow, mut rank, names, names_receivers }: ClaimRequest,
     ) -> Result<(), String> {
         let (key, connection) = ((flow, client.endpoint), client.connection);
         rank.started_ns = rank.started_ns.min(now_ns as i64);
@@ -71,8 +78,14 @@ impl Ingress {
         }
         (claim.rank.generation, claim.latest_connection) = (rank.generation, connection);
         claim.identity = (!names.is_empty())
-            .then(|| FlowIdentity::new(&context.network, flow, client.endpoint, names));
+            .then(|| FlowIdentity::new(&context.network, flow, client.endpoint, &names));
         (claim.name, claim.connection) = (name, Some(connection));
+        claim.names_receivers = names_receivers;
+        if !names_receivers {
+            let ready_ns = get_boot_restriction_end_ns(context);
+            self.timeouts.extend((ready_ns > now_ns).then_some((ready_ns, flow)));
+            self.egress_leases.schedule_requests(now_ns, flow);
+        }
         let drained_ns = self.compute_drained_ns(context, key, &claim);
         let predecessor_bound_ns = claim
             .name
@@ -205,13 +218,20 @@ impl Ingress {
         message.origin_ns = message.origin_ns.min(now_ns);
         flow.check_readiness(context, now_ns)?;
         flow.check_message(now_ns, &message)?;
-        if context.get_home_relays(client.endpoint).len() == 1
+        let mut rival_mask = 0;
+        if let Some(peer) = find_lease_peer(context, flow, claim) {
+            let (leases, is_named) = (&mut self.egress_leases, !message.receivers.is_empty());
+            if std::mem::replace(&mut claim.is_last_named, is_named) != is_named {
+                leases.schedule_requests(now_ns, id);
+            }
+            rival_mask = leases.select_egresses(context, now_ns, peer, flow, &mut message)?;
+        } else if context.get_home_relays(client.endpoint).len() == 1
             && message.origin_ns >= context.boot_ns
         {
             // No other ingress, and no earlier boot of this one, has the message.
             message.receivers = flow.select_receivers();
         }
-        let rival_mask = flow.compute_rival_mask(&message);
+        rival_mask |= flow.compute_rival_mask(&message);
         let route_mask =
             flow.send_message(context, now_ns, &message, rival_mask, &mut self.local_fragments)?;
         context.counters.accepted_message_count += 1;

@@ -4,6 +4,7 @@ use flatwire_flow::api::{IngressStatus, RelayEvent};
 use flatwire_model::{FlowId, FlowState, NS_PER_MS};
 
 use super::claim::Claim;
+use super::egress_leases::{find_lease_peer, get_boot_restriction_end_ns};
 use super::{ClaimKey, Ingress};
 use crate::EdgeStatus;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT};
@@ -91,7 +92,13 @@ impl Ingress {
                 flow.routes.iter_mut().for_each(|route| route.has_seen_other_home = false);
             }
             self.egress_checks.mark_unreachable_egresses(context, flow);
+            let had_receivers = !flow.receivers.is_empty();
             flow.update_state(context);
+            let is_unnamed =
+                || self.claims.get(&flow.claim_key).is_some_and(|claim| !claim.names_receivers);
+            if (had_receivers || !flow.receivers.is_empty()) && is_unnamed() {
+                self.egress_leases.schedule_requests(now_ns, id);
+            }
             let key = (id, flow.grant.spec.source);
             self.unserved_senders.update_flow(context, now_ns, flow);
             self.report_status(context, now_ns, key);
@@ -106,7 +113,16 @@ impl Ingress {
         claim: &Claim,
     ) -> IngressStatus {
         match self.get_claimed_flow(key, claim.identity) {
-            Some(flow) => flow.compute_status(context, now_ns),
+            Some(flow) => {
+                let peer = find_lease_peer(context, flow, claim);
+                if peer.is_some() && flow.is_open() && now_ns < get_boot_restriction_end_ns(context)
+                {
+                    return IngressStatus::Starting;
+                }
+                flow.compute_status(context, now_ns, |leg_index| {
+                    self.egress_leases.find_restriction((peer?, (key.0, leg_index)), now_ns)
+                })
+            }
             None if context.is_registered => IngressStatus::Absent,
             None => IngressStatus::Starting,
         }

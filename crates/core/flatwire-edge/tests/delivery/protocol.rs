@@ -67,6 +67,7 @@ fn build_requests(
         rank,
         names: Vec::new(),
         is_sole_home: false,
+        names_receivers: false,
         awaits_forwarding: false,
     })
     .chain(messages.map(ClientRequest::Send))

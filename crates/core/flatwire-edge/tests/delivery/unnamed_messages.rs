@@ -1,9 +1,10 @@
-//! A gRPC sender with two homes that names no receiver reaches only a confirmed one.
+//! The homes of a gRPC sender that names no receiver agree on one, or reject its messages.
 
 use std::collections::BTreeSet;
 
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::Outcome::{Confirmed, NotDelivered};
+use flatwire_flow::api::Rejection;
 use flatwire_model::FlowState;
 use rand::RngExt;
 
@@ -54,20 +55,22 @@ fn check_results(harness: &Harness, sender: usize, label: &str) -> usize {
 }
 
 #[test]
-fn receiver_that_never_met_its_failed_home_gets_every_trip_of_a_sender_that_names_it() {
-    let (mut harness, sender) = start_with_unnamed_messages(0);
-    harness.has_naming_senders = true;
-    harness.crash_relay(3);
-    harness.isolate_relay(3);
-    harness.start_receiver();
-    harness.run_ms(1_000);
-    send_trips(&mut harness, sender, 300);
-    harness.run_until_outcomes();
-    assert_eq!(harness.get_outcomes(sender), [Confirmed; 300]);
+fn receiver_that_never_met_its_failed_home_gets_every_trip() {
+    for has_naming_senders in [false, true] {
+        let (mut harness, sender) = start_with_unnamed_messages(0);
+        harness.has_naming_senders = has_naming_senders;
+        harness.crash_relay(3);
+        harness.isolate_relay(3);
+        harness.start_receiver();
+        harness.run_ms(1_000);
+        send_trips(&mut harness, sender, 300);
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(sender), [Confirmed; 300]);
+    }
 }
 
 #[test]
-fn trips_for_an_unconfirmed_receiver_get_a_failure_notice() {
+fn unconfirmed_receiver_gets_every_trip() {
     let (mut harness, sender) = start_with_unnamed_messages(0);
     harness.peer_delays_ms[2][3] = None;
     harness.crash_client(RECEIVER);
@@ -75,7 +78,7 @@ fn trips_for_an_unconfirmed_receiver_get_a_failure_notice() {
     harness.run_ms(1_500);
     send_trips(&mut harness, sender, 10);
     harness.run_until_outcomes();
-    assert_eq!(harness.get_outcomes(sender), [NotDelivered; 10]);
+    assert_eq!(harness.get_outcomes(sender), [Confirmed; 10]);
     assert_eq!(harness.get_states(sender), [FlowState::Degraded]);
 }
 
@@ -91,11 +94,92 @@ fn partition_between_the_homes_of_both_endpoints_duplicates_no_trip() {
     assert_eq!(check_results(&harness, sender, "partition"), 10);
 }
 
+/// Sends 10 trips before and 10 after a restart of the receiver, while one home of each endpoint is down.
+fn run_without_second_homes() -> (Harness, usize) {
+    let (mut harness, sender) = start_with_unnamed_messages(0);
+    [1, 3].into_iter().for_each(|relay| harness.crash_relay(relay));
+    harness.set_down_links(&PARTITION_LINKS);
+    harness.run_ms(1_000);
+    send_trips(&mut harness, sender, 10);
+    harness.start_receiver();
+    harness.run_ms(1_000);
+    send_trips(&mut harness, sender, 10);
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(sender)[..10], [Confirmed; 10]);
+    (harness, sender)
+}
+
+#[test]
+fn home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_receiver() {
+    let (harness, sender) = run_without_second_homes();
+    assert_eq!(harness.get_outcomes(sender), [Confirmed; 10]);
+    assert_eq!(harness.get_rejections(sender), [Rejection::NoRoute; 10]);
+    assert_eq!(harness.get_states(sender), [FlowState::Degraded]);
+}
+
+#[test]
+fn restarted_home_keeps_the_restriction_that_its_previous_boot_granted() {
+    let (mut harness, sender) = start_with_unnamed_messages(0);
+    harness.isolate_relay(3);
+    harness.disconnect(RECEIVER, 0);
+    let successor = start_receiver_at(&mut harness, 0);
+    harness.run_ms(1_500);
+    (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (None, None);
+    harness.restart_relay(1);
+    harness.set_down_links(&PARTITION_LINKS);
+    send_trips(&mut harness, sender, 100);
+    harness.run_until_outcomes();
+    check_results(&harness, sender, "restart");
+    assert!([RECEIVER, successor].iter().all(|&index| harness.get_payloads(index).len() > 20));
+}
+
+#[test]
+fn lease_covers_no_trip_that_the_grantor_had_already_sent() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.has_naming_senders = false;
+    let sender = harness.start_sender();
+    (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (None, None);
+    // Relay 1 knows of no unconfirmed receiver, and sends on its route until it grants the lease.
+    harness.peer_delays_ms[2][1] = None;
+    harness.isolate_relay(3);
+    harness.disconnect(RECEIVER, 0);
+    let successor = start_receiver_at(&mut harness, 0);
+    harness.run_ms(1_500);
+    (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (Some(1), Some(1));
+    for _ in 0..20 {
+        harness.send(sender, "trip").unwrap();
+        harness.delay_requests(0, 25);
+        harness.run_ms(25);
+    }
+    harness.run_until_outcomes();
+    check_results(&harness, sender, "stall");
+    assert!([RECEIVER, successor].iter().all(|&index| !harness.get_payloads(index).is_empty()));
+}
+
+#[test]
+fn flow_is_degraded_until_the_restriction_of_a_silent_holder_ends() {
+    let (mut harness, sender) = start_with_unnamed_messages(0);
+    harness.isolate_relay(3);
+    let receiver = start_receiver_at(&mut harness, 0);
+    harness.run_ms(1_500);
+    (harness.peer_delays_ms[0][1], harness.peer_delays_ms[1][0]) = (None, None);
+    harness.reconnect(receiver, 1);
+    harness.set_down_links(&[]);
+    for _ in 0..1_000 {
+        if harness.clients[sender].core.get_flow_state(FLOW) != Some(FlowState::Protected) {
+            harness.run_ms(1);
+        }
+    }
+    assert_eq!(harness.get_states(sender).last(), Some(&FlowState::Protected));
+    harness.conditions[0][2].loss_percent = 100;
+    send_trips(&mut harness, sender, 10);
+    assert_eq!(harness.get_payloads(receiver).len(), 10);
+}
+
 #[test]
 fn no_restart_or_loss_of_control_messages_duplicates_a_trip_or_falsifies_its_result() {
     check_random_faults(24, true);
-    // Without names, an unconfirmed receiver takes nothing, so as many trips need more seeds.
-    check_random_faults(32, false);
+    check_random_faults(24, false);
 }
 
 fn check_random_faults(seed_count: u64, has_naming_senders: bool) {

@@ -196,6 +196,7 @@ impl Session {
             rank,
             names: names.cloned().collect(),
             is_sole_home,
+            names_receivers: true,
             awaits_forwarding,
         };
         context.send_flow_request(home_index, self.info.spec.class, request);

@@ -59,6 +59,9 @@ impl Harness {
                         ClientRequest::Send(message) if !self.has_naming_senders => {
                             (message.receivers, message.is_sole_home) = Default::default()
                         }
+                        ClientRequest::Claim { names_receivers, .. } => {
+                            *names_receivers = self.has_naming_senders
+                        }
                         ClientRequest::ConfirmSubscription { .. }
                             if !self.has_confirming_receivers =>
                         {
