@@ -8,7 +8,7 @@ use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::compress_network;
 use flatwire_flow::api::FlowInfo;
-use flatwire_model::{FlowId, Network, Service};
+use flatwire_model::{FlowId, Network, Release, Service};
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
@@ -79,6 +79,16 @@ impl ManagementClient {
     /// Returns one planner's view of the Raft group and the ledger.
     pub async fn get_planner_status(&self, planner: &str) -> Result<PlannerStatus, ConnectError> {
         self.send_request(ManagementRequest::PlannerStatus { planner: planner.to_owned() }).await
+    }
+
+    /// Returns the release of any relay. It fails if the connected relay runs release 0.10.0.
+    pub async fn get_relay_release(&self, relay: &str) -> Result<Release, ConnectError> {
+        self.send_request(ManagementRequest::RelayRelease { relay: relay.to_owned() }).await
+    }
+
+    /// Like [`Self::get_relay_release`], for a planner. One of release 0.10.0 takes 2 s.
+    pub async fn get_planner_release(&self, planner: &str) -> Result<Release, ConnectError> {
+        self.send_request(ManagementRequest::PlannerRelease { planner: planner.to_owned() }).await
     }
 
     /// Returns the network version that the connected relay uses.

@@ -17,6 +17,10 @@ pub enum ManagementRequest {
     Status { relay: Option<String> },
     /// Answered with a [`PlannerStatus`](flatwire_control::messages::PlannerStatus).
     PlannerStatus { planner: String },
+    /// Answered with the [`Release`](flatwire_model::Release) of `relay`.
+    RelayRelease { relay: String },
+    /// Answered with the [`Release`](flatwire_model::Release) of `planner`.
+    PlannerRelease { planner: String },
     /// Answered with the [`Network`](flatwire_model::Network) in effect.
     Network,
     /// Answered with a [`ServicePage`](crate::ServicePage). Whoever may attach as `endpoint` needs no role.
@@ -58,6 +62,8 @@ impl ManagementRequest {
             Self::Services { endpoint, .. } if principal.may_attach(endpoint) => Role::Endpoint,
             Self::Status { .. }
             | Self::PlannerStatus { .. }
+            | Self::RelayRelease { .. }
+            | Self::PlannerRelease { .. }
             | Self::Network
             | Self::Services { .. }
             | Self::ListFlows { .. }

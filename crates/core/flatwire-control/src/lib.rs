@@ -13,6 +13,8 @@ pub mod monitor;
 pub mod operator;
 mod output;
 mod presence;
+#[cfg(test)]
+mod recorded_formats;
 mod relay_control;
 mod router;
 mod transport;

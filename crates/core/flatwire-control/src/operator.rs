@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use flatwire_model::{AdminState, LinkId, Network, PublicKey, RelayId};
+use flatwire_model::{AdminState, LinkId, Network, PublicKey, RelayId, Release};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{PlannerReply, encode};
@@ -47,6 +47,8 @@ pub enum OperatorRequest {
     ListClosedFlows,
     /// For the leader. Answered with [`OperatorReply::Monitor`].
     Monitor(MonitorRequest),
+    /// For any planner. Answered with [`OperatorReply::Release`], and dropped by release 0.10.0.
+    GetRelease,
 }
 
 /// A planner's answer to an [`OperatorRequest`].
@@ -67,6 +69,8 @@ pub enum OperatorReply {
     },
     /// Answers [`OperatorRequest::Monitor`].
     Monitor(MonitorReply),
+    /// Answers [`OperatorRequest::GetRelease`].
+    Release(Release),
 }
 
 /// Returns `next` with each relay and link marked as draining whose capacity depends on which of

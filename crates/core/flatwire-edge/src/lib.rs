@@ -20,6 +20,8 @@ mod output;
 mod pause_sums;
 mod peer;
 mod receipt;
+#[cfg(test)]
+mod recorded_formats;
 mod replay;
 mod urgency;
 

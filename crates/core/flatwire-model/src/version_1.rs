@@ -110,6 +110,7 @@ impl TryFrom<Network> for crate::Network {
     fn try_from(old: Network) -> Result<Self, Self::Error> {
         let mut network = Self::default();
         network.version = old.version;
+        network.cluster_version = crate::ClusterVersion::V1;
         network.policy = old.policy;
         network.authority_keys = old.authority_keys;
         for site in old.sites {

@@ -23,7 +23,9 @@ use tokio::net::UnixListener;
 use crate::clock::Clock;
 use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_6, version_7};
 use crate::raft::SharedReplica;
-use crate::storage::FORMAT_VERSION;
+use crate::storage::format::{
+    FIRST_GATED_FORMAT, LATEST_FORMAT, to_cluster_version, to_format_version,
+};
 use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
 
 const MAGIC: &[u8] = b"flatwire ledger backup\n";
@@ -71,23 +73,26 @@ impl Backup {
         let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, rest) = header.ok_or(PlannerError::InvalidBackup)?;
         let version = u32::from_be_bytes(*version);
-        if !(1..=FORMAT_VERSION).contains(&version) {
+        if !(1..=LATEST_FORMAT).contains(&version) {
             return Err(PlannerError::UnsupportedFormat(version));
         }
         let parts = rest.split_at_checked(SHA256_OUTPUT_LEN);
         let verified =
             parts.filter(|(checksum, body)| compute_checksum(version, body).as_ref() == *checksum);
         let (term, image) = verified
-            .and_then(|(_, body)| decode_body(version, body))
+            .and_then(|(_, body)| {
+                to_cluster_version(version).with_encoding(|| decode_body(version, body))
+            })
             .ok_or(PlannerError::InvalidBackup)?;
         Ok(Self { term, image })
     }
 
-    /// Returns the contents of a backup file.
+    /// Returns the contents of a backup file, in the format of the ledger's cluster version.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let body = encode(&(self.term, &self.image));
-        let checksum = compute_checksum(FORMAT_VERSION, &body);
-        [MAGIC, &FORMAT_VERSION.to_be_bytes(), checksum.as_ref(), &body].concat()
+        let cluster_version = self.get_network().cluster_version;
+        let body = cluster_version.with_encoding(|| encode(&(self.term, &self.image)));
+        let version = to_format_version(cluster_version);
+        [MAGIC, &version.to_be_bytes(), compute_checksum(version, &body).as_ref(), &body].concat()
     }
 
     pub(crate) fn into_state(self) -> Result<LedgerState, PlannerError> {
@@ -126,7 +131,7 @@ fn decode_body(version: u32, body: &[u8]) -> Option<(u64, LedgerImage)> {
             Some((term, image.try_into().ok()?))
         }
         7 => decode(body).map(|(term, image): (_, version_7::LedgerImage)| (term, image.into())),
-        FORMAT_VERSION => decode(body),
+        FIRST_GATED_FORMAT.. => decode(body),
         _ => {
             let (term, image): (u64, version_6::LedgerImage) =
                 version_6::decode_with_image(version, body)?;

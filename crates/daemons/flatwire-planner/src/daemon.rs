@@ -103,7 +103,8 @@ async fn serve_version(
     if sync.current.get_commit_proof().is_some() {
         storage.update_restored_voters(sync.current.get_network())?;
     }
-    let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), id);
+    let cluster_version = sync.current.get_network().cluster_version;
+    let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), id, cluster_version);
     let mut planner = start_planner(options, storage.clone(), inbound, outbound);
     sync.inform_planner(&planner, id);
     let backup_server = BackupServer::bind(&config.node.state_directory)?;

@@ -4,7 +4,7 @@ use std::io;
 
 use flatwire_model::Refusal;
 
-use crate::storage::FORMAT_VERSION;
+use crate::storage::format::LATEST_FORMAT;
 
 /// The reason why a planner cannot run, or why an offline command failed.
 #[derive(Debug, thiserror::Error)]
@@ -12,7 +12,7 @@ use crate::storage::FORMAT_VERSION;
 pub enum PlannerError {
     /// The ledger or backup has a format version that this release does not read.
     #[error(
-        "the stored format has version {0}, but this program reads only versions 1 to {FORMAT_VERSION}"
+        "the stored format has version {0}, but this program reads only versions 1 to {LATEST_FORMAT}; install the release that wrote it"
     )]
     UnsupportedFormat(u32),
     /// The database library does not read the file format of the ledger, which may be intact.

@@ -59,9 +59,15 @@ async fn exchange_frames(
         let principal = driver.lock().access.get_principal(identity)?;
         ensure!(principal.role == Role::Operator, "{:?} lacks the operator role", principal.name);
     }
-    let preamble = read_planner_id(&mut stream).await;
-    let mismatch = preamble.as_ref().err().filter(|error| error.kind() == ErrorKind::Unsupported);
-    set_fault("planner socket", mismatch);
+    let cluster_version = driver.lock().core.get_network().cluster_version;
+    let preamble = read_planner_id(&mut stream, cluster_version).await;
+    match &preamble {
+        Ok(Some(_)) => set_fault("planner socket", None::<&str>),
+        Err(error) if error.kind() == ErrorKind::Unsupported => {
+            set_fault("planner socket", Some(error))
+        }
+        _ => {}
+    }
     let planner_id = match preamble {
         Ok(Some(planner_id)) => planner_id,
         Ok(None) => {

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use flatwire_model::{
-    AdminState, CircuitTable, HostLimits, Link, MAX_CELL_BYTES, MAX_CLIENT_LATENCY_NS, MAX_DSCP,
-    MIN_CELL_BYTES, MIN_MTU, NS_PER_S, Network, Policy, PublicKey, Relay, RelayId, Schedule,
-    Service, Site, UnixAccount,
+    AdminState, CircuitTable, ClusterVersion, HostLimits, Link, MAX_CELL_BYTES,
+    MAX_CLIENT_LATENCY_NS, MAX_DSCP, MIN_CELL_BYTES, MIN_MTU, NS_PER_S, Network, Policy, PublicKey,
+    Relay, RelayId, Schedule, Service, Site, UnixAccount,
 };
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -14,14 +14,13 @@ use crate::signed::Document;
 
 pub(crate) type DocumentResult<T> = Result<T, Box<dyn std::error::Error>>;
 
-/// The format version that this release signs.
-pub(crate) const FORMAT_VERSION: u32 = 4;
-
 /// The content in format version `V`, which is 2 or later.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct NetworkDocument<const V: u32 = FORMAT_VERSION> {
+pub(crate) struct NetworkDocument<const V: u32> {
     version: u64,
+    #[serde(default)]
+    cluster_version: Since<5, V, ClusterVersion>,
     authority_keys: Vec<PublicKey>,
     sites: Vec<Site>,
     relays: Vec<RelayEntry<V>>,
@@ -163,6 +162,7 @@ impl<const V: u32> NetworkDocument<V> {
         });
         Self {
             version: network.version,
+            cluster_version: Since((V >= 5).then_some(network.cluster_version)),
             authority_keys: network.authority_keys.clone(),
             sites: network.sites.clone(),
             relays: relays.collect(),
@@ -183,6 +183,10 @@ impl<const V: u32> Document for NetworkDocument<V> {
     fn to_network(&self) -> DocumentResult<Network> {
         let mut network = Network::default();
         network.version = self.version;
+        network.cluster_version = self.cluster_version.0.unwrap_or(ClusterVersion::V1);
+        if V >= 5 && network.cluster_version < ClusterVersion::V2 {
+            return Err(format!("format_version {V} requires cluster_version 2 or later").into());
+        }
         network.authority_keys = self.authority_keys.clone();
         network.policy = self.policy.clone();
         network.unix_accounts = self.unix_accounts.0.clone();

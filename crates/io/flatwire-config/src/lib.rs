@@ -5,6 +5,7 @@ mod delegation;
 mod deployment;
 mod document;
 pub mod file;
+mod format;
 mod keys;
 mod node;
 pub mod planner_socket;

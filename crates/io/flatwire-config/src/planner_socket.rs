@@ -4,12 +4,16 @@
 //! [`PlannerId`] or [`VERSION_CHANNEL`]. Each side then sends frames in postcard encoding, each behind
 //! a 4-byte big-endian length: [`ControlDatagram`]s on the first connection, and its latest committed
 //! network on the second. That one needs no key, so it works when either side's keys are outdated.
+//!
+//! The protocol version of the first connection states a cluster version that the planner supports. A
+//! relay refuses one below that of its network, which keeps a planner that was not upgraded out of the
+//! Raft group. The second connection always has version 8, since a network states its own format.
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use flatwire_model::{ControlDatagram, PlannerId};
+use flatwire_model::{ClusterVersion, ControlDatagram, PlannerId, Release};
 use flatwire_sys::local_stream::LocalStream;
 use futures_util::{SinkExt, StreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -26,25 +30,36 @@ use crate::{CommitProof, SignedNetwork};
 pub const QUEUE_DATAGRAM_COUNT: usize = 16_384;
 /// Selects the connection that carries committed networks. No planner has this identifier.
 pub const VERSION_CHANNEL: u8 = u8::MAX;
-const PROTOCOL_VERSION: u8 = 8;
+/// The protocol version of [`ClusterVersion::V1`]. Each later cluster version has the next.
+const FIRST_PROTOCOL_VERSION: u8 = 8;
 const MAX_FRAME_BYTES: usize = 4_096;
+/// A connection that ends within this time counts as refused.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause between two attempts to reach the relay.
 pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The planner's side: spawns a task that stays connected to `relay_socket` until a returned
-/// channel is dropped. Datagrams that are sent while there is no connection are discarded.
+/// channel is dropped. Datagrams that are sent while there is no connection are discarded. The relay may
+/// run any cluster version from the planner's `cluster_version` on, so the task tries each in turn.
 pub fn connect_to_relay(
     relay_socket: PathBuf,
     planner: PlannerId,
+    cluster_version: ClusterVersion,
 ) -> (Sender<ControlDatagram>, Receiver<ControlDatagram>) {
     let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     let (inbound, inbound_receiver) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     tokio::spawn(async move {
         let mut has_logged_failure = false;
+        let mut versions = cluster_version.iter_to_latest().cycle().peekable();
         while !inbound.is_closed() && !outbound.is_closed() {
             let result = async {
-                let stream = open_stream(&relay_socket, planner.0).await?;
-                exchange_datagrams(LocalStream::new(stream)?, &mut outbound, &inbound).await
+                let version = *versions.peek().expect("the planner's version is supported");
+                let stream = open_stream(&relay_socket, version, planner.0).await?;
+                let start = Instant::now();
+                let result =
+                    exchange_datagrams(LocalStream::new(stream)?, &mut outbound, &inbound).await;
+                versions.next_if(|_| start.elapsed() < REFUSAL_TIMEOUT);
+                result
             };
             match result.await {
                 Err(error) if !std::mem::replace(&mut has_logged_failure, true) => {
@@ -70,7 +85,7 @@ pub async fn follow_relay_versions(
 ) -> std::convert::Infallible {
     loop {
         let mut is_refused = false;
-        if let Ok(stream) = open_stream(relay_socket, VERSION_CHANNEL).await {
+        if let Ok(stream) = open_stream(relay_socket, ClusterVersion::V1, VERSION_CHANNEL).await {
             is_refused = true;
             let _ = exchange_versions(stream, local.clone(), |network| {
                 is_refused = false;
@@ -86,34 +101,42 @@ pub async fn follow_relay_versions(
 
 /// Returns the latest committed network of the relay at `relay_socket`, if it has one.
 pub async fn fetch_relay_version(relay_socket: &Path) -> io::Result<Option<SignedNetwork>> {
-    let stream = open_stream(relay_socket, VERSION_CHANNEL).await?;
+    let stream = open_stream(relay_socket, ClusterVersion::V1, VERSION_CHANNEL).await?;
     let frame = create_version_codec().new_read(stream).next().await;
     decode_version(&frame.ok_or(io::ErrorKind::UnexpectedEof)??)
 }
 
-async fn open_stream(relay_socket: &Path, channel: u8) -> io::Result<UnixStream> {
+async fn open_stream(
+    relay_socket: &Path,
+    version: ClusterVersion,
+    channel: u8,
+) -> io::Result<UnixStream> {
     let mut stream = UnixStream::connect(relay_socket).await?;
-    stream.write_all(&[PROTOCOL_VERSION, channel]).await?;
+    stream.write_all(&[FIRST_PROTOCOL_VERSION + (version.0 - 1) as u8, channel]).await?;
     Ok(stream)
 }
 
 /// The relay's side: reads the start of an accepted connection. Returns `None` for the
-/// [`VERSION_CHANNEL`]. The error has the kind `Unsupported` if the planner runs another release.
+/// [`VERSION_CHANNEL`]. The error has the kind `Unsupported` if the planner's release does not fit the
+/// relay's, or the `cluster_version` in effect.
 pub async fn read_planner_id(
     stream: &mut (impl AsyncRead + Unpin),
+    cluster_version: ClusterVersion,
 ) -> io::Result<Option<PlannerId>> {
-    let cause = match stream.read_u8().await? {
-        PROTOCOL_VERSION => {
-            return Ok(Some(stream.read_u8().await?)
-                .filter(|&id| id != VERSION_CHANNEL)
-                .map(PlannerId));
-        }
-        ..PROTOCOL_VERSION => "release 0.9.0 or earlier",
-        _ => "a later release",
+    let cause = match stream.read_u8().await?.checked_sub(FIRST_PROTOCOL_VERSION) {
+        None => "runs release 0.9.0 or earlier".to_owned(),
+        Some(index) => match (ClusterVersion(u32::from(index) + 1), stream.read_u8().await?) {
+            (ClusterVersion::V1, VERSION_CHANNEL) => return Ok(None),
+            (offered, id) if (cluster_version..=ClusterVersion::LATEST).contains(&offered) => {
+                return Ok(Some(PlannerId(id)));
+            }
+            (offered, _) => format!("offers cluster version {offered}"),
+        },
     };
-    let release = env!("CARGO_PKG_VERSION");
-    let message =
-        format!("release mismatch: the planner runs {cause}, and this relay runs {release}");
+    let message = format!(
+        "release mismatch: the planner {cause}, and this relay runs {} with cluster version {cluster_version} in effect",
+        Release::get_local()
+    );
     Err(io::Error::new(io::ErrorKind::Unsupported, message))
 }
 

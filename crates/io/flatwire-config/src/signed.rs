@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use flatwire_model::{CircuitTable, Network, PublicKey};
+use flatwire_model::{CircuitTable, ClusterVersion, Network, PublicKey, Release};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::{Delegation, follow_delegations};
-use crate::document::{DocumentResult, FORMAT_VERSION, NetworkDocument};
+use crate::document::{DocumentResult, NetworkDocument};
 use crate::file::{parse_toml, read_text, write_toml};
+use crate::format::{LATEST_FORMAT, select_encoding, select_format, with_format};
 use crate::keys::SecretKey;
 use crate::version_1::DocumentVersion1;
 use crate::{CommitOrder, CommitProof, FileError};
@@ -28,8 +29,24 @@ pub enum UpdateError {
     #[error("invalid network: {0}")]
     Invalid(String),
     /// The file has a format version that this release does not read.
-    #[error("unsupported format_version {0}: this release reads versions 1 to {FORMAT_VERSION}")]
+    #[error(
+        "unsupported format_version {0}: this release reads versions 1 to {LATEST_FORMAT}; install the release that signed the file"
+    )]
     UnsupportedFormat(u32),
+    /// The network has a cluster version that this release does not run.
+    #[error(
+        "unsupported cluster_version {0}: this is release {release}; install one that supports it",
+        release = Release::get_local()
+    )]
+    UnsupportedClusterVersion(ClusterVersion),
+    /// The network has a setting that the format of its cluster version lacks.
+    #[error(
+        "the network uses a setting that cluster_version {0} lacks; run `flatwire upgrade finalize` first"
+    )]
+    GatedSetting(ClusterVersion),
+    /// The cluster version is below the current one.
+    #[error("cluster_version {offered} is below the current {current}, and is never lowered")]
+    LoweredClusterVersion { offered: ClusterVersion, current: ClusterVersion },
     /// The content was changed after it was signed.
     #[error("the signature does not match the content; edit the inventory and sign it again")]
     BadSignature,
@@ -62,7 +79,7 @@ pub(crate) trait Document: Serialize {
 
     fn encode_signed_bytes(&self) -> Vec<u8> {
         let context = format!("flatwire network {}", Self::FORMAT_VERSION);
-        postcard::to_vec(&(context, self)).expect("a network document is serializable")
+        select_encoding(Self::FORMAT_VERSION).with_encoding(|| encode_file(&(context, self)))
     }
 }
 
@@ -125,19 +142,28 @@ pub struct SignedNetwork {
 }
 
 impl SignedNetwork {
-    /// Validates and signs `network`.
+    /// Validates `network`, and signs it in the format of its cluster version.
     pub fn sign(network: &Network, authority_key: &SecretKey) -> Result<Self, UpdateError> {
-        let delegations = Vec::from_iter(Delegation::sign(network, authority_key));
-        let network = <NetworkDocument>::from_network(network);
-        let signature = authority_key.to_signing_key().sign(&network.encode_signed_bytes());
-        Self::verify_file(&NetworkFile {
-            format_version: FORMAT_VERSION,
-            signer: authority_key.to_public_key(),
-            signature: signature.as_ref().to_vec(),
-            network,
-            commit_proof: None,
-            delegations,
-        })
+        let format_version = select_format(network.cluster_version);
+        let signed = with_format!(format_version, |V| {
+            let document = NetworkDocument::<V>::from_network(network);
+            let signature = authority_key.to_signing_key().sign(&document.encode_signed_bytes());
+            Self::verify_file(&NetworkFile {
+                format_version,
+                signer: authority_key.to_public_key(),
+                signature: signature.as_ref().to_vec(),
+                network: document,
+                commit_proof: None,
+                delegations: Vec::from_iter(Delegation::sign(network, authority_key)),
+            })
+        })??;
+        // The encoding of an earlier format drops the fields that it lacks.
+        if format_version < LATEST_FORMAT
+            && Self::from_bytes(&signed.to_bytes())?.network != signed.network
+        {
+            return Err(UpdateError::GatedSetting(network.cluster_version));
+        }
+        Ok(signed)
     }
 
     /// Signs `network` as the next version, with the delegations that lead to `authority_key`.
@@ -155,15 +181,14 @@ impl SignedNetwork {
     /// Reads a network file.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let text = read_text(path)?;
-        let result = match parse_toml::<NetworkFile<NetworkDocument>>(path, &text) {
-            Ok(file) if file.format_version == FORMAT_VERSION => Self::verify_file(&file),
-            current => match parse_toml::<FileHeader>(path, &text)?.format_version {
-                1 => Self::verify_version_1(parse_toml(path, &text)?),
-                2 => Self::verify_file::<NetworkDocument<2>>(&parse_toml(path, &text)?),
-                3 => Self::verify_file::<NetworkDocument<3>>(&parse_toml(path, &text)?),
-                FORMAT_VERSION => Self::verify_file(&current?),
-                version => Err(UpdateError::UnsupportedFormat(version)),
-            },
+        let result = match parse_format_version(path, &text)? {
+            1 => Self::verify_version_1(
+                ClusterVersion::V1.with_encoding(|| parse_toml(path, &text))?,
+            ),
+            format_version => with_format!(format_version, |V| {
+                parse_toml(path, &text).map(|file| Self::verify_file::<NetworkDocument<V>>(&file))
+            })
+            .unwrap_or_else(|error| Ok(Err(error)))?,
         };
         result.map_err(|error| FileError::new(path, error))
     }
@@ -171,10 +196,12 @@ impl SignedNetwork {
     /// Writes a network file, atomically and durably.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
         match &self.version_1_file {
-            Some(file) => write_toml(path, &file.with_commit_proof(self.commit_proof)),
-            None if self.format_version == 2 => write_toml(path, &self.to_text_file::<2>()),
-            None if self.format_version == 3 => write_toml(path, &self.to_text_file::<3>()),
-            None => write_toml(path, &self.to_text_file::<FORMAT_VERSION>()),
+            Some(file) => ClusterVersion::V1
+                .with_encoding(|| write_toml(path, &file.with_commit_proof(self.commit_proof))),
+            None => {
+                with_format!(self.format_version, |V| write_toml(path, &self.to_text_file::<V>()))
+                    .expect("the format was verified")
+            }
         }
     }
 
@@ -190,11 +217,8 @@ impl SignedNetwork {
             .map_err(UpdateError::from_cause)?
             .format_version
         {
-            1 => Self::verify_version_1(decode_file(bytes)?),
-            2 => Self::decode_changes::<2>(bytes, known),
-            3 => Self::decode_changes::<3>(bytes, known),
-            FORMAT_VERSION => Self::decode_changes::<FORMAT_VERSION>(bytes, known),
-            version => Err(UpdateError::UnsupportedFormat(version)),
+            1 => Self::verify_version_1(ClusterVersion::V1.with_encoding(|| decode_file(bytes))?),
+            version => with_format!(version, |V| Self::decode_changes::<V>(bytes, known))?,
         }
     }
 
@@ -220,10 +244,11 @@ impl SignedNetwork {
     /// `known_revision`.
     pub fn to_changes(&self, known_revision: u64) -> Vec<u8> {
         match &self.version_1_file {
-            Some(file) => encode_file(&file.with_commit_proof(None)),
-            None if self.format_version == 2 => self.encode_changes::<2>(known_revision),
-            None if self.format_version == 3 => self.encode_changes::<3>(known_revision),
-            None => self.encode_changes::<FORMAT_VERSION>(known_revision),
+            Some(file) => {
+                ClusterVersion::V1.with_encoding(|| encode_file(&file.with_commit_proof(None)))
+            }
+            None => with_format!(self.format_version, |V| self.encode_changes::<V>(known_revision))
+                .expect("the format was verified"),
         }
     }
 
@@ -311,6 +336,10 @@ impl SignedNetwork {
         if next.version <= current.version {
             return Err(UpdateError::NotNewer { offered: next.version, current: current.version });
         }
+        if next.cluster_version < current.cluster_version {
+            let (offered, current) = (next.cluster_version, current.cluster_version);
+            return Err(UpdateError::LoweredClusterVersion { offered, current });
+        }
         if !next.circuits.is_successor_of(&current.circuits) {
             return Err(UpdateError::ChangedIdentifiers("circuits"));
         }
@@ -328,6 +357,9 @@ impl SignedNetwork {
             .map_err(|_| UpdateError::BadSignature)?;
         let network_as_signed =
             Arc::new(file.network.to_network().map_err(UpdateError::from_cause)?);
+        if network_as_signed.cluster_version > ClusterVersion::LATEST {
+            return Err(UpdateError::UnsupportedClusterVersion(network_as_signed.cluster_version));
+        }
         let mut network = network_as_signed.clone();
         if D::FORMAT_VERSION == 2 {
             Arc::make_mut(&mut network).add_address_groups();
@@ -372,6 +404,12 @@ impl SignedNetwork {
             delegations: Vec::new(),
         }
     }
+}
+
+/// Parses all of `text` only if its first line is not the header, as it is in a file that flatwire wrote.
+fn parse_format_version(path: &Path, text: &str) -> Result<u32, FileError> {
+    let header = parse_toml::<FileHeader>(path, text.lines().next().unwrap_or_default());
+    Ok(header.or_else(|_| parse_toml(path, text))?.format_version)
 }
 
 fn encode_file(file: &impl Serialize) -> Vec<u8> {

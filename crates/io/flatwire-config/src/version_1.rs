@@ -63,8 +63,8 @@ impl Document for DocumentVersion1 {
 
     fn to_network(&self) -> DocumentResult<Network> {
         let network = Network::try_from(self.resolve_names()?)?;
-        // The current document checks the limits.
-        <NetworkDocument>::from_network(&network).to_network()
+        // A later document checks the limits.
+        NetworkDocument::<4>::from_network(&network).to_network()
     }
 }
 

@@ -99,7 +99,7 @@ mod tests {
         tokio::spawn(async move {
             tokio::time::sleep(5 * RECONNECT_INTERVAL).await;
             let (mut stream, _) = UnixListener::bind(relay_socket)?.accept().await?;
-            read_planner_id(&mut stream).await?;
+            read_planner_id(&mut stream, flatwire_model::ClusterVersion::OLDEST).await?;
             exchange_versions(stream, relay_versions, drop).await
         });
         let assert_accepted = |is_refused: bool| assert!(!is_refused);

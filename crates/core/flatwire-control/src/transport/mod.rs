@@ -8,6 +8,8 @@ mod inbox;
 mod outbox;
 mod peer;
 mod range_set;
+#[cfg(test)]
+mod recorded_formats;
 mod recovery;
 mod route_selector;
 mod send;

@@ -101,6 +101,7 @@ impl<Mtu, Accounts> NetworkFields<Mtu, Accounts> {
             authority_keys: self.authority_keys,
             circuits: self.circuits,
             services: Vec::new(),
+            cluster_version: crate::ClusterVersion::V1,
             site_names,
             relay_names,
             endpoint_names,

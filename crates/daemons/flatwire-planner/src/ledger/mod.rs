@@ -13,6 +13,8 @@ mod paged_map;
 mod puts;
 mod quotas;
 mod record;
+#[cfg(test)]
+mod recorded_formats;
 mod standing;
 #[cfg(test)]
 mod tests;

@@ -8,6 +8,8 @@ mod log_store;
 pub(crate) mod membership;
 mod quorum_contact;
 mod read_barrier;
+#[cfg(test)]
+mod recorded_formats;
 mod rollback_check;
 mod runtime;
 mod server;

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use flatwire_control::messages::{decode, encode};
 use openraft::RaftSnapshotBuilder;
 use tokio::sync::Mutex;
 
@@ -12,11 +11,12 @@ use crate::PlannerError;
 use crate::executor::Executor;
 use crate::ledger::LedgerState;
 use crate::storage::Writer;
+use crate::storage::format::{decode_image, encode_image};
 use crate::storage::tables::{self, SNAPSHOT_CHUNK_BYTES, SnapshotHeader};
 
 /// Rebuilds the ledger from the data of a snapshot.
 pub(crate) fn decode_state(image: &[u8]) -> Result<LedgerState, PlannerError> {
-    Ok(LedgerState::from_image(decode(image).ok_or(PlannerError::Malformed("snapshot"))?)?)
+    Ok(LedgerState::from_image(decode_image(image)?)?)
 }
 
 /// Holds the current snapshot and its snapshot number.
@@ -65,7 +65,7 @@ impl RaftSnapshotBuilder<Types> for SnapshotStore {
             let meta = SnapshotMeta { last_log_id: replica.last_applied, last_membership };
             (meta, replica.state.capture_image())
         });
-        let data = self.executor.run_blocking(move || Arc::new(encode(&build_image()))).await;
+        let data = self.executor.run_blocking(move || Arc::new(encode_image(&build_image()))).await;
         let snapshot = Snapshot { meta, snapshot: data };
         self.save_snapshot(snapshot.clone()).await?;
         Ok(snapshot)

@@ -20,6 +20,7 @@ use crate::activity::ActivityRecorder;
 use crate::executor::Executor;
 use crate::ledger::divergence::SummaryHistory;
 use crate::ledger::{AppliedBatch, LedgerState};
+use crate::storage::tables::raise_format_version;
 use crate::storage::{Storage, Writer};
 use crate::{PlannerError, epoch};
 
@@ -227,7 +228,18 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.replica.run_locked(|replica| replica.apply_entry(entry))?;
+            let raised_version = self.replica.run_locked(|replica| {
+                let earlier_version = replica.state.get_network().cluster_version;
+                replica.apply_entry(entry)?;
+                let version = replica.state.get_network().cluster_version;
+                io::Result::Ok((version > earlier_version).then_some(version))
+            })?;
+            if let Some(version) = raised_version {
+                let writer = &self.snapshots.writer;
+                writer
+                    .commit_write(move |transaction| raise_format_version(transaction, version))
+                    .await?;
+            }
             self.replica.changed.notify_one();
             if let Some(responder) = responder {
                 responder.send(());

@@ -326,7 +326,10 @@ impl Service {
         request: PlannerRequest,
     ) -> Option<PlannerReply> {
         if let PlannerRequest::Operator(body) = &request {
-            return self.serve_operator(context.state, handle, decode(body)?);
+            return match decode(body) {
+                Some(request) => self.serve_operator(context.state, handle, request),
+                None => Some(operator::refuse_unknown_request()),
+            };
         }
         let Some(tenure) = &mut self.tenure else {
             return Some(PlannerReply::NotLeader { leader: self.status.leader });

@@ -3,6 +3,7 @@
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_model::Release;
 use futures_util::future::ready;
 use openraft::ReadPolicy;
 use openraft::type_config::TypeConfigExt;
@@ -18,6 +19,15 @@ use super::tenure::Tenure;
 use crate::ledger::{Command, LedgerState};
 use crate::raft::Types;
 
+/// Returns the reply to a request that a later release has added.
+pub(super) fn refuse_unknown_request() -> PlannerReply {
+    OperatorReply::Refused(format!(
+        "the planner runs {}, which lacks this command",
+        Release::get_local()
+    ))
+    .into()
+}
+
 impl Service {
     /// Returns the reply to `request`, unless it follows a commit or a majority's confirmation.
     pub(super) fn serve_operator(
@@ -29,6 +39,9 @@ impl Service {
         let outages = &self.link_state.outages;
         let commands = match request {
             OperatorRequest::GetNetwork => return Some(describe_network(state).into()),
+            OperatorRequest::GetRelease => {
+                return Some(OperatorReply::Release(Release::get_local()).into());
+            }
             OperatorRequest::CheckKey(key) => {
                 let result = self.resources.node_config.as_ref().map(|config| config.load_key(key));
                 let refusal = result.and_then(Result::err).map(|error| error.to_string());

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_control::messages::{decode, encode};
-use flatwire_model::PlannerId;
+use flatwire_control::messages::decode;
+use flatwire_model::{ClusterVersion, PlannerId};
 use openraft::impls::Membership;
 use openraft::{EmptyNode, EntryPayload};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::format::{FIRST_GATED_FORMAT, encode_image};
 use super::tables::{self, SnapshotHeader};
-use super::{FORMAT_VERSION, LedgerId, Storage};
+use super::{LedgerId, Storage};
 use crate::PlannerError;
 use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_6, version_7};
 use crate::raft::{self, LogId, Vote};
@@ -62,7 +63,7 @@ impl Storage {
         }
     }
 
-    /// Rewrites every row of `format_version`, whose batches have type `B`, in the current format.
+    /// Rewrites every row of `format_version`, whose batches have type `B`, in [`FIRST_GATED_FORMAT`].
     /// It is one transaction, so a crash leaves either version.
     fn migrate_rows<B: DeserializeOwned + Into<Batch>>(
         &self,
@@ -80,10 +81,12 @@ impl Storage {
         let vote: Option<Vote> = self.read_value(tables::VOTE_KEY)?;
         let purged_log_id: Option<LogId> = self.read_value(tables::PURGED_KEY)?;
         let snapshot = self.read_snapshot()?.map(|(snapshot_number, snapshot)| {
-            let image = decode_image(&snapshot.snapshot);
+            let image = ClusterVersion::V1.with_encoding(|| decode_image(&snapshot.snapshot));
             let header =
                 SnapshotHeader { snapshot_number: snapshot_number + 1, meta: snapshot.meta };
-            image.map(|image| (header, encode(&image))).ok_or(PlannerError::Malformed("snapshot"))
+            image
+                .map(|image| (header, encode_image(&image)))
+                .ok_or(PlannerError::Malformed("snapshot"))
         });
         let snapshot = snapshot.transpose()?;
         self.write_transaction(|transaction| {
@@ -101,10 +104,10 @@ impl Storage {
             if let Some((header, image)) = &snapshot {
                 tables::write_snapshot(transaction, header, image)?;
             }
-            tables::write_format_version(transaction)
+            tables::raise_format_version(transaction, ClusterVersion::V1)
         })?;
         tracing::info!(
-            "migrated the ledger from format version {format_version} to {FORMAT_VERSION}"
+            "migrated the ledger from format version {format_version} to {FIRST_GATED_FORMAT}"
         );
         Ok(())
     }
@@ -177,6 +180,7 @@ mod tests {
     use flatwire_model::{NS_PER_S, Network};
 
     use super::*;
+    use crate::storage::format::decode_image;
     use crate::{Backup, LedgerState};
 
     /// The log of 0.4.0 has a refused version 2 that later releases would accept, and that of 0.5.0
@@ -202,10 +206,11 @@ mod tests {
             let unchecked = Storage { checksum_bytes: 0, ..storage.clone() };
             assert_eq!(
                 unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(),
-                Some(FORMAT_VERSION)
+                Some(FIRST_GATED_FORMAT)
             );
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
-            let mut state = LedgerState::from_image(decode(&snapshot.snapshot).unwrap()).unwrap();
+            let mut state =
+                LedgerState::from_image(decode_image(&snapshot.snapshot).unwrap()).unwrap();
             for entry in storage.read_entries::<raft::Entry>().unwrap() {
                 if let EntryPayload::Normal(batch) = entry.payload {
                     state.apply_batch(batch, 0);

@@ -2,6 +2,7 @@
 
 mod checksum;
 mod file_format;
+pub(crate) mod format;
 mod migration;
 pub(crate) mod tables;
 mod writer;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use flatwire_config::file::create_private_directory;
-use flatwire_control::messages::{decode, encode};
+use flatwire_control::messages::decode;
 use flatwire_model::Network;
 use openraft::impls::Membership;
 use redb::{
@@ -23,14 +24,13 @@ use redb::{
 use serde::de::DeserializeOwned;
 
 use crate::clock::Clock;
-use crate::ledger::{LedgerImage, LedgerState};
+use crate::ledger::LedgerState;
 use crate::raft::{LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, Vote, list_members};
 use crate::{PlannerError, epoch};
+use format::{FIRST_GATED_FORMAT, LATEST_FORMAT, decode_image, encode_image};
 use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
-/// The version of the tables, of every encoding in them, and of the results of log entries.
-pub(crate) const FORMAT_VERSION: u32 = 8;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
 const DAMAGED_FILE_NAME: &str = "ledger.redb.damaged";
 const CACHE_BYTES: usize = 16 << 20;
@@ -146,12 +146,12 @@ impl Storage {
         let format_version = unchecked.read_value(tables::FORMAT_VERSION_KEY)?.unwrap_or(0);
         match format_version {
             1 => unchecked.migrate_from_version_1()?,
-            2..=FORMAT_VERSION => {}
+            2..=LATEST_FORMAT => {}
             _ => return Err(PlannerError::UnsupportedFormat(format_version)),
         }
         checksum::verify_rows(&unchecked.database.begin_read().map_err(redb::Error::from)?)?;
         let storage = Self { checksum_bytes: checksum::CHECKSUM_BYTES, ..unchecked };
-        if (2..FORMAT_VERSION).contains(&format_version) {
+        if (2..FIRST_GATED_FORMAT).contains(&format_version) {
             storage.migrate_from_version(format_version)?;
         }
         Ok(storage)
@@ -189,7 +189,7 @@ impl Storage {
     ) -> Result<(), PlannerError> {
         self.check_uninitialized()?;
         let (log_id, meta) = create_initial_meta(state.get_network());
-        let image = encode(&state.to_image());
+        let image = encode_image(&state.to_image());
         let hash = digest(&SHA256, &image);
         let ledger_id: &LedgerId = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
         Ok(self.write_transaction(|transaction| {
@@ -224,7 +224,7 @@ impl Storage {
         let (_, meta) = create_initial_meta(network);
         if let Some((snapshot_number, snapshot)) = self.read_snapshot()?
             && snapshot.meta.last_log_id == meta.last_log_id
-            && let Some(image) = decode::<LedgerImage>(&snapshot.snapshot)
+            && let Ok(image) = decode_image(&snapshot.snapshot)
             && image.get_committed_network().version < network.version
         {
             let header = SnapshotHeader { snapshot_number, meta };

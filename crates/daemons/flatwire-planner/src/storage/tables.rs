@@ -1,11 +1,12 @@
 //! The tables and the writes to them. Values are encoded with postcard, and end in a checksum.
 
-use flatwire_control::messages::encode;
-use redb::{Error, TableDefinition, WriteTransaction};
+use flatwire_control::messages::{decode, encode};
+use flatwire_model::ClusterVersion;
+use redb::{Error, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-use super::FORMAT_VERSION;
 use super::checksum::append_checksum;
+use super::format::{split_image, to_format_version};
 use crate::raft::{Entry, LogId, SnapshotMeta};
 
 pub(super) const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
@@ -37,13 +38,20 @@ pub(super) fn create_tables_if_empty(transaction: &WriteTransaction) -> Result<(
     }
     transaction.open_table(LOG)?;
     transaction.open_table(SNAPSHOT_CHUNKS)?;
-    write_format_version(transaction)
+    raise_format_version(transaction, ClusterVersion::V1)
 }
 
-pub(super) fn write_format_version(transaction: &WriteTransaction) -> Result<(), Error> {
-    transaction
-        .open_table(METADATA)?
-        .insert(FORMAT_VERSION_KEY, encode(&FORMAT_VERSION).as_slice())?;
+/// Records that the database has data of `version`, which makes the releases without it refuse the file.
+pub(crate) fn raise_format_version(
+    transaction: &WriteTransaction,
+    version: ClusterVersion,
+) -> Result<(), Error> {
+    let mut metadata = transaction.open_table(METADATA)?;
+    let stored: Option<u32> = metadata.get(FORMAT_VERSION_KEY)?.and_then(|row| decode(row.value()));
+    let format_version = to_format_version(version);
+    if stored < Some(format_version) {
+        metadata.insert(FORMAT_VERSION_KEY, encode(&format_version).as_slice())?;
+    }
     Ok(())
 }
 
@@ -92,6 +100,7 @@ pub(crate) fn write_snapshot_chunk(
 ) -> Result<(), Error> {
     let mut chunks = transaction.open_table(SNAPSHOT_CHUNKS)?;
     if chunk_index == 0 {
+        raise_format_version(transaction, split_image(chunk).0)?;
         // A crash may have left chunks of an incomplete snapshot with this snapshot number.
         chunks.retain_in((snapshot_number, 0).., |_, _| false)?;
     }

@@ -95,8 +95,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x09";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(9))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x0a";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(10))));
 }
 
 #[test]
@@ -110,8 +110,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[9]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(9))));
+    write_metadata(&disk, "format_version", &[10]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(10))));
 }
 
 #[test]

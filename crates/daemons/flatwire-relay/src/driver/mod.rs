@@ -15,7 +15,6 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use flatwire_control::messages::decode;
 use flatwire_control::{ReplyHandle, RequestError};
 use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId, TimeGrid};
 use flatwire_node::{
@@ -39,7 +38,7 @@ use crate::api::paced::PacedAttachments;
 use crate::api::read_gate::ReadScheduler;
 use crate::event_log::Recorder;
 use crate::faults::list_faults;
-use crate::management::peer::PeerRequest;
+use crate::management::peer::{VersionedRequest, decode_request};
 use crate::operations::UpdateState;
 use crate::pacer::Pacer;
 
@@ -92,7 +91,7 @@ pub(crate) struct Driver {
     pub access: AccessTable,
     pub recorder: Recorder,
     pub updates: Arc<UpdateState>,
-    pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<PeerRequest>)>>,
+    pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<VersionedRequest>)>>,
     pub planners: HashMap<NodeId, (mpsc::Sender<ControlDatagram>, Identity)>,
     pub paced_attachments: PacedAttachments,
     pub read_scheduler: Arc<ReadScheduler>,
@@ -202,7 +201,7 @@ impl Driver {
             }
             RelayOutput::ManagementRequest { handle, body } => {
                 if let Some(requests) = &self.peer_requests {
-                    let _ = requests.try_send((handle, decode(&body)));
+                    let _ = requests.try_send((handle, decode_request(&body)));
                 }
             }
             output => tracing::error!(?output, "unhandled output of the relay core"),

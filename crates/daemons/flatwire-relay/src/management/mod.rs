@@ -1,6 +1,8 @@
 //! Status queries and operator commands. They reach other nodes inside cells.
 
 pub(crate) mod peer;
+#[cfg(test)]
+mod recorded_formats;
 
 use flatwire_control::messages::{
     Operation, OperationResult, PlannerReply, PlannerRequest, PlannerStatus,
@@ -8,7 +10,7 @@ use flatwire_control::messages::{
 use flatwire_control::monitor::Connectivity;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_management::{FlowPage, LogPage, ManagementRequest, ServicePage};
-use flatwire_model::{FlowId, NS_PER_S, Principal, Role};
+use flatwire_model::{FlowId, NS_PER_S, PlannerId, Principal, RelayId, Role};
 use flatwire_node::{Query, QueryReply, RelayStatus};
 use serde::Serialize;
 use tonic::Status;
@@ -16,7 +18,10 @@ use tonic::Status;
 use self::peer::{PeerRequest, query_peer};
 use crate::driver::SharedDriver;
 use crate::event_log::{EventKind, EventPage, EventQuery, read_event_page};
-use crate::operations::{call_leader, check_network, get_update_progress, publish_network};
+use crate::operations::{
+    call_leader, check_network, get_update_progress, publish_network, query_planner_release,
+    query_relay_release,
+};
 use crate::{FlowLatency, RelayReport};
 
 const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
@@ -76,14 +81,23 @@ async fn execute_request(
         ManagementRequest::PlannerStatus { planner } => {
             encode_reply(&get_planner_status(driver, &planner).await?)
         }
+        ManagementRequest::RelayRelease { relay } => {
+            encode_reply(&query_relay_release(driver, find_relay(driver, &relay)?).await?)
+        }
+        ManagementRequest::PlannerRelease { planner } => {
+            encode_reply(&query_planner_release(driver, find_planner(driver, &planner)?).await?)
+        }
         ManagementRequest::Network => {
             let network = driver.lock().core.get_network().clone();
-            run_blocking(move || encode_reply(&network)).await
+            run_blocking(move || network.cluster_version.with_encoding(|| encode_reply(&network)))
+                .await
         }
         ManagementRequest::Services { endpoint, start_index } => {
             let network = driver.lock().core.get_network().clone();
-            let encode_page =
-                move || encode_reply(&ServicePage::new(&network, &endpoint, start_index));
+            let encode_page = move || {
+                let page = ServicePage::new(&network, &endpoint, start_index);
+                network.cluster_version.with_encoding(|| encode_reply(&page))
+            };
             // Each gateway asks for the version alone twice a second, which needs no other thread.
             if start_index.is_some() { run_blocking(encode_page).await } else { encode_page() }
         }
@@ -146,12 +160,19 @@ async fn get_status(driver: &SharedDriver, relay: Option<String>) -> Result<Rela
     }
 }
 
-async fn get_planner_status(driver: &SharedDriver, name: &str) -> Result<PlannerStatus, Status> {
+fn find_relay(driver: &SharedDriver, name: &str) -> Result<RelayId, Status> {
+    let relay = driver.lock().core.get_network().find_relay(name);
+    relay.ok_or_else(|| Status::invalid_argument(format!("unknown relay {name:?}")))
+}
+
+fn find_planner(driver: &SharedDriver, name: &str) -> Result<PlannerId, Status> {
     let planner = driver.lock().core.get_network().find_planner(name);
-    let planner =
-        planner.ok_or_else(|| Status::invalid_argument(format!("unknown planner {name:?}")))?;
+    planner.ok_or_else(|| Status::invalid_argument(format!("unknown planner {name:?}")))
+}
+
+async fn get_planner_status(driver: &SharedDriver, name: &str) -> Result<PlannerStatus, Status> {
     let query = Query::Planner {
-        planner: Some(planner),
+        planner: Some(find_planner(driver, name)?),
         request: PlannerRequest::Status,
         timeout_ns: STATUS_TIMEOUT_NS,
     };

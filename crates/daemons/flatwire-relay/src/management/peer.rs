@@ -2,14 +2,14 @@
 
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{decode, encode};
-use flatwire_model::{FlowId, NodeId, PublicKey, RelayId};
+use flatwire_model::{ClusterVersion, FlowId, NodeId, PublicKey, RelayId, Release};
 use flatwire_node::{Query, QueryReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tonic::Status;
 
-use super::{read_local_events, run_blocking};
+use super::{find_relay, read_local_events, run_blocking};
 use crate::LogCursor;
 use crate::RelayReport;
 use crate::driver::SharedDriver;
@@ -21,6 +21,9 @@ use crate::recent_log::read_log_page;
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 /// A page must cross a line of 64 kbit/s within the timeout of its query.
 const MAX_EVENT_ROW_COUNT: usize = 32;
+
+/// The index of no [`PeerRequest`].
+const VERSIONED_REQUEST_TAG: u8 = 127;
 
 /// Any node of the network may send these, so none of them changes state.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +41,30 @@ pub(crate) enum PeerRequest {
     Events(EventQuery),
     Report,
     FlowLatency(FlowId),
+    /// Answered with the relay's [`Release`]. Release 0.10.0 does not know this request.
+    Release,
+}
+
+/// A request, and the version whose encoding its reply must have.
+pub(crate) type VersionedRequest = (PeerRequest, ClusterVersion);
+
+/// Returns the body of `request`, whose reply has the encoding of `version`. From version 2 on, it
+/// starts with [`VERSIONED_REQUEST_TAG`] and the version.
+fn encode_request(request: &PeerRequest, version: ClusterVersion) -> Vec<u8> {
+    match version {
+        ClusterVersion::V1 => version.with_encoding(|| encode(request)),
+        _ => version.with_encoding(|| encode(&(VERSIONED_REQUEST_TAG, version, request))),
+    }
+}
+
+/// Reverses [`encode_request`]. Returns `None` for a request or version that this release lacks.
+pub(crate) fn decode_request(body: &[u8]) -> Option<VersionedRequest> {
+    let (version, body) = match body {
+        [VERSIONED_REQUEST_TAG, rest @ ..] => postcard::take_from_bytes(rest).ok()?,
+        _ => (ClusterVersion::V1, body),
+    };
+    let request = version.with_encoding(|| decode(body))?;
+    (version <= ClusterVersion::LATEST).then_some((request, version))
 }
 
 /// Sends `request` to the relay `name` and decodes its reply.
@@ -47,9 +74,7 @@ pub(crate) async fn query_peer<T: DeserializeOwned>(
     request: &PeerRequest,
     timeout_ns: u64,
 ) -> Result<T, Status> {
-    let relay = driver.lock().core.get_network().find_relay(name);
-    let relay = relay.ok_or_else(|| Status::invalid_argument(format!("unknown relay {name:?}")))?;
-    query_relay(driver, relay, request, timeout_ns).await
+    query_relay(driver, find_relay(driver, name)?, request, timeout_ns).await
 }
 
 /// Sends `request` to `relay` and decodes its reply.
@@ -59,12 +84,27 @@ pub(crate) async fn query_relay<T: DeserializeOwned>(
     request: &PeerRequest,
     timeout_ns: u64,
 ) -> Result<T, Status> {
-    let reply =
-        match driver.run_query(Query::Relay { relay, body: encode(request), timeout_ns }).await? {
-            QueryReply::Relay(body) => decode(&body),
-            _ => None,
-        };
-    reply.ok_or_else(|| Status::failed_precondition("the relay sent an unsupported reply"))
+    let (body, version) = send_peer_request(driver, relay, request, timeout_ns).await?;
+    version.with_encoding(|| decode(&body)).ok_or_else(create_reply_error)
+}
+
+/// Sends `request` to `relay`. Returns the body of its reply, and the version whose encoding that has.
+pub(crate) async fn send_peer_request(
+    driver: &SharedDriver,
+    relay: RelayId,
+    request: &PeerRequest,
+    timeout_ns: u64,
+) -> Result<(Vec<u8>, ClusterVersion), Status> {
+    let version = driver.lock().core.get_network().cluster_version;
+    let body = encode_request(request, version);
+    match driver.run_query(Query::Relay { relay, body, timeout_ns }).await? {
+        QueryReply::Relay(body) => Ok((body, version)),
+        _ => Err(create_reply_error()),
+    }
+}
+
+fn create_reply_error() -> Status {
+    Status::failed_precondition("the relay sent an unsupported reply")
 }
 
 /// Answers the requests of other relays.
@@ -84,44 +124,52 @@ pub(crate) async fn serve_peer_requests(driver: SharedDriver) -> anyhow::Result<
 async fn answer_peer_request(
     driver: &SharedDriver,
     peer: NodeId,
-    request: Option<PeerRequest>,
+    request: Option<VersionedRequest>,
 ) -> Vec<u8> {
+    let Some((request, version)) = request else { return Vec::new() };
     let updates = driver.lock().updates.clone();
     match request {
-        Some(PeerRequest::Status) => encode(&driver.lock().get_status()),
-        Some(PeerRequest::Logs(cursor)) => encode(&read_log_page(cursor)),
-        Some(PeerRequest::CommittedNetwork) => encode(&updates.get_committed()),
-        Some(PeerRequest::NetworkArchive(request)) => {
+        PeerRequest::Status => encode_reply(version, &driver.lock().get_status()),
+        PeerRequest::Logs(cursor) => encode_reply(version, &read_log_page(cursor)),
+        PeerRequest::CommittedNetwork => encode_reply(version, &updates.get_committed()),
+        PeerRequest::NetworkArchive(request) => {
             let page = run_blocking(move || Ok(updates.read_archive_page(peer, request))).await;
-            page.ok().flatten().map_or(Vec::new(), |page| encode(&page))
+            page.ok().flatten().map_or(Vec::new(), |page| encode_reply(version, &page))
         }
-        Some(PeerRequest::AnnounceNetwork) => {
+        PeerRequest::AnnounceNetwork => {
             updates.poll_request.notify_one();
             Vec::new()
         }
-        Some(PeerRequest::HasKey(public_key)) => {
+        PeerRequest::HasKey(public_key) => {
             let has_key =
                 run_blocking(move || Ok(updates.config.node.load_key(public_key).is_ok()));
-            encode(&has_key.await.unwrap_or(false))
+            encode_reply(version, &has_key.await.unwrap_or(false))
         }
-        Some(PeerRequest::Events(query)) => {
-            encode(&read_local_events(driver, query, MAX_EVENT_ROW_COUNT).await)
+        PeerRequest::Events(query) => {
+            encode_reply(version, &read_local_events(driver, query, MAX_EVENT_ROW_COUNT).await)
         }
-        Some(PeerRequest::Report) => {
+        PeerRequest::Report => {
             let driver = driver.lock();
-            encode(&RelayReport {
-                status: driver.get_status(),
-                trips: driver.recorder.trip_counters,
-                failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),
-                omits_failed_flows: driver.recorder.omits_failed_flows(),
-                has_event_log_gap: driver.recorder.has_failure_gap(driver.clock.now_ns()),
-                has_restarted: driver.recorder.has_restarted(driver.clock.now_ns()),
-            })
+            encode_reply(
+                version,
+                &RelayReport {
+                    status: driver.get_status(),
+                    trips: driver.recorder.trip_counters,
+                    failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),
+                    omits_failed_flows: driver.recorder.omits_failed_flows(),
+                    has_event_log_gap: driver.recorder.has_failure_gap(driver.clock.now_ns()),
+                    has_restarted: driver.recorder.has_restarted(driver.clock.now_ns()),
+                },
+            )
         }
-        Some(PeerRequest::FlowLatency(flow)) => {
+        PeerRequest::FlowLatency(flow) => {
             let driver = driver.lock();
-            encode(&driver.core.get_edge().get_latency(driver.clock.now_ns(), flow))
+            encode_reply(version, &driver.core.get_edge().get_latency(driver.clock.now_ns(), flow))
         }
-        None => Vec::new(),
+        PeerRequest::Release => encode_reply(version, &Release::get_local()),
     }
+}
+
+fn encode_reply(version: ClusterVersion, reply: &impl Serialize) -> Vec<u8> {
+    version.with_encoding(|| encode(reply))
 }

@@ -6,6 +6,7 @@ mod distribution;
 mod install;
 mod planner;
 mod publish;
+mod releases;
 mod rollout;
 mod transfer;
 
@@ -21,8 +22,9 @@ use tokio::task::JoinSet;
 
 pub(crate) use self::planner::call_leader;
 pub(crate) use self::publish::{check_network, get_update_progress, publish_network};
-pub(crate) use self::transfer::PageRequest;
-use self::transfer::{ArchivePage, Uploads};
+pub(crate) use self::releases::{query_planner_release, query_relay_release};
+use self::transfer::Uploads;
+pub(crate) use self::transfer::{ArchivePage, PageRequest};
 use crate::driver::SharedDriver;
 
 /// The resource that fails while the key directory lacks the key that the network lists.

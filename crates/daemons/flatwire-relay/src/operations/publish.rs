@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::planner::{call_leader, call_planner, upload_to_leader};
+use super::releases::check_cluster_version;
 use super::rollout::survey_relays;
 use super::{NetworkArchive, NetworkId, create_refusal};
 use crate::driver::SharedDriver;
@@ -93,6 +94,7 @@ async fn submit_network(
         check_update_paths(driver, network).await?;
     }
     check_planner_keys(driver, network).await?;
+    check_cluster_version(driver, network, is_forced).await?;
     upload_to_leader(driver, request).await.map(drop)
 }
 

@@ -1,0 +1,98 @@
+//! The releases of other nodes, and the check that precedes a higher cluster version.
+
+use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_model::{AdminState, ClusterVersion, NS_PER_S, Network, PlannerId, RelayId, Release};
+use futures_util::{StreamExt, stream};
+use tonic::Status;
+
+use super::create_refusal;
+use super::planner::call_planner;
+use crate::driver::SharedDriver;
+use crate::management::peer::{PeerRequest, send_peer_request};
+
+const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
+/// Most nodes that a refusal names.
+const MAX_LISTED_NODE_COUNT: usize = 10;
+
+/// The only release that takes part in a network and does not report itself.
+fn create_ungated_release() -> Release {
+    Release {
+        name: "0.10.0".to_owned(),
+        oldest_cluster_version: ClusterVersion::V1,
+        latest_cluster_version: ClusterVersion::V1,
+    }
+}
+
+pub(crate) async fn query_relay_release(
+    driver: &SharedDriver,
+    relay: RelayId,
+) -> Result<Release, Status> {
+    let (body, _) =
+        send_peer_request(driver, relay, &PeerRequest::Release, QUERY_TIMEOUT_NS).await?;
+    match body.is_empty() {
+        true => Ok(create_ungated_release()),
+        false => postcard::from_bytes(&body).map_err(create_refusal),
+    }
+}
+
+pub(crate) async fn query_planner_release(
+    driver: &SharedDriver,
+    planner: PlannerId,
+) -> Result<Release, Status> {
+    // Release 0.10.0 drops the first request, and answers the one behind it.
+    let replies = tokio::join!(
+        biased;
+        call_planner(driver, Some(planner), &OperatorRequest::GetRelease),
+        call_planner(driver, Some(planner), &OperatorRequest::GetNetwork)
+    );
+    match replies {
+        (Ok(OperatorReply::Release(release)), _) => Ok(release),
+        (_, Ok(_)) => Ok(create_ungated_release()),
+        _ => Err(create_refusal("the planner does not answer")),
+    }
+}
+
+/// Refuses a version that raises the cluster version, unless every node that stays in the network supports
+/// that. With `is_forced`, a relay need not answer: if it lacks support, no neighbor links to it afterwards.
+pub(crate) async fn check_cluster_version(
+    driver: &SharedDriver,
+    next: &Network,
+    is_forced: bool,
+) -> Result<(), Status> {
+    let (current, version) = (driver.lock().core.get_network().clone(), next.cluster_version);
+    if version <= current.cluster_version {
+        return Ok(());
+    }
+    let describe_obstacle = |release: Result<Release, Status>, may_be_silent: bool| match release {
+        Ok(release) => (!release.supports_version(version)).then(|| format!("runs {release}")),
+        Err(_) => (!may_be_silent).then(|| "does not answer".to_owned()),
+    };
+    let mut obstacles = Vec::new();
+    // A planner that the version removes still applies it.
+    for (index, planner) in current.planners.iter().enumerate() {
+        if planner.state != AdminState::Removed {
+            let release = query_planner_release(driver, PlannerId::from_index(index)).await;
+            let obstacle = describe_obstacle(release, false);
+            obstacles.extend(obstacle.map(|cause| format!("planner {:?} {cause}", planner.name)));
+        }
+    }
+    let relays = current.relays.iter().zip(&next.relays).enumerate();
+    let relays =
+        relays.filter(|(_, (old, new))| ![old.state, new.state].contains(&AdminState::Removed));
+    let queries = relays.map(|(index, (relay, _))| async move {
+        let release = query_relay_release(driver, RelayId::from_index(index)).await;
+        describe_obstacle(release, is_forced).map(|cause| format!("relay {:?} {cause}", relay.name))
+    });
+    let results = stream::iter(Vec::from_iter(queries)).buffered(MAX_CONCURRENT_QUERY_COUNT);
+    obstacles.extend(results.collect::<Vec<_>>().await.into_iter().flatten());
+    let obstacle_count = obstacles.len();
+    if obstacle_count == 0 {
+        return Ok(());
+    }
+    obstacles.truncate(MAX_LISTED_NODE_COUNT);
+    Err(create_refusal(format!(
+        "{obstacle_count} nodes have not confirmed that they support cluster_version {version}: {}; upgrade, start or remove them. --force skips only relays that do not answer",
+        obstacles.join(", ")
+    )))
+}

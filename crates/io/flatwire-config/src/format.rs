@@ -1,0 +1,37 @@
+//! The format of the network file for each cluster version.
+//!
+//! A network is signed in the format of its `cluster_version`, so the previous release reads every
+//! version that is published before the upgrade is finalized.
+
+use flatwire_model::ClusterVersion;
+
+/// The latest format version that this release reads.
+pub(crate) const LATEST_FORMAT: u32 = 5;
+
+/// Returns the format version in which a network of `version` is signed.
+pub(crate) fn select_format(version: ClusterVersion) -> u32 {
+    if version == ClusterVersion::V1 { 4 } else { LATEST_FORMAT }
+}
+
+/// Returns the encoding of the model's types in a file of `format_version`.
+pub(crate) fn select_encoding(format_version: u32) -> ClusterVersion {
+    if format_version <= 4 { ClusterVersion::V1 } else { ClusterVersion::V2 }
+}
+
+/// Evaluates `$body` with the constant `$name` set to `$format_version`, which is 2 or later, and with
+/// the encoding of that format.
+macro_rules! with_format {
+    ($format_version:expr, |$name:ident| $body:expr) => {
+        with_format!($format_version, |$name| $body, [2, 3, 4, 5])
+    };
+    ($format_version:expr, |$name:ident| $body:expr, [$($known:literal),*]) => {
+        $crate::format::select_encoding($format_version).with_encoding(|| match $format_version {
+            $($known => {
+                const $name: u32 = $known;
+                Ok($body)
+            })*
+            unknown => Err($crate::UpdateError::UnsupportedFormat(unknown)),
+        })
+    };
+}
+pub(crate) use with_format;
