@@ -31,7 +31,7 @@ GRIDS = {
 OPTIONS = {
     "": "",
     "+advise": "--advise",
-    "+hosts": "--max-relay-slot-rate 4000 --size-hosts",
+    "+hosts": "--size-hosts",
 }
 
 

@@ -9,6 +9,7 @@ mod circuits;
 mod demand;
 mod edge_load;
 mod explain;
+mod host_cost;
 mod host_load;
 mod ledger;
 mod link;
@@ -32,6 +33,7 @@ pub use circuits::{
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;
+pub use host_cost::{HostPool, SMALL_HOST_CORE_COUNT, compute_host_capacity, estimate_host_loads};
 pub use host_load::{HostResource, list_host_excesses};
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};

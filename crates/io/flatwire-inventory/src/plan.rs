@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use flatwire_admission::{
-    FailureHeadroom, Ledger, Plan, PlanOptions, ScheduleOrigin, find_best_protection,
+    FailureHeadroom, HostPool, Ledger, Plan, PlanOptions, ScheduleOrigin, find_best_protection,
     split_oversized_cells,
 };
 use flatwire_model::{FlowId, Network};
@@ -24,7 +24,7 @@ pub struct PlanArguments {
     /// Slots a second, in and out, of each relay whose row declares no such limit
     #[arg(long, value_name = "N", alias = "max-relay-cell-rate")]
     pub max_relay_slot_rate: Option<u64>,
-    /// Raise the limits of the hosts that are too small for their flows, and list those hosts
+    /// Plan for hosts with two cores, and with four at a tenth of the relays, whose limits may be raised
     #[arg(long)]
     pub size_hosts: bool,
     /// Lower limit on the period of every link, for hosts that cannot wake more often
@@ -44,6 +44,7 @@ impl PlanArguments {
         PlanOptions {
             default_slots_per_second: self.max_relay_slot_rate,
             may_raise_host_limits: self.size_hosts,
+            host_pool: if self.size_hosts { HostPool::Reference } else { HostPool::Unknown },
             min_period_us: self.min_period_us.unwrap_or(0),
             failure_headroom: match (self.no_failure_headroom, self.full_failure_headroom) {
                 (true, _) => FailureHeadroom::None,

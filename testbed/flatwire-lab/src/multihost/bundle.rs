@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hosts::{Host, HostRole, list_host_indices, read_hosts};
 use super::observer::select_observed_directions;
-use super::placement::{assign_clients, assign_relays, match_hosts_to_schedules};
+use super::placement::{assign_clients, assign_relays, find_host_pool, match_hosts_to_schedules};
 use crate::cluster::proxies::create_credential;
 use crate::options::ClusterOptions;
 use crate::run::{find_busiest_directions, plan_with_overrides};
@@ -147,7 +147,9 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
                 .map(|floor_ns| floor_ns.clamp(link.min_latency_ns, link.latency_ns));
         }
     }
-    let plan = plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
+    let mut options = arguments.plan.to_options();
+    options.host_pool = find_host_pool(&hosts, &relay_hosts).unwrap_or(options.host_pool);
+    let plan = plan_with_overrides(&mut scenario, options, arguments.schedule.as_deref())?;
     let directory = &arguments.output_directory;
     scenario.write(&directory.join("scenario"))?;
     match_hosts_to_schedules(&scenario.network, &hosts, &mut relay_hosts);

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use flatwire_admission::{HostPool, estimate_host_loads};
 use flatwire_model::{EndpointId, Network, RelayId, SiteId};
 use flatwire_scenario::Scenario;
 
@@ -31,29 +32,33 @@ pub(super) fn assign_relays(network: &Network, hosts: &[Host]) -> Vec<usize> {
     relay_hosts
 }
 
-/// Exchanges the hosts of `relay_hosts`, so that those with the most cells a second have the most
+/// Returns the hosts of `relay_hosts` for the plan, unless relays share one.
+pub(super) fn find_host_pool(hosts: &[Host], relay_hosts: &[usize]) -> Option<HostPool> {
+    let core_counts = relay_hosts.iter().map(|&host| hosts[host].core_count.into());
+    (BTreeSet::from_iter(relay_hosts).len() == relay_hosts.len())
+        .then(|| HostPool::Given(core_counts.collect()))
+}
+
+/// Exchanges the hosts of `relay_hosts`, so that those with the highest estimated load have the most
 /// cores. Relays that share a host still do, and equal hosts keep their order.
 pub(super) fn match_hosts_to_schedules(
     network: &Network,
     hosts: &[Host],
     relay_hosts: &mut [usize],
 ) {
-    let mut cell_rates = vec![0.0; hosts.len()];
-    for direction in network.iter_directions() {
-        for relay in [network.get_sender(direction), network.get_receiver(direction)] {
-            cell_rates[relay_hosts[relay.to_index()]] +=
-                network.get_schedule(direction).cells_per_second();
-        }
+    let mut loads = vec![0.0; hosts.len()];
+    for (&host, load) in relay_hosts.iter().zip(estimate_host_loads(network)) {
+        loads[host] += load;
     }
     let mut by_cores = list_host_indices(hosts, HostRole::Relays);
-    let mut by_rate = by_cores.clone();
+    let mut by_load = by_cores.clone();
     by_cores.sort_by_key(|&host| Reverse(hosts[host].core_count));
-    by_rate.sort_by(|&left, &right| cell_rates[right].total_cmp(&cell_rates[left]));
+    by_load.sort_by(|&left, &right| loads[right].total_cmp(&loads[left]));
     let mut replacements = BTreeMap::new();
     for equal_hosts in
         by_cores.chunk_by(|&left, &right| hosts[left].core_count == hosts[right].core_count)
     {
-        let previous_hosts = BTreeSet::from_iter(by_rate.drain(..equal_hosts.len()));
+        let previous_hosts = BTreeSet::from_iter(by_load.drain(..equal_hosts.len()));
         replacements.extend(previous_hosts.into_iter().zip(equal_hosts.iter().copied()));
     }
     relay_hosts.iter_mut().for_each(|host| *host = replacements[host]);

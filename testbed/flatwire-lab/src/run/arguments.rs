@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use flatwire_admission::{Plan, ScheduleOrigin};
+use flatwire_admission::{Plan, PlanOptions, ScheduleOrigin};
 use flatwire_host_trace::HostTraces;
 use flatwire_model::DirectedLinkId;
 use flatwire_scenario::{PlanArguments, Scenario, plan_schedules, read_schedule_file};
@@ -80,7 +80,7 @@ impl ClusterArguments {
         if traces.is_none() {
             scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
         }
-        let plan = plan_with_overrides(scenario, &self.plan, self.schedule.as_deref())?;
+        let plan = plan_with_overrides(scenario, self.plan.to_options(), self.schedule.as_deref())?;
         let network = &scenario.network;
         let homes =
             network.endpoints.iter().flat_map(|endpoint| endpoint.home_relays.iter().copied());
@@ -105,11 +105,10 @@ impl ClusterArguments {
 /// Chooses the schedules of `scenario`, except those that `schedule_file` lists.
 pub fn plan_with_overrides(
     scenario: &mut Scenario,
-    arguments: &PlanArguments,
+    mut options: PlanOptions,
     schedule_file: Option<&Path>,
 ) -> anyhow::Result<Plan> {
     let overrides = schedule_file.map(|path| read_schedule_file(path, &scenario.network));
-    let mut options = arguments.to_options();
     options.schedule_origins = vec![ScheduleOrigin::New; scenario.network.iter_directions().len()];
     for (direction, schedule) in overrides.transpose()?.unwrap_or_default() {
         scenario.network.set_schedule(direction, schedule);

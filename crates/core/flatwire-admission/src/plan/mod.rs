@@ -41,6 +41,7 @@ use self::problem::Problem;
 pub use self::slots::{CellLimit, split_oversized_cells};
 pub use self::transition::{check_joint_supply, keeps_circuit_bound};
 pub use self::upgrades::{Upgrades, find_upgrades};
+use crate::host_cost::HostPool;
 use crate::search::Placement;
 
 type Outcome = Result<Placement, Refusal>;
@@ -104,8 +105,10 @@ pub struct PlanOptions {
     /// The slots a second, in and out, of each relay that declares no such limit.
     pub default_slots_per_second: Option<u64>,
     /// Whether a host whose declared limits would leave its flows too little slack gets higher
-    /// ones. The network of the plan has them.
+    /// ones. The network of the plan has them. The small hosts of `host_pool` keep their limits on slots.
     pub may_raise_host_limits: bool,
+    /// The hosts whose CPU time the periods spare. Unlike a declared limit, they refuse no flow.
+    pub host_pool: HostPool,
     /// A lower limit on every period, for hosts that cannot wake more often.
     pub min_period_us: u32,
     /// Which flows get capacity for a replacement route.
@@ -139,6 +142,8 @@ pub struct Plan {
     pub outcomes: Vec<Result<Placement, Refusal>>,
     /// The relay failures after which protection cannot be fully restored.
     pub restoration_gaps: Vec<RestorationGap>,
+    /// The hosts that the schedules are chosen for.
+    pub host_pool: HostPool,
 }
 
 /// The reason why no schedules exist, whatever the flows.

@@ -1,7 +1,7 @@
 //! Lowers the cover by coordinate descent: each leg in turn takes the routes, spacing and budgets
 //! that add least to the cost of the links, and the schedules follow the load.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{DirectedLinkId, FlowSpec, Network, Route, compute_record_bytes};
@@ -17,7 +17,7 @@ use super::hop_cost::{Background, Norm};
 use super::link_model::LinkModel;
 use super::load::{HopLoad, list_hop_loads};
 use super::path_fit::{PathFitter, Precision, sum_uncertainty_ns};
-use super::periods::{PeriodChooser, PeriodPath};
+use super::periods::{PeriodChooser, PeriodPath, Periods};
 use super::problem::Problem;
 use super::rounds::Attempt;
 use super::slots::{CellLimit, SlotRule};
@@ -289,47 +289,71 @@ impl<'a> Optimizer<'a> {
         }
     }
 
-    pub(crate) fn choose_periods(&mut self, saves_slots: bool) -> Result<(), PlanError> {
-        self.update_copied_trips();
-        let mut paths = Vec::new();
+    /// Lists the working and the reserved replacement paths of the active flows.
+    fn list_period_paths(&self) -> Vec<PeriodPath<'_>> {
+        let (mut paths, mut indices) = (Vec::<PeriodPath>::new(), HashMap::new());
         for flow in self.flows.iter().filter(|flow| flow.is_active) {
+            let (is_trip, is_binding) =
+                (flow.is_trip(), self.binding_indices.contains(&flow.forecast_index));
             for leg in &flow.legs {
                 let reserved =
                     leg.replacements.iter().filter_map(|state| state.get_reserved_path());
                 let working = leg.get_choice().iter().map(|path| (path, false));
-                paths.extend(working.chain(reserved.map(|path| (path, true))).map(
-                    |(path, is_replacement)| PeriodPath {
-                        directions: &path.directions,
-                        slack_ns: self.problem.finder.compute_leg_slack_ns(
-                            &path.directions,
-                            leg.get_choice(),
-                            flow.traffic.bound_ns,
-                        ) as f64,
-                        record_bytes: compute_record_bytes(
-                            flow.traffic.body_bytes,
-                            path.directions.len(),
-                        ) as u64,
-                        burst_bytes: flow.compute_burst_bytes() as f64,
-                        is_trip: flow.is_trip(),
-                        is_binding: self.binding_indices.contains(&flow.forecast_index),
-                        is_replacement,
-                    },
-                ));
+                for (path, is_replacement) in working.chain(reserved.map(|path| (path, true))) {
+                    let directions = &path.directions[..];
+                    let slack_ns = self.problem.finder.compute_leg_slack_ns(
+                        directions,
+                        leg.get_choice(),
+                        flow.traffic.bound_ns,
+                    );
+                    let key = (directions, slack_ns, [is_trip, is_binding, is_replacement]);
+                    let index = *indices.entry(key).or_insert(paths.len());
+                    if index == paths.len() {
+                        paths.push(PeriodPath {
+                            path_count: 0,
+                            directions,
+                            slack_ns: slack_ns as f64,
+                            record_bytes: 0,
+                            burst_bytes: 0.0,
+                            is_trip,
+                            is_binding,
+                            is_replacement,
+                        });
+                    }
+                    let record_bytes =
+                        compute_record_bytes(flow.traffic.body_bytes, directions.len()) as u64;
+                    let merged = &mut paths[index];
+                    merged.path_count += 1;
+                    merged.record_bytes = merged.record_bytes.max(record_bytes);
+                    merged.burst_bytes += flow.compute_burst_bytes() as f64;
+                }
             }
         }
-        let periods_us = PeriodChooser::new(
+        paths
+    }
+
+    pub(crate) fn choose_periods(&mut self, saves_slots: bool) -> Result<(), PlanError> {
+        self.update_copied_trips();
+        let Periods { periods_us, byte_prices } = PeriodChooser::new(
+            self.problem,
             &self.network,
             &self.links,
             &self.rules,
-            &paths,
+            &self.list_period_paths(),
             self.min_period_us,
             self.attempt,
         )?
-        .choose_periods_us(self.problem, saves_slots && !self.attempt.has_only_trips)?;
+        .choose_periods(saves_slots && !self.attempt.has_only_trips)?;
         self.links
             .iter_mut()
             .zip(periods_us)
             .for_each(|(link, period_us)| link.set_period(period_us));
+        // The loads follow the prices, which would oscillate without the mean.
+        for ((link, price), weight) in
+            self.links.iter_mut().zip(byte_prices).zip(&self.problem.weights)
+        {
+            link.weight = link.weight.midpoint(weight + price);
+        }
         self.update_slots(true);
         Ok(())
     }

@@ -161,7 +161,8 @@ impl Solution {
         if problem.options.may_raise_host_limits {
             raise_host_limits(&mut self.network);
         }
-        Plan { outcomes, network: self.network, restoration_gaps: self.gaps }
+        let host_pool = problem.options.host_pool.clone();
+        Plan { outcomes, network: self.network, restoration_gaps: self.gaps, host_pool }
     }
 }
 

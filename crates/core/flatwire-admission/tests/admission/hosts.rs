@@ -1,8 +1,9 @@
 //! The limits of the relays' hosts, in a plan and in a published version.
 
 use flatwire_admission::{
-    Bottleneck, ForecastFlow, HostResource, Plan, PlanError, PlanOptions, choose_schedules,
-    count_bottlenecks, find_upgrades, list_host_excesses,
+    Bottleneck, ForecastFlow, HostPool, HostResource, Plan, PlanError, PlanOptions,
+    choose_schedules, compute_host_capacity, count_bottlenecks, estimate_host_loads, find_upgrades,
+    list_host_excesses,
 };
 use flatwire_model::*;
 
@@ -95,6 +96,43 @@ fn only_a_host_that_is_too_small_is_enlarged() {
     let relays = plan.network.relays.iter();
     let is_enlarged = relays.map(|relay| relay.limits.slots_in_per_second > Some(2_000));
     assert!(is_enlarged.eq((0..14).map(|index| index < 2)));
+}
+
+/// Relays 0 and 1 have twelve links each, whose periods the trips' 15 ms would keep short.
+fn plan_for_pool(options: PlanOptions) -> Plan {
+    let mut forecast = create_flows(FlowClass::Trip, [0, 1], 20);
+    forecast.iter_mut().for_each(|flow| flow.spec.deadline_ns = 15 * NS_PER_MS);
+    let plan = choose_schedules(&create_parallel_paths(12), &forecast, &options).unwrap();
+    assert_eq!(count_admitted(&plan), 20);
+    plan
+}
+
+#[test]
+fn periods_keep_the_hosts_of_a_pool_within_their_capacity() {
+    let estimate_max_load = |host_pool| {
+        let plan = plan_for_pool(PlanOptions { host_pool, ..Default::default() });
+        estimate_host_loads(&plan.network).into_iter().fold(0.0, f64::max)
+    };
+    let [small_load, large_load, free_load] =
+        [HostPool::Given(vec![2; 14]), HostPool::Reference, HostPool::Unknown]
+            .map(estimate_max_load);
+    let capacity = compute_host_capacity(2);
+    assert!(small_load < capacity && capacity < free_load, "{small_load} {free_load}");
+    // A larger host spends its further time on shorter periods for the trips.
+    assert!(small_load < large_load && large_load < compute_host_capacity(4), "{large_load}");
+}
+
+#[test]
+fn only_the_large_hosts_of_a_pool_exceed_the_default_limit() {
+    let plan = plan_for_pool(PlanOptions {
+        default_slots_per_second: Some(1_500),
+        may_raise_host_limits: true,
+        host_pool: HostPool::Reference,
+        ..Default::default()
+    });
+    let slot_rates = (0..14).map(|i| sum_schedules(&plan.network, i, false, compute_slot_rate));
+    assert!(slot_rates.clone().skip(2).all(|rate| rate <= 1_500.0));
+    assert!(slot_rates.take(2).any(|rate| rate > 1_500.0));
 }
 
 #[test]

@@ -93,7 +93,7 @@ fn create_progress_bar(length: u64, unit: &'static str) -> anyhow::Result<Progre
 fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::read(&arguments.scenario)?;
     let traces = arguments.host_traces.as_deref().map(HostTraces::read).transpose()?;
-    plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
+    plan_with_overrides(&mut scenario, arguments.plan.to_options(), arguments.schedule.as_deref())?;
     let flow_count = scenario.flows.iter().filter(|flow| flow.open_time_ns == 0).count();
     let duration_ms = scenario.manifest.duration_ns() / NS_PER_MS;
     let mut simulation = Simulation::new(Arc::new(scenario), arguments.options)?;

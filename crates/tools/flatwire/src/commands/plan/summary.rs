@@ -4,14 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use flatwire_admission::{Bottleneck, HostResource, Plan, Upgrades, count_bottlenecks, is_leased};
+use flatwire_admission::{
+    Bottleneck, HostPool, HostResource, Plan, SMALL_HOST_CORE_COUNT, Upgrades,
+    compute_host_capacity, count_bottlenecks, estimate_host_loads, is_leased,
+};
 use flatwire_inventory::table::write_table;
 use flatwire_inventory::{FileError, Flow};
 use flatwire_model::{HostLimits, Network, Protection, Relay};
 
 const MAX_PRINTED_ROW_COUNT: usize = 10;
-/// What a host with two cores carries in each direction.
-const SMALL_HOST_SLOT_RATE: u64 = 4_000;
 const FAST_LINE_BPS: u64 = 100_000_000;
 const UPGRADE_FILES: [&str; 2] = ["upgrades.csv", "host_upgrades.csv"];
 
@@ -34,20 +35,35 @@ pub(crate) fn print_cover(plan: &Plan) {
         format_rate(site_bps),
         fast_links.len()
     );
-    let mut slot_rates = Vec::from_iter(network.relays.iter().map(|relay| {
-        let [slots_in, slots_out, ..] = compute_host_loads(network, relay);
-        (slots_in.max(slots_out), &relay.name)
-    }));
-    slot_rates.sort_by_key(|&(slot_rate, _)| Reverse(slot_rate));
-    slot_rates.retain(|&(slot_rate, _)| slot_rate > SMALL_HOST_SLOT_RATE);
-    let names = slot_rates.iter().map(|(slot_rate, name)| format!("{name} ({slot_rate})"));
-    if !slot_rates.is_empty() {
-        println!(
-            "{} of {} hosts need more than two cores, for over {SMALL_HOST_SLOT_RATE} slots a second: {}",
-            slot_rates.len(),
-            network.relays.len(),
-            format_first_items(names.collect())
+    print_large_hosts(plan);
+}
+
+/// Names the relays that need more than a small host, and those that need more than their host in the plan's pool.
+fn print_large_hosts(Plan { network, host_pool, .. }: &Plan) {
+    let loads = estimate_host_loads(network);
+    let core_counts = host_pool.assign_core_counts(&loads);
+    let mut indices = Vec::from_iter(0..loads.len());
+    indices.sort_by(|&left, &right| loads[right].total_cmp(&loads[left]));
+    let print_hosts = |is_listed: &dyn Fn(usize) -> bool, text: &str| {
+        let listed = indices.iter().filter(|&&index| is_listed(index));
+        let names = Vec::from_iter(
+            listed.map(|&index| format!("{} ({:.1})", network.relays[index].name, loads[index])),
         );
+        if !names.is_empty() {
+            let (count, relay_count) = (names.len(), loads.len());
+            let names = format_first_items(names);
+            println!("{count} of {relay_count} hosts {text}; estimated load in cores: {names}");
+        }
+    };
+    let is_overloaded = |index: usize| loads[index] > compute_host_capacity(core_counts[index]);
+    if *host_pool == HostPool::Unknown {
+        print_hosts(&is_overloaded, "need more than two cores");
+    } else {
+        print_hosts(
+            &|index| core_counts[index] > SMALL_HOST_CORE_COUNT,
+            "have more than two cores",
+        );
+        print_hosts(&is_overloaded, "have too few cores, and may stall");
     }
 }
 
@@ -59,18 +75,17 @@ fn format_first_items(mut items: Vec<String>) -> String {
     items.join(", ")
 }
 
-fn write_host_table<T: serde::Serialize>(
-    path: &Path,
-    rows: impl Iterator<Item = (String, [T; 4])>,
-) -> Result<(), FileError> {
-    write_table(path, &[&["relay"][..], &HostLimits::NAMES].concat(), rows)
-}
-
-/// Writes the load of each host.
+/// Writes the load of each host, and the cores that the plan's pool gives it.
 pub(crate) fn report_hosts(output_directory: &Path, plan: &Plan) -> Result<(), FileError> {
-    let relays = plan.network.relays.iter();
-    let rows = relays.map(|relay| (relay.name.clone(), compute_host_loads(&plan.network, relay)));
-    write_host_table(&output_directory.join("host_loads.csv"), rows)
+    let loads = estimate_host_loads(&plan.network);
+    let core_counts = plan.host_pool.assign_core_counts(&loads);
+    let rows = plan.network.relays.iter().enumerate().map(|(index, relay)| {
+        let core_count = (plan.host_pool != HostPool::Unknown).then_some(core_counts[index]);
+        let load = format!("{:.2}", loads[index]);
+        (&relay.name, compute_host_loads(&plan.network, relay), load, core_count)
+    });
+    let header = [&["relay"][..], &HostLimits::NAMES, &["estimated_busy_cores", "cores"]].concat();
+    write_table(&output_directory.join("host_loads.csv"), &header, rows)
 }
 
 pub(crate) fn report_bottlenecks(output_directory: &Path, plan: &Plan) -> Result<(), FileError> {
@@ -215,7 +230,8 @@ pub(crate) fn report_upgrades(
             hosts.len()
         );
     }
-    write_host_table(&output_directory.join(UPGRADE_FILES[1]), hosts.into_iter())
+    let header = [&["relay"][..], &HostLimits::NAMES].concat();
+    write_table(&output_directory.join(UPGRADE_FILES[1]), &header, hosts)
 }
 
 fn format_rate(rate_bps: u64) -> String {

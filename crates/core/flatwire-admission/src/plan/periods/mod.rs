@@ -4,6 +4,8 @@
 //! the link. Periods are the base period times a power of two, so that the slots of a relay
 //! coincide. Only a path that would miss its deadline gets a shorter one.
 
+mod host_balance;
+
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::{DirectedLinkId, NS_PER_S, Network, Schedule};
 
@@ -13,6 +15,7 @@ use super::link_model::LinkModel;
 use super::problem::Problem;
 use super::rounds::Attempt;
 use super::slots::{CellLimit, SlotRule, compute_guaranteed_rate};
+use crate::host_cost::{HostPool, SMALL_HOST_CORE_COUNT};
 use crate::host_load::{HostLimit, HostResource};
 
 /// Small hosts spend a large part of a core on waking more often than this.
@@ -46,20 +49,42 @@ const COVER_HARM: f64 = 30_000.0;
 const COPY_HARM_PER_MS: f64 = 0.3;
 /// The harm of a period that leaves a trip no slack, which exceeds that to any number of other paths.
 const LOST_TRIP_HARM: f64 = 1e9;
+/// The same for another working path, and for a reserved replacement path.
+const LOST_PATH_HARM: f64 = 2.0;
+const LOST_REPLACEMENT_HARM: f64 = 0.5;
 /// The weight of a replacement path, relative to that of a working path.
 const REPLACEMENT_WEIGHT: f64 = 0.02;
 
-/// A path, as far as periods matter to it.
+/// The harm of each millisecond of a period to one byte a second of control traffic.
+const CONTROL_HARM_PER_MS: f64 = 2e-5;
+
+/// The paths with the same directions, slack and role, as far as periods matter to them.
 pub(super) struct PeriodPath<'a> {
+    pub path_count: u32,
     pub directions: &'a [DirectedLinkId],
     /// What the bound leaves for spacing, budgets and serialization.
     pub slack_ns: f64,
     pub record_bytes: u64,
+    /// The sum over the paths.
     pub burst_bytes: f64,
     pub is_trip: bool,
     /// Whether it has restricted the slots of its links, so that it gets their shortest periods.
     pub is_binding: bool,
     pub is_replacement: bool,
+}
+
+impl PeriodPath<'_> {
+    /// Returns the harm to these paths if their slot waits take `wait_share` of their slack.
+    fn compute_risk(&self, wait_share: f64) -> f64 {
+        let risk = match (self.is_replacement, self.is_trip) {
+            (false, true) if wait_share > 1.0 => LOST_TRIP_HARM,
+            (false, false) if wait_share > 1.0 => LOST_PATH_HARM,
+            (true, _) if wait_share > MAX_WAIT_SHARE => LOST_REPLACEMENT_HARM,
+            (true, _) => REPLACEMENT_WEIGHT * wait_share * wait_share * wait_share,
+            (false, _) => wait_share * wait_share * wait_share,
+        };
+        risk * f64::from(self.path_count) * if self.is_trip { TRIP_WEIGHT } else { 1.0 }
+    }
 }
 
 /// The delays of one hop or of a whole path that depend on the periods.
@@ -112,7 +137,15 @@ impl Direction {
     }
 }
 
+/// The result of a [`PeriodChooser`], by direction.
+pub(super) struct Periods {
+    pub periods_us: Vec<u32>,
+    /// What one more byte a second costs the two hosts, relative to leased cover. Empty if they are unknown.
+    pub byte_prices: Vec<f64>,
+}
+
 pub(super) struct PeriodChooser<'a> {
+    problem: &'a Problem<'a>,
     network: &'a Network,
     links: &'a [LinkModel],
     paths: &'a [PeriodPath<'a>],
@@ -169,6 +202,7 @@ fn create_format(
 
 impl<'a> PeriodChooser<'a> {
     pub(crate) fn new(
+        problem: &'a Problem<'a>,
         network: &'a Network,
         links: &'a [LinkModel],
         rules: &[SlotRule],
@@ -226,6 +260,7 @@ impl<'a> PeriodChooser<'a> {
         Ok(Self {
             path_delays: paths.iter().map(sum_delays).collect(),
             path_worths: paths.iter().map(compute_worth).collect(),
+            problem,
             network,
             links,
             paths,
@@ -236,15 +271,17 @@ impl<'a> PeriodChooser<'a> {
 
     /// Returns the period of each direction. Unless `saves_slots`, only the limits of the hosts
     /// lengthen one.
-    pub(crate) fn choose_periods_us(
-        mut self,
-        problem: &Problem,
-        saves_slots: bool,
-    ) -> Result<Vec<u32>, PlanError> {
+    pub(crate) fn choose_periods(mut self, saves_slots: bool) -> Result<Periods, PlanError> {
+        let problem = self.problem;
         (0..self.paths.len()).for_each(|path_index| self.shorten_path(path_index));
         while saves_slots && self.lengthen_periods() {}
+        let pool = &problem.options.host_pool;
+        let hosts = (saves_slots && *pool != HostPool::Unknown).then(|| self.balance_hosts(pool));
         for limit in &problem.host_limits {
-            if problem.options.may_raise_host_limits && limit.resource.is_slots() {
+            let is_small = hosts.as_ref().is_some_and(|hosts| {
+                hosts.core_counts[limit.relay.to_index()] <= SMALL_HOST_CORE_COUNT
+            });
+            if problem.options.may_raise_host_limits && limit.resource.is_slots() && !is_small {
                 let get_format_index =
                     |id: &DirectedLinkId| self.directions[id.to_index()].format_index;
                 let old_indices = Vec::from_iter(limit.directions.iter().map(get_format_index));
@@ -260,7 +297,11 @@ impl<'a> PeriodChooser<'a> {
                 });
             }
         }
-        Ok(self.directions.iter().map(|state| state.get_format().schedule.period_us).collect())
+        let formats = self.directions.iter().map(Direction::get_format);
+        Ok(Periods {
+            periods_us: formats.map(|format| format.schedule.period_us).collect(),
+            byte_prices: hosts.map(|hosts| self.list_byte_prices(&hosts)).unwrap_or_default(),
+        })
     }
 
     fn set_format(&mut self, index: usize, format_index: usize) {
@@ -308,15 +349,18 @@ impl<'a> PeriodChooser<'a> {
         }
     }
 
-    /// Iterates over the paths of a direction, with their delays before and after its next period.
-    fn iter_changes(&self, index: usize) -> Option<impl Iterator<Item = (usize, [Delay; 2])>> {
+    /// Iterates over the paths of a direction, with their delays before and after a change to `format_index`.
+    fn iter_changes(
+        &self,
+        index: usize,
+        format_index: usize,
+    ) -> impl Iterator<Item = (usize, [Delay; 2])> {
         let direction = &self.directions[index];
-        let (old, new) =
-            (direction.get_format(), direction.formats.get(direction.format_index + 1)?);
-        Some(direction.path_indices.iter().map(move |&path_index| {
+        let (old, new) = (direction.get_format().delay, direction.formats[format_index].delay);
+        direction.path_indices.iter().map(move |&path_index| {
             let delay = self.path_delays[path_index];
-            (path_index, [delay, delay.add_change(old.delay, new.delay)])
-        }))
+            (path_index, [delay, delay.add_change(old, new)])
+        })
     }
 
     /// Returns the bytes a nanosecond by which a change of its `delays` raises the cover of a path.
@@ -350,7 +394,7 @@ impl<'a> PeriodChooser<'a> {
                 / schedule.period_ns() as f64
         });
         let mut gain = old_cost - new_cost;
-        for (path_index, delays) in self.iter_changes(index)? {
+        for (path_index, delays) in self.iter_changes(index, direction.format_index + 1) {
             let path = &self.paths[path_index];
             let max_share = LENGTHENED_WAIT_SHARES[usize::from(path.is_replacement)];
             if delays[1].compute_wait_share(path.slack_ns)
@@ -376,9 +420,37 @@ impl<'a> PeriodChooser<'a> {
         !gains.is_empty()
     }
 
-    /// Returns how much the next period of a direction endangers its paths for each unit of `resource`
-    /// that it saves, unless that period exceeds the `step` of [`LIMIT_STEPS`].
+    /// Returns how much a change of a direction to `format_index` adds to the cover, to the waits of control traffic and
+    /// copies, and to the risk that its paths miss their bounds. Returns `None` if the waits of a working path would
+    /// grow beyond the part of its slack that `get_max_share` allows.
     fn compute_harm(
+        &self,
+        index: usize,
+        format_index: usize,
+        get_max_share: impl Fn(&PeriodPath) -> f64,
+    ) -> Option<f64> {
+        let direction = &self.directions[index];
+        let [old_ms, new_ms] = [direction.format_index, format_index]
+            .map(|index| f64::from(direction.formats[index].schedule.period_us) / 1e3);
+        let mut harm = (new_ms - old_ms)
+            * (CONTROL_HARM_PER_MS * self.problem.control_rates[index]
+                + COPY_HARM_PER_MS * self.links[index].copied_trip_count as f64);
+        for (path_index, delays) in self.iter_changes(index, format_index) {
+            let path = &self.paths[path_index];
+            let [old_share, new_share] =
+                delays.map(|delay| delay.compute_wait_share(path.slack_ns));
+            if new_share > old_share.max(get_max_share(path)) && !path.is_replacement {
+                return None;
+            }
+            harm += COVER_HARM * self.compute_added_cover(path_index, delays);
+            harm += path.compute_risk(new_share) - path.compute_risk(old_share);
+        }
+        Some(harm)
+    }
+
+    /// Returns the harm of the next period of a direction for each unit of `resource` that it saves, unless that
+    /// period exceeds the `step` of [`LIMIT_STEPS`].
+    fn compute_unit_harm(
         &self,
         index: usize,
         resource: HostResource,
@@ -387,39 +459,20 @@ impl<'a> PeriodChooser<'a> {
         let direction = &self.directions[index];
         let (old, new) =
             (direction.get_format(), direction.formats.get(direction.format_index + 1)?);
-        if new.schedule.period_us > max_period_us {
+        // A slot takes at most 1 ms of its line, so a longer period can lose capacity.
+        let loses_capacity = new.max_rate < compute_guaranteed_rate(old.schedule);
+        if new.schedule.period_us > max_period_us || loses_capacity && max_share < 1.0 {
             return None;
+        }
+        // The second term prefers the shortest of the periods that harm nothing.
+        let mut harm = self.compute_harm(index, direction.format_index + 1, |_| max_share)?
+            + f64::from(new.schedule.period_us) / f64::from(MAX_PERIOD_US);
+        if loses_capacity {
+            let counts = direction.path_indices.iter().map(|&i| self.paths[i].path_count);
+            harm += f64::from(counts.sum::<u32>());
         }
         let saved_load =
             resource.measure_schedule(old.least) - resource.measure_schedule(new.least);
-        // The first term stands for control traffic.
-        let mut harm = f64::from(new.schedule.period_us) / f64::from(MAX_PERIOD_US);
-        let added_ms = f64::from(new.schedule.period_us - old.schedule.period_us) / 1e3;
-        harm += COPY_HARM_PER_MS * added_ms * self.links[index].copied_trip_count as f64;
-        if new.max_rate < compute_guaranteed_rate(old.schedule) {
-            // A slot takes at most 1 ms of its line, so the longer period would lose capacity.
-            if max_share < 1.0 {
-                return None;
-            }
-            harm += direction.path_indices.len() as f64;
-        }
-        for (path_index, delays) in self.iter_changes(index)? {
-            let path = &self.paths[path_index];
-            let [old_share, new_share] =
-                delays.map(|delay| delay.compute_wait_share(path.slack_ns));
-            if new_share > max_share && !path.is_replacement {
-                return None;
-            }
-            let compute_risk = |share: f64| match share > 1.0 {
-                true if path.is_trip && !path.is_replacement => LOST_TRIP_HARM,
-                true => 2.0,
-                false => share * share * share,
-            };
-            let class_weight = if path.is_trip { TRIP_WEIGHT } else { 1.0 };
-            let weight = if path.is_replacement { REPLACEMENT_WEIGHT } else { 1.0 };
-            harm += COVER_HARM * self.compute_added_cover(path_index, delays);
-            harm += class_weight * weight * (compute_risk(new_share) - compute_risk(old_share));
-        }
         Some(harm / saved_load.max(1) as f64)
     }
 
@@ -429,10 +482,9 @@ impl<'a> PeriodChooser<'a> {
         while limit.compute_load(|id| self.directions[id.to_index()].get_format().least)
             > limit.max_load
         {
-            let harms =
-                limit.directions.iter().map(|id| id.to_index()).filter_map(|index| {
-                    Some((self.compute_harm(index, limit.resource, step)?, index))
-                });
+            let harms = limit.directions.iter().map(|id| id.to_index()).filter_map(|index| {
+                Some((self.compute_unit_harm(index, limit.resource, step)?, index))
+            });
             let Some((_, index)) = harms.min_by(|left, right| left.0.total_cmp(&right.0)) else {
                 return false;
             };

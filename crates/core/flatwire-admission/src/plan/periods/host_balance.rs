@@ -1,0 +1,195 @@
+//! Trades the slack of paths against the CPU time of hosts, by local search on the periods.
+//!
+//! A host stalls steeply more often as its load nears its capacity, and a path survives fewer stalls as its slot
+//! waits grow. Each move lowers the sum of both harms. The weight of the hosts rises in stages, so that the
+//! periods that matter least to the flows are lengthened first.
+
+use flatwire_model::{AdminState, DirectedLinkId, RelayId};
+
+use super::{BASE_PERIOD_US, COVER_HARM, PeriodChooser, PeriodPath};
+use crate::host_cost::{
+    BYTE_TIME_S, HostPool, SMALL_HOST_CORE_COUNT, compute_host_capacity, estimate_fixed_loads,
+    estimate_schedule_load, estimate_window_load,
+};
+use crate::plan::problem::joins_gateways;
+use crate::plan::slots::compute_guaranteed_rate;
+use crate::topology::is_leased;
+
+/// The part of its capacity at which a host has [`HOST_HARM`].
+const TARGET_UTILIZATION: f64 = 0.89;
+/// A host's harm is this power of its utilization, up to [`MAX_CURVED_RATIO`] times the target.
+const HARM_EXPONENT: i32 = 16;
+const MAX_CURVED_RATIO: f64 = 1.25;
+/// The harm of a host at the target, in the unit of [`PeriodChooser::compute_harm`].
+const HOST_HARM: f64 = 1_000.0;
+/// The harm of one core on any host, since hosts share their hypervisors.
+const CORE_HARM: f64 = 50.0;
+/// The most that a host's bytes cost, relative to leased cover.
+const MAX_BYTE_PRICE: f64 = 3.0;
+/// The parts of the hosts' harm that count in each stage.
+const STAGE_FACTORS: [f64; 5] = [0.01, 0.04, 0.15, 0.4, 1.0];
+const MAX_PASS_COUNT: usize = 4;
+/// Longer periods slow setups, and refuse most flows that were not forecast.
+const MAX_TRANSIT_PERIOD_US: u32 = 4_000;
+/// The same for the links of a relay without leased lines, which are the first or the last of a path.
+const MAX_ACCESS_PERIOD_US: u32 = 8_000;
+/// A longer period must carry this multiple of the present rate.
+const RATE_HEADROOM_FACTOR: f64 = 1.25;
+
+/// The state of the hosts in one search.
+pub(super) struct Hosts {
+    /// By relay, as are the next two fields.
+    pub core_counts: Vec<u32>,
+    fixed_loads: Vec<f64>,
+    /// The directions that it sends on.
+    ports: Vec<Vec<DirectedLinkId>>,
+    /// By direction.
+    max_periods_us: Vec<u32>,
+    /// The entry of [`STAGE_FACTORS`].
+    factor: f64,
+}
+
+impl Hosts {
+    fn compute_harm(&self, relay: RelayId, load: f64) -> f64 {
+        let capacity = compute_host_capacity(self.core_counts[relay.to_index()]);
+        let ratio = load / (TARGET_UTILIZATION * capacity);
+        let curved = ratio.min(MAX_CURVED_RATIO);
+        let extension = 1.0 + f64::from(HARM_EXPONENT) * (ratio - curved) / MAX_CURVED_RATIO;
+        let power = (0..HARM_EXPONENT.ilog2()).fold(curved, |value, _| value * value);
+        self.factor * (HOST_HARM * power * extension + CORE_HARM * load)
+    }
+}
+
+impl PeriodChooser<'_> {
+    /// Changes periods until no move lowers the summed harm, and assigns the hosts of `pool`.
+    pub(super) fn balance_hosts(&mut self, pool: &HostPool) -> Hosts {
+        let network = self.network;
+        let is_present =
+            |port: &DirectedLinkId| network.get_link(*port).state != AdminState::Removed;
+        let ports = network.relays.iter().map(|relay| relay.ports.iter().copied());
+        let get_max_period_us = |id| match is_leased(network, id) || joins_gateways(network, id) {
+            true => MAX_TRANSIT_PERIOD_US,
+            false => MAX_ACCESS_PERIOD_US,
+        };
+        let mut hosts = Hosts {
+            core_counts: vec![SMALL_HOST_CORE_COUNT; network.relays.len()],
+            fixed_loads: estimate_fixed_loads(network),
+            ports: ports.map(|ports| ports.filter(is_present).collect()).collect(),
+            max_periods_us: network.iter_directions().map(get_max_period_us).collect(),
+            factor: 0.0,
+        };
+        // The relays that stay the busiest on small hosts get the large ones.
+        self.run_stages(&mut hosts, &STAGE_FACTORS[..3]);
+        let loads = self.iter_relays().map(|relay| self.estimate_load(&hosts, relay));
+        hosts.core_counts = pool.assign_core_counts(&Vec::from_iter(loads));
+        self.run_stages(&mut hosts, &STAGE_FACTORS);
+        hosts
+    }
+
+    /// Returns what one more byte a second costs the two hosts of each direction, relative to leased cover.
+    pub(super) fn list_byte_prices(&self, hosts: &Hosts) -> Vec<f64> {
+        const LOAD_STEP: f64 = 0.01;
+        let prices = Vec::from_iter(self.iter_relays().map(|relay| {
+            let load = self.estimate_load(hosts, relay);
+            let added_harm =
+                hosts.compute_harm(relay, load + LOAD_STEP) - hosts.compute_harm(relay, load);
+            (added_harm / LOAD_STEP * BYTE_TIME_S * 1e9 / COVER_HARM).min(MAX_BYTE_PRICE)
+        }));
+        let links = self.network.iter_directions().map(|id| self.network.get_link(id));
+        links.map(|link| link.relays.iter().map(|relay| prices[relay.to_index()]).sum()).collect()
+    }
+
+    fn iter_relays(&self) -> impl Iterator<Item = RelayId> + use<> {
+        (0..self.network.relays.len()).map(RelayId::from_index)
+    }
+
+    fn estimate_load(&self, hosts: &Hosts, relay: RelayId) -> f64 {
+        let get_schedule =
+            |id: DirectedLinkId| self.directions[id.to_index()].get_format().schedule;
+        let ports = hosts.ports[relay.to_index()].iter();
+        let directions = ports.clone().flat_map(|&port| [port, port.to_reverse()]);
+        hosts.fixed_loads[relay.to_index()]
+            + estimate_window_load(ports.map(|&port| get_schedule(port).period_us))
+            + directions.map(|id| estimate_schedule_load(get_schedule(id))).sum::<f64>()
+    }
+
+    fn run_stages(&mut self, hosts: &mut Hosts, factors: &[f64]) {
+        for &factor in factors {
+            hosts.factor = factor;
+            for _ in 0..MAX_PASS_COUNT {
+                let mut move_count = 0;
+                for relay in self.iter_relays() {
+                    move_count += self.improve_relay(hosts, relay);
+                }
+                if move_count == 0 {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Tries the next shorter and the next longer period on each direction of `relay`, and then on those that
+    /// set the rate of its windows together. Returns the number of moves.
+    fn improve_relay(&mut self, hosts: &Hosts, relay: RelayId) -> usize {
+        let ports = &hosts.ports[relay.to_index()];
+        let mut move_count = 0;
+        for port in ports.chunks(1) {
+            move_count +=
+                usize::from(self.try_move(hosts, port, -1) || self.try_move(hosts, port, 1));
+        }
+        let get_period_us =
+            |id: &DirectedLinkId| self.directions[id.to_index()].get_format().schedule.period_us;
+        let shortest_us = ports.iter().map(get_period_us).min();
+        let mut shortest = ports.clone();
+        shortest.retain(|id| Some(get_period_us(id)) == shortest_us);
+        move_count + usize::from(shortest.len() > 1 && self.try_move(hosts, &shortest, 1))
+    }
+
+    /// Moves the format of each of `ports`, which have one sender, by `step` if that lowers the summed harm. No
+    /// path crosses two of them.
+    fn try_move(&mut self, hosts: &Hosts, ports: &[DirectedLinkId], step: isize) -> bool {
+        let mut added_harm = 0.0;
+        for port in ports {
+            let direction = &self.directions[port.to_index()];
+            let format_index = direction.format_index.wrapping_add_signed(step);
+            let Some(new) = direction.formats.get(format_index) else { return false };
+            let old = direction.get_format();
+            let needed_rate = RATE_HEADROOM_FACTOR * compute_guaranteed_rate(old.schedule);
+            let periods_us = BASE_PERIOD_US..=hosts.max_periods_us[port.to_index()];
+            if !periods_us.contains(&new.schedule.period_us)
+                || new.max_rate < old.max_rate.min(needed_rate)
+            {
+                return false;
+            }
+            let get_max_share = |path: &PeriodPath| self.get_max_wait_share(path);
+            let Some(harm) = self.compute_harm(port.to_index(), format_index, get_max_share) else {
+                return false;
+            };
+            added_harm += harm;
+        }
+        added_harm -= self.sum_host_harms(hosts, ports);
+        let shift_formats = |chooser: &mut Self, step| {
+            for port in ports {
+                let index = &mut chooser.directions[port.to_index()].format_index;
+                *index = index.wrapping_add_signed(step);
+            }
+        };
+        shift_formats(self, step);
+        added_harm += self.sum_host_harms(hosts, ports);
+        shift_formats(self, -step);
+        if added_harm >= 0.0 {
+            return false;
+        }
+        for index in ports.iter().map(|port| port.to_index()) {
+            self.set_format(index, self.directions[index].format_index.wrapping_add_signed(step));
+        }
+        true
+    }
+
+    /// Returns the harm of the sender and of the receivers of `ports`.
+    fn sum_host_harms(&self, hosts: &Hosts, ports: &[DirectedLinkId]) -> f64 {
+        let receivers = ports.iter().map(|&port| self.network.get_receiver(port));
+        let relays = receivers.chain([self.network.get_sender(ports[0])]);
+        relays.map(|relay| hosts.compute_harm(relay, self.estimate_load(hosts, relay))).sum()
+    }
+}
