@@ -49,6 +49,10 @@ pub struct PacedConnection {
     /// The proxy chooses it, and the relay learns it from the first frame.
     frame_bytes: Option<u16>,
     read_buffer: Vec<u8>,
+    /// Whether the latest read filled `read_buffer`.
+    has_unread_bytes: bool,
+    /// Receives the kernel's timestamp of a read.
+    control_buffer: Vec<u8>,
     /// The received start of a frame.
     plaintext: Vec<u8>,
     outgoing_frame: Vec<u8>,
@@ -86,6 +90,8 @@ impl PacedConnection {
             multiplexer,
             frame_bytes,
             read_buffer: Vec::new(),
+            has_unread_bytes: false,
+            control_buffer: nix::cmsg_space!(TimeSpec),
             plaintext: Vec::new(),
             outgoing_frame: Vec::new(),
             wait_us: None,
@@ -106,6 +112,7 @@ impl PacedConnection {
     ) -> io::Result<usize> {
         let byte_count = self.receive_bytes()?;
         let read_ns = read_clock_ns();
+        self.has_unread_bytes = byte_count == self.read_buffer.len();
         let mut ciphertext = &self.read_buffer[..byte_count];
         loop {
             let state = self.tls.process_new_packets().map_err(io::Error::other)?;
@@ -150,14 +157,18 @@ impl PacedConnection {
         Ok(frame_count)
     }
 
+    /// Returns whether the latest read may have left bytes in the socket.
+    pub fn has_unread_bytes(&self) -> bool {
+        self.has_unread_bytes
+    }
+
     fn receive_bytes(&mut self) -> io::Result<usize> {
         let frame_bytes = usize::from(self.frame_bytes.unwrap_or(*FRAME_BYTES_RANGE.start()));
         self.read_buffer.resize(MAX_READ_FRAME_COUNT * frame_bytes, 0);
         let mut buffers = [IoSliceMut::new(&mut self.read_buffer)];
-        let mut control = nix::cmsg_space!(TimeSpec);
+        let control = &mut self.control_buffer;
         let descriptor = self.socket.as_raw_fd();
-        let message =
-            recvmsg::<()>(descriptor, &mut buffers, Some(&mut control), MsgFlags::empty())?;
+        let message = recvmsg::<()>(descriptor, &mut buffers, Some(control), MsgFlags::empty())?;
         if let Some(ControlMessageOwned::ScmTimestampns(arrival)) = message.cmsgs()?.next() {
             let wait_ns =
                 read_wall_time_ns().checked_sub(Duration::from(arrival).as_nanos() as u64);

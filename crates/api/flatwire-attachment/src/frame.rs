@@ -6,6 +6,8 @@ use bytes::{Buf, BufMut};
 
 /// With its TLS overhead, a frame of this size fits in two Ethernet packets.
 pub const DEFAULT_FRAME_BYTES: u16 = 2_800;
+/// Carries the leading planner's datagrams at 2,000 setups a second and through a relay's crash. It fits in a jumbo packet.
+pub const PLANNER_FRAME_BYTES: u16 = 8_900;
 /// A frame is one TLS record.
 pub const FRAME_BYTES_RANGE: RangeInclusive<u16> = 256..=16_384;
 pub(crate) const FRAME_HEADER_BYTES: usize = 30;

@@ -12,6 +12,6 @@ mod phase;
 mod stream;
 
 pub use connection::{ALPN_PROTOCOL, FrameTick, MAX_CONNECTION_COUNT, PacedConnection};
-pub use frame::{DEFAULT_FRAME_BYTES, FRAME_BYTES_RANGE, FrameError};
+pub use frame::{DEFAULT_FRAME_BYTES, FRAME_BYTES_RANGE, FrameError, PLANNER_FRAME_BYTES};
 pub use multiplexer::{Multiplexer, Service};
 pub use stream::{MessageReceiver, MessageSender, MessageStream};

@@ -2,12 +2,13 @@
 //!
 //! Only the proxy opens streams. Each direction of a stream ends by itself, with its sender's `End`.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, Bytes};
 use flatwire_flow::OffsetLimits;
-use tokio::sync::{Semaphore, mpsc};
+use rustc_hash::FxHashMap;
 use tonic::{Code, Status};
 
 use crate::frame::{Chunk, FrameError, ItemKind};
@@ -16,11 +17,13 @@ use crate::stream::{MessageReceiver, MessageSender, MessageStream};
 
 /// Most that a sender has queued or sent beyond what the receiver has taken. An urgent message
 /// overtakes this much of its own stream.
-pub(crate) const WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_BYTES: usize = 4 << 20;
 /// What a message counts toward the window in addition to its length.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// Twice the attachments that a relay accepts.
 const MAX_STREAM_COUNT: usize = 131_072;
+/// The capacity to which an inbox shrinks after a burst.
+const IDLE_INBOX_CAPACITY: usize = 16;
 /// Most memory in incomplete items, which is also the largest management reply.
 const MAX_PARTIAL_BYTES: usize = 256 << 20;
 
@@ -38,27 +41,55 @@ pub enum Service {
 
 /// Returns the share of the window that `message` takes. A message of any size fits beside the
 /// credit that a receiver withholds.
-pub(crate) fn compute_window_bytes(message: &Bytes) -> usize {
+fn compute_window_bytes(message: &Bytes) -> usize {
     (message.len() + MESSAGE_OVERHEAD_BYTES).min(WINDOW_BYTES / 2)
 }
 
-#[derive(Debug)]
+/// The receiving direction of a stream. It lasts as long as its `MessageReceiver`.
+#[derive(Debug, Default)]
 struct Inbox {
-    /// An `Err` with the code `Ok` is the regular end.
-    messages: mpsc::UnboundedSender<Result<Bytes, Status>>,
+    messages: VecDeque<Bytes>,
+    /// Follows `messages`.
+    final_status: Option<Box<Status>>,
     /// The share of the window that has arrived and was not returned.
     used_bytes: usize,
+    /// The part of `used_bytes` that the receiver has taken.
+    taken_bytes: usize,
+    waker: Option<Waker>,
+}
+
+impl Inbox {
+    fn end_messages(&mut self, status: Status) {
+        self.final_status.get_or_insert_with(|| Box::new(status));
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+/// The sending direction of a stream. It lasts as long as its `MessageSender`.
+#[derive(Debug, Default)]
+struct Window {
+    /// The share of the window that was queued and has not been returned.
+    used_bytes: usize,
+    /// Whether the receiver is gone.
+    is_reset: bool,
+    waker: Option<Waker>,
+}
+
+impl Window {
+    fn reset_stream(&mut self) {
+        self.is_reset = true;
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct State {
     /// The urgent items, and the others.
     lanes: [Lane; 2],
-    inboxes: HashMap<u32, Inbox>,
-    /// The free window of each live sender.
-    windows: HashMap<u32, Arc<Semaphore>>,
+    inboxes: FxHashMap<u32, Inbox>,
+    windows: FxHashMap<u32, Window>,
     /// The start of an item, by its stream and urgency.
-    partial_items: HashMap<(u32, bool), Vec<u8>>,
+    partial_items: FxHashMap<(u32, bool), Vec<u8>>,
     partial_bytes: usize,
     next_stream_id: u32,
     /// The relay's clock less the proxy's, as of the latest frame.
@@ -68,13 +99,7 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub(crate) fn push_item(
-        &mut self,
-        stream_id: u32,
-        kind: ItemKind,
-        bytes: Bytes,
-        is_urgent: bool,
-    ) {
+    fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes, is_urgent: bool) {
         if self.final_status.is_none() {
             self.lanes[usize::from(!is_urgent)].push_item(stream_id, kind, bytes);
         }
@@ -87,18 +112,56 @@ impl State {
     }
 
     pub(crate) fn end_receiver(&mut self, stream_id: u32) {
-        if self.inboxes.remove(&stream_id).is_some() {
+        if self.inboxes.remove(&stream_id).is_some_and(|inbox| inbox.final_status.is_none()) {
             self.push_item(stream_id, ItemKind::Reset, Bytes::new(), true);
         }
     }
 
-    pub(crate) fn return_credit(&mut self, stream_id: u32, byte_count: usize) {
-        if let Some(inbox) = self.inboxes.get_mut(&stream_id) {
-            // The peer may have reused the identifier of a stream that still has unread messages.
-            inbox.used_bytes = inbox.used_bytes.saturating_sub(byte_count);
+    /// Moves `message` to a lane once the window of `stream_id` has room for it.
+    pub(crate) fn poll_send(
+        &mut self,
+        context: &Context<'_>,
+        stream_id: u32,
+        message: &mut Bytes,
+        is_urgent: bool,
+    ) -> Poll<Result<(), Status>> {
+        let window = self.windows.get_mut(&stream_id).expect("each sender has a window");
+        let used_bytes = window.used_bytes + compute_window_bytes(message);
+        if window.is_reset {
+            return Poll::Ready(Err(Status::unavailable("the stream's receiver is gone")));
+        } else if used_bytes > WINDOW_BYTES {
+            window.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        window.used_bytes = used_bytes;
+        self.push_item(stream_id, ItemKind::Message, std::mem::take(message), is_urgent);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Takes the next message of `stream_id`, and then its final status once, unless that is `Ok`.
+    pub(crate) fn poll_receive(
+        &mut self,
+        context: &Context<'_>,
+        stream_id: u32,
+    ) -> Poll<Option<Result<Bytes, Status>>> {
+        let inbox = self.inboxes.get_mut(&stream_id).expect("each receiver has an inbox");
+        let Some(message) = inbox.messages.pop_front() else {
+            inbox.messages.shrink_to(IDLE_INBOX_CAPACITY);
+            let Some(status) = &mut inbox.final_status else {
+                inbox.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            };
+            let status = std::mem::replace(&mut **status, Status::ok(""));
+            return Poll::Ready((status.code() != Code::Ok).then_some(Err(status)));
+        };
+        inbox.taken_bytes += compute_window_bytes(&message);
+        if inbox.taken_bytes >= WINDOW_BYTES / 4 && inbox.final_status.is_none() {
+            let byte_count = std::mem::take(&mut inbox.taken_bytes);
+            inbox.used_bytes -= byte_count;
             let bytes = Bytes::copy_from_slice(&(byte_count as u32).to_be_bytes());
             self.push_item(stream_id, ItemKind::Credit, bytes, true);
         }
+        Poll::Ready(Some(Ok(message)))
     }
 
     /// Returns the item that `chunk` completes.
@@ -108,6 +171,9 @@ impl State {
         max_bytes: usize,
     ) -> Result<Option<Bytes>, FrameError> {
         let key = (chunk.stream_id, chunk.is_urgent);
+        if chunk.is_last && self.partial_items.is_empty() && chunk.bytes.len() <= max_bytes {
+            return Ok(Some(Bytes::copy_from_slice(chunk.bytes)));
+        }
         let mut item = self.partial_items.remove(&key).unwrap_or_default();
         self.partial_bytes -= item.len();
         item.extend_from_slice(chunk.bytes);
@@ -130,30 +196,32 @@ impl State {
         kind: ItemKind,
         mut bytes: Bytes,
     ) -> Result<(), FrameError> {
-        match (kind, self.inboxes.get_mut(&stream_id), self.windows.get(&stream_id)) {
-            (ItemKind::Message, Some(inbox), _) => {
-                inbox.used_bytes += compute_window_bytes(&bytes);
-                if inbox.used_bytes > WINDOW_BYTES {
-                    return Err(FrameError::Limit("unread messages"));
-                }
-                let _ = inbox.messages.send(Ok(bytes));
-            }
-            (ItemKind::End, Some(inbox), _) => {
+        if matches!(kind, ItemKind::Message | ItemKind::End) {
+            let inbox = self.inboxes.get_mut(&stream_id);
+            let Some(inbox) = inbox.filter(|inbox| inbox.final_status.is_none()) else {
+                return Ok(());
+            };
+            if kind == ItemKind::End {
                 let code = bytes.try_get_u8().map_err(|_| FrameError::Malformed("status"))?;
-                let status =
-                    Status::new(Code::from_i32(code.into()), String::from_utf8_lossy(&bytes));
-                let _ = inbox.messages.send(Err(status));
-                self.inboxes.remove(&stream_id);
+                let text = String::from_utf8_lossy(&bytes);
+                inbox.end_messages(Status::new(Code::from_i32(code.into()), text));
+                return Ok(());
             }
-            (ItemKind::Credit, _, Some(window)) => {
-                let byte_count = bytes.try_get_u32().ok().map(|count| count as usize);
-                let is_valid = |count: &usize| count + window.available_permits() <= WINDOW_BYTES;
-                window.add_permits(
-                    byte_count.filter(is_valid).ok_or(FrameError::Malformed("credit"))?,
-                );
+            inbox.used_bytes += compute_window_bytes(&bytes);
+            if inbox.used_bytes > WINDOW_BYTES {
+                return Err(FrameError::Limit("unread messages"));
             }
-            (ItemKind::Reset, _, Some(window)) => window.close(),
-            _ => {}
+            inbox.messages.push_back(bytes);
+            inbox.waker.take().into_iter().for_each(Waker::wake);
+        } else if let Some(window) = self.windows.get_mut(&stream_id) {
+            if kind == ItemKind::Reset {
+                window.reset_stream();
+                return Ok(());
+            }
+            let byte_count = bytes.try_get_u32().ok();
+            let used_bytes = byte_count.and_then(|count| window.used_bytes.checked_sub(count as _));
+            window.used_bytes = used_bytes.ok_or(FrameError::Malformed("credit"))?;
+            window.waker.take().into_iter().for_each(Waker::wake);
         }
         Ok(())
     }
@@ -194,13 +262,11 @@ impl Multiplexer {
     }
 
     fn insert_stream(&self, state: &mut State, stream_id: u32) -> MessageStream {
-        let (messages, inbox) = mpsc::unbounded_channel();
-        let window = Arc::new(Semaphore::new(WINDOW_BYTES));
-        state.inboxes.insert(stream_id, Inbox { messages, used_bytes: 0 });
-        state.windows.insert(stream_id, window.clone());
+        state.inboxes.insert(stream_id, Inbox::default());
+        state.windows.insert(stream_id, Window::default());
         MessageStream {
-            sender: MessageSender::new(self.clone(), stream_id, window),
-            receiver: MessageReceiver::new(self.clone(), stream_id, inbox),
+            sender: MessageSender::new(self.clone(), stream_id),
+            receiver: MessageReceiver::new(self.clone(), stream_id),
         }
     }
 
@@ -245,9 +311,11 @@ impl Multiplexer {
 
     /// Ends every stream, and refuses later ones, with `status`.
     pub fn close_streams(&self, status: Status) {
-        let final_state = State { final_status: Some(status.clone()), ..State::default() };
-        let state = std::mem::replace(&mut *self.lock_state(), final_state);
-        state.inboxes.values().for_each(|inbox| _ = inbox.messages.send(Err(status.clone())));
-        state.windows.values().for_each(|window| window.close());
+        let state = &mut *self.lock_state();
+        state.inboxes.values_mut().for_each(|inbox| inbox.end_messages(status.clone()));
+        state.windows.values_mut().for_each(Window::reset_stream);
+        (state.lanes, state.partial_items, state.partial_bytes, state.offset_limits) =
+            Default::default();
+        state.final_status = Some(status);
     }
 }

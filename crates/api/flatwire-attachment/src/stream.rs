@@ -1,19 +1,17 @@
 //! The two ends of a stream that its task holds.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use bytes::{Bytes, BytesMut};
 use flatwire_flow::OffsetLimits;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Semaphore, mpsc};
-use tonic::{Code, Status};
+use tonic::Status;
 
-use crate::frame::ItemKind;
-use crate::multiplexer::{Multiplexer, WINDOW_BYTES, compute_window_bytes};
+use crate::multiplexer::Multiplexer;
 
 /// The size of one read of a byte stream.
 const READ_BYTES: usize = 16 << 10;
@@ -30,7 +28,7 @@ pub struct MessageStream {
 impl MessageStream {
     /// Copies bytes between this stream and `socket` until either ends.
     pub async fn forward_bytes(self, socket: impl AsyncRead + AsyncWrite) -> io::Result<()> {
-        let Self { sender, mut receiver } = self;
+        let Self { mut sender, mut receiver } = self;
         let (reader, writer) = tokio::io::split(socket);
         let send_bytes = async {
             let (mut reader, mut buffer) = (pin!(reader), BytesMut::with_capacity(READ_BYTES));
@@ -66,35 +64,40 @@ impl MessageStream {
 pub struct MessageSender {
     multiplexer: Multiplexer,
     stream_id: u32,
-    window: Arc<Semaphore>,
     final_status: Option<Status>,
 }
 
 impl MessageSender {
-    pub(crate) fn new(multiplexer: Multiplexer, stream_id: u32, window: Arc<Semaphore>) -> Self {
-        Self { multiplexer, stream_id, window, final_status: None }
+    pub(crate) fn new(multiplexer: Multiplexer, stream_id: u32) -> Self {
+        Self { multiplexer, stream_id, final_status: None }
     }
 
     /// Queues `message` once the window has room. Fails if the receiver is gone.
-    pub async fn send_message(&self, message: Bytes, is_urgent: bool) -> Result<(), Status> {
-        let permit = self.window.acquire_many(compute_window_bytes(&message) as u32).await;
-        permit.map_err(|_| Status::unavailable("the stream's receiver is gone"))?.forget();
-        self.multiplexer.lock_state().push_item(
-            self.stream_id,
-            ItemKind::Message,
-            message,
-            is_urgent,
-        );
-        Ok(())
+    pub async fn send_message(
+        &mut self,
+        mut message: Bytes,
+        is_urgent: bool,
+    ) -> Result<(), Status> {
+        poll_fn(|context| {
+            let mut state = self.multiplexer.lock_state();
+            state.poll_send(context, self.stream_id, &mut message, is_urgent)
+        })
+        .await
     }
 
     /// Sends each of `messages` with its urgency, and ends the direction as they end.
     pub async fn forward_messages(
-        self,
+        mut self,
         messages: impl Stream<Item = Result<(Bytes, bool), Status>>,
     ) {
-        let send_message = |(message, is_urgent)| self.send_message(message, is_urgent);
-        let result = messages.try_for_each(send_message).await;
+        let result: Result<(), Status> = async {
+            let mut messages = pin!(messages);
+            while let Some((message, is_urgent)) = messages.try_next().await? {
+                self.send_message(message, is_urgent).await?;
+            }
+            Ok(())
+        }
+        .await;
         self.end_stream(result.err().unwrap_or_else(|| Status::ok("")));
     }
 
@@ -117,18 +120,11 @@ impl Drop for MessageSender {
 pub struct MessageReceiver {
     multiplexer: Multiplexer,
     stream_id: u32,
-    inbox: mpsc::UnboundedReceiver<Result<Bytes, Status>>,
-    /// The share of the window that was taken and not yet returned.
-    taken_bytes: usize,
 }
 
 impl MessageReceiver {
-    pub(crate) fn new(
-        multiplexer: Multiplexer,
-        stream_id: u32,
-        inbox: mpsc::UnboundedReceiver<Result<Bytes, Status>>,
-    ) -> Self {
-        Self { multiplexer, stream_id, inbox, taken_bytes: 0 }
+    pub(crate) fn new(multiplexer: Multiplexer, stream_id: u32) -> Self {
+        Self { multiplexer, stream_id }
     }
 
     /// Returns limits on the relay's clock less the proxy's, from the frames so far. The relay has none.
@@ -148,18 +144,8 @@ impl MessageReceiver {
 impl Stream for MessageReceiver {
     type Item = Result<Bytes, Status>;
 
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let item = ready!(self.inbox.poll_recv(context));
-        if let Some(Ok(message)) = &item {
-            self.taken_bytes += compute_window_bytes(message);
-        }
-        if self.taken_bytes >= WINDOW_BYTES / 4 {
-            let byte_count = std::mem::take(&mut self.taken_bytes);
-            self.multiplexer.lock_state().return_credit(self.stream_id, byte_count);
-        }
-        Poll::Ready(
-            item.filter(|item| !item.as_ref().is_err_and(|status| status.code() == Code::Ok)),
-        )
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.multiplexer.lock_state().poll_receive(context, self.stream_id)
     }
 }
 

@@ -43,7 +43,7 @@ impl Attachment {
 }
 
 /// Returns whether the window had room.
-fn try_send(stream: &MessageStream, message: &[u8], is_urgent: bool) -> bool {
+fn try_send(stream: &mut MessageStream, message: &[u8], is_urgent: bool) -> bool {
     let result = stream.sender.send_message(Bytes::copy_from_slice(message), is_urgent);
     result.now_or_never().map(Result::unwrap).is_some()
 }
@@ -57,11 +57,11 @@ fn take_messages(stream: &mut MessageStream) -> Vec<Result<Bytes, Code>> {
 fn trip_leaves_in_the_next_frame_behind_bursts_on_its_own_stream_and_on_others() {
     let mut attachment = Attachment::new();
     let mut streams = Vec::from_iter((0..50).map(|_| attachment.open_stream()));
-    for [proxy, _] in &streams {
+    for [proxy, _] in &mut streams {
         assert!((0..10).all(|_| try_send(proxy, &[7; 16 << 10], false)));
     }
     attachment.run_ticks(3);
-    assert!(try_send(&streams[20][0], b"trip", true));
+    assert!(try_send(&mut streams[20][0], b"trip", true));
     attachment.run_ticks(1);
     assert_eq!(take_messages(&mut streams[20][1]), [Ok(Bytes::from("trip"))]);
 }
@@ -69,9 +69,9 @@ fn trip_leaves_in_the_next_frame_behind_bursts_on_its_own_stream_and_on_others()
 #[test]
 fn burst_of_one_stream_does_not_delay_a_short_message_of_another() {
     let mut attachment = Attachment::new();
-    let ([burst, _burst_end], [alarm, mut alarm_end]) =
+    let ([mut burst, _burst_end], [mut alarm, mut alarm_end]) =
         (attachment.open_stream(), attachment.open_stream());
-    assert!(try_send(&burst, &[7; 1 << 20], false) && try_send(&alarm, b"alarm", false));
+    assert!(try_send(&mut burst, &[7; 1 << 20], false) && try_send(&mut alarm, b"alarm", false));
     attachment.run_ticks(1);
     assert_eq!(take_messages(&mut alarm_end), [Ok(Bytes::from("alarm"))]);
 }
@@ -79,10 +79,10 @@ fn burst_of_one_stream_does_not_delay_a_short_message_of_another() {
 #[test]
 fn messages_of_every_size_arrive_in_order_before_the_final_status() {
     let mut attachment = Attachment::new();
-    let [mut proxy, relay] = attachment.open_stream();
+    let [mut proxy, mut relay] = attachment.open_stream();
     let sizes = (0..1_500).chain([3 << 20]);
     let expected = Vec::from_iter(sizes.map(|size| Bytes::from(vec![size as u8; size])));
-    assert!(expected.iter().all(|message| try_send(&relay, message, false)));
+    assert!(expected.iter().all(|message| try_send(&mut relay, message, false)));
     relay.sender.end_stream(Status::permission_denied("revoked"));
     attachment.run_ticks(4_000);
     let expected = expected.into_iter().map(Ok).chain([Err(Code::PermissionDenied)]);
@@ -92,16 +92,18 @@ fn messages_of_every_size_arrive_in_order_before_the_final_status() {
 #[test]
 fn unread_stream_blocks_only_its_own_sender_until_it_is_read() {
     let mut attachment = Attachment::new();
-    let ([mut slow, slow_end], [mut other, other_end]) =
+    let ([mut slow, mut slow_end], [mut other, mut other_end]) =
         (attachment.open_stream(), attachment.open_stream());
-    let sent_count = (0..).take_while(|_| try_send(&slow_end, &[1; 60_000], false)).count();
+    let sent_count = (0..).take_while(|_| try_send(&mut slow_end, &[1; 60_000], false)).count();
     attachment.run_ticks(4_000);
-    assert!(!try_send(&slow_end, &[1; 60_000], false) && try_send(&other_end, b"other", false));
+    assert!(
+        !try_send(&mut slow_end, &[1; 60_000], false) && try_send(&mut other_end, b"other", false)
+    );
     attachment.run_ticks(1);
     assert_eq!(take_messages(&mut other).len(), 1);
     assert_eq!(take_messages(&mut slow).len(), sent_count);
     attachment.run_ticks(1);
-    assert!(try_send(&slow_end, &[1; MAX_MESSAGE_BYTES], false));
+    assert!(try_send(&mut slow_end, &[1; MAX_MESSAGE_BYTES], false));
 }
 
 #[test]
@@ -122,7 +124,7 @@ fn dropped_stream_and_closed_attachment_end_both_directions() {
 #[test]
 fn oversized_message_ends_the_attachment() {
     let mut attachment = Attachment { relay: Multiplexer::new(1_000), ..Attachment::new() };
-    let [proxy, _relay] = attachment.open_stream();
-    assert!(try_send(&proxy, &[0; 1_001], false));
+    let [mut proxy, _relay] = attachment.open_stream();
+    assert!(try_send(&mut proxy, &[0; 1_001], false));
     assert_eq!(attachment.try_tick(), Err(FrameError::Limit("the size of messages")));
 }

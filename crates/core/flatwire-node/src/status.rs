@@ -2,7 +2,7 @@
 
 use flatwire_control::ControlStatus;
 use flatwire_edge::EdgeStatus;
-use flatwire_model::Schedule;
+use flatwire_model::{Schedule, since_2};
 use flatwire_proto::{LinkState, LinkStatistics};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,10 @@ pub struct TickCounts {
     pub total_count: u64,
     /// Those whose work, or a stall, outlasted the padded window.
     pub overrun_count: u64,
+    /// The padded time that had no work.
+    #[serde(default, skip_serializing_if = "since_2::is_omitted")]
+    #[serde(deserialize_with = "since_2::deserialize")]
+    pub spin_ns: u64,
 }
 
 /// A resource of the relay's host that does not work, such as an interface or a disk.

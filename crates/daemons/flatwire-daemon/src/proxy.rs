@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use flatwire_attachment::{DEFAULT_FRAME_BYTES, FRAME_BYTES_RANGE};
+use flatwire_attachment::{DEFAULT_FRAME_BYTES, FRAME_BYTES_RANGE, PLANNER_FRAME_BYTES};
 use flatwire_client::TlsAddress;
 use flatwire_config::DEFAULT_API_SOCKET;
 use flatwire_relay::{ProxyOptions, run_proxy};
@@ -40,15 +40,18 @@ pub struct ProxyArguments {
     /// An account that may use the socket, besides root and the proxy's own; may be repeated
     #[arg(long = "user", value_name = "NAME", env = "FLATWIRE_PROXY_USER", value_delimiter = ',')]
     users: Vec<String>,
-    /// The size of the frames, of which 1,000 or 2,000 a second go each way; all clients share them
-    #[arg(long, value_name = "N", env = "FLATWIRE_PROXY_FRAME_BYTES", default_value_t = DEFAULT_FRAME_BYTES)]
+    /// The size of the frames, of which 1,000 or 2,000 a second go each way; all clients share them [default: 2800, or 8900 with --planner-socket]
+    #[arg(long, value_name = "N", env = "FLATWIRE_PROXY_FRAME_BYTES")]
     #[arg(value_parser = clap::value_parser!(u16).range(i64::from(*FRAME_BYTES_RANGE.start())..=i64::from(*FRAME_BYTES_RANGE.end())))]
-    frame_bytes: u16,
+    frame_bytes: Option<u16>,
 }
 
 /// Runs the proxy until SIGTERM or SIGINT.
 pub fn run_command(Command::Proxy(arguments): Command) -> anyhow::Result<ExitCode> {
     let ProxyArguments { socket, planner_socket, users, frame_bytes, .. } = arguments;
+    let default_bytes =
+        if planner_socket.is_some() { PLANNER_FRAME_BYTES } else { DEFAULT_FRAME_BYTES };
+    let frame_bytes = frame_bytes.unwrap_or(default_bytes);
     let relay = TlsAddress {
         address: arguments.relay.trim_start_matches("tls://").to_owned(),
         relay_certificate_file: arguments.relay_certificate,

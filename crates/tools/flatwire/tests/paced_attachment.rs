@@ -12,15 +12,18 @@ use flatwire_attachment::MAX_CONNECTION_COUNT;
 use flatwire_client::{
     Client, ConnectOptions, FlowClass, FlowOptions, FlowSender, Outcome, Protection, RelayChannel,
 };
+use flatwire_config::TlsConfig;
 use flatwire_model::timing::MAX_TICK_NS;
 use flatwire_model::{Credential, Principal, RelayId, Role};
 use flatwire_relay::ManagementClient;
 use flatwire_setup::read_fingerprint;
 use futures_util::future::join_all;
+use nix::sys::signal::Signal;
 use ring::certificates::{Certificates, create_principal, expect_connect_error};
 use ring::{
     Process, Ring, collect_deliveries, connect_client, create_command, create_flow_options,
-    create_network, open_flow, retry_until_ok, run_with_timeout, send_until_confirmed,
+    create_loopback_address, create_network, open_flow, retry_until_ok, run_with_timeout,
+    send_until_confirmed,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -294,6 +297,41 @@ async fn client_resumes_after_restarts_of_the_proxy_and_of_the_relay() {
     );
     assert!(delivered.is_sorted_by(|first, second| first < second));
     assert!(confirmed.iter().all(|sequence| delivered.contains(sequence)));
+}
+
+#[tokio::test]
+async fn trip_takes_the_other_home_while_a_proxy_or_a_home_stalls() {
+    let certificates = Certificates::create(&["relay", "scada"]);
+    let fingerprint = read_fingerprint(&certificates.get_config("scada").certificate_file).unwrap();
+    let mut network = create_network();
+    let principal = create_principal("source-host", "dual-source");
+    network.policy.credentials.push(Credential { fingerprint, principal });
+    let addresses = [(); 2].map(|()| create_loopback_address());
+    let ring = Ring::start_with(network, |relay, config| {
+        config.api.tls = (addresses.get(relay.to_index()))
+            .map(|&listen_address| TlsConfig { listen_address, ..certificates.get_config("relay") })
+    });
+    let site = Site { ring: ring.await, certificates };
+    let proxies = [0, 1].map(|index| {
+        let mut command =
+            site.create_proxy_command("scada", addresses[index], &format!("home{index}"));
+        Process(command.spawn().unwrap())
+    });
+    collect_deliveries(&site.ring.connect_receiver("dual-destination").await);
+    let sockets = ["home0", "home1"].map(|name| site.get_socket(name));
+    let client = connect_client(ConnectOptions::new("dual-source", sockets).unwrap()).await;
+    let flow = open_flow(&client, "trip", create_flow_options(&["dual-destination"])).await;
+    for process in proxies.iter().chain(&site.ring.relays[1]) {
+        // The trip leaves before the client can have noticed the stall.
+        retry_until_ok(async || {
+            send_until_confirmed(&flow).await;
+            process.pause();
+            let outcomes = flow.send_and_wait("OPEN").await;
+            process.send_signal(Signal::SIGCONT);
+            (outcomes == Ok(vec![Outcome::Confirmed])).then_some(()).ok_or(outcomes)
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

@@ -6,11 +6,13 @@ mod authority;
 pub(crate) mod paced;
 pub(crate) mod read_gate;
 mod revocation;
+pub(crate) mod stream_tasks;
 #[cfg(test)]
 mod tests;
 mod tls;
 pub(crate) mod unix;
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +26,6 @@ use flatwire_flow::Bytes;
 use flatwire_model::{Network, RelayId};
 use flatwire_node::ConnectionId;
 use futures_util::{Stream, TryFutureExt, TryStreamExt};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Server;
@@ -32,19 +33,19 @@ use tonic::transport::server::Connected;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::Identity;
-use self::read_gate::{ConnectionInfo, ReadGate};
+use self::read_gate::ConnectionInfo;
 use crate::driver::SharedDriver;
 use crate::management::serve_management_request;
 
 /// A TLS client that stops answering HTTP/2 pings for this long is disconnected.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Most memory in the queued requests of one stream. Reading this far ahead lets a trip overtake
-/// about 12,000 earlier requests of its own stream.
+/// A stream is not read while its queued requests take more memory. Reading this far ahead lets a trip
+/// overtake about 12,000 earlier requests of its own stream.
 const MAX_READ_AHEAD_BYTES: usize = MAX_REQUEST_BYTES;
 /// What a request counts in addition to its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 192;
-/// Most that one stream reads in one turn, so that a flooding client cannot delay the others.
+/// Most that one gRPC stream reads in one turn, so that a flooding client cannot delay the others.
 const MAX_TURN_BYTES: usize = 128 << 10;
 
 /// Checks that the accounts of `relay` exist, and that the TLS files in `config` are readable.
@@ -120,7 +121,10 @@ impl Relay for Service {
     ) -> Result<Response<Self::AttachStream>, Status> {
         let gate = ConnectionInfo::from_request(&request).gate.clone();
         let identity = Identity::from_request(&request)?;
-        open_api_stream(&self.0, identity, gate, request.into_inner()).map(Response::new)
+        let (connection, events) = self.0.lock().open_attachment(identity, gate)?;
+        let batches = request.into_inner();
+        tokio::spawn(serve_requests(self.0.clone(), connection, batches, MAX_TURN_BYTES));
+        Ok(Response::new(events))
     }
 
     async fn manage(
@@ -133,26 +137,21 @@ impl Relay for Service {
     }
 }
 
-/// Starts a task that passes `batches` to the core, and returns the events for their client.
-fn open_api_stream(
-    driver: &SharedDriver,
-    identity: Identity,
-    gate: Arc<ReadGate>,
-    batches: impl Stream<Item = Result<Bytes, Status>> + Unpin + Send + 'static,
-) -> Result<BatchStream, Status> {
-    let (connection, events) = driver.lock().open_attachment(identity, gate)?;
-    let driver = driver.clone();
-    tokio::spawn(async move {
-        let read_ahead = Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES));
-        let result = forward_requests(&driver, connection, &read_ahead, batches).await;
-        // The answers to the queued requests precede the end of the stream.
-        let _permit = read_ahead.acquire_many(MAX_READ_AHEAD_BYTES as u32).await;
-        driver.update(|driver| match result {
-            Ok(()) => driver.handle_half_close(connection),
-            Err(status) => driver.close_attachment(connection, status),
-        });
+/// Passes `batches` to the core, and then ends the attachment of `connection`. It yields to the runtime
+/// after each `max_turn_bytes`.
+async fn serve_requests(
+    driver: SharedDriver,
+    connection: ConnectionId,
+    batches: impl Stream<Item = Result<Bytes, Status>> + Unpin,
+    max_turn_bytes: usize,
+) {
+    let result = forward_requests(&driver, connection, batches, max_turn_bytes).await;
+    // The answers to the queued requests precede the end of the stream.
+    poll_fn(|context| driver.lock().poll_queued_bytes(context, connection, 0)).await;
+    driver.update(|driver| match result {
+        Ok(()) => driver.handle_half_close(connection),
+        Err(status) => driver.close_attachment(connection, status),
     });
-    Ok(events)
 }
 
 async fn serve_management_call(
@@ -167,22 +166,26 @@ async fn serve_management_call(
 async fn forward_requests(
     driver: &SharedDriver,
     connection: ConnectionId,
-    read_ahead: &Arc<Semaphore>,
     mut batches: impl Stream<Item = Result<Bytes, Status>> + Unpin,
+    max_turn_bytes: usize,
 ) -> Result<(), Status> {
     let mut turn_bytes = 0;
     while let Some(batch) = batches.try_next().await? {
         let encoded_bytes = batch.len();
         let requests = decode_batch(batch)?;
         let batch_bytes = encoded_bytes + requests.capacity().max(1) * REQUEST_OVERHEAD_BYTES;
-        let permit =
-            read_ahead.clone().acquire_many_owned(batch_bytes.min(MAX_READ_AHEAD_BYTES) as u32);
-        let permit = permit.await.expect("the semaphore is never closed");
-        if !driver.update(|driver| driver.handle_requests(connection, requests, permit)) {
-            break;
+        match driver.update(|driver| driver.handle_requests(connection, requests, batch_bytes)) {
+            None => break,
+            Some(..=MAX_READ_AHEAD_BYTES) => {}
+            Some(_) => {
+                poll_fn(|context| {
+                    driver.lock().poll_queued_bytes(context, connection, MAX_READ_AHEAD_BYTES)
+                })
+                .await
+            }
         }
         turn_bytes += batch_bytes;
-        if turn_bytes >= MAX_TURN_BYTES {
+        if turn_bytes >= max_turn_bytes {
             turn_bytes = 0;
             tokio::task::yield_now().await;
         }

@@ -18,7 +18,8 @@ use tonic::transport::server::Connected;
 
 use super::access::Identity;
 use super::read_gate::{GatedStream, ReadGate};
-use super::{open_api_stream, serve_management_call};
+use super::stream_tasks::StreamTasks;
+use super::{serve_management_call, serve_requests};
 use crate::driver::SharedDriver;
 use crate::planner_socket::serve_planner;
 
@@ -64,20 +65,26 @@ impl PacedAttachments {
         self.0.len()
     }
 
-    /// Reads each socket once, and starts a task for each new stream.
-    pub(crate) fn read_frames(&mut self, driver: &SharedDriver, clock: &RelayClock) {
+    /// Reads each socket once, and starts the tasks of each new stream.
+    pub(crate) fn read_frames(
+        &mut self,
+        driver: &SharedDriver,
+        clock: &RelayClock,
+        tasks: &mut StreamTasks,
+    ) {
         self.retain_working(|PacedAttachment { connection, identity, gate, .. }| {
             if gate.is_closed() {
                 return Err(io::Error::other("the certificate is not in the network's policy"));
             }
             let accept_stream = |service, stream| {
-                tokio::spawn(serve_stream(
-                    driver.clone(),
-                    *identity,
-                    gate.clone(),
-                    service,
-                    stream,
-                ));
+                let (driver, identity) = (driver.clone(), *identity);
+                match service {
+                    Service::Attach => {
+                        tasks.spawn_task(serve_client(driver, identity, gate.clone(), stream))
+                    }
+                    Service::Manage => _ = tokio::spawn(serve_manager(driver, identity, stream)),
+                    Service::Planner => tasks.spawn_task(forward_planner(driver, identity, stream)),
+                }
             };
             connection.read_frames(|| clock.now_ns(), accept_stream).map(drop)
         });
@@ -94,7 +101,10 @@ impl PacedAttachments {
     }
 
     /// Ends each attachment for which `transfer_frames` fails.
-    fn retain_working(&mut self, transfer_frames: impl Fn(&mut PacedAttachment) -> io::Result<()>) {
+    fn retain_working(
+        &mut self,
+        mut transfer_frames: impl FnMut(&mut PacedAttachment) -> io::Result<()>,
+    ) {
         self.0.retain_mut(|attachment| match transfer_frames(attachment) {
             Err(error) if error.kind() != ErrorKind::WouldBlock => {
                 tracing::warn!(peer_address = %attachment.peer_address, %error, "paced attachment ended");
@@ -107,31 +117,31 @@ impl PacedAttachments {
     }
 }
 
-async fn serve_stream(
+async fn serve_client(
     driver: SharedDriver,
     identity: Identity,
     gate: Arc<ReadGate>,
-    service: Service,
-    stream: MessageStream,
+    MessageStream { sender, receiver }: MessageStream,
 ) {
-    let MessageStream { sender, receiver } = stream;
-    match service {
-        Service::Attach => match open_api_stream(&driver, identity, gate, receiver) {
-            Ok(events) => sender.forward_messages(events.with_urgency()).await,
-            Err(status) => sender.end_stream(status),
-        },
-        Service::Manage => {
-            let reply = receiver.receive_text().and_then(async |json| {
-                serve_management_call(&driver, identity, &json)
-                    .await
-                    .map(|json| (json.into(), false))
-            });
-            sender.forward_messages(stream::once(reply)).await;
+    let result = driver.lock().open_attachment(identity, gate);
+    match result {
+        Ok((connection, events)) => {
+            // The frames already give the streams their turns.
+            let requests = serve_requests(driver, connection, receiver, usize::MAX);
+            tokio::join!(biased; requests, sender.forward_messages(events.with_urgency()));
         }
-        Service::Planner => {
-            let (near_end, far_end) = tokio::io::duplex(PLANNER_BUFFER_BYTES);
-            let forwarding = MessageStream { sender, receiver }.forward_bytes(near_end);
-            let _ = tokio::join!(forwarding, serve_planner(far_end, identity, driver));
-        }
+        Err(status) => sender.end_stream(status),
     }
+}
+
+async fn serve_manager(driver: SharedDriver, identity: Identity, stream: MessageStream) {
+    let reply = stream.receiver.receive_text().and_then(async |json| {
+        serve_management_call(&driver, identity, &json).await.map(|json| (json.into(), false))
+    });
+    stream.sender.forward_messages(stream::once(reply)).await;
+}
+
+async fn forward_planner(driver: SharedDriver, identity: Identity, stream: MessageStream) {
+    let (near_end, far_end) = tokio::io::duplex(PLANNER_BUFFER_BYTES);
+    let _ = tokio::join!(stream.forward_bytes(near_end), serve_planner(far_end, identity, driver));
 }

@@ -3,12 +3,15 @@
 mod event_limit;
 
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
-use flatwire_api::wire::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
+use flatwire_api::wire::{
+    BatchSender, BatchStream, MAX_BATCH_ITEM_COUNT, QueueError, QueueSize, create_queue,
+};
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent};
 use flatwire_node::{ConnectionId, HostInput};
-use tokio::sync::OwnedSemaphorePermit;
+use smallvec::{SmallVec, smallvec};
 use tonic::Status;
 
 use self::event_limit::{EventLimit, MAX_EVENT_QUEUE_BYTES};
@@ -27,6 +30,10 @@ pub(super) struct Attachment {
     pub events: BatchSender<RelayEvent>,
     event_limit: EventLimit,
     gate: Arc<ReadGate>,
+    /// The memory of its requests in the driver's queue.
+    queued_bytes: usize,
+    /// Wakes the stream's task once `queued_bytes` has fallen to the given value.
+    reader: Option<(usize, Waker)>,
     /// The operations without a reply.
     operation_count: usize,
     /// Whether the client has sent its last request.
@@ -49,12 +56,15 @@ impl Driver {
         let (events, stream) =
             create_queue(QueueSize { item_count: usize::MAX, byte_count: MAX_EVENT_QUEUE_BYTES });
         let event_limit = EventLimit::default();
+        self.unpaced_client_count += usize::from(!gate.is_paced());
         let attachment = Attachment {
             identity,
             endpoint: None,
             events,
             event_limit,
             gate,
+            queued_bytes: 0,
+            reader: None,
             operation_count: 0,
             is_half_closed: false,
         };
@@ -68,12 +78,11 @@ impl Driver {
         let unpaced = self.attachments.values().filter(|attachment| !attachment.gate.is_paced());
         let local_client_count =
             unpaced.clone().filter(|client| is_local(&client.identity)).count();
-        let planners = self.planners.values().filter(|(sender, _)| !sender.is_closed());
         HostInput {
             paced_attachment_count: self.paced_attachments.count_attachments(),
             local_client_count,
             unpaced_client_count: unpaced.count() - local_client_count,
-            local_planner_count: planners.filter(|(_, identity)| is_local(identity)).count(),
+            local_planner_count: self.iter_local_planners().count(),
             ticks: self.tick_counts,
         }
     }
@@ -82,6 +91,8 @@ impl Driver {
     pub(crate) fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
         let Some(attachment) = self.attachments.remove(&connection) else { return };
         attachment.events.close_stream(status);
+        attachment.reader.into_iter().for_each(|(_, waker)| waker.wake());
+        self.unpaced_client_count -= usize::from(!attachment.gate.is_paced());
         if !attachment.is_half_closed {
             self.end_sessions(connection);
         }
@@ -107,16 +118,60 @@ impl Driver {
         self.core.handle_client_disconnect(now_ns, connection);
     }
 
-    /// Passes the urgent ones of `requests` to the core, and queues the others with `permit`.
-    /// Returns whether `connection` is still open.
+    /// Returns whether a client or planner uses a socket that the runtime watches.
+    pub(super) fn has_unpaced_input(&self) -> bool {
+        self.unpaced_client_count > 0 || self.iter_local_planners().next().is_some()
+    }
+
+    fn iter_local_planners(&self) -> impl Iterator {
+        self.planners.values().filter(|(sender, identity)| {
+            matches!(identity, Identity::UnixUser(_)) && !sender.is_closed()
+        })
+    }
+
+    /// Waits until the queued requests of `connection` take at most `max_bytes`, or it has closed.
+    pub(crate) fn poll_queued_bytes(
+        &mut self,
+        context: &Context<'_>,
+        connection: ConnectionId,
+        max_bytes: usize,
+    ) -> Poll<()> {
+        match self.attachments.get_mut(&connection) {
+            Some(attachment) if attachment.queued_bytes > max_bytes => {
+                attachment.reader = Some((max_bytes, context.waker().clone()));
+                Poll::Pending
+            }
+            _ => Poll::Ready(()),
+        }
+    }
+
+    /// Passes `queued` to the core, and lets its stream's task continue.
+    pub(super) fn feed_requests(&mut self, now_ns: u64, queued: QueuedRequests) {
+        let QueuedRequests { connection, requests, byte_count } = queued;
+        let Some(Attachment { queued_bytes, reader, .. }) = self.attachments.get_mut(&connection)
+        else {
+            return;
+        };
+        *queued_bytes -= byte_count;
+        if let Some((_, waker)) = reader.take_if(|(max_bytes, _)| queued_bytes <= max_bytes) {
+            waker.wake();
+        }
+        if requests.len() > 1 {
+            self.core.get_edge().prefetch_requests(&requests);
+        }
+        requests.into_iter().for_each(|request| self.feed_request(now_ns, connection, request));
+    }
+
+    /// Passes the urgent ones of `requests` to the core, and queues the others as `batch_bytes` of
+    /// memory. Returns the queued bytes of `connection`, unless it has closed.
     pub(crate) fn handle_requests(
         &mut self,
         connection: ConnectionId,
         requests: Vec<ClientRequest>,
-        permit: OwnedSemaphorePermit,
-    ) -> bool {
+        batch_bytes: usize,
+    ) -> Option<usize> {
         let now_ns = self.clock.now_ns();
-        let Some(attachment) = self.attachments.get_mut(&connection) else { return false };
+        let attachment = self.attachments.get_mut(&connection)?;
         let is_operation =
             |request: &&ClientRequest| matches!(request, ClientRequest::Operation { .. });
         attachment.operation_count += requests.iter().filter(is_operation).count();
@@ -127,8 +182,10 @@ impl Driver {
             ClientRequest::Acknowledge(_) => WaitLimit::ZERO,
             _ => self.core.get_edge().get_request_wait_limit(request),
         };
-        let permit = Arc::new(permit);
-        for (limit, requests) in group_requests(requests, get_wait_limit) {
+        let (groups, mut added_bytes) = (group_requests(requests, get_wait_limit), 0);
+        // The group with the longest limit is served last, so it accounts for the batch's memory.
+        let max_limit = groups.iter().map(|(limit, _)| *limit).max();
+        for (limit, requests) in groups {
             if limit == WaitLimit::ZERO {
                 requests
                     .into_iter()
@@ -137,11 +194,15 @@ impl Driver {
                 requests
                     .iter()
                     .for_each(|request| self.recorder.handle_request(now_ns, connection, request));
-                let queued = QueuedRequests { connection, requests, _permit: permit.clone() };
+                let byte_count = if Some(limit) == max_limit { batch_bytes } else { 0 };
+                added_bytes += byte_count;
+                let queued = QueuedRequests { connection, requests, byte_count };
                 self.queued_requests.push_item(now_ns, limit.to_ns(), queued);
             }
         }
-        self.attachments.contains_key(&connection)
+        let attachment = self.attachments.get_mut(&connection)?;
+        attachment.queued_bytes += added_bytes;
+        Some(attachment.queued_bytes)
     }
 
     /// Detaches the clients whose credentials the access table no longer accepts.
@@ -238,13 +299,14 @@ impl Driver {
 fn group_requests(
     requests: Vec<ClientRequest>,
     get_wait_limit: impl Fn(&ClientRequest) -> WaitLimit,
-) -> Vec<(WaitLimit, Vec<ClientRequest>)> {
+) -> SmallVec<[(WaitLimit, Vec<ClientRequest>); 2]> {
     // In a loop of their own, the cache misses of these lookups overlap.
-    let limits = Vec::from_iter(requests.iter().map(get_wait_limit));
+    let limits =
+        SmallVec::<[_; MAX_BATCH_ITEM_COUNT]>::from_iter(requests.iter().map(get_wait_limit));
     if let [first, others @ ..] = &limits[..]
         && others.iter().all(|limit| limit == first)
     {
-        return vec![(*first, requests)];
+        return smallvec![(*first, requests)];
     }
     let mut groups: Vec<(_, Vec<_>)> = Vec::new();
     for (&limit, request) in limits.iter().zip(requests) {
@@ -257,5 +319,5 @@ fn group_requests(
         };
         group.push(request);
     }
-    groups
+    groups.into()
 }

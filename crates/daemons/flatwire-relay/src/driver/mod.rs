@@ -3,6 +3,7 @@
 mod clients;
 mod deadline_queue;
 mod deferred;
+mod deferred_round;
 mod flushes;
 mod padded_time;
 mod records;
@@ -28,6 +29,7 @@ use tonic::Status;
 use self::clients::Attachment;
 use self::deadline_queue::DeadlineQueue;
 use self::deferred::DeferredQueue;
+use self::deferred_round::DeferredRound;
 use self::flushes::FlushQueue;
 use self::padded_time::estimate_padded_ns;
 use self::records::RecordQueue;
@@ -66,6 +68,7 @@ impl SharedDriver {
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Driver) -> T) -> T {
         let mut driver = self.lock();
         let result = change(&mut driver);
+        driver.due_ns = 0;
         driver.read_scheduler.step_needed.notify_one();
         self.0.1.store(true, Ordering::Relaxed);
         result
@@ -73,7 +76,7 @@ impl SharedDriver {
 
     /// Returns whether [`Self::update`] was called since the previous call.
     fn take_update(&self) -> bool {
-        self.0.1.swap(false, Ordering::Relaxed)
+        self.0.1.load(Ordering::Relaxed) && self.0.1.swap(false, Ordering::Relaxed)
     }
 
     /// Sends `query` through the overlay and waits for its answer.
@@ -96,6 +99,8 @@ pub(crate) struct Driver {
     pub paced_attachments: PacedAttachments,
     pub read_scheduler: Arc<ReadScheduler>,
     attachments: FxHashMap<ConnectionId, Attachment>,
+    /// Those of `attachments` that are not streams of a paced attachment.
+    unpaced_client_count: usize,
     next_connection: ConnectionId,
     /// The requests that are not urgent.
     queued_requests: DeadlineQueue<QueuedRequests>,
@@ -103,6 +108,9 @@ pub(crate) struct Driver {
     control_records: VecDeque<InboundRecord>,
     deferred: DeferredQueue,
     flushes: FlushQueue,
+    round: DeferredRound,
+    /// Without further input, a step has nothing to do before this time.
+    due_ns: u64,
     /// The latest interval in which steps left messages waiting, extended over short gaps.
     burst_ns: Range<u64>,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
@@ -135,12 +143,15 @@ impl Driver {
             paced_attachments: PacedAttachments::default(),
             read_scheduler: Arc::default(),
             attachments: FxHashMap::default(),
+            unpaced_client_count: 0,
             next_connection: ConnectionId(0),
             queued_requests: DeadlineQueue::default(),
             message_records: RecordQueue::default(),
             control_records: VecDeque::new(),
             deferred: DeferredQueue::default(),
             flushes: FlushQueue::default(),
+            round: DeferredRound::default(),
+            due_ns: 0,
             burst_ns: 0..0,
             queries: HashMap::new(),
             tick_counts: TickCounts::default(),

@@ -2,14 +2,17 @@
 
 use flatwire_model::{EndpointId, NS_PER_S, NS_PER_US, Network, RelayId};
 
-/// The work of an idle tick on a small virtual machine, and of a few setups.
-pub(super) const MIN_PADDED_NS: u64 = 80 * NS_PER_US;
-/// More causes stalls on a two-core host (`journal/tick-budget.md`).
-const MAX_PADDED_NS: u64 = 450 * NS_PER_US;
-/// For each message a second of the circuits' peak rates. It includes a storm's share of setups.
-const MESSAGE_RATE_NS: u64 = 100;
+/// The work of a tick with one message, on a small virtual machine.
+pub(super) const MIN_PADDED_NS: u64 = 60 * NS_PER_US;
+/// Holds the mean work of 1,500 messages and 375 setups a second, also on online flows
+/// (`journal/tick-cost.md`).
+const BASE_PADDED_NS: u64 = 100 * NS_PER_US;
+/// For each message a second of the circuits' peak rates.
+const MESSAGE_RATE_NS: u64 = 5;
+/// Further messages of a tick find warm caches, and add little.
+const MAX_CIRCUIT_NS: u64 = 50 * NS_PER_US;
 /// For a planner's datagrams.
-const PLANNER_NS: u64 = 200 * NS_PER_US;
+const PLANNER_NS: u64 = 100 * NS_PER_US;
 
 /// Returns the padded time in each millisecond.
 pub(super) fn estimate_padded_ns(network: &Network, relay: RelayId) -> u64 {
@@ -21,15 +24,8 @@ pub(super) fn estimate_padded_ns(network: &Network, relay: RelayId) -> u64 {
     let rates = local_entries
         .map(|entry| NS_PER_S.div_ceil(entry.to_circuit().spec.message_interval_ns.max(1)));
     let has_planner = network.planners.iter().any(|planner| planner.relay == relay);
-    // A relay with thousands of circuits reaches the limit without decoding them all.
-    let mut padded_ns = MIN_PADDED_NS + u64::from(has_planner) * PLANNER_NS;
-    for rate in rates {
-        padded_ns += rate * MESSAGE_RATE_NS;
-        if padded_ns >= MAX_PADDED_NS {
-            return MAX_PADDED_NS;
-        }
-    }
-    padded_ns
+    let circuit_ns = (rates.sum::<u64>() * MESSAGE_RATE_NS).min(MAX_CIRCUIT_NS);
+    BASE_PADDED_NS + circuit_ns + u64::from(has_planner) * PLANNER_NS
 }
 
 #[cfg(test)]
@@ -58,7 +54,7 @@ mod tests {
             protection: Protection::None,
         };
         for (circuit_count, expected_us) in
-            [(0, [80, 280, 80]), (5, [130, 330, 80]), (50, [450, 450, 80])]
+            [(0, [100, 200, 100]), (50, [125, 225, 100]), (500, [150, 250, 100])]
         {
             network.circuits.set_circuits((0..circuit_count).map(|index| Circuit {
                 name: format!("circuit{index}"),

@@ -2,8 +2,6 @@
 //!
 //! The API's tasks run between two steps, so a trip waits for at most one step in each direction.
 
-use std::sync::Arc;
-
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
 use flatwire_flow::prefetch_value;
@@ -11,13 +9,11 @@ use flatwire_model::timing::{MAX_BOUND_NS, MIN_TICK_NS};
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
 use flatwire_node::ConnectionId;
 use flatwire_proto::{ForwarderEvent, LinkState};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::Driver;
+use super::deferred_round::DeferredRound;
 
 pub(super) const SLICE_NS: u64 = 200 * NS_PER_US;
-/// The slice of each kind of deferrable work in a padded tick.
-pub(super) const PADDED_SLICE_NS: u64 = 15 * NS_PER_US;
 /// The slice of each kind of work other than messages during a burst.
 const BURST_SLICE_NS: u64 = 40 * NS_PER_US;
 /// A burst ends when no step has left messages waiting for this long.
@@ -34,7 +30,7 @@ const MAX_STEP_EVENT_COUNT: usize = 4_096;
 const MAX_MESSAGE_RECORD_COUNT: usize = 1 << 20;
 const MAX_CONTROL_RECORD_COUNT: usize = 32_768;
 /// How long a timer waits for queued control records, which may cancel it.
-const MAX_TIMER_DELAY_NS: u64 = 100 * NS_PER_MS;
+pub(super) const MAX_TIMER_DELAY_NS: u64 = 100 * NS_PER_MS;
 /// Most streams that one step has written, apart from those with urgent events.
 const MAX_STEP_FLUSH_COUNT: usize = 16;
 
@@ -42,36 +38,50 @@ const MAX_STEP_FLUSH_COUNT: usize = 16;
 pub(super) struct QueuedRequests {
     pub connection: ConnectionId,
     pub requests: Vec<ClientRequest>,
-    /// Limits how far the connection's task reads ahead.
-    pub _permit: Arc<OwnedSemaphorePermit>,
-}
-
-/// What a step has left.
-#[derive(Clone, Copy)]
-pub(super) struct StepResult {
-    /// The time at which the next step is due.
-    pub due_ns: u64,
-    /// Whether messages, which no tick defers, may be waiting.
-    pub has_messages: bool,
+    /// What they count toward the limit on how far the connection's task reads ahead.
+    pub byte_count: usize,
 }
 
 impl Driver {
-    /// Feeds waiting input and timers to the core, and delivers its outputs. If `defers_work`,
-    /// all work other than messages gets short slices.
-    pub(super) fn step_core(&mut self, defers_work: bool) -> StepResult {
+    /// Returns whether a step at `now_ns` could find work.
+    pub(super) fn is_step_due(&mut self, now_ns: u64) -> bool {
+        let mut has_events = false;
+        self.pacer.handle.consume_events(|events| {
+            has_events = !events.is_empty();
+            0
+        });
+        has_events || self.due_ns <= now_ns
+    }
+
+    /// The step of a padded tick: it leaves all work other than messages to a round of deferred work.
+    /// Returns whether messages may remain.
+    pub(super) fn step_messages(&mut self, now_ns: u64) -> bool {
+        if !self.is_step_due(now_ns) {
+            return false;
+        }
+        self.due_ns = 0;
+        let has_messages = !self.read_pacer_events()
+            | (self.unpaced_client_count > 0 && self.read_scheduler.start_step())
+            | (self.has_queued_message()
+                && self.run_slice(SLICE_NS, |driver, now_ns| {
+                    driver.has_queued_message() && driver.feed_queued_requests(now_ns)
+                }))
+            | (self.message_records.estimate_record_count() > 0
+                && self.run_slice(SLICE_NS, Self::feed_message_records));
+        self.pacer.flush_backlog();
+        self.pacer.feed_records();
+        has_messages | (self.flush_connections(true) == 0)
+    }
+
+    /// Feeds waiting input and timers to the core, and delivers its outputs. Returns the time at
+    /// which the next step is due.
+    pub(super) fn step_core(&mut self) -> u64 {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
-            | self.run_slice(SLICE_NS, |driver, now_ns| {
-                (!defers_work || driver.has_queued_message()) && driver.feed_queued_requests(now_ns)
-            })
+            | self.run_slice(SLICE_NS, Self::feed_queued_requests)
             | self.run_slice(SLICE_NS, Self::feed_message_records);
         let resume_ns = self.track_burst(has_messages);
-        let slice_ns = match (defers_work, resume_ns) {
-            (true, _) => PADDED_SLICE_NS,
-            (false, Some(_)) => BURST_SLICE_NS,
-            (false, None) => SLICE_NS,
-        };
-        let has_requests = defers_work && self.run_slice(slice_ns, Self::feed_queued_requests);
+        let slice_ns = if resume_ns.is_some() { BURST_SLICE_NS } else { SLICE_NS };
         let has_acknowledgements =
             resume_ns.is_none() && self.run_slice(slice_ns, Self::feed_acknowledgements);
         let has_input = self.run_slice(slice_ns, Self::feed_control_record) || !is_ring_empty;
@@ -81,26 +91,30 @@ impl Driver {
             self.core.handle_edge_timeout(self.clock.now_ns());
         }
         let has_outputs = self.run_slice(slice_ns, Self::dispatch_next_output);
+        let due_ns = self.finish_step(resume_ns);
+        let has_backlog = has_messages || has_acknowledgements || has_input || has_outputs;
+        self.due_ns = if has_backlog { 0 } else { due_ns };
+        if !has_backlog {
+            self.round = DeferredRound::default();
+        }
+        self.due_ns
+    }
+
+    /// Passes on the records and events that are due, and returns the next timeout. `resume_ns` is
+    /// the end of a burst.
+    pub(super) fn finish_step(&mut self, resume_ns: Option<u64>) -> u64 {
         self.pacer.flush_backlog();
         let feed_ns = self.pacer.feed_records();
         let flush_ns = self.flush_connections(resume_ns.is_some());
-        if has_messages || has_requests || has_acknowledgements || has_input || has_outputs {
-            return StepResult { due_ns: 0, has_messages: has_messages || !is_ring_empty };
-        }
         let awaits_pacer = self.pacer.has_backlog() || self.queued_requests.count_items() > 0;
         let retry_ns = awaits_pacer.then(|| self.clock.now_ns() + MIN_TICK_NS);
         let edge_ns = resume_ns.or_else(|| self.core.get_edge().poll_timeout());
-        let due_ns = edge_ns
-            .into_iter()
-            .chain(feed_ns)
-            .chain(retry_ns)
-            .chain(self.core.poll_control_timeout())
-            .fold(flush_ns, u64::min);
-        StepResult { due_ns, has_messages: false }
+        let timeouts = [edge_ns, feed_ns, retry_ns, self.core.poll_control_timeout()];
+        timeouts.into_iter().flatten().fold(flush_ns, u64::min)
     }
 
     /// Returns whether the next queued request is a message. Operations have the longest wait limit.
-    pub(super) fn has_queued_message(&self) -> bool {
+    fn has_queued_message(&self) -> bool {
         self.queued_requests
             .peek_wait_limit_ns()
             .is_some_and(|limit_ns| limit_ns < WaitLimit::MAX.to_ns())
@@ -209,13 +223,10 @@ impl Driver {
         self.feed_event(self.clock.now_ns(), event);
     }
 
-    fn feed_queued_requests(&mut self, now_ns: u64) -> bool {
+    pub(super) fn feed_queued_requests(&mut self, now_ns: u64) -> bool {
         // A trip can overtake a request, but not a record that waits for the pacer.
         let next = if self.pacer.has_backlog() { None } else { self.queued_requests.pop_item() };
-        let Some(QueuedRequests { connection, requests, .. }) = next else { return false };
-        self.core.get_edge().prefetch_requests(&requests);
-        requests.into_iter().for_each(|request| self.feed_request(now_ns, connection, request));
-        true
+        next.map(|queued| self.feed_requests(now_ns, queued)).is_some()
     }
 
     fn feed_message_records(&mut self, now_ns: u64) -> bool {
@@ -229,7 +240,7 @@ impl Driver {
         true
     }
 
-    fn feed_control_record(&mut self, now_ns: u64) -> bool {
+    pub(super) fn feed_control_record(&mut self, now_ns: u64) -> bool {
         let record = self.control_records.pop_front();
         record.map(|record| self.feed_event(now_ns, ForwarderEvent::Record(record))).is_some()
     }
@@ -240,7 +251,7 @@ impl Driver {
     }
 
     /// Runs the control layer's timers once they have been due for `min_delay_ns`.
-    fn run_control_timers(&mut self, min_delay_ns: u64) {
+    pub(super) fn run_control_timers(&mut self, min_delay_ns: u64) {
         let now_ns = self.clock.now_ns();
         let timeout_ns = self.core.poll_control_timeout().unwrap_or(u64::MAX);
         if timeout_ns.saturating_add(min_delay_ns) <= now_ns {
@@ -258,7 +269,7 @@ impl Driver {
         self.flushes.poll_timeout(is_burst).unwrap_or(u64::MAX)
     }
 
-    fn dispatch_next_output(&mut self, now_ns: u64) -> bool {
+    pub(super) fn dispatch_next_output(&mut self, now_ns: u64) -> bool {
         self.core.poll_output(now_ns).map(|output| self.dispatch_output(now_ns, output)).is_some()
     }
 

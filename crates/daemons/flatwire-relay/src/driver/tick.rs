@@ -12,7 +12,7 @@ use std::time::Duration;
 use flatwire_attachment::FrameTick;
 use flatwire_config::PaddingConfig;
 use flatwire_model::timing::MAX_TICK_NS;
-use flatwire_model::{NS_PER_S, NS_PER_US, TimeGrid};
+use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US, TimeGrid};
 use flatwire_pacer::{PacerStatus, RelayClock};
 use flatwire_sys::clock::sleep_for;
 use flatwire_sys::thread::has_realtime_priority;
@@ -21,12 +21,17 @@ use tokio::time::timeout;
 
 use super::SharedDriver;
 use super::padded_time::MIN_PADDED_NS;
-use super::step::StepResult;
 use super::window::{TickPlan, TickWindow, TickWork};
+use crate::api::stream_tasks::StreamTasks;
 
 /// A tick ends after this many passes over the runnable tasks in which the core had no input. An
 /// event reaches its socket in three.
 const QUIET_ROUND_COUNT: usize = 6;
+/// While every client and planner has a proxy, the runtime's sockets, timers and tasks get a turn this
+/// often. They then serve only new connections, management and periodic work.
+const POLL_INTERVAL_NS: u64 = 4 * NS_PER_MS;
+/// How often the thread's priority is read, which takes a system call.
+const PRIORITY_CHECK_INTERVAL_NS: u64 = 100 * NS_PER_MS;
 /// The exit status of a daemon after any error.
 const EXIT_ERROR: i32 = 2;
 
@@ -43,38 +48,54 @@ pub(crate) async fn run_ticks(
         let scheduler = scheduler.clone();
         driver.lock().pacer.handle.set_event_callback(move || scheduler.step_needed.notify_one());
     }
+    let configured_ns = padding.work_us.map(|work_us| u64::from(work_us) * NS_PER_US);
     let (mut end_ns, mut window) = (clock.now_ns(), TickWindow::default());
+    let (mut tasks, mut can_pad) = (StreamTasks::new(), false);
     loop {
         exit_if_restored(vm_generation);
         let (start_ns, previous_end_ns) = (clock.now_ns(), end_ns);
-        let (attachment_count, ticks) = {
+        let (plan, tick_ns) = {
             let driver = driver.lock();
-            let count = driver.paced_attachments.count_attachments() as u64;
+            let attachment_count = driver.paced_attachments.count_attachments() as u64;
             // A long tick would only delay the clients of a relay that has no paced attachment.
-            (count, driver.slot_times.to_ticks(count > 0 || driver.attachments.is_empty()))
+            let ticks =
+                driver.slot_times.to_ticks(attachment_count > 0 || driver.attachments.is_empty());
+            end_ns = compute_end_ns(ticks, previous_end_ns, start_ns);
+            let is_due = |interval_ns| end_ns / interval_ns != previous_end_ns / interval_ns;
+            if is_due(PRIORITY_CHECK_INTERVAL_NS) {
+                // The pacer's core has no time for the padding, and a loop that has lost its priority
+                // needs a low utilization to regain it.
+                can_pad = configured_ns != Some(0) && has_own_cpu && has_realtime_priority();
+                let is_padded = can_pad && attachment_count > 0;
+                driver
+                    .recorder
+                    .set_padded_bytes(u32::from(is_padded) * padding.log_bytes_per_second);
+            }
+            let padded_ns = (can_pad && attachment_count > 0).then(|| {
+                let padded_ns = configured_ns.unwrap_or(driver.padded_ns);
+                (padded_ns * ticks.step_ns / MAX_TICK_NS).max(MIN_PADDED_NS)
+            });
+            let polls_sockets = is_due(POLL_INTERVAL_NS) || driver.has_unpaced_input();
+            (TickPlan { attachment_count, padded_ns, polls_sockets, end_ns }, ticks.step_ns)
         };
-        end_ns = compute_end_ns(ticks, previous_end_ns, start_ns);
-        // The pacer's core has no time for the padding, and a loop that has lost its priority needs
-        // a low utilization to regain it.
-        let is_padded = attachment_count > 0
-            && padding.work_us != Some(0)
-            && has_own_cpu
-            && has_realtime_priority();
-        let configured_ns = padding.work_us.map(|work_us| u64::from(work_us) * NS_PER_US);
-        let padded_ns = configured_ns.unwrap_or_else(|| driver.lock().padded_ns);
-        let work_ns = (padded_ns * ticks.step_ns / MAX_TICK_NS).max(MIN_PADDED_NS);
-        driver
-            .lock()
-            .recorder
-            .set_padded_bytes(u32::from(is_padded) * padding.log_bytes_per_second);
-        let plan = TickPlan { attachment_count, is_padded, work_ns, end_ns };
-        let tick_count = (end_ns - previous_end_ns).div_ceil(ticks.step_ns);
-        let mut work =
-            RelayWork { driver: &driver, clock: &clock, tick_count, tick_ns: ticks.step_ns };
+        let mut work = RelayWork {
+            driver: &driver,
+            clock: &clock,
+            tasks: &mut tasks,
+            polls_sockets: plan.polls_sockets,
+            tick_count: (end_ns - previous_end_ns).div_ceil(tick_ns),
+            tick_ns,
+            spin_ns: 0,
+        };
         let has_overrun = window.run_tick(&mut work, start_ns, plan).await;
-        driver.lock().tick_counts.total_count += 1;
-        driver.lock().tick_counts.overrun_count += u64::from(has_overrun);
-        if has_priority || driver.lock().paced_attachments.count_attachments() > 0 {
+        let has_attachment = {
+            let mut driver = driver.lock();
+            driver.tick_counts.total_count += 1;
+            driver.tick_counts.overrun_count += u64::from(has_overrun);
+            driver.tick_counts.spin_ns += work.spin_ns;
+            driver.paced_attachments.count_attachments() > 0
+        };
+        if has_priority || has_attachment || !tasks.is_empty() {
             sleep_for(end_ns.saturating_sub(clock.now_ns()));
         } else {
             step_until_attached(&driver, &clock, vm_generation).await;
@@ -100,7 +121,7 @@ async fn step_until_attached(
     let scheduler = driver.lock().read_scheduler.clone();
     while driver.lock().paced_attachments.count_attachments() == 0 {
         exit_if_restored(vm_generation);
-        let timeout_ns = driver.lock().step_core(false).due_ns;
+        let timeout_ns = driver.lock().step_core();
         match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
             0 => tokio::task::yield_now().await,
             delay_ns => {
@@ -120,9 +141,13 @@ fn compute_end_ns(ticks: TimeGrid, previous_end_ns: u64, now_ns: u64) -> u64 {
 struct RelayWork<'a> {
     driver: &'a SharedDriver,
     clock: &'a RelayClock,
+    tasks: &'a mut StreamTasks,
+    /// Whether the runtime's tasks run in this tick.
+    polls_sockets: bool,
     /// This tick and the skipped ones before it.
     tick_count: u64,
     tick_ns: u64,
+    spin_ns: u64,
 }
 
 impl TickWork for RelayWork<'_> {
@@ -131,19 +156,39 @@ impl TickWork for RelayWork<'_> {
     }
 
     fn read_frames(&mut self) {
-        self.driver.lock().paced_attachments.read_frames(self.driver, self.clock);
+        self.driver.lock().paced_attachments.read_frames(self.driver, self.clock, self.tasks);
+        self.tasks.poll_tasks();
     }
 
     async fn poll_sockets(&mut self) {
+        self.tasks.poll_tasks();
         tokio::task::yield_now().await;
+        // A connection may wait for its turn to be read.
+        self.driver.lock().due_ns = 0;
     }
 
-    fn step_core(&mut self, defers_work: bool) -> StepResult {
+    fn step_core(&mut self, now_ns: u64) -> bool {
         self.driver.take_update();
-        self.driver.lock().step_core(defers_work)
+        let mut driver = self.driver.lock();
+        driver.is_step_due(now_ns) && driver.step_core() <= self.now_ns()
+    }
+
+    fn step_messages(&mut self, now_ns: u64) -> bool {
+        self.driver.take_update();
+        self.driver.lock().step_messages(now_ns)
+    }
+
+    fn run_deferred_work(&mut self, now_ns: u64, end_ns: u64) -> Option<u64> {
+        self.driver.lock().run_deferred_work(now_ns, end_ns)
     }
 
     async fn run_tasks(&mut self) -> bool {
+        for _ in 0..QUIET_ROUND_COUNT {
+            self.tasks.poll_tasks();
+        }
+        if !self.polls_sockets {
+            return self.driver.take_update();
+        }
         let mut round_count = 0;
         poll_fn(|context| {
             let is_updated = self.driver.take_update();
@@ -157,16 +202,8 @@ impl TickWork for RelayWork<'_> {
         .await
     }
 
-    fn has_queued_message(&self) -> bool {
-        self.driver.lock().has_queued_message()
-    }
-
     fn seal_frames(&mut self, send_ns: u64) {
-        let tick = FrameTick {
-            count: self.tick_count,
-            length_ns: self.tick_ns,
-            send_ns: send_ns.max(self.now_ns()),
-        };
+        let tick = FrameTick { count: self.tick_count, length_ns: self.tick_ns, send_ns };
         self.driver.lock().paced_attachments.seal_frames(tick);
     }
 
@@ -174,8 +211,14 @@ impl TickWork for RelayWork<'_> {
         self.driver.lock().recorder.format_row()
     }
 
-    fn spin_until(&mut self, time_ns: u64) {
-        while self.now_ns() < time_ns {}
+    fn spin_until(&mut self, time_ns: u64) -> u64 {
+        let start_ns = self.now_ns();
+        let mut now_ns = start_ns;
+        while now_ns < time_ns {
+            now_ns = self.now_ns();
+        }
+        self.spin_ns += time_ns.saturating_sub(start_ns);
+        now_ns
     }
 
     fn write_frames(&mut self) {

@@ -2,40 +2,50 @@
 //! load, and work that does not fit waits for the next tick (`journal/constant-input.md`).
 //!
 //! ```text
-//! | read, poll | steps, seal, log rows, spin | write | steps, log rows, spin | sleep
+//! | read, messages, deferred work, seal, log rows, spin | write | deferred work, log rows, spin | sleep
 //! ```
+//!
+//! Messages never wait, so a burst overruns the tick. The following ticks are shorter by as much, which
+//! keeps the CPU time constant (`journal/tick-cost.md`).
 
-use flatwire_model::timing::FRAME_WRITE_DELAY_NS;
+use flatwire_model::timing::{FRAME_WRITE_DELAY_NS, MAX_TICK_NS};
 use flatwire_model::{NS_PER_MS, NS_PER_US};
-
-use super::step::StepResult;
 
 /// What each attachment adds to the time before the write, and to the write.
 const ATTACHMENT_NS: u64 = 20 * NS_PER_US;
-/// No step of deferrable work starts this close to the end of its phase.
-const STEP_MARGIN_NS: u64 = 60 * NS_PER_US;
+/// No item of deferred work starts this close to the end of its phase.
+const ITEM_MARGIN_NS: u64 = 25 * NS_PER_US;
 /// No row of the event log is formatted this close to the end of a phase.
-const ROW_MARGIN_NS: u64 = 20 * NS_PER_US;
-/// A backlog that lasts longer gets the whole core, so the window does not limit a relay's throughput.
-const MAX_DEFERRAL_NS: u64 = 30 * NS_PER_MS;
+const ROW_MARGIN_NS: u64 = 15 * NS_PER_US;
+/// A round of deferred work that lasts longer gets the whole core, so the window does not limit a
+/// relay's throughput.
+const MAX_DEFERRAL_NS: u64 = 10 * NS_PER_MS;
+/// Most overrun time that later ticks make up for.
+const MAX_DEBT_NS: u64 = 20 * NS_PER_MS;
+/// A tick loses at most this fraction of its padded time to that.
+const REPAYMENT_DIVISOR: u64 = 4;
 
 /// The clock, the sockets and the work of a relay's event loop.
 pub(super) trait TickWork {
     fn now_ns(&self) -> u64;
-    /// Reads each attachment's socket once.
+    /// Reads each attachment's socket once, and passes the requests to the driver.
     fn read_frames(&mut self);
     /// Polls the other sockets and the timers with one system call, and runs the runnable tasks.
     async fn poll_sockets(&mut self);
-    fn step_core(&mut self, defers_work: bool) -> StepResult;
     /// Runs the runnable tasks without a system call. Returns whether one gave the core input.
     async fn run_tasks(&mut self) -> bool;
-    /// Returns whether a task has queued a message since the last step.
-    fn has_queued_message(&self) -> bool;
+    /// Does a slice of each kind of work. Returns whether work is left.
+    fn step_core(&mut self, now_ns: u64) -> bool;
+    /// Handles a slice of the messages. Returns whether any are left.
+    fn step_messages(&mut self, now_ns: u64) -> bool;
+    /// Does the other work until `end_ns`. Returns the start of the round that it has left unfinished.
+    fn run_deferred_work(&mut self, now_ns: u64, end_ns: u64) -> Option<u64>;
     /// Prepares the frames, which leave no earlier than `send_ns`.
     fn seal_frames(&mut self, send_ns: u64);
     /// Formats one row of the event log. Returns whether there was one.
     fn format_row(&mut self) -> bool;
-    fn spin_until(&mut self, time_ns: u64);
+    /// Returns the time at which the spinning ended.
+    fn spin_until(&mut self, time_ns: u64) -> u64;
     /// Writes to each attachment's socket once.
     fn write_frames(&mut self);
 }
@@ -44,18 +54,35 @@ pub(super) trait TickWork {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct TickPlan {
     pub attachment_count: u64,
-    pub is_padded: bool,
-    /// The length of both phases. The first has at most [`FRAME_WRITE_DELAY_NS`].
-    pub work_ns: u64,
+    /// The length of both phases, if the tick is padded. The first has at most [`FRAME_WRITE_DELAY_NS`].
+    pub padded_ns: Option<u64>,
+    /// Whether the tick calls [`TickWork::poll_sockets`].
+    pub polls_sockets: bool,
     /// The start of the next tick.
     pub end_ns: u64,
+}
+
+impl TickPlan {
+    /// Returns the times of the write and of the end, if the phases have `padded_ns` from `start_ns`.
+    fn compute_times_ns(self, start_ns: u64, padded_ns: u64) -> [u64; 2] {
+        let attachments_ns = self.attachment_count * ATTACHMENT_NS;
+        let write_ns = start_ns + padded_ns.min(FRAME_WRITE_DELAY_NS) + attachments_ns;
+        match padded_ns.saturating_sub(FRAME_WRITE_DELAY_NS) {
+            0 => [write_ns; 2],
+            second_ns => {
+                [write_ns, (write_ns + attachments_ns + second_ns).min(self.end_ns.max(write_ns))]
+            }
+        }
+    }
 }
 
 /// The state that outlasts a tick.
 #[derive(Default)]
 pub(super) struct TickWindow {
-    /// The start of the first of the consecutive ticks that have left work.
-    backlog_start_ns: Option<u64>,
+    /// The start of the unfinished round of deferred work.
+    round_start_ns: Option<u64>,
+    /// The overrun time that later ticks have yet to make up for.
+    debt_ns: u64,
 }
 
 impl TickWindow {
@@ -66,63 +93,79 @@ impl TickWindow {
         start_ns: u64,
         plan: TickPlan,
     ) -> bool {
-        let defers_work = plan.is_padded
-            && self
-                .backlog_start_ns
-                .is_none_or(|backlog_ns| start_ns < backlog_ns + MAX_DEFERRAL_NS);
-        let first_ns = if plan.is_padded {
-            plan.work_ns.min(FRAME_WRITE_DELAY_NS)
-        } else {
-            FRAME_WRITE_DELAY_NS
-        };
-        let second_ns = plan.work_ns.saturating_sub(first_ns);
-        let write_ns = start_ns + first_ns + plan.attachment_count * ATTACHMENT_NS;
-        // An overrun of the first phase shortens the second, so that the tick still ends on time.
-        let end_ns = (write_ns + plan.attachment_count * ATTACHMENT_NS + second_ns)
-            .min(plan.end_ns.max(write_ns));
-        let get_deferral_ns = |end_ns: u64| defers_work.then(|| end_ns - STEP_MARGIN_NS);
         work.read_frames();
-        work.poll_sockets().await;
-        let mut has_backlog = run_steps(work, get_deferral_ns(write_ns), plan.end_ns).await;
-        work.seal_frames(if plan.is_padded { write_ns } else { 0 });
-        let mut has_overrun = work.now_ns() > write_ns;
-        if plan.is_padded {
-            pad_phase(work, write_ns);
+        if plan.polls_sockets {
+            work.poll_sockets().await;
         }
-        work.write_frames();
-        if plan.is_padded && second_ns > 0 {
-            if has_backlog && work.now_ns() + STEP_MARGIN_NS < end_ns {
-                has_backlog = run_steps(work, get_deferral_ns(end_ns), plan.end_ns).await;
-                has_overrun |= work.now_ns() > end_ns;
+        let Some(padded_ns) = plan.padded_ns else {
+            *self = Self::default();
+            repeat_step(work, plan, TickWork::step_core).await;
+            let now_ns = work.now_ns();
+            work.seal_frames(now_ns);
+            work.write_frames();
+            return now_ns > plan.compute_times_ns(start_ns, FRAME_WRITE_DELAY_NS)[0];
+        };
+        let repaid_ns = self.debt_ns.min(padded_ns / REPAYMENT_DIVISOR);
+        let [write_ns, end_ns] = plan.compute_times_ns(start_ns, padded_ns - repaid_ns);
+        let [max_write_ns, max_end_ns] = plan.compute_times_ns(start_ns, padded_ns);
+        if self.round_start_ns.is_some_and(|round_ns| round_ns + MAX_DEFERRAL_NS <= start_ns) {
+            if !repeat_step(work, plan, TickWork::step_core).await {
+                self.round_start_ns = None;
             }
-            pad_phase(work, end_ns);
+        } else {
+            self.run_phase(work, plan, write_ns).await;
         }
-        self.backlog_start_ns = has_backlog.then(|| self.backlog_start_ns.unwrap_or(start_ns));
+        work.seal_frames(write_ns);
+        let mut has_overrun = work.now_ns() > max_write_ns;
+        let mut finish_ns = pad_phase(work, write_ns);
+        work.write_frames();
+        if end_ns > write_ns {
+            if self.round_start_ns.is_some() && work.now_ns() + ITEM_MARGIN_NS < end_ns {
+                self.run_phase(work, plan, end_ns).await;
+                has_overrun |= work.now_ns() > max_end_ns;
+            }
+            finish_ns = pad_phase(work, end_ns);
+        }
+        // A stall of the spinning counts too, or the load would decide how many stalls count.
+        let overrun_ns = (finish_ns - end_ns).min(MAX_TICK_NS);
+        self.debt_ns = (self.debt_ns - repaid_ns + overrun_ns).min(MAX_DEBT_NS);
         has_overrun
+    }
+
+    /// Handles all messages, and as much deferred work as fits before `end_ns`.
+    async fn run_phase(&mut self, work: &mut impl TickWork, plan: TickPlan, end_ns: u64) {
+        repeat_step(work, plan, TickWork::step_messages).await;
+        self.round_start_ns = work.run_deferred_work(work.now_ns(), end_ns - ITEM_MARGIN_NS);
+        if work.run_tasks().await {
+            repeat_step(work, plan, TickWork::step_messages).await;
+        }
     }
 }
 
-/// Spends the time until `end_ns` on the event log, and then on spinning.
-fn pad_phase(work: &mut impl TickWork, end_ns: u64) {
+/// Spends the time until `end_ns` on the event log, and then on spinning. Returns the time after that.
+fn pad_phase(work: &mut impl TickWork, end_ns: u64) -> u64 {
     while work.now_ns() + ROW_MARGIN_NS < end_ns && work.format_row() {}
-    work.spin_until(end_ns);
+    work.spin_until(end_ns)
 }
 
-/// Alternates between the core and the other tasks until they are idle, or until `end_ns`. From
-/// `deferral_ns` on, only messages continue that, since they have a bound. Returns whether work is left.
-async fn run_steps(work: &mut impl TickWork, deferral_ns: Option<u64>, end_ns: u64) -> bool {
+/// Alternates between `run_step` and the tasks until they are idle, or the next tick is due. Returns
+/// whether work is left.
+async fn repeat_step<W: TickWork>(
+    work: &mut W,
+    plan: TickPlan,
+    run_step: impl Fn(&mut W, u64) -> bool,
+) -> bool {
+    let mut now_ns = work.now_ns();
     loop {
-        let step = work.step_core(deferral_ns.is_some());
-        let has_backlog = step.due_ns <= work.now_ns();
-        let deferral_ns = deferral_ns.filter(|_| !step.has_messages);
-        if has_backlog && deferral_ns.is_none() {
+        let has_backlog = run_step(work, now_ns);
+        if has_backlog && plan.polls_sockets {
             // A trip of a client without a proxy overtakes the backlog.
             work.poll_sockets().await;
         } else if !work.run_tasks().await && !has_backlog {
             return false;
         }
-        let limit_ns = deferral_ns.filter(|_| !work.has_queued_message()).unwrap_or(end_ns);
-        if work.now_ns() >= limit_ns.min(end_ns) {
+        now_ns = work.now_ns();
+        if now_ns >= plan.end_ns {
             return true;
         }
     }

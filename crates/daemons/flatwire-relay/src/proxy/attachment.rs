@@ -1,6 +1,7 @@
 //! The proxy's end of an attachment. A thread of its own writes the frames, so that no client's
 //! work moves them.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -11,20 +12,21 @@ use flatwire_sys::clock::{read_unslewed_time_ns, sleep_for};
 use flatwire_sys::thread::{disable_timer_slack, set_realtime_priority};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 
 /// As long as the client library waits before it reconnects to a silent relay.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long an error of the writer waits for one of the reader.
+const READ_ERROR_TIMEOUT: Duration = Duration::from_millis(10);
 /// That of a pacer, and above a gateway's.
 const WRITER_PRIORITY: i32 = 50;
 
 /// Dropping it closes the connection.
 pub(super) struct ProxyAttachment {
     pub multiplexer: Multiplexer,
-    connection: Arc<Mutex<PacedConnection>>,
-    /// A duplicate of the connection's socket, for its readiness.
-    socket: TcpStream,
-    writer_error: watch::Receiver<Option<io::Error>>,
+    /// The reader, and a task that waits for the writer's error. A frame then polls no other future.
+    tasks: JoinSet<io::Error>,
 }
 
 fn lock_connection(connection: &Mutex<PacedConnection>) -> MutexGuard<'_, PacedConnection> {
@@ -53,39 +55,56 @@ impl ProxyAttachment {
             Some(frame_bytes),
         )?;
         let connection = Arc::new(Mutex::new(connection));
-        let (error_sender, writer_error) = watch::channel(None);
+        let (error_sender, writer_error) = oneshot::channel();
         let weak_connection = Arc::downgrade(&connection);
-        let run_writer = move || error_sender.send_replace(write_frames(&weak_connection).err());
+        let run_writer =
+            move || write_frames(&weak_connection).map_err(|error| error_sender.send(error));
         std::thread::Builder::new().name("frame-writer".to_owned()).spawn(run_writer)?;
-        let attachment =
-            Self { multiplexer, connection, socket: TcpStream::from_std(socket)?, writer_error };
-        while attachment.read_frames().await.map_err(explain_early_close)? == 0 {}
-        Ok(attachment)
-    }
-
-    pub(super) async fn read_until_failure(&self) -> io::Error {
-        loop {
-            if let Err(error) = self.read_frames().await {
-                return error;
-            }
-        }
-    }
-
-    /// Waits for bytes, and returns the number of frames that they complete.
-    async fn read_frames(&self) -> io::Result<usize> {
-        // The relay opens no stream.
-        let read_frames =
-            || lock_connection(&self.connection).read_frames(read_unslewed_time_ns, |_, _| {});
-        let mut writer_error = self.writer_error.clone();
-        tokio::select! {
+        let (socket, (start_sender, start)) = (TcpStream::from_std(socket)?, oneshot::channel());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(async {
+            let error = writer_error.await.unwrap_or_else(io::Error::other);
             // A refusal of the certificate also fails the writer, but only the read gives its cause.
+            tokio::time::sleep(READ_ERROR_TIMEOUT).await;
+            error
+        });
+        tasks.spawn(async move {
+            let Err(error) = read_frames(&socket, &connection, start_sender).await;
+            error
+        });
+        let mut attachment = Self { multiplexer, tasks };
+        tokio::select! {
             biased;
-            result = self.socket.async_io(Interest::READABLE, read_frames) => result,
-            error = writer_error.wait_for(Option::is_some) => {
-                let error = error.map_err(io::Error::other)?;
-                Err(io::Error::other(error.as_ref().map(io::Error::to_string).unwrap_or_default()))
-            }
+            Ok(()) = start => Ok(attachment),
+            error = attachment.wait_for_failure() => Err(explain_early_close(error)),
         }
+    }
+
+    pub(super) async fn wait_for_failure(&mut self) -> io::Error {
+        let result = self.tasks.join_next().await.expect("only the first failure is awaited");
+        result.unwrap_or_else(io::Error::other)
+    }
+}
+
+/// Reads until `connection` fails, and notifies `start_sender` of the first frame. `socket` is a
+/// duplicate of the connection's socket, for its readiness.
+async fn read_frames(
+    socket: &TcpStream,
+    connection: &Mutex<PacedConnection>,
+    start_sender: oneshot::Sender<()>,
+) -> io::Result<Infallible> {
+    let mut start_sender = Some(start_sender);
+    loop {
+        let read_once = || {
+            let mut connection = lock_connection(connection);
+            // The relay opens no stream.
+            if connection.read_frames(read_unslewed_time_ns, |_, _| {})? > 0 {
+                start_sender.take().map(|sender| sender.send(()));
+            }
+            // This waits for the next frame without a further system call.
+            connection.has_unread_bytes().then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
+        };
+        socket.async_io(Interest::READABLE, read_once).await?;
     }
 }
 

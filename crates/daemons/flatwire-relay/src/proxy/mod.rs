@@ -68,14 +68,15 @@ async fn maintain_attachment(
     let mut logged_error = None;
     loop {
         let error = match ProxyAttachment::connect(connector, options.frame_bytes).await {
-            Ok(attachment) => {
+            Ok(mut attachment) => {
                 tracing::info!(relay = options.relay.address, "attached");
                 logged_error = None;
-                state.send_replace(Some(Ok(attachment.multiplexer.clone())));
+                let multiplexer = attachment.multiplexer.clone();
+                state.send_replace(Some(Ok(multiplexer.clone())));
                 let planner_socket = options.planner_socket.as_deref();
                 tokio::select! {
-                    error = attachment.read_until_failure() => error,
-                    Err(error) = serve_planners(planner_socket, &attachment.multiplexer) => return Err(error),
+                    error = attachment.wait_for_failure() => error,
+                    Err(error) = serve_planners(planner_socket, &multiplexer) => return Err(error),
                 }
             }
             Err(error) => error,

@@ -78,7 +78,7 @@ impl Relay for ProxyService {
         &self,
         request: Request<JsonDocument>,
     ) -> Result<Response<JsonDocument>, Status> {
-        let MessageStream { sender, receiver } = self.open_stream(Service::Manage).await?;
+        let MessageStream { mut sender, receiver } = self.open_stream(Service::Manage).await?;
         sender.send_message(request.into_inner().json.into(), false).await?;
         Ok(Response::new(JsonDocument { json: receiver.receive_text().await? }))
     }

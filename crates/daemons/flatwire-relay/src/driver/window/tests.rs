@@ -1,9 +1,8 @@
 //! Ticks in virtual time, with the system calls that a host would see.
 
-use flatwire_model::timing::MAX_TICK_NS;
 use futures_util::FutureExt;
 
-use super::super::step::{PADDED_SLICE_NS, SLICE_NS};
+use super::super::step::SLICE_NS;
 use super::*;
 
 const ITEM_NS: u64 = 10 * NS_PER_US;
@@ -16,6 +15,9 @@ struct VirtualRelay {
     message_count: u64,
     setup_count: u64,
     row_count: u64,
+    round_start_ns: Option<u64>,
+    /// The sum of the ticks' lengths.
+    busy_ns: u64,
     /// The planted defect: the frames are written as soon as a step has handled a message.
     writes_on_event: bool,
     /// Each system call with its time.
@@ -39,8 +41,10 @@ impl VirtualRelay {
             let start_ns = self.now_ns.max(index * MAX_TICK_NS);
             self.now_ns = start_ns;
             let end_ns = (index + 1) * MAX_TICK_NS;
-            let plan = TickPlan { attachment_count: 1, is_padded, work_ns: 350_000, end_ns };
+            let padded_ns = is_padded.then_some(350_000);
+            let plan = TickPlan { attachment_count: 1, padded_ns, polls_sockets: true, end_ns };
             let has_overrun = window.run_tick(self, start_ns, plan).now_or_never().unwrap();
+            self.busy_ns += self.now_ns - start_ns;
             self.make_call("sleep");
             totals[0] += u64::from(has_overrun);
             totals[1] = totals[1].max(self.setup_count);
@@ -63,26 +67,32 @@ impl TickWork for VirtualRelay {
         self.make_call("poll");
     }
 
-    fn step_core(&mut self, defers_work: bool) -> StepResult {
-        let max_slice_ns = if defers_work { PADDED_SLICE_NS } else { SLICE_NS };
+    fn step_core(&mut self, now_ns: u64) -> bool {
+        self.step_messages(now_ns)
+            | self.run_deferred_work(now_ns, self.now_ns + SLICE_NS).is_some()
+    }
+
+    fn step_messages(&mut self, _: u64) -> bool {
         let message_count = self.message_count.min(SLICE_NS / ITEM_NS);
-        let setup_count = self.setup_count.min(max_slice_ns.div_ceil(ITEM_NS));
         self.message_count -= message_count;
-        self.setup_count -= setup_count;
-        self.row_count += setup_count;
-        self.now_ns += (message_count + setup_count) * ITEM_NS;
+        self.now_ns += message_count * ITEM_NS;
         if self.writes_on_event && message_count > 0 {
             self.write_frames();
         }
-        let due_ns = if self.message_count + self.setup_count > 0 { 0 } else { u64::MAX };
-        StepResult { due_ns, has_messages: self.message_count > 0 }
+        self.message_count > 0
+    }
+
+    fn run_deferred_work(&mut self, now_ns: u64, end_ns: u64) -> Option<u64> {
+        let setup_count =
+            self.setup_count.min(end_ns.saturating_sub(self.now_ns).div_ceil(ITEM_NS));
+        self.setup_count -= setup_count;
+        self.row_count += setup_count;
+        self.now_ns += setup_count * ITEM_NS;
+        self.round_start_ns = self.round_start_ns.or(Some(now_ns)).filter(|_| self.setup_count > 0);
+        self.round_start_ns
     }
 
     async fn run_tasks(&mut self) -> bool {
-        false
-    }
-
-    fn has_queued_message(&self) -> bool {
         false
     }
 
@@ -97,8 +107,9 @@ impl TickWork for VirtualRelay {
         has_row
     }
 
-    fn spin_until(&mut self, time_ns: u64) {
+    fn spin_until(&mut self, time_ns: u64) -> u64 {
         self.now_ns = self.now_ns.max(time_ns);
+        self.now_ns
     }
 
     fn write_frames(&mut self) {
@@ -147,6 +158,16 @@ fn planted_event_driven_write_or_missing_padding_shows_the_storm() {
 fn burst_of_messages_overruns_the_window_and_is_not_deferred() {
     let get_input = |index| [if index == 7 { 80 } else { 0 }, 0];
     assert_eq!(VirtualRelay::default().run_ticks(true, get_input), [1, 0, 0]);
+}
+
+#[test]
+fn ticks_after_an_overrun_make_up_for_its_cpu_time() {
+    let [calm_ns, storm_ns] = [0, 80].map(|message_count| {
+        let mut relay = VirtualRelay::default();
+        relay.run_ticks(true, |index| [if index % 50 == 7 { message_count } else { 0 }, 0]);
+        relay.busy_ns
+    });
+    assert_eq!(calm_ns, storm_ns);
 }
 
 #[test]
