@@ -16,4 +16,7 @@ The open cases were rejected by argument:
 | Wait 60 s for a publisher's first frame | A mistyped group would stay unreported six times as long, and the 10 s are a promise. Before its first frame, nothing on the LAN states a publisher's MaxTime |
 | Require only the ports on which the bridge has learned an address | A subscriber need never send, and a laptop that was unplugged has sent. A trip for the former would be confirmed, which is [8.2](8.2-physical-port.md) again. Naming the port as `interface` avoids the alarm |
 
-**Cost.** A spare device that is not among `publishers` is now named after 10 s instead of 2.5 s, if the listed one was never heard.
+**Cost, and its repair in 0.11.0.** A spare device that is not among `publishers` was named only after 10 s instead of 2.5 s, if the listed one was never heard, so its trips of those 7.5 s were lost with no alarm.
+Going back to 2.5 s would bring back the false alarm. A spare repeats as often as the device that it replaces, so the unlisted frame's own `timeAllowedToLive` now sets the deadline, from 2.5 to 10 s.
+A new state has a short one, so every lost trip is named from 2.5 s on. The false alarm remains only if a faster source shares the group of a slow publisher, and `max_time_ms` removes it.
+The test is `frame_of_a_spare_device_is_reported_after_its_own_time_to_live_and_at_least_2_500_ms`.

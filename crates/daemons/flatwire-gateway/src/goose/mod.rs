@@ -197,7 +197,8 @@ impl GooseAdapter {
         if let Some(FrameSummary { control_block, .. }) = parse_frame(frame)
             && self.filter.groups.contains(&control_block.group)
             && !self.uplink.is_standby()
-            && let Some(missing) = self.lock_publishers().find_missing_publisher(arrival)
+            && let Some(missing) =
+                self.lock_publishers().find_missing_publisher(arrival, parse_time_to_live(frame))
         {
             let detail = format_args!(
                 "the source is not among publishers, and publisher {} is silent",

@@ -37,8 +37,10 @@ pub(super) struct PublisherMonitor {
     senders: SilenceMonitor<Sender>,
     /// When each of the configured publishers should have been heard again, if it has been heard.
     deadlines: BTreeMap<[u8; 6], Option<Instant>>,
+    start: Instant,
     /// When each of them should first have been heard.
     first_deadline: Instant,
+    has_max_time: bool,
     /// Whether the service selects one `gocbRef`, so that a frame from another address is a spare device's.
     has_one_block: bool,
     latest_sender: Option<Sender>,
@@ -59,7 +61,9 @@ impl PublisherMonitor {
         Self {
             senders,
             deadlines: filter.publishers.iter().map(|&address| (address, None)).collect(),
+            start: now,
             first_deadline,
+            has_max_time: filter.max_time.is_some(),
             has_one_block: incoming.unwrap_or(filter).control_block.is_some(),
             latest_sender: None,
         }
@@ -102,10 +106,20 @@ impl PublisherMonitor {
         self.expect_frame(now, Sender::Remote(block), time_to_live);
     }
 
-    /// Returns a configured publisher that is overdue at `time`, and so may have been replaced.
-    pub(super) fn find_missing_publisher(&self, time: Instant) -> Option<[u8; 6]> {
-        let is_overdue =
-            |deadline: &Option<Instant>| deadline.unwrap_or(self.first_deadline) <= time;
+    /// Returns a configured publisher that is overdue at `time`, and so may have been replaced by the
+    /// source of a frame with `time_to_live`. A spare device repeats as often as the one that it replaces,
+    /// so that value also applies to a publisher that was never heard.
+    pub(super) fn find_missing_publisher(
+        &self,
+        time: Instant,
+        time_to_live: Option<Duration>,
+    ) -> Option<[u8; 6]> {
+        let interval = time_to_live.unwrap_or_default().max(USUAL_REPEAT_INTERVAL);
+        let first_deadline = match self.has_max_time {
+            true => self.first_deadline,
+            false => self.first_deadline.min(compute_deadline(self.start, interval)),
+        };
+        let is_overdue = |deadline: &Option<Instant>| deadline.unwrap_or(first_deadline) <= time;
         self.deadlines
             .iter()
             .find(|(_, deadline)| is_overdue(deadline))
@@ -146,10 +160,10 @@ mod tests {
         );
         monitor.record_local_frame(start, block, Some(time_to_live));
         assert_eq!(monitor.senders.take_silent(start + time_to_live), [Sender::Group([1; 6])]);
-        assert_eq!(monitor.find_missing_publisher(start + time_to_live), None);
+        assert_eq!(monitor.find_missing_publisher(start + time_to_live, None), None);
         let end = start + time_to_live + TIME_TO_LIVE_MARGIN;
         assert_eq!(monitor.senders.take_silent(end), [Sender::Local(block)]);
-        assert_eq!(monitor.find_missing_publisher(end), Some(block.publisher));
+        assert_eq!(monitor.find_missing_publisher(end, None), Some(block.publisher));
     }
 
     #[test]
@@ -161,9 +175,27 @@ mod tests {
             let mut monitor = PublisherMonitor::new(start, &filter, None);
             for (time_ms, is_overdue) in [(timeout_ms - 1, false), (timeout_ms, true)] {
                 let time = start + Duration::from_millis(time_ms);
-                assert_eq!(monitor.find_missing_publisher(time).is_some(), is_overdue);
+                assert_eq!(
+                    monitor.find_missing_publisher(time, Some(MAX_TIME_TO_LIVE)).is_some(),
+                    is_overdue
+                );
                 assert_eq!(monitor.senders.take_silent(time).len(), usize::from(is_overdue));
             }
+        }
+    }
+
+    #[test]
+    fn frame_of_a_spare_device_is_reported_after_its_own_time_to_live_and_at_least_2_500_ms() {
+        for (time_to_live_ms, timeout_ms) in [(None, 2_500), (Some(4), 2_500), (Some(8_000), 8_500)]
+        {
+            let (start, time_to_live) =
+                (Instant::now(), time_to_live_ms.map(Duration::from_millis));
+            let filter = FrameFilter { publishers: vec![[2; 6]], ..FrameFilter::default() };
+            let monitor = PublisherMonitor::new(start, &filter, None);
+            let missing_publishers = [timeout_ms - 1, timeout_ms].map(|time_ms| {
+                monitor.find_missing_publisher(start + Duration::from_millis(time_ms), time_to_live)
+            });
+            assert_eq!(missing_publishers, [None, Some([2; 6])]);
         }
     }
 
