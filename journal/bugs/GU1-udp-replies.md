@@ -26,6 +26,24 @@ that it answers, and it is the reply that is refused if its addressee is unknown
 **Costs.** A device that accepts only the source port of `listen` needs `connect` at its client's gateway. A master that polls several devices with one datagram needs `connect` at
 the devices' gateways: without it, the order of the datagrams cannot tell that master from a device with two masters.
 
-**What remains unknowable.** A device that sends to a fixed port does not say whom it answers, so the first client gets that. So it does with the first datagram of a device without `connect`
-after the restart of that device's gateway, and with the replies of such a device to several peers that all have `connect`.
-`reply_of_a_device_without_connect_names_its_client_after_a_restart` is the expected failure.
+## Devices that do not show whom they answer
+
+Release 0.10.0 called three cases unknowable. Two were not: the gateway cannot always know the addressee, but it can know that it does not.
+
+| Case | Rule in 0.11.0 | Test, which fails on 0.10.0 |
+|---|---|---|
+| A `connect` device replies to a fixed port | Until it sends to a client's port, it is served like a device without `connect`: the next datagram after a request is the reply, and one that could answer two clients is rejected | `test_reply_to_a_fixed_port_goes_only_to_the_client_that_asked` |
+| The first reply of a device without `connect` after its gateway restarts | The gateway marks its first datagram, if that comes within 10 s. A peer that has heard it before refuses that one if another of its clients, or another peer, may have asked | `test_reply_after_a_restart_without_connect_goes_to_no_other_client` |
+
+**Rejected for the restart.** Counting the clients that the peers' probes list needs no new tag, but the reply usually precedes the first probe. Refusing all datagrams for 10 s loses a stream's.
+
+**Costs.** A gateway of 0.10.0 refuses the marked datagram, with an alarm. An event of a device that has never used a client's port goes to the client whose request is unanswered.
+
+**What remains.** Each of these has the same datagrams in the same order as a set-up in which today's choice is right.
+
+| Case | It looks like |
+|---|---|
+| A fixed-port device sends a second datagram for one request, or an event just before its reply | An event after the reply |
+| Several peers that all have `connect` ask a device that does not show whom it answers | One master that polls several devices |
+
+`test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client` is the expected failure.

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 
 use super::envelope::{ClientId, Destination, Envelope};
-use super::requests::Requests;
+use super::requests::{REMEDY, Requests};
 use crate::message::hash_text;
 
 /// Most clients that a service remembers. A new one replaces the one that has been idle longest.
@@ -112,10 +112,7 @@ impl ClientTable {
         }
         self.clients.insert(key, client);
         let is_first = self.first_key == Some(key);
-        let requester = if is_first { self.requests.record_reply(now) } else { Ok(None) };
-        let requester = requester.map_err(|_| {
-            anyhow!("it may answer any of several clients; set connect to serve several at once")
-        })?;
+        let requester = if is_first { self.requests.record_reply(now)? } else { None };
         let destination = requester.map_or(Destination::AllPeers { is_first }, Destination::Client);
         Ok(Envelope { source: key, destination })
     }
@@ -172,12 +169,21 @@ impl ClientTable {
         ensure!(
             self.first_key != Some(key)
                 || requester.is_none_or(|id| self.requests.admit_request(now, id)),
-            "the device has yet to answer another client; set connect to serve several at once"
+            "the device has yet to answer another client; {REMEDY}"
         );
         (client.active_time, client.is_answered) = (now, true);
         client.unanswered_count = client.unanswered_count.saturating_sub(1);
         client.reply_count = client.reply_count.saturating_add(1);
         Ok(*client)
+    }
+
+    /// Returns whether a client other than the first may still get a reply.
+    pub(super) fn has_further_requester(&self, now: Instant) -> bool {
+        self.clients.iter().any(|(&key, client)| {
+            Some(key) != self.first_key
+                && client.unanswered_count > 0
+                && now < client.request_time + REPLY_TIMEOUT
+        })
     }
 
     pub(super) fn record_failure(&mut self, address: SocketAddr) {
@@ -224,19 +230,6 @@ mod tests {
         assert_eq!(find_address(&mut table, now, key), None);
         record_request(&mut table, now, first);
         assert_eq!(find_address(&mut table, now, key), Some(first));
-    }
-
-    /// A restarted gateway cannot know that a device without `connect` still owes a reply.
-    #[test]
-    #[should_panic = "known issue GU1"]
-    fn reply_of_a_device_without_connect_names_its_client_after_a_restart() {
-        let (now, device) = (Instant::now(), build_address(1, 1));
-        let (mut table, requester) = (ClientTable::default(), ClientId { endpoint: 1, client: 5 });
-        record_request(&mut table, now, device);
-        table.select_recipient(now, None, Some(requester)).unwrap();
-        table = ClientTable::default();
-        let envelope = table.record_datagram(now, device, None).unwrap();
-        assert_eq!(envelope.destination, Destination::Client(requester), "known issue GU1");
     }
 
     #[test]

@@ -5,6 +5,8 @@ use flatwire_client::Bytes;
 const FURTHER_CLIENT_TAG: u8 = 0;
 const FIRST_CLIENT_TAG: u8 = 1;
 const ADDRESSED_TAG: u8 = 2;
+const RESTART_TAG: u8 = 3;
+const SHARED_RESTART_TAG: u8 = 4;
 
 /// The `client` of a gateway's `connect` device. Any other is the hash of the client's address.
 pub(super) const CONFIGURED_DEVICE: u32 = 0;
@@ -21,6 +23,8 @@ pub(crate) enum Destination {
     /// The `connect` device or the first client of every peer. `is_first` is whether the source is
     /// that of its own gateway.
     AllPeers { is_first: bool },
+    /// Like `AllPeers` from the first client, but it may answer a request from before its gateway started.
+    AfterRestart { has_several_peers: bool },
     /// Only this client.
     Client(ClientId),
 }
@@ -37,6 +41,8 @@ impl Envelope {
         let (tag, addressee) = match self.destination {
             Destination::AllPeers { is_first: false } => (FURTHER_CLIENT_TAG, None),
             Destination::AllPeers { is_first: true } => (FIRST_CLIENT_TAG, None),
+            Destination::AfterRestart { has_several_peers: false } => (RESTART_TAG, None),
+            Destination::AfterRestart { has_several_peers: true } => (SHARED_RESTART_TAG, None),
             Destination::Client(id) => {
                 (ADDRESSED_TAG, Some([id.endpoint, id.client].map(u32::to_be_bytes)))
             }
@@ -57,6 +63,8 @@ impl Envelope {
         let destination = match tag {
             FURTHER_CLIENT_TAG => Destination::AllPeers { is_first: false },
             FIRST_CLIENT_TAG => Destination::AllPeers { is_first: true },
+            RESTART_TAG => Destination::AfterRestart { has_several_peers: false },
+            SHARED_RESTART_TAG => Destination::AfterRestart { has_several_peers: true },
             ADDRESSED_TAG => {
                 Destination::Client(ClientId { endpoint: take_word()?, client: take_word()? })
             }
@@ -76,6 +84,8 @@ mod tests {
         for (destination, expected) in [
             (Destination::AllPeers { is_first: false }, &b"\0\0\0\0\x05value"[..]),
             (Destination::AllPeers { is_first: true }, b"\x01\0\0\0\x05value"),
+            (Destination::AfterRestart { has_several_peers: false }, b"\x03\0\0\0\x05value"),
+            (Destination::AfterRestart { has_several_peers: true }, b"\x04\0\0\0\x05value"),
             (addressee, b"\x02\0\0\0\x05\0\0\0\x07\0\0\0\x09value"),
         ] {
             let envelope = Envelope { source: 5, destination };

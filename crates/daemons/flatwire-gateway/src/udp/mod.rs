@@ -20,9 +20,10 @@ use flatwire_client::Bytes;
 use flatwire_model::Profile;
 use tokio::task::JoinSet;
 
-use self::clients::{ClientTable, MAX_CLIENT_COUNT};
+use self::clients::{ClientTable, MAX_CLIENT_COUNT, REPLY_TIMEOUT};
 pub(crate) use self::envelope::Envelope;
 use self::envelope::{CONFIGURED_DEVICE, ClientId, Destination};
+use self::requests::{AmbiguousReply, REMEDY, Requests};
 use self::socket::DatagramSocket;
 use self::streams::{Sender, StreamMonitor};
 use crate::alarm::AlarmKind;
@@ -61,6 +62,12 @@ struct State {
     clients: ClientTable,
     last_source: Option<IpAddr>,
     sessions: BTreeMap<ClientId, Session>,
+    /// The requests to the `connect` device, until it sends to the socket of a session.
+    fixed_port_requests: Option<Requests>,
+    /// Until this time, the first datagram at `listen` may answer a request that an earlier gateway passed on.
+    restart_end: Option<Instant>,
+    /// The peers from which a datagram has come.
+    heard_peers: BTreeSet<u32>,
     /// The address to which the `connect` device last sent, if `listen` is a wildcard.
     reply_address: Option<IpAddr>,
     /// The `connect` device, and the clients whose latest datagrams may have been lost.
@@ -68,6 +75,23 @@ struct State {
     streams: Option<StreamMonitor>,
     /// The multicast groups that the socket has joined, with their interfaces.
     groups: BTreeSet<(IpAddr, u32)>,
+}
+
+impl State {
+    /// Returns the destination of a datagram of the `connect` device at the socket for `destination`.
+    fn address_reply(
+        &mut self,
+        now: Instant,
+        destination: Destination,
+    ) -> Result<Destination, AmbiguousReply> {
+        self.fixed_port_requests.take_if(|_| matches!(destination, Destination::Client(_)));
+        match &mut self.fixed_port_requests {
+            Some(requests) if requests.is_reply_due(now) => {
+                Ok(requests.record_reply(now)?.map_or(destination, Destination::Client))
+            }
+            _ => Ok(destination),
+        }
+    }
 }
 
 pub(crate) struct UdpAdapter {
@@ -99,7 +123,11 @@ impl UdpAdapter {
         let label = format!("{endpoint}/{}", service.name);
         let socket = DatagramSocket::bind(address, &label, service.is_urgent())
             .with_context(|| format!("cannot bind UDP address {address}"))?;
+        let is_published =
+            matches!(service.profile, Profile::C37118 | Profile::Goose | Profile::GooseCompact);
         let state = State {
+            fixed_port_requests: (!is_published).then(Requests::default),
+            restart_end: (!is_published).then(|| Instant::now() + REPLY_TIMEOUT),
             devices: connect
                 .map(|device| (device.ip(), PresenceMonitor::new(device)))
                 .into_iter()
@@ -114,10 +142,7 @@ impl UdpAdapter {
             connect,
             endpoint: endpoint.to_owned(),
             endpoint_hash: hash_text(endpoint),
-            is_published: matches!(
-                service.profile,
-                Profile::C37118 | Profile::Goose | Profile::GooseCompact
-            ),
+            is_published,
             state: Mutex::new(state),
             uplink,
             lan,
@@ -139,11 +164,10 @@ impl UdpAdapter {
 
     /// `destination` is that of the socket at which `datagram` arrived.
     fn forward_datagram(&self, datagram: &[u8], info: PacketInfo, destination: Destination) {
-        let mut envelope = Envelope { source: CONFIGURED_DEVICE, destination };
         let Some(source) = info.source else { return };
         let (mut state, now) = (self.lock_state(), Instant::now());
         let has_flow = self.uplink.service.flow.is_some();
-        match self.connect {
+        let envelope = match self.connect {
             None => {
                 if !has_flow {
                     state.clients = ClientTable::default();
@@ -152,26 +176,32 @@ impl UdpAdapter {
                     self.lan.record_device(source);
                     resolve_neighbor(self.local_address, source);
                 }
-                envelope = match state.clients.record_datagram(now, source, info.local_address) {
-                    Ok(envelope) => envelope,
-                    Err(error) => {
-                        let detail = format_args!("cannot pass on a datagram: {error}");
-                        return self.uplink.raise_device_alarm(
-                            AlarmKind::MessageRejected,
-                            source,
-                            detail,
-                        );
-                    }
-                };
+                state.clients.record_datagram(now, source, info.local_address)
             }
             Some(device) if device.ip().to_canonical() == source.ip().to_canonical() => {
                 state.reply_address = info.local_address;
+                let destination = state.address_reply(now, destination).map_err(Into::into);
+                destination.map(|destination| Envelope { source: CONFIGURED_DEVICE, destination })
             }
             Some(_) if has_flow => {
                 let detail = "the sender is not the configured device";
                 return self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
             }
-            Some(_) => {}
+            Some(_) => return,
+        };
+        let mut envelope = match envelope {
+            Ok(envelope) => envelope,
+            Err(error) => {
+                let detail = format_args!("cannot pass on a datagram: {error}");
+                return self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
+            }
+        };
+        if state.restart_end.take().is_some_and(|end| now < end)
+            && envelope.destination == (Destination::AllPeers { is_first: true })
+            && self.connect.is_none()
+        {
+            let has_several_peers = self.uplink.service.peers.len() > 1;
+            envelope.destination = Destination::AfterRestart { has_several_peers };
         }
         if !has_flow {
             return;
@@ -197,14 +227,32 @@ impl UdpAdapter {
         envelope: Envelope,
     ) -> anyhow::Result<Option<Recipient>> {
         let (mut state, now, service) = (self.lock_state(), Instant::now(), &self.uplink.service);
+        let was_heard = !state.heard_peers.insert(hash_text(peer));
         let (key, is_first) = match envelope.destination {
             Destination::Client(id) if id.endpoint != self.endpoint_hash => return Ok(None),
             Destination::Client(id) => (Some(id.client), false),
             Destination::AllPeers { is_first } => (None, is_first),
+            Destination::AfterRestart { has_several_peers } => {
+                // No request reaches a device without `connect` before that has sent a datagram.
+                let is_ambiguous =
+                    was_heard && (has_several_peers || state.clients.has_further_requester(now));
+                ensure!(
+                    !is_ambiguous || self.connect.is_some(),
+                    "it is the first since the peer's gateway restarted, and may answer another client"
+                );
+                (None, true)
+            }
         };
         let is_configured = envelope.source == CONFIGURED_DEVICE;
         let source = ClientId { endpoint: hash_text(peer), client: envelope.source };
+        let may_be_request = service.flow.is_some() && !self.is_published && !is_configured;
         if let Some(address) = self.connect {
+            let requests =
+                state.fixed_port_requests.as_mut().filter(|_| may_be_request && key.is_none());
+            ensure!(
+                requests.is_none_or(|requests| requests.admit_request(now, source)),
+                "the device has yet to answer another client; {REMEDY}"
+            );
             // The service's own socket has no client, so what the device sends there is for all peers.
             let needs_no_session = match service.peers.len() {
                 _ if service.flow.is_none() || key.is_some() => true,
@@ -222,7 +270,6 @@ impl UdpAdapter {
         if state.clients.has_several_clients() {
             self.report_errors(&self.socket, &mut state.clients);
         }
-        let may_be_request = service.flow.is_some() && !self.is_published && !is_configured;
         let client = state.clients.select_recipient(now, key, may_be_request.then_some(source))?;
         let (address, local_address) = (client.address, client.local_address);
         Ok(Some(Recipient { socket: self.socket.clone(), address, local_address }))

@@ -1,4 +1,5 @@
-//! The requests to a device that has only one socket at its gateway, because `connect` is not set.
+//! The requests to a device that sends all replies to one socket of its gateway, because `connect` is not
+//! set or because it replies to a fixed port.
 //!
 //! Only the order of the datagrams shows whom it answers. A datagram is therefore passed on only if
 //! every unanswered request came from one client.
@@ -12,6 +13,9 @@ use super::envelope::ClientId;
 const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A device that sends only after more requests than these does not answer them, like a collector.
 const MAX_OVERLAP_COUNT: u32 = 4;
+/// Ends the alarms about such a device.
+pub(super) const REMEDY: &str =
+    "to serve several at once, set connect and let the device reply to the port that asked";
 
 #[derive(Clone, Copy, Debug, Default)]
 enum State {
@@ -24,7 +28,8 @@ enum State {
 }
 
 /// A datagram may answer the request of any of several clients.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it may answer any of several clients; {REMEDY}")]
 pub(super) struct AmbiguousReply;
 
 #[derive(Default)]
@@ -79,6 +84,11 @@ impl Requests {
             State::Draining(_) => state,
         };
         matches!(self.state, State::Idle).then_some(self.requester).ok_or(AmbiguousReply)
+    }
+
+    /// Returns whether a datagram of the device would be taken for an answer.
+    pub(super) fn is_reply_due(&self, now: Instant) -> bool {
+        !matches!(self.get_state(now), State::Idle)
     }
 
     fn get_state(&self, now: Instant) -> State {

@@ -202,3 +202,69 @@ def test_collector_without_connect_gets_the_datagrams_of_two_senders(
     for index in range(20):
         senders[index % 2].sendto(b"event %d" % index, west)
         assert collector.recv(16) == b"event %d" % index
+
+
+def start_clients(
+    start_gateway: StartGateway, endpoints: list[str]
+) -> list[tuple[socket.socket, Address]]:
+    """Return a master at each of `endpoints`, and the address to which it sends."""
+    addresses = {endpoint: ("127.0.0.1", next(PORTS)) for endpoint in endpoints}
+    for endpoint, address in addresses.items():
+        table = format_udp("east", listen="{}:{}".format(*address))
+        start_gateway(endpoint, table).wait_until_protected()
+    return [(open_device()[0], addresses[endpoint]) for endpoint in endpoints]
+
+
+def format_device_service(endpoints: list[str], **addresses: str) -> str:
+    peers = str(sorted(set(endpoints)))
+    return format_udp("west", **addresses).replace('["west"]', peers)
+
+
+@pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
+def test_reply_to_a_fixed_port_goes_only_to_the_client_that_asked(
+    start_gateway: StartGateway, endpoints: list[str]
+) -> None:
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    table = format_device_service(
+        endpoints, connect=connect, listen="{}:{}".format(*listen)
+    )
+    start_gateway("east", table).wait_until_protected()
+    clients = start_clients(start_gateway, endpoints)
+    for index in range(6):
+        master, address = clients[index % 2]
+
+        def try_poll(
+            master: socket.socket = master, address: Address = address
+        ) -> bool:
+            master.sendto(b"%d" % master.fileno(), address)
+            while select.select([device], [], [], 0.1)[0]:
+                device.sendto(device.recv(16), listen)
+            readers = select.select([client for client, _ in clients], [], [], 0.1)[0]
+            assert all(int(reader.recv(16)) == reader.fileno() for reader in readers)
+            return master in readers
+
+        wait_until(try_poll)
+
+
+@pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
+def test_reply_after_a_restart_without_connect_goes_to_no_other_client(
+    start_gateway: StartGateway, endpoints: list[str]
+) -> None:
+    device, listen = open_device()[0], ("127.0.0.1", next(PORTS))
+    table = format_device_service(endpoints, listen="{}:{}".format(*listen))
+    east = start_gateway("east", table)
+    (first, first_address), (second, second_address) = start_clients(
+        start_gateway, endpoints
+    )
+    first.sendto(b"hello", first_address)
+    exchange_datagram(device, listen, first, b"hello")
+    exchange_datagram(second, second_address, device, b"poll")
+    east.close()
+    east = start_gateway("east", table)
+    east.wait_until_protected()
+    device.sendto(b"value", listen)
+    east.read_alarm("message_failed")
+    exchange_datagram(second, second_address, device, b"poll")
+    exchange_datagram(device, listen, second, b"later value")
+    while select.select([first], [], [], 0.2)[0]:
+        assert first.recv(16) == b"hello"
