@@ -281,3 +281,16 @@ CPU time was not measured. At the [0.23 µs](spare-copies.md#cpu-time) of a rout
 - **The copy's age excess.** I expected a lost trip to cost its successor. Without the hops' allowances, routed copies missed exactly as many trips, and one flood 3 fewer of 470.
 - **A stricter deadline test and a backlog limit** changed nothing. The hop limit, not the deadline, is what limits the flood.
 - **The precedence of trips' copies over control records** slows setups and repairs once those copies are flooded. It gained nothing in 32 trials. Routed copies [needed it](spare-copies.md#detours), in hundreds of trials.
+
+## A compromised relay and the flood
+
+A transit relay holds no key, so it merges the copies of two ingresses by their headers. A compromised relay that sees one header can therefore send the flow's next ones ahead of time, and
+the relays around it then flood no true copy. In 0.9.0 it could already suppress every spare copy of such a flow, by false booked records at the egress, so no further message is at risk.
+But the flood shows the header to more relays: those of its subgraph, not of two paths. Booked routes and every promise are unaffected. No repair was built:
+
+| Option | Why not |
+|---|---|
+| Merge only equal seals | The two ingresses' copies no longer merge. In the prototype that was 226 copies a trip against 112, and 5.7% missed against 4.4% |
+| Flood again when one ingress shows two seals of a fragment | The false copy names the other ingress |
+| A signature that transit relays check | About 50 µs for each copy and relay, in a window that has 0.76 |
+| Flood the first copy from each neighbor | The relay behind a neighbor passes the false copy on first, so only the attacker's own neighbors gain |

@@ -29,3 +29,8 @@ In 7,000 further seeds, no age was too low by 1 ms.
 I did not run the tester's case on real processes.
 
 **Cost.** A link whose two directions get faster more than 1 ms apart can count both falls as a pause at one end ([K12](K12-latency-fall.md)).
+
+## The expected failure
+
+Of 240 sequences of three alternating pauses on a 20 ms link, four understate an age by over 1 ms, at most by 10 ms. In each, the third pause ends during the gap in the neighbor's cells.
+None has only gaps of 11 ms or more, as the report had. `third_pause_that_ends_while_the_neighbors_cells_are_missing_hides_no_age` is the shortest.

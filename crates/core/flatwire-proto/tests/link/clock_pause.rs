@@ -586,6 +586,40 @@ fn three_close_pauses_at_the_ends_of_a_link_hide_no_age() {
     }
 }
 
+/// Pauses the two ends of a 20 ms link in turn, and returns the most by which a record's age is too low.
+fn measure_understatement_ns(pauses_ms: [u64; 3], gaps_ms: [u64; 2]) -> u64 {
+    let mut network = create_line(2, Schedule::default(), 100_000_000);
+    (network.links[0].min_latency_ns, network.links[0].latency_ns) = (20 * MS, 20 * MS);
+    let mut harness = Harness::new(network);
+    harness.verifies_ages = false;
+    harness.run_for(600 * MS);
+    harness.send_stream(&[0, 1], 0..30, MS);
+    for ((relay, pause_ms), gap_ms) in
+        [1, 0, 1].into_iter().zip(pauses_ms).zip([gaps_ms[0], gaps_ms[1], 200])
+    {
+        harness.pause_with_clock(relay, pause_ms * MS);
+        if relay == 0 {
+            harness.run_for(pause_ms * MS);
+        } else {
+            harness.send_stream(&[0, 1], 0..pause_ms, MS);
+        }
+        harness.send_stream(&[0, 1], 0..gap_ms, MS);
+    }
+    let deliveries = harness.nodes[1].deliveries.iter();
+    deliveries
+        .map(|delivery| delivery.true_age_ns.saturating_sub(delivery.reported_age_ns))
+        .max()
+        .unwrap()
+}
+
+/// The neighbor's missing cells hide the end of the third pause from the records that wait through it.
+#[test]
+#[should_panic(expected = "known issue TU2")]
+fn third_pause_that_ends_while_the_neighbors_cells_are_missing_hides_no_age() {
+    assert!(measure_understatement_ns([10, 10, 10], [11, 25]) < MS);
+    assert!(measure_understatement_ns([10, 10, 10], [11, 5]) < MS, "known issue TU2");
+}
+
 #[test]
 fn link_that_gets_faster_is_no_pause_while_another_is_late_within_its_jitter() {
     let mut network = create_line(3, Schedule::default(), 100_000_000);
