@@ -25,7 +25,7 @@ use crate::wire::proto::JsonDocument;
 use crate::wire::service::relay_client::RelayClient;
 use crate::wire::{
     BatchSender, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, QueueSize, create_queue, decode_batch,
-    mark_urgent_batch,
+    mark_batch_priority,
 };
 
 /// The DNS name in every relay certificate. Clients identify a relay by its pinned certificate.
@@ -123,9 +123,8 @@ impl RelayChannel {
     ) -> Result<(BatchSender<ClientRequest>, EventStream), ConnectError> {
         let limit = QueueSize { item_count: REQUEST_QUEUE_CAPACITY, byte_count: usize::MAX };
         let (sender, batches) = create_queue(limit);
-        let batches = batches.with_urgency().filter_map(|batch| ready(batch.ok()));
-        let batches = batches
-            .map(|(batch, is_urgent)| if is_urgent { mark_urgent_batch(batch) } else { batch });
+        let batches = batches.with_priority().filter_map(|batch| ready(batch.ok()));
+        let batches = batches.map(|(batch, priority)| mark_batch_priority(batch, priority));
         let response = self.client.clone().attach(batches).await;
         let batches =
             response.map_err(|status| convert_status(&self.address, status))?.into_inner();

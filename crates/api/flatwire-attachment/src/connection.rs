@@ -22,8 +22,11 @@ use crate::stream::MessageStream;
 pub const ALPN_PROTOCOL: &[u8] = b"flatwire-paced/2";
 /// Most attachments of one relay. Each takes about 30 µs of every tick on a virtual machine.
 pub const MAX_CONNECTION_COUNT: usize = 8;
-/// Most frames of missed ticks that one write makes up for.
+/// Most frames in one write, for missed ticks or for a burst. They take 0.2 ms at 1 Gbit/s.
 const MAX_WRITE_FRAME_COUNT: u64 = 8;
+/// Trips and alarms that would wait for more frames than this are a burst, and get further frames at
+/// once. Constant frames for a burst would take more of a small host than its links (`journal/tick-cost.md`).
+const MAX_BACKLOG_FRAME_COUNT: usize = 2;
 /// The size of one read, so the backlog of a stall is cleared in a few ticks.
 const MAX_READ_FRAME_COUNT: usize = 64;
 /// The socket takes no further frame while this much is unsent, so little padding precedes a trip.
@@ -58,6 +61,8 @@ pub struct PacedConnection {
     outgoing_frame: Vec<u8>,
     /// The wait of the latest read's last frame, until the next frame reports it.
     wait_us: Option<u16>,
+    /// Whether a burst has started, and trips or alarms are still waiting.
+    is_in_burst: bool,
     phase_step_ns: i64,
     peer_tick_ns: u64,
     /// The `echo_ns` of the next frame.
@@ -95,6 +100,7 @@ impl PacedConnection {
             plaintext: Vec::new(),
             outgoing_frame: Vec::new(),
             wait_us: None,
+            is_in_burst: false,
             phase_step_ns: 0,
             peer_tick_ns: MAX_TICK_NS,
             echo_ns: [0; 2],
@@ -182,31 +188,32 @@ impl PacedConnection {
         }
     }
 
-    /// Fills and encrypts the frames of `tick`, unless the socket has yet to
-    /// take earlier ones. Fails once the peer has sent nothing for `timeout`.
-    pub fn seal_frames(&mut self, tick: FrameTick, timeout: Duration) -> io::Result<()> {
+    /// Fills and encrypts the frames of `tick`, unless the socket has yet to take earlier ones. Returns
+    /// the number of further frames for a burst. Fails once the peer has sent nothing for `timeout`.
+    pub fn seal_frames(&mut self, tick: FrameTick, timeout: Duration) -> io::Result<u64> {
         self.silent_ns += tick.length_ns;
         if Duration::from_nanos(self.silent_ns) > timeout {
             return Err(io::Error::new(ErrorKind::TimedOut, format!("no frame for {timeout:?}")));
         }
-        if let Some(frame_bytes) = self.frame_bytes.filter(|_| !self.tls.wants_write()) {
-            let (tick_us, send_ns, echo_ns) =
-                ((tick.length_ns / NS_PER_US) as u16, tick.send_ns, self.echo_ns);
-            for _ in 0..tick.count.min(MAX_WRITE_FRAME_COUNT) {
-                self.outgoing_frame.clear();
-                FrameHeader {
-                    frame_bytes,
-                    wait_us: self.wait_us.take(),
-                    tick_us,
-                    send_ns,
-                    echo_ns,
-                }
+        let Some(frame_bytes) = self.frame_bytes.filter(|_| !self.tls.wants_write()) else {
+            return Ok(0);
+        };
+        let (tick_us, send_ns, echo_ns) =
+            ((tick.length_ns / NS_PER_US) as u16, tick.send_ns, self.echo_ns);
+        let mut frame_count = 0;
+        while frame_count < MAX_WRITE_FRAME_COUNT && (frame_count < tick.count || self.is_in_burst)
+        {
+            self.outgoing_frame.clear();
+            FrameHeader { frame_bytes, wait_us: self.wait_us.take(), tick_us, send_ns, echo_ns }
                 .encode(&mut self.outgoing_frame);
-                self.multiplexer.fill_frame(&mut self.outgoing_frame, frame_bytes.into());
-                self.tls.writer().write_all(&self.outgoing_frame)?;
-            }
+            let length = usize::from(frame_bytes);
+            let backlog_bytes = self.multiplexer.fill_frame(&mut self.outgoing_frame, length);
+            self.tls.writer().write_all(&self.outgoing_frame)?;
+            frame_count += 1;
+            let max_bytes = if self.is_in_burst { 0 } else { MAX_BACKLOG_FRAME_COUNT * length };
+            self.is_in_burst = backlog_bytes > max_bytes;
         }
-        Ok(())
+        Ok(frame_count.saturating_sub(tick.count))
     }
 
     /// Writes the sealed frames in one call, whose cost does not depend on their content.

@@ -11,27 +11,43 @@ use crate::frame::{CHUNK_HEADER_BYTES, Chunk, ItemKind};
 /// Most that a stream sends in one turn.
 const MAX_CHUNK_BYTES: usize = 512;
 
+#[derive(Debug)]
+pub(crate) struct Item {
+    pub kind: ItemKind,
+    /// The unsent part.
+    pub bytes: Bytes,
+    /// Whether it is urgent or has an alarm.
+    pub is_critical: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Lane {
-    /// Each stream with the rest of its first item, in the order of their turns.
-    turns: VecDeque<(u32, ItemKind, Bytes)>,
+    /// Each stream with its first item, in the order of their turns.
+    turns: VecDeque<(u32, Item)>,
     /// The later items of each stream in `turns`. An empty queue allocates nothing.
-    later_items: FxHashMap<u32, VecDeque<(ItemKind, Bytes)>>,
+    later_items: FxHashMap<u32, VecDeque<Item>>,
+    /// The unsent bytes of the items with `is_critical`.
+    critical_bytes: usize,
 }
 
 impl Lane {
-    pub(crate) fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes) {
+    pub(crate) fn push_item(&mut self, stream_id: u32, item: Item) {
+        self.critical_bytes += usize::from(item.is_critical) * item.bytes.len();
         match self.later_items.entry(stream_id) {
-            Entry::Occupied(entry) => entry.into_mut().push_back((kind, bytes)),
+            Entry::Occupied(entry) => entry.into_mut().push_back(item),
             Entry::Vacant(entry) => {
                 entry.insert(VecDeque::new());
-                self.turns.push_back((stream_id, kind, bytes));
+                self.turns.push_back((stream_id, item));
             }
         }
     }
 
     pub(crate) fn count_streams(&self) -> usize {
         self.turns.len()
+    }
+
+    pub(crate) fn get_critical_bytes(&self) -> usize {
+        self.critical_bytes
     }
 
     /// Appends chunks to `frame` until the lane is empty, or no chunk fits within `max_length`.
@@ -42,17 +58,18 @@ impl Lane {
         is_urgent: bool,
     ) {
         while let free_bytes @ 1.. = max_length.saturating_sub(frame.len() + CHUNK_HEADER_BYTES)
-            && let Some((stream_id, kind, mut unsent)) = self.turns.pop_front()
+            && let Some((stream_id, mut item)) = self.turns.pop_front()
         {
-            let bytes = &unsent[..unsent.len().min(free_bytes).min(MAX_CHUNK_BYTES)];
-            let is_last = bytes.len() == unsent.len();
-            Chunk { kind, is_urgent, is_last, stream_id, bytes }.encode(frame);
+            let bytes = &item.bytes[..item.bytes.len().min(free_bytes).min(MAX_CHUNK_BYTES)];
+            let is_last = bytes.len() == item.bytes.len();
+            Chunk { kind: item.kind, is_urgent, is_last, stream_id, bytes }.encode(frame);
+            self.critical_bytes -= usize::from(item.is_critical) * bytes.len();
             if !is_last {
-                unsent.advance(bytes.len());
-                self.turns.push_back((stream_id, kind, unsent));
+                item.bytes.advance(bytes.len());
+                self.turns.push_back((stream_id, item));
             } else if let Entry::Occupied(mut entry) = self.later_items.entry(stream_id) {
                 match entry.get_mut().pop_front() {
-                    Some((kind, bytes)) => self.turns.push_back((stream_id, kind, bytes)),
+                    Some(item) => self.turns.push_back((stream_id, item)),
                     None => drop(entry.remove()),
                 }
             }

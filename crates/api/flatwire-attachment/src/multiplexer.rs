@@ -8,11 +8,12 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, Bytes};
 use flatwire_flow::OffsetLimits;
+use flatwire_flow::api::Priority;
 use rustc_hash::FxHashMap;
 use tonic::{Code, Status};
 
 use crate::frame::{Chunk, FrameError, ItemKind};
-use crate::lane::Lane;
+use crate::lane::{Item, Lane};
 use crate::stream::{MessageReceiver, MessageSender, MessageStream};
 
 /// Most that a sender has queued or sent beyond what the receiver has taken. An urgent message
@@ -99,21 +100,22 @@ pub(crate) struct State {
 }
 
 impl State {
-    fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes, is_urgent: bool) {
+    fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes, priority: Priority) {
         if self.final_status.is_none() {
-            self.lanes[usize::from(!is_urgent)].push_item(stream_id, kind, bytes);
+            let item = Item { kind, bytes, is_critical: priority <= Priority::Alarm };
+            self.lanes[usize::from(priority != Priority::Urgent)].push_item(stream_id, item);
         }
     }
 
     pub(crate) fn end_sender(&mut self, stream_id: u32, status: &Status) {
         self.windows.remove(&stream_id);
         let bytes = [&[status.code() as u8], status.message().as_bytes()].concat();
-        self.push_item(stream_id, ItemKind::End, bytes.into(), false);
+        self.push_item(stream_id, ItemKind::End, bytes.into(), Priority::Normal);
     }
 
     pub(crate) fn end_receiver(&mut self, stream_id: u32) {
         if self.inboxes.remove(&stream_id).is_some_and(|inbox| inbox.final_status.is_none()) {
-            self.push_item(stream_id, ItemKind::Reset, Bytes::new(), true);
+            self.push_item(stream_id, ItemKind::Reset, Bytes::new(), Priority::Urgent);
         }
     }
 
@@ -123,7 +125,7 @@ impl State {
         context: &Context<'_>,
         stream_id: u32,
         message: &mut Bytes,
-        is_urgent: bool,
+        priority: Priority,
     ) -> Poll<Result<(), Status>> {
         let window = self.windows.get_mut(&stream_id).expect("each sender has a window");
         let used_bytes = window.used_bytes + compute_window_bytes(message);
@@ -134,7 +136,7 @@ impl State {
             return Poll::Pending;
         }
         window.used_bytes = used_bytes;
-        self.push_item(stream_id, ItemKind::Message, std::mem::take(message), is_urgent);
+        self.push_item(stream_id, ItemKind::Message, std::mem::take(message), priority);
         Poll::Ready(Ok(()))
     }
 
@@ -159,7 +161,7 @@ impl State {
             let byte_count = std::mem::take(&mut inbox.taken_bytes);
             inbox.used_bytes -= byte_count;
             let bytes = Bytes::copy_from_slice(&(byte_count as u32).to_be_bytes());
-            self.push_item(stream_id, ItemKind::Credit, bytes, true);
+            self.push_item(stream_id, ItemKind::Credit, bytes, Priority::Urgent);
         }
         Poll::Ready(Some(Ok(message)))
     }
@@ -257,7 +259,7 @@ impl Multiplexer {
         let stream_id = (0..).map(|step| state.next_stream_id.wrapping_add(step)).find(is_free);
         let stream_id = stream_id.expect("most identifiers are free");
         state.next_stream_id = stream_id.wrapping_add(1);
-        state.push_item(stream_id, ItemKind::Open, vec![service as u8].into(), true);
+        state.push_item(stream_id, ItemKind::Open, vec![service as u8].into(), Priority::Urgent);
         Ok(self.insert_stream(&mut state, stream_id))
     }
 
@@ -271,11 +273,13 @@ impl Multiplexer {
     }
 
     /// Appends the unsent items, urgent ones first, and then padding, until `frame` has `length` bytes.
-    pub fn fill_frame(&self, frame: &mut Vec<u8>, length: usize) {
+    /// Returns the unsent bytes of the urgent items and of the batches with alarms.
+    pub fn fill_frame(&self, frame: &mut Vec<u8>, length: usize) -> usize {
         let [urgent, other] = &mut self.lock_state().lanes;
         urgent.append_chunks(frame, length, true);
         other.append_chunks(frame, length, false);
         frame.resize(length, 0);
+        urgent.get_critical_bytes() + other.get_critical_bytes()
     }
 
     /// Applies what the peer's [`Self::fill_frame`] appended, and passes each new stream to `accept_stream`.

@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 
 use bytes::{Bytes, BytesMut};
 use flatwire_flow::OffsetLimits;
+use flatwire_flow::api::Priority;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tonic::Status;
@@ -34,7 +35,7 @@ impl MessageStream {
             let (mut reader, mut buffer) = (pin!(reader), BytesMut::with_capacity(READ_BYTES));
             while reader.read_buf(&mut buffer).await? > 0 {
                 let bytes = buffer.split().freeze();
-                if sender.send_message(bytes, false).await.is_err() {
+                if sender.send_message(bytes, Priority::Normal).await.is_err() {
                     // The other direction reports the cause.
                     std::future::pending::<()>().await;
                 }
@@ -76,24 +77,24 @@ impl MessageSender {
     pub async fn send_message(
         &mut self,
         mut message: Bytes,
-        is_urgent: bool,
+        priority: Priority,
     ) -> Result<(), Status> {
         poll_fn(|context| {
             let mut state = self.multiplexer.lock_state();
-            state.poll_send(context, self.stream_id, &mut message, is_urgent)
+            state.poll_send(context, self.stream_id, &mut message, priority)
         })
         .await
     }
 
-    /// Sends each of `messages` with its urgency, and ends the direction as they end.
+    /// Sends each of `messages` with its priority, and ends the direction as they end.
     pub async fn forward_messages(
         mut self,
-        messages: impl Stream<Item = Result<(Bytes, bool), Status>>,
+        messages: impl Stream<Item = Result<(Bytes, Priority), Status>>,
     ) {
         let result: Result<(), Status> = async {
             let mut messages = pin!(messages);
-            while let Some((message, is_urgent)) = messages.try_next().await? {
-                self.send_message(message, is_urgent).await?;
+            while let Some((message, priority)) = messages.try_next().await? {
+                self.send_message(message, priority).await?;
             }
             Ok(())
         }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use flatwire_attachment::{FrameError, MessageStream, Multiplexer, Service};
+use flatwire_flow::api::Priority;
 use futures_util::{FutureExt, StreamExt};
 use tonic::{Code, Status};
 
@@ -44,7 +45,8 @@ impl Attachment {
 
 /// Returns whether the window had room.
 fn try_send(stream: &mut MessageStream, message: &[u8], is_urgent: bool) -> bool {
-    let result = stream.sender.send_message(Bytes::copy_from_slice(message), is_urgent);
+    let priority = if is_urgent { Priority::Urgent } else { Priority::Normal };
+    let result = stream.sender.send_message(Bytes::copy_from_slice(message), priority);
     result.now_or_never().map(Result::unwrap).is_some()
 }
 
@@ -116,7 +118,14 @@ fn dropped_stream_and_closed_attachment_end_both_directions() {
     attachment.relay.close_streams(Status::unavailable("lost"));
     for (stream, expected) in [(&mut first, Code::Cancelled), (&mut second, Code::Unavailable)] {
         assert_eq!(take_messages(stream), [Err(expected)]);
-        assert!(stream.sender.send_message(Bytes::new(), false).now_or_never().unwrap().is_err());
+        assert!(
+            stream
+                .sender
+                .send_message(Bytes::new(), Priority::Normal)
+                .now_or_never()
+                .unwrap()
+                .is_err()
+        );
     }
     assert!(attachment.relay.open_stream(Service::Manage).is_err());
 }

@@ -83,10 +83,12 @@ impl SessionRank {
 }
 
 /// How soon a driver must write a request or an event to its stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// May overtake the items of the other priorities, because it depends on none of them.
     Urgent,
+    /// Like `Normal`, and a paced attachment sends further frames for a burst of these.
+    Alarm,
     /// Is written in order, without delay.
     Normal,
     /// Keeps its order among the `Normal` items, but may wait a few milliseconds to share a write.
@@ -95,7 +97,11 @@ pub enum Priority {
 
 impl From<FlowClass> for Priority {
     fn from(class: FlowClass) -> Self {
-        if class == FlowClass::Trip { Self::Urgent } else { Self::Normal }
+        match class {
+            FlowClass::Trip => Self::Urgent,
+            FlowClass::Alarm => Self::Alarm,
+            _ => Self::Normal,
+        }
     }
 }
 

@@ -93,7 +93,7 @@ async fn malformed_requests_end_only_their_own_stream() {
     ];
     for (requests, expected_code) in cases {
         let mut events = client
-            .attach(futures_util::stream::iter([RequestBatch { requests, is_urgent: false }]))
+            .attach(futures_util::stream::iter([RequestBatch { requests, ..Default::default() }]))
             .await
             .unwrap()
             .into_inner();

@@ -277,6 +277,49 @@ async fn trip_overtakes_a_burst_of_its_own_client_on_a_slow_attachment() {
 }
 
 #[tokio::test]
+async fn only_a_burst_of_alarms_gets_further_frames_in_each_direction() {
+    const BURST_COUNT: u32 = 60;
+    let site = Site::start(Role::Endpoint).await;
+    // A burst takes 1.1 s of these frames.
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
+    let proxied = connect_client(options.enable_receiving()).await;
+    let direct = site.ring.connect_receiver("breaker").await;
+    let _deliveries = [&proxied, &direct].map(collect_deliveries);
+    let management = site.ring.create_management_client(0);
+    let count_burst_frames = async || {
+        retry_until_ok(async || management.get_status().await).await.input.ticks.burst_frame_count
+    };
+    let send_burst = async |client: &Client, destination, class, deadline_ms| {
+        let options = FlowOptions {
+            protection: Protection::None,
+            deadline: Duration::from_millis(deadline_ms),
+            max_message_bytes: 4_096,
+            burst_messages: BURST_COUNT,
+            peak_messages_per_second: 60.0,
+            ..FlowOptions::new(class, [destination])
+        };
+        let flow = open_flow(client, &format!("{class}"), options).await;
+        retry_until_ok(async || {
+            let outcomes = join_all((0..BURST_COUNT).map(|_| flow.send_and_wait(vec![0; 4_096])));
+            let failure =
+                outcomes.await.into_iter().find(|result| *result != Ok(vec![Outcome::Confirmed]));
+            if failure.is_some() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            failure.map_or(Ok(()), Err)
+        })
+        .await
+    };
+    send_burst(&direct, "scada", FlowClass::Telemetry, 4_000).await;
+    // A stall can gather some pongs, but not the thousand frames of a burst.
+    assert!(count_burst_frames().await < 50);
+    send_burst(&direct, "scada", FlowClass::Alarm, 800).await;
+    assert!(count_burst_frames().await > 500);
+    send_burst(&proxied, "breaker", FlowClass::Alarm, 800).await;
+}
+
+#[tokio::test]
 async fn client_resumes_after_restarts_of_the_proxy_and_of_the_relay() {
     let mut site = Site::start(Role::Operator).await;
     let proxy = site.start_proxy("scada", site.get_relay_address(), &[]);

@@ -1,6 +1,6 @@
 //! The encoding of `RequestBatch` and `EventBatch`, one item at a time.
 
-use flatwire_flow::api::{ClientRequest, RelayEvent};
+use flatwire_flow::api::{ClientRequest, Priority, RelayEvent};
 use flatwire_flow::{Bytes, OffsetLimits};
 use prost::Message;
 use prost::bytes::Buf;
@@ -11,8 +11,6 @@ use super::{DecodeError, MAX_BATCH_ITEM_COUNT, proto};
 const ITEM_KEY: u8 = 0x0a;
 /// Starts an `Event` that is a pong: field 3, length-delimited.
 const PONG_KEY: u8 = 0x1a;
-/// Ends an urgent `RequestBatch`: field 2, true.
-const URGENT_FIELD: [u8; 2] = [0x10, 1];
 /// Few items have a shorter encoding.
 const SHORT_ITEM_BYTES: usize = 16;
 
@@ -42,18 +40,30 @@ struct EncodedBatch {
 struct BatchFlags {
     #[prost(bool, tag = "2")]
     is_urgent: bool,
+    #[prost(bool, tag = "3")]
+    has_alarm: bool,
 }
 
-/// Returns the encoded `RequestBatch` with `is_urgent` set.
-pub(crate) fn mark_urgent_batch(batch: Bytes) -> Bytes {
+/// Returns the encoded `RequestBatch` with the flag of `priority`, if that has one.
+pub(crate) fn mark_batch_priority(batch: Bytes, priority: Priority) -> Bytes {
+    if priority >= Priority::Normal {
+        return batch;
+    }
+    let is_urgent = priority == Priority::Urgent;
     let mut bytes = Vec::from(batch);
-    bytes.extend(URGENT_FIELD);
+    BatchFlags { is_urgent, has_alarm: !is_urgent }
+        .encode(&mut bytes)
+        .expect("a Vec grows as needed");
     bytes.into()
 }
 
-/// Returns whether the encoded `RequestBatch` may overtake earlier ones that are not urgent.
-pub fn is_urgent_batch(batch: &Bytes) -> bool {
-    BatchFlags::decode(&batch[..]).is_ok_and(|flags| flags.is_urgent)
+/// Returns the priority that the flags of the encoded `RequestBatch` state.
+pub fn read_batch_priority(batch: &Bytes) -> Priority {
+    match BatchFlags::decode(&batch[..]) {
+        Ok(BatchFlags { is_urgent: true, .. }) => Priority::Urgent,
+        Ok(BatchFlags { has_alarm: true, .. }) => Priority::Alarm,
+        _ => Priority::Normal,
+    }
 }
 
 /// Returns the encoded `EventBatch` with the result of `get_limits` in each pong. A batch without a pong
@@ -91,7 +101,7 @@ pub fn decode_batch<T: BatchItem>(mut batch: Bytes) -> Result<Vec<T>, DecodeErro
         batch.advance(1);
         push_item(T::Proto::decode_length_delimited(&mut batch)?)?;
     }
-    // Bytes remain only from the first unknown field on.
+    // Bytes remain only from the first flag or unknown field on.
     for item in EncodedBatch::decode(batch)?.items {
         push_item(T::Proto::decode(item)?)?;
     }
@@ -113,6 +123,21 @@ mod tests {
         };
         let batch = add_proxy_limits(create_batch(None).encode_to_vec().into(), || Some(limits));
         assert_eq!(proto::EventBatch::decode(batch).unwrap(), create_batch(Some(limits)));
+    }
+
+    #[test]
+    fn flags_state_the_priority_and_leave_the_items() {
+        let (ping, mut bytes) = (ClientRequest::Ping { client_ns: 300 }, Vec::new());
+        append_item(&mut bytes, ping.clone());
+        for priority in [Priority::Urgent, Priority::Alarm, Priority::Normal] {
+            let batch = mark_batch_priority(bytes.clone().into(), priority);
+            let has_alarm = proto::RequestBatch::decode(batch.clone()).unwrap().has_alarm;
+            assert_eq!(
+                (read_batch_priority(&batch), has_alarm),
+                (priority, priority == Priority::Alarm)
+            );
+            assert_eq!(decode_batch(batch), Ok(vec![ping.clone()]));
+        }
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub enum QueueError {
 struct Batch {
     bytes: Vec<u8>,
     item_count: usize,
+    /// The highest among its items.
+    priority: Priority,
 }
 
 #[derive(Debug, Default)]
@@ -67,23 +69,28 @@ impl Queue {
             }
             previous => {
                 let capacity = previous.map_or(512, |batch| batch.bytes.len() * 9 / 8);
-                batches.push_back_mut(Batch { bytes: Vec::with_capacity(capacity), item_count: 0 })
+                batches.push_back_mut(Batch {
+                    bytes: Vec::with_capacity(capacity),
+                    item_count: 0,
+                    priority,
+                })
             }
         };
         let previous_bytes = batch.bytes.len();
         append_item(&mut batch.bytes, item);
         batch.item_count += 1;
+        batch.priority = batch.priority.min(priority);
         self.size.item_count += 1;
         self.size.byte_count += batch.bytes.len() - previous_bytes + ITEM_OVERHEAD_BYTES;
     }
 
-    /// Returns the next batch, and whether it is urgent.
-    fn pop_batch(&mut self) -> Option<(Bytes, bool)> {
-        let is_urgent = !self.batches[0].is_empty();
-        let Batch { bytes, item_count } = self.batches.iter_mut().find_map(VecDeque::pop_front)?;
+    /// Returns the next batch, and its priority.
+    fn pop_batch(&mut self) -> Option<(Bytes, Priority)> {
+        let Batch { bytes, item_count, priority } =
+            self.batches.iter_mut().find_map(VecDeque::pop_front)?;
         self.size.item_count -= item_count;
         self.size.byte_count -= bytes.len() + item_count * ITEM_OVERHEAD_BYTES;
-        Some((bytes.into(), is_urgent))
+        Some((bytes.into(), priority))
     }
 
     fn wake_stream(&mut self) {
@@ -176,12 +183,15 @@ impl Stream for BatchStream {
 }
 
 impl BatchStream {
-    /// Returns a stream of the same batches, each with whether it is urgent.
-    pub fn with_urgency(self) -> impl Stream<Item = Result<(Bytes, bool), Status>> {
+    /// Returns a stream of the same batches, each with the highest priority of its items.
+    pub fn with_priority(self) -> impl Stream<Item = Result<(Bytes, Priority), Status>> {
         futures_util::stream::poll_fn(move |context| self.poll_batch(context))
     }
 
-    fn poll_batch(&self, context: &mut Context<'_>) -> Poll<Option<Result<(Bytes, bool), Status>>> {
+    fn poll_batch(
+        &self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<(Bytes, Priority), Status>>> {
         let mut queue = lock_queue(&self.0);
         match queue.pop_batch() {
             Some(batch) => Poll::Ready(Some(Ok(batch))),

@@ -9,6 +9,7 @@ use flatwire_api::wire::MAX_REQUEST_BYTES;
 use flatwire_attachment::{
     FrameTick, MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection, Service,
 };
+use flatwire_flow::api::Priority;
 use flatwire_pacer::RelayClock;
 use futures_util::{TryFutureExt, stream};
 use tokio::net::TcpStream;
@@ -90,9 +91,14 @@ impl PacedAttachments {
         });
     }
 
-    /// Prepares the frames of `tick` for each socket.
-    pub(crate) fn seal_frames(&mut self, tick: FrameTick) {
-        self.retain_working(|attachment| attachment.connection.seal_frames(tick, SILENCE_TIMEOUT));
+    /// Prepares the frames of `tick` for each socket. Returns the number of further frames for bursts.
+    pub(crate) fn seal_frames(&mut self, tick: FrameTick) -> u64 {
+        let mut burst_frame_count = 0;
+        self.retain_working(|attachment| {
+            burst_frame_count += attachment.connection.seal_frames(tick, SILENCE_TIMEOUT)?;
+            Ok(())
+        });
+        burst_frame_count
     }
 
     /// Writes the sealed frames.
@@ -128,7 +134,7 @@ async fn serve_client(
         Ok((connection, events)) => {
             // The frames already give the streams their turns.
             let requests = serve_requests(driver, connection, receiver, usize::MAX);
-            tokio::join!(biased; requests, sender.forward_messages(events.with_urgency()));
+            tokio::join!(biased; requests, sender.forward_messages(events.with_priority()));
         }
         Err(status) => sender.end_stream(status),
     }
@@ -136,7 +142,9 @@ async fn serve_client(
 
 async fn serve_manager(driver: SharedDriver, identity: Identity, stream: MessageStream) {
     let reply = stream.receiver.receive_text().and_then(async |json| {
-        serve_management_call(&driver, identity, &json).await.map(|json| (json.into(), false))
+        serve_management_call(&driver, identity, &json)
+            .await
+            .map(|json| (json.into(), Priority::Normal))
     });
     stream.sender.forward_messages(stream::once(reply)).await;
 }

@@ -204,7 +204,8 @@ impl TickWork for RelayWork<'_> {
 
     fn seal_frames(&mut self, send_ns: u64) {
         let tick = FrameTick { count: self.tick_count, length_ns: self.tick_ns, send_ns };
-        self.driver.lock().paced_attachments.seal_frames(tick);
+        let mut driver = self.driver.lock();
+        driver.tick_counts.burst_frame_count += driver.paced_attachments.seal_frames(tick);
     }
 
     fn format_row(&mut self) -> bool {

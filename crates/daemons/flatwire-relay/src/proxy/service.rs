@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use flatwire_api::wire::proto::JsonDocument;
 use flatwire_api::wire::service::relay_server::{Relay, RelayServer};
-use flatwire_api::wire::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, add_proxy_limits, is_urgent_batch};
+use flatwire_api::wire::{
+    MAX_FRAME_BYTES, MAX_REQUEST_BYTES, add_proxy_limits, read_batch_priority,
+};
 use flatwire_attachment::{MessageStream, Service};
 use flatwire_flow::Bytes;
+use flatwire_flow::api::Priority;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
@@ -62,7 +65,8 @@ impl Relay for ProxyService {
         request: Request<Streaming<Bytes>>,
     ) -> Result<Response<Self::AttachStream>, Status> {
         let MessageStream { sender, receiver } = self.open_stream(Service::Attach).await?;
-        let batches = request.into_inner().map_ok(|batch| (batch.clone(), is_urgent_batch(&batch)));
+        let batches =
+            request.into_inner().map_ok(|batch| (batch.clone(), read_batch_priority(&batch)));
         tokio::spawn(sender.forward_messages(batches));
         let events = stream::unfold(receiver, async |mut receiver| {
             let batch = receiver.next().await?;
@@ -79,7 +83,7 @@ impl Relay for ProxyService {
         request: Request<JsonDocument>,
     ) -> Result<Response<JsonDocument>, Status> {
         let MessageStream { mut sender, receiver } = self.open_stream(Service::Manage).await?;
-        sender.send_message(request.into_inner().json.into(), false).await?;
+        sender.send_message(request.into_inner().json.into(), Priority::Normal).await?;
         Ok(Response::new(JsonDocument { json: receiver.receive_text().await? }))
     }
 }
