@@ -46,6 +46,10 @@ pub struct BundleArguments {
     /// declared with at least this latency, and only the rest is emulated
     #[arg(long, value_name = "US", default_value_t = 500)]
     pub network_latency_us: u32,
+    /// Declare every link between hosts with exactly --network-latency-us, also a longer one. No
+    /// latency is then emulated, which would take up to 0.8 cores of a relay's host
+    #[arg(long)]
+    pub no_added_latency: bool,
     /// Lower limit of the one-way latency between two hosts
     #[arg(long, value_name = "US", default_value_t = 0)]
     pub network_min_latency_us: u32,
@@ -136,7 +140,8 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
         } else {
             link.capacity_bps = link.capacity_bps.max(arguments.min_capacity_bps);
             link.mtu = arguments.network_mtu.or(link.mtu);
-            link.latency_ns = link.latency_ns.max(network_latency_ns);
+            let fiber_ns = if arguments.no_added_latency { 0 } else { link.latency_ns };
+            link.latency_ns = fiber_ns.max(network_latency_ns);
             declare_min_latency(link, network_latency_ns);
             link.min_latency_ns +=
                 (u64::from(arguments.network_min_latency_us) * 1_000).min(network_latency_ns);

@@ -16,6 +16,7 @@ use flatwire_relay::ProxyOptions;
 use flatwire_report::Check;
 use indicatif::ProgressBar;
 
+use super::activity::record_activity;
 use super::bundle::{Bundle, LOAD_IDENTITY, RELAY_IDENTITY, get_identity_files};
 use super::echo::{EchoService, Peer};
 use super::journal::{Journal, Record};
@@ -112,10 +113,13 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
         start_proxies(run.list_proxies(&cluster), cluster.get_options().allows_realtime)?;
     run.journal.append_record(&Record::Launched { time_ns: read_clock_ns() })?;
     run.journal.sync_to_disk()?;
-    let Recording { start_ns, mut run_info, .. } =
-        run.replay_share(&cluster, &echo, progress).await?;
+    let Recording { start_ns, mut run_info, .. } = tokio::select! {
+        recording = run.replay_share(&cluster, &echo, progress) => recording?,
+        Err(error) = record_activity(&cluster, &run.journal) => return Err(error),
+    };
     let capture_directory = observer.map(Observer::stop_captures).transpose()?;
     run_info.details["round_trips"] = serde_json::to_value(echo.finish()?)?;
+    run_info.details["cold_start_ns"] = run_info.cold_start_ns.into();
     let mut probe = run_info.timer_probe.take().unwrap_or_default();
     if cluster.get_options().captured_directions.is_empty() {
         probe.stalls.retain(|stall| stall.end - stall.start > NS_PER_MS);

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use flatwire_replay::Observation;
 use flatwire_report::RunInfo;
 
+use super::activity::Counters;
 use super::bundle::Bundle;
 use super::journal::{self, Record, read_records};
 use super::timebase::Timebase;
@@ -27,6 +28,7 @@ pub(super) struct Incarnation {
     pub outages: Vec<(usize, Range<u64>)>,
     pub slow_exchanges: Vec<(usize, Range<u64>)>,
     pub slow_intervals: Vec<(usize, Range<u64>)>,
+    pub activity: Vec<(u64, Counters)>,
     /// Absent if the host was killed before the end.
     pub run_info: Option<RunInfo>,
     records: Vec<Record>,
@@ -129,6 +131,9 @@ impl Incarnation {
                 }
                 Record::HighLatency { peer, time_ns } => {
                     self.slow_intervals.push((peer, convert_range(time_ns)))
+                }
+                Record::Activity { time_ns, counters } => {
+                    self.activity.push((convert(time_ns), counters))
                 }
                 Record::Observations(observations) => {
                     // Every host records each planned fault; the reference host's row stands for all.

@@ -14,6 +14,7 @@ use flatwire_replay::Observation;
 use flatwire_report::ProbeResult;
 use serde::{Deserialize, Serialize};
 
+use super::activity::Counters;
 use super::timebase::ClockSample;
 use crate::threads::lock_mutex;
 
@@ -61,6 +62,11 @@ pub(super) enum Record {
     HighLatency {
         peer: usize,
         time_ns: Range<u64>,
+    },
+    /// The counters that have changed since the previous such record.
+    Activity {
+        time_ns: u64,
+        counters: Counters,
     },
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -60,6 +61,7 @@ pub fn merge_results(arguments: &MergeArguments) -> anyhow::Result<Report> {
     });
     write_stalls(output_directory, probes)?;
     write_slow_exchanges(&bundle, &incarnations, output_directory)?;
+    write_activity(&bundle, &incarnations, output_directory)?;
     let mut run_info = RunInfo {
         lost_hosts: lost_hosts
             .iter()
@@ -101,6 +103,24 @@ fn write_slow_exchanges(
         &["host", "peer", "start_ns", "end_ns"],
         rows,
     )
+}
+
+/// Writes `activity.jsonl`, with a line for each host and second.
+fn write_activity(
+    bundle: &Bundle,
+    incarnations: &[Incarnation],
+    output_directory: &Path,
+) -> anyhow::Result<()> {
+    let mut file = BufWriter::new(File::create(output_directory.join("activity.jsonl"))?);
+    for incarnation in incarnations {
+        let host = &bundle.layout.hosts[incarnation.host].address;
+        for (time_ns, counters) in &incarnation.activity {
+            let sample =
+                serde_json::json!({ "host": host, "time_ns": time_ns, "counters": counters });
+            writeln!(file, "{sample}")?;
+        }
+    }
+    Ok(file.flush()?)
 }
 
 fn merge_run_info(bundle: &Bundle, incarnations: &[Incarnation], reference: usize) -> RunInfo {

@@ -1,6 +1,7 @@
 //! A run on several hosts: [`write_bundle`] divides a scenario among them, [`run_host`] runs one
 //! host's share from an agreed start time, and [`merge_results`] joins what the hosts recorded.
 
+mod activity;
 mod bundle;
 mod echo;
 mod floor;
