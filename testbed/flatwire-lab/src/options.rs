@@ -66,6 +66,11 @@ pub struct ClusterOptions {
     pub proxied_relays: Vec<RelayId>,
     /// The planners that run on this host. The default is those of its relays.
     pub local_planners: Option<Vec<PlannerId>>,
+    /// The processes start no earlier than this, on the clock of [`read_clock_ns`](crate::read_clock_ns).
+    pub launch_time_ns: u64,
+    /// Whether planners reach their relays through the lab, so that a fault can partition them.
+    /// That adds a thread of normal priority to every setup's path.
+    pub intercepts_planners: bool,
     /// Runs after the lab's own settings, so it can pin a relay.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     /// Changes each planner's configuration before it is written.
@@ -93,6 +98,8 @@ impl ClusterOptions {
             external_relays: Vec::new(),
             proxied_relays: Vec::new(),
             local_planners: None,
+            launch_time_ns: 0,
+            intercepts_planners: true,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }

@@ -18,7 +18,7 @@ use super::helper::TemporaryDirectory;
 use super::planner_proxy::run_proxy;
 use super::process::{Process, ProcessSpec};
 use super::{Cluster, lock_mutex};
-use crate::clock::read_clock_ns;
+use crate::clock::{read_clock_ns, sleep_until};
 use crate::cores::{CorePlan, keep_cores_awake};
 use crate::emulator::Emulator;
 use crate::options::ClusterOptions;
@@ -95,6 +95,7 @@ impl Cluster {
             let process = Process::new(cluster.create_process_spec(node, &log_directory));
             cluster.processes.insert(node, Arc::new(process.into()));
         }
+        sleep_until(cluster.options.launch_time_ns).await;
         cluster.launch_ns = read_clock_ns();
         for process in cluster.processes.values() {
             lock_mutex(process).restart()?;
@@ -135,14 +136,17 @@ impl Cluster {
             std::fs::File::create(marker)?.sync_all()?;
         }
         let proxy_socket = &files.config.relay_socket;
-        if proxy_socket.exists() {
+        if proxy_socket.symlink_metadata().is_ok() {
             std::fs::remove_file(proxy_socket)?;
         }
-        let listener =
-            UnixListener::bind(proxy_socket).with_context(|| proxy_socket.display().to_string())?;
         let relay = self.get_network().get_host_relay(NodeId::Planner(planner));
         let relay_socket = self.get_client_sockets(relay).planner_socket;
         let relay_socket = relay_socket.context("the planner's relay has no planner_socket")?;
+        if !self.options.intercepts_planners {
+            return Ok(std::os::unix::fs::symlink(relay_socket, proxy_socket)?);
+        }
+        let listener =
+            UnixListener::bind(proxy_socket).with_context(|| proxy_socket.display().to_string())?;
         self._planner_proxies.spawn(run_proxy(
             listener,
             relay_socket,

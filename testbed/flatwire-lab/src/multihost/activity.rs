@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::fs::{read_dir, read_to_string};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use flatwire_management::ManagementClient;
@@ -32,7 +32,6 @@ pub(super) async fn record_activity(
     let (mut threads, mut previous) = (ThreadTimes::default(), Counters::new());
     loop {
         let time_ns = read_clock_ns();
-        threads.list_threads();
         let mut counters = threads.read_totals();
         counters.extend(read_kernel_counters());
         counters.append(&mut read_relay_counters(&relays).await);
@@ -45,50 +44,56 @@ pub(super) async fn record_activity(
 /// The scheduler's times of the host's threads.
 #[derive(Default)]
 struct ThreadTimes {
-    /// The name of each thread, and its last times, by its `schedstat` file.
-    threads: HashMap<PathBuf, (String, [u64; 2])>,
+    /// By the thread's directory in `/proc`.
+    threads: HashMap<PathBuf, ThreadState>,
     totals: Counters,
 }
 
-impl ThreadTimes {
-    /// Adds the threads that have started. The name of one is its process's and its own, without
-    /// trailing numbers. All threads of the kernel have one name.
-    fn list_threads(&mut self) {
-        let list_paths = |path| read_dir(path).into_iter().flatten().flatten();
-        for process in list_paths(PathBuf::from("/proc")) {
-            let Ok(_pid) = process.file_name().to_string_lossy().parse::<u32>() else { continue };
-            let read_name = |path: PathBuf| {
-                let name = read_to_string(path.join("comm")).unwrap_or_default();
-                name.trim_end_matches(|letter: char| !letter.is_alphabetic()).to_owned()
-            };
-            for task in list_paths(process.path().join("task")) {
-                self.threads.entry(task.path().join("schedstat")).or_insert_with(|| {
-                    let command = read_to_string(process.path().join("cmdline"));
-                    let name = match command.unwrap_or_default().split('\0').nth(1) {
-                        None => "kernel".to_owned(),
-                        Some(role @ ("relay" | "planner" | "lab")) => {
-                            format!("{role}/{}", read_name(task.path()))
-                        }
-                        Some(_) => read_name(process.path()),
-                    };
-                    (name, [0; 2])
-                });
-            }
-        }
-    }
+#[derive(Default)]
+struct ThreadState {
+    name: String,
+    sample_count: usize,
+    times_ns: [u64; 2],
+}
 
+impl ThreadTimes {
     /// Returns the time that the threads of each name have run, and have waited in a run queue.
     fn read_totals(&mut self) -> Counters {
-        self.threads.retain(|path, (name, previous_ns)| {
-            let Ok(text) = read_to_string(path) else { return false };
-            let fields = parse_numbers(&text).zip(previous_ns);
+        let list_paths = |path| read_dir(path).into_iter().flatten().flatten();
+        let processes = list_paths(PathBuf::from("/proc"))
+            .filter(|process| process.file_name().to_string_lossy().parse::<u32>().is_ok());
+        let mut previous_threads = std::mem::take(&mut self.threads);
+        for task in processes.flat_map(|process| list_paths(process.path().join("task"))) {
+            let directory = task.path();
+            let Ok(text) = read_to_string(directory.join("schedstat")) else { continue };
+            let mut thread = previous_threads.remove(&directory).unwrap_or_default();
+            // A new thread may not yet have set its name, or executed its program.
+            if thread.sample_count < 2 {
+                thread.name = read_thread_name(&directory);
+            }
+            thread.sample_count += 1;
+            let fields = parse_numbers(&text).zip(&mut thread.times_ns);
             for ((time_ns, previous_ns), kind) in fields.zip(["run_ns", "queue_ns"]) {
-                *self.totals.entry(format!("{kind}.{name}")).or_default() +=
+                *self.totals.entry(format!("{kind}.{}", thread.name)).or_default() +=
                     time_ns.saturating_sub(std::mem::replace(previous_ns, time_ns));
             }
-            true
-        });
+            self.threads.insert(directory, thread);
+        }
         self.totals.clone()
+    }
+}
+
+/// Returns the subcommand and the thread's name, without a trailing number, for a thread of
+/// `flatwire`. Any other thread has the name of its process, or of the kernel.
+fn read_thread_name(directory: &Path) -> String {
+    let read_name = |path: &str| {
+        let name = read_to_string(directory.join(path)).unwrap_or_default();
+        name.trim_end_matches(|letter: char| !letter.is_alphabetic()).to_owned()
+    };
+    match read_to_string(directory.join("cmdline")).unwrap_or_default().split('\0').nth(1) {
+        None => "kernel".to_owned(),
+        Some(role @ ("relay" | "planner" | "lab")) => format!("{role}/{}", read_name("comm")),
+        Some(_) => read_name("../../comm"),
     }
 }
 
@@ -171,7 +176,6 @@ mod tests {
     #[test]
     fn total_of_the_threads_grows_with_their_cpu_time() {
         let mut threads = ThreadTimes::default();
-        threads.list_threads();
         let mut sum_run_times = || -> u64 {
             let totals = threads.read_totals().into_iter();
             totals.filter(|(name, _)| name.starts_with("run_ns.")).map(|(_, total)| total).sum()

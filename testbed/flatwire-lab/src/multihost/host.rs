@@ -14,6 +14,7 @@ use flatwire_config::TlsConfig;
 use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId, PlannerId, RelayId};
 use flatwire_relay::ProxyOptions;
 use flatwire_report::Check;
+use flatwire_scenario::FaultAction;
 use indicatif::ProgressBar;
 
 use super::activity::record_activity;
@@ -104,9 +105,6 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
         directions,
         run.work_directory.join("observer"),
     )?;
-    if let Some(lead_s) = arguments.launch_lead_time {
-        sleep_until(run.agreed_start_ns.saturating_sub(u64::from(lead_s) * NS_PER_S)).await;
-    }
     let cluster =
         Cluster::launch(run.bundle.scenario.clone(), run.create_cluster_options()?, wiring).await?;
     let mut proxies =
@@ -248,6 +246,11 @@ impl<'a> HostRun<'a> {
             capture_snapshot_bytes: self.arguments.capture_snapshot_bytes,
             max_probe_count: if self.arguments.no_timer_probe { 0 } else { usize::MAX },
             local_planners: Some(self.list_local_planners()),
+            launch_time_ns: self.arguments.launch_lead_time.map_or(0, |lead_s| {
+                self.agreed_start_ns.saturating_sub(u64::from(lead_s) * NS_PER_S)
+            }),
+            intercepts_planners: (bundle.scenario.faults.iter())
+                .any(|fault| matches!(fault.action, FaultAction::PartitionPlanner(_))),
             edit_relay: Arc::new(move |relay, config| {
                 let [certificate_file, private_key_file] = identity_files.clone();
                 let listen_address = bundle.get_api_address(&addresses, relay).into();

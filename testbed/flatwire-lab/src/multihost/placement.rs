@@ -4,13 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{HostPool, estimate_host_loads};
-use flatwire_model::{EndpointId, Network, RelayId, SiteId};
+use flatwire_model::{EndpointId, FlowClass, Network, RelayId, SiteId};
 use flatwire_scenario::Scenario;
 
 use super::hosts::{Host, HostRole, list_host_indices};
 
 /// The messages a second that cost a load host about as much as one paced attachment.
 const MESSAGE_RATE_PER_ATTACHMENT: f64 = 1_000.0;
+/// The same for one end of an alarm flow.
+const MESSAGE_RATE_PER_ALARM_FLOW: f64 = 3.0;
 
 /// Returns the host of each relay. Sites stay whole unless there are more hosts than sites.
 pub(super) fn assign_relays(network: &Network, hosts: &[Host]) -> Vec<usize> {
@@ -81,6 +83,13 @@ fn assign_sites(scenario: &Scenario, hosts: &[Host]) -> BTreeMap<SiteId, usize> 
         for &endpoint in std::iter::once(&spec.source).chain(&spec.destinations) {
             let site = network.get_relay(get_first_home(network, endpoint)).site;
             *weights.entry(site).or_default() += 1.0 / scenario.manifest.duration_s;
+        }
+    }
+    // All alarms may fire at once, which the mean rate of messages does not show.
+    for flow in scenario.flows.iter().filter(|flow| flow.spec.class == FlowClass::Alarm) {
+        for &endpoint in std::iter::once(&flow.spec.source).chain(&flow.spec.destinations) {
+            let site = network.get_relay(get_first_home(network, endpoint)).site;
+            *weights.entry(site).or_default() += MESSAGE_RATE_PER_ALARM_FLOW;
         }
     }
     let mut sites = Vec::from_iter(weights);

@@ -1,0 +1,80 @@
+# Where the time goes
+
+**Problem.** The storm on 100 hosts missed a tenth of its trips, and nothing recorded where the time went. The storm on 400 hosts has not run since release 0.5.0.
+
+## Questions for a cluster
+
+One machine cannot answer these: 400 relays need about 500 cores, and the suspected cause is each host's own CPU quota.
+
+1. At full size, which phase is furthest from the hosts' limit, and do its hosts compute, send, lose time to the hypervisor or wait?
+2. Which hosts are last, and which of them cost the missed trips and alarms?
+
+The rule of climbing from 27 to 100 to 400 hosts only when a step passes would forbid this run, since the step of 100 failed. The request to measure the main job at full size before
+choosing what to speed up takes precedence for this one run. It has the whole load and over 100,000 trips, but only 20 leak blocks. A rehearsal on 13 hosts tests the script first.
+
+## Method
+
+`lab host` samples once a second the scheduler's run and queue time of every thread, the host's idle and stolen time, and every counter of its relay. `benchmarks/time_table.py` prints the tables.
+The kernel charges a packet's work to the thread that is running, so the pacer's work includes its send calls. The tunnel is the processes and kernel threads that carry a host's traffic.
+
+- **Hosts.** 360 relays on two cores and 40 on four; a load host for each of 63 sites, three with eight cores and the others with four; three planner hosts with eight.
+  Of 500 hosts, a probe of 5 s left out the 34 that were stolen from most, and gave the best to the busiest relays.
+- **Links.** Declared with 1.7 ms (least 0.3, floor 0.5), and limited to 1 Gbit/s by the kernel. That admits every flow; 1.95 ms refuses trips. The kernel has no netem, so no fiber is added to the hosts' own delay.
+  That is about 1.2 ms a hop, where the grid's fibers average 0.23 ms and the longest has 1.9.
+- **The limit** is counted from the *floor*: a forwarder without work of its own, which sends every millisecond, on 14 ladders of the same hosts just before the run. Its 8 hops and two client hops took 13 ms (11.3 to 16.5), so a hop is 1.3 ms.
+
+## Release 0.10.0 on 400 hosts
+
+Seed 11400, 50 s, with counters for the spinning time added, and frames of 8,800 bytes for the planners' proxies. One run. It missed **7,059 of 234,054 trips**, 6,232 of them among the 24,423 over 8 hops, and 11,794 of 123,043 alarms.
+The floor had 1.9% late slots, and 0.03% of its messages took over 40 ms.
+
+| Phase, ms from its start | Limit | 50% | 90% | Last | Unfinished | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start, 403 hosts | About 400: 160 until the fastest relay had read the network, then handshakes and an election | 1,700 | 2,278 | 23,684 | 0 | More work: the links of one overloaded host, sub36-r0, kept leaving service for high latency. Without its site, 3,778 |
+| Opening 18,000 circuits | 13,600, over which the lab spreads the requests | 6,811 | 12,243 | 13,969 | 0 | The lab's pacing |
+| Burst of 12,000 alarms | 7: on average 3.2 hops and two client hops | 25.6 | 35.4 | 40.2 | **6,400** | Waiting for frames: a control center's relay gets 1,000 alarms, and its attachment carries 2.7 kB a millisecond |
+| Leader failover, 189 setups | About 70: three round trips of 13 ms between planners, and one setup | 4,681 | 5,447 | 6,191 | 0 | Waiting: the election took 3.6 s, behind the backlog of setups |
+| Protection of 225 trip flows after the relay's crash | About 140: 100 of silence, and one setup | 434 | 553 | 4,274 | 111 | Waiting for the leader. A flow that has the crashed relay as a home cannot finish |
+
+The limits of the cold start, failover and protection are estimates from those terms; the others follow from the floor.
+
+| Single requests, ms | Limit | p50 | p99 | Failed |
+|---|---|---|---|---|
+| Trip, 3.7 hops on average | 7 | 14.0 | 33.2 | 3.0% |
+| Trip over 8 hops | 13 | 28.0 | 35.2 | 26% |
+| Alarm | 7 | 16.6 | 33.8 | 9.6% |
+| Opening a circuit | 2.6 | 9.7 | 212 | 0 |
+| Setup | About 30: round trips to the leader, to a follower and to the home relays | 3,319 | 14,717 | 64% |
+
+| Cores of a host in the storm, mean / maximum | 360 relays, 2 cores | 40 relays, 4 cores | 60 load hosts, 4 cores | 3 planners, 8 cores |
+|---|---|---|---|---|
+| Computing: pacer | 0.12 / 0.27 | 0.25 / 0.40 | | |
+| Computing: event loop, proxies or planner | 0.09 / 0.26 | 0.14 / 0.25 | 0.55 / 0.92 | 0.66 / 1.30 |
+| Spinning: pacer | 0.21 / 0.49 | 0.66 / 0.76 | | |
+| Spinning: event loop | 0.12 / 0.40 | 0.16 / 0.43 | | |
+| The lab and its load driver | 0.03 | 0.04 | 0.13 / 0.50 | 0.02 |
+| Sending: tunnel and kernel | 0.40 / 0.90 | 0.84 / 1.04 | 0.80 / 1.10 | 0.25 / 0.33 |
+| Waiting for the disk | 0.00 / 0.02 | 0.00 | 0.00 | 0.00 / 0.01 |
+| Stolen | 0.15 / 1.17 | 0.34 / 1.14 | 0.27 / 1.39 | 0.48 / 1.21 |
+| Idle, waiting for the next slot or request | 0.83 | 1.52 | 2.35 | 6.57 |
+
+The traffic is constant, so these shares hardly differ between phases. Only in the cold start does the event loop compute more, 0.23 cores on a small host.
+The tunnel waited for a core for 0.21 s in each second on the median small host, and for 0.45 s at the 90th percentile, behind the real-time threads.
+
+### What it showed
+
+**Wrong guess: that the CPU quota decides.** It did on 100 hosts. Here the median small host lost 0.06 cores, and most hosts were idle for 40% of the time. The messages mostly waited.
+
+1. **The bytes of a host.** Echo exchanges outside the overlay are slow on every link of a host that carries many bytes, also on its thin links and without any stolen time. The nine gateways of the control centers carry 60 to 90 MB/s each way,
+   and each route of 8 hops crosses three of them.
+
+   | The busier host's MB/s, each way | Under 10 | 10 to 20 | 20 to 35 | 55 to 80 | Over 80 |
+   |---|---|---|---|---|---|
+   | Round trips over 5.4 ms, median of links | 3 to 5% | 7 to 13% | 8 to 21% | 49 to 58% | 65 to 76% |
+
+2. **The alarm burst does not fit the attachments.** Admission does not know the frame size. Of the 1,297 alarms of the largest substation, which has three relays, 13 arrived.
+3. **A hop costs 3.0 ms** at the median and 2.1 ms at best, with periods of 1 ms. Ages are overstated by 2.8 ms over one hop and 4.5 ms over eight, so nothing is delivered after 37 ms.
+4. **Setups collapse** at 2,000 a second, although the leader uses 1.1 of its 8 cores: 24,722 were refused for a full queue, and 2,543 timed out.
+5. **Some hosts have busy neighbors.** They lose about as much time as they ask for, whatever their load. The probe finds few of them: the ninth of the small hosts that it ranked best lost 0.07 cores on average and up to 0.68, and the worst ninth 0.23.
+
+The rehearsal on 32 hosts took its hosts as they came. It missed 3,284 of 11,560 trips, and its floor had 7.3% late slots. One load host lost 2.5 cores there, and was the most stolen host on a route of 73% of those trips.
