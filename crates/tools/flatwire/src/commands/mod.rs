@@ -14,6 +14,7 @@ mod operate;
 mod plan;
 mod relay;
 mod setup;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -45,6 +46,9 @@ pub(crate) enum Command {
     Link(link::Command),
     #[command(flatten)]
     Operate(operate::Command),
+    /// Move a running network to this release, one batch of nodes at a time
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     #[command(flatten)]
     Plan(plan::Command),
     #[command(flatten)]
@@ -76,6 +80,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Console(command) => console::run_command(command),
         Command::Setup(command) => setup::run_command(command),
         Command::Operate(command) => operate::run_command(command),
+        Command::Upgrade(command) => upgrade::run_command(command),
         Command::Plan(command) => plan::run_command(command),
         Command::Audit(command) => audit::run_command(command),
         Command::Circuit(command) => circuit::run_command(command),

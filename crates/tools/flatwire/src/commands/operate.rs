@@ -8,6 +8,7 @@ mod update;
 
 use std::process::ExitCode;
 
+pub(super) use self::update::{EditArguments, publish_edit};
 use super::endpoint::connection::run_async;
 
 #[derive(clap::Subcommand)]

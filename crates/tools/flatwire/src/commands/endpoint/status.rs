@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use flatwire_control::admission_state::{AdmissionStop, Isolation, PlannerGroup};
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::Connectivity;
-use flatwire_model::{AdminState, Network, PlannerId};
+use flatwire_model::{AdminState, Network, PlannerId, Release};
 use flatwire_relay::{ManagementClient, RelayStatus};
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -32,6 +32,7 @@ struct PlannerRow {
     name: String,
     role: &'static str,
     status: Option<PlannerStatus>,
+    release: Option<Release>,
 }
 
 pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -41,6 +42,7 @@ pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCod
         Some(name) => client.get_relay_status(name).await?,
         None => local_relay.clone(),
     };
+    let release = client.get_relay_release(&relay.name).await.ok();
     let network = client.get_network().await?;
     let mut planners = query_planners(&client, &network).await;
     let group =
@@ -58,10 +60,10 @@ pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCod
     let stop = stop.filter(|_| isolation.is_none());
     if arguments.json {
         print_json(
-            &serde_json::json!({ "is_ready": is_ready, "admission_stop": stop, "isolation": isolation, "relay": relay, "planners": planners }),
+            &serde_json::json!({ "is_ready": is_ready, "admission_stop": stop, "isolation": isolation, "cluster_version": network.cluster_version, "release": release, "relay": relay, "planners": planners }),
         )?;
     } else {
-        print_summary(&relay, &network, stop.as_ref(), isolation)?;
+        print_summary(&relay, release, &network, stop.as_ref(), isolation)?;
         print_links(&relay)?;
         print_planners(planners)?;
     }
@@ -84,7 +86,11 @@ async fn query_planners(client: &ManagementClient, network: &Network) -> Vec<Pla
     let planners = network.planners.iter().enumerate();
     let planners = planners.filter(|(_, planner)| planner.state != AdminState::Removed);
     join_all(planners.map(async |(index, planner)| {
-        let status = client.get_planner_status(&planner.name).await.ok();
+        let (status, release) = tokio::join!(
+            client.get_planner_status(&planner.name),
+            client.get_planner_release(&planner.name)
+        );
+        let (status, release) = (status.ok(), release.ok());
         let id = PlannerId::from_index(index);
         let role = match &status {
             None => "unreachable",
@@ -93,13 +99,14 @@ async fn query_planners(client: &ManagementClient, network: &Network) -> Vec<Pla
             Some(status) if !status.voters.contains(&id) => "joining",
             Some(_) => "follower",
         };
-        PlannerRow { id, name: planner.name.clone(), role, status }
+        PlannerRow { id, name: planner.name.clone(), role, status, release }
     }))
     .await
 }
 
 fn print_summary(
     relay: &RelayStatus,
+    release: Option<Release>,
     network: &Network,
     stop: Option<&AdmissionStop>,
     isolation: Option<Isolation>,
@@ -129,6 +136,12 @@ fn print_summary(
         writeln!(output, "fault: {}: {}", fault.resource, fault.cause)?;
     }
     writeln!(output, "uptime: {} s", relay.uptime_ns / flatwire_model::NS_PER_S)?;
+    writeln!(
+        output,
+        "release: {}; cluster version {} is in effect",
+        format_release(release),
+        network.cluster_version
+    )?;
     let link_count = network.links.iter().filter(|link| link.state != AdminState::Removed).count();
     let down_links =
         relay.control.down_links.iter().filter_map(|link| network.links.get(link.to_index()));
@@ -204,7 +217,7 @@ fn print_links(relay: &RelayStatus) -> io::Result<()> {
 }
 
 fn print_planners(planners: Vec<PlannerRow>) -> io::Result<()> {
-    let rows = planners.into_iter().map(|PlannerRow { name, role, status, .. }| {
+    let rows = planners.into_iter().map(|PlannerRow { name, role, status, release, .. }| {
         let format_field = |get_field: fn(&PlannerStatus) -> u64| {
             status.as_ref().map_or("-".to_owned(), |status| get_field(status).to_string())
         };
@@ -214,8 +227,13 @@ fn print_planners(planners: Vec<PlannerRow>) -> io::Result<()> {
             format_field(|status| status.version.term),
             format_field(|status| status.flow_count),
             format_field(|status| status.degraded_flow_count),
+            format_release(release),
         ]
     });
     writeln!(stdout())?;
-    print_table(["PLANNER", "ROLE", "TERM", "FLOWS", "DEGRADED"], rows)
+    print_table(["PLANNER", "ROLE", "TERM", "FLOWS", "DEGRADED", "RELEASE"], rows)
+}
+
+fn format_release(release: Option<Release>) -> String {
+    release.map_or("unknown".to_owned(), |release| release.to_string())
 }

@@ -13,6 +13,7 @@ pub(crate) fn describe_changes(current: &Network, next: &Network) -> Vec<String>
         ("policy", current.policy != next.policy),
         ("Unix accounts", current.unix_accounts != next.unix_accounts),
         ("services", current.services != next.services),
+        ("cluster version", current.cluster_version != next.cluster_version),
         ("authority keys", current.authority_keys != next.authority_keys),
     ];
     compare_elements("relay", &current.relays, &next.relays, |relay| {

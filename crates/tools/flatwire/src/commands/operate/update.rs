@@ -1,4 +1,4 @@
-//! `flatwire publish` and `flatwire drain`.
+//! `flatwire publish`, and the commands that sign and publish one change.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -48,15 +48,21 @@ pub(crate) struct PublishArguments {
 pub(crate) struct DrainArguments {
     /// The relay to drain
     name: String,
+    /// Return the relay to service
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    edit: EditArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct EditArguments {
     /// The signed network file in effect, which is replaced by the next version
     #[arg(long, value_name = "FILE")]
     network_file: PathBuf,
     /// The key that signs the next version
     #[arg(long, value_name = "FILE")]
     authority_key: PathBuf,
-    /// Return the relay to service
-    #[arg(long)]
-    undo: bool,
     #[command(flatten)]
     update: UpdateArguments,
 }
@@ -170,15 +176,34 @@ async fn record_version_in_effect(
 }
 
 pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<ExitCode> {
-    let DrainArguments { name, network_file, authority_key, undo, update } = arguments;
+    let DrainArguments { name, undo, edit } = arguments;
+    let set_state = |network: &mut Network| {
+        let mut relays = network.relays.iter_mut();
+        let relay = relays.find(|relay| relay.name == name && relay.state != AdminState::Removed);
+        let relay = relay.with_context(|| format!("the network has no relay {name:?}"))?;
+        relay.state = if undo { AdminState::Active } else { AdminState::Draining };
+        Ok(())
+    };
+    publish_edit(edit, false, set_state).await
+}
+
+/// Signs and publishes the version that `edit_network` makes of the one in effect, unless that changes nothing.
+pub(crate) async fn publish_edit(
+    EditArguments { network_file, authority_key, update }: EditArguments,
+    is_forced: bool,
+    edit_network: impl FnOnce(&mut Network) -> anyhow::Result<()>,
+) -> anyhow::Result<ExitCode> {
     let authority_key = SecretKey::read(&authority_key, KeyKind::Authority)?;
     let stored = read_accepted_version(&network_file)?;
     let client = update.relay.to_management_client()?;
     let current = client.get_network().await?;
-    let state = if undo { AdminState::Active } else { AdminState::Draining };
-    let next = match change_relay_state(stored.get_network(), &name, state)? {
-        Some(network) => stored.sign_successor(&network, &authority_key)?,
-        None => stored.clone(),
+    let mut network = Network::clone(stored.get_network());
+    edit_network(&mut network)?;
+    let next = if network == **stored.get_network() {
+        stored.clone()
+    } else {
+        network.version += 1;
+        stored.sign_successor(&network, &authority_key)?
     };
     // `next` is already in effect if an earlier run was interrupted before it wrote the file.
     ensure!(
@@ -189,11 +214,11 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
     );
     review_changes(&client, &current, &next).await?;
     if update.dry_run {
-        client.check_network(&next, false).await?;
+        client.check_network(&next, is_forced).await?;
         return Ok(ExitCode::SUCCESS);
     }
     if **next.get_network() != current {
-        commit_version(&client, &next, false).await?;
+        commit_version(&client, &next, is_forced).await?;
     }
     let version = next.get_network().version;
     let completion = async {
@@ -202,22 +227,6 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
         wait_for_completion(&client, version, &mut LinkCheck::default(), update.wait_s).await
     };
     Ok(report_completion(version, completion.await))
-}
-
-/// Returns the next version, or `None` if the relay is already in `state`.
-fn change_relay_state(
-    network: &Network,
-    name: &str,
-    state: AdminState,
-) -> anyhow::Result<Option<Network>> {
-    let mut next = network.clone();
-    next.version += 1;
-    let relay = next
-        .relays
-        .iter_mut()
-        .find(|relay| relay.name == name && relay.state != AdminState::Removed);
-    let relay = relay.with_context(|| format!("the network has no relay {name:?}"))?;
-    Ok((std::mem::replace(&mut relay.state, state) != state).then_some(next))
 }
 
 /// Checks that `next` may follow `current`, and prints its effects.
