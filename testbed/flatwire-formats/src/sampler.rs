@@ -161,6 +161,7 @@ impl<'de> Deserializer<'de> for &mut Sampler {
         visitor.visit_string(match self.path.last().copied().unwrap_or_default() {
             "time" | "since" | "until" => format!("2{byte:03}-01-02T03:04:05Z"),
             "PublicKey" | "digest" | "signer" => hex::encode([byte; 32]),
+            "PreSharedKeyId" => hex::encode([byte; 8]),
             "signature" => hex::encode([byte; 64]),
             _ => hex::encode([byte]),
         })

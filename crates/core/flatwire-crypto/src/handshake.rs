@@ -8,6 +8,7 @@ use crate::x25519::NoiseResolver;
 use crate::{AuthenticationError, PrivateKey, SymmetricKey, TAG_BYTES};
 
 const PROTOCOL_NAME: &str = "Noise_KK_25519_AESGCM_SHA256";
+const PRE_SHARED_PROTOCOL_NAME: &str = "Noise_KKpsk0_25519_AESGCM_SHA256";
 
 /// Size of either handshake message without its payload: an ephemeral key and a tag.
 pub const HANDSHAKE_OVERHEAD_BYTES: usize = 32 + TAG_BYTES;
@@ -21,21 +22,36 @@ pub struct SessionKeys {
     pub receive: SymmetricKey,
 }
 
+/// What both sides of a handshake must agree on.
+#[derive(Clone, Copy, Debug)]
+pub struct HandshakeContext<'a> {
+    /// Public data that the handshake authenticates.
+    pub prologue: &'a [u8],
+    /// Enters both messages and the session keys, which then stay secret if X25519 is broken.
+    pub pre_shared_key: Option<&'a SymmetricKey>,
+}
+
+impl<'a, T: AsRef<[u8]>> From<&'a T> for HandshakeContext<'a> {
+    fn from(prologue: &'a T) -> Self {
+        Self { prologue: prologue.as_ref(), pre_shared_key: None }
+    }
+}
+
 /// The side that has sent the first message and waits for the response.
 #[derive(Debug)]
 pub struct Initiator(Box<HandshakeState>);
 
 impl Initiator {
-    /// Starts a handshake and returns the first message. Both sides must use the same `prologue`.
+    /// Starts a handshake and returns the first message. Both sides must use the same `context`.
     /// `payload` is encrypted, but can be replayed and has no forward secrecy. Fails only if `peer`
     /// has low order.
-    pub fn start_handshake(
+    pub fn start_handshake<'a>(
         local: &PrivateKey,
         peer: &PublicKey,
-        prologue: &[u8],
+        context: impl Into<HandshakeContext<'a>>,
         payload: &[u8],
     ) -> Result<(Self, Vec<u8>), AuthenticationError> {
-        let mut state = create_builder(local, peer, prologue)?.build_initiator()?;
+        let mut state = create_builder(local, peer, context.into())?.build_initiator()?;
         let message = write_message(&mut state, payload)?;
         Ok((Self(Box::new(state)), message))
     }
@@ -59,13 +75,13 @@ pub struct Responder(Box<HandshakeState>);
 impl Responder {
     /// Reads the first message and returns its payload. The message may be a replay: the peer is
     /// known to be live only once it has used the session keys.
-    pub fn read_initiation(
+    pub fn read_initiation<'a>(
         local: &PrivateKey,
         peer: &PublicKey,
-        prologue: &[u8],
+        context: impl Into<HandshakeContext<'a>>,
         message: &[u8],
     ) -> Result<(Self, Vec<u8>), AuthenticationError> {
-        let mut state = create_builder(local, peer, prologue)?.build_responder()?;
+        let mut state = create_builder(local, peer, context.into())?.build_responder()?;
         let payload = read_message(&mut state, message)?;
         Ok((Self(Box::new(state)), payload))
     }
@@ -90,12 +106,17 @@ impl From<snow::Error> for AuthenticationError {
 fn create_builder<'a>(
     local: &'a PrivateKey,
     peer: &'a PublicKey,
-    prologue: &'a [u8],
+    HandshakeContext { prologue, pre_shared_key }: HandshakeContext<'a>,
 ) -> Result<Builder<'a>, snow::Error> {
-    Builder::with_resolver(PROTOCOL_NAME.parse()?, Box::new(NoiseResolver))
+    let name = pre_shared_key.map_or(PROTOCOL_NAME, |_| PRE_SHARED_PROTOCOL_NAME);
+    let builder = Builder::with_resolver(name.parse()?, Box::new(NoiseResolver))
         .local_private_key(local.as_bytes())?
         .remote_public_key(&peer.0)?
-        .prologue(prologue)
+        .prologue(prologue)?;
+    match pre_shared_key {
+        Some(key) => builder.psk(0, key.as_bytes()),
+        None => Ok(builder),
+    }
 }
 
 fn write_message(state: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, snow::Error> {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use aws_lc_rs::hmac;
-use flatwire_model::PublicKey;
+use flatwire_model::{PreSharedKeyId, PublicKey};
 use zeroize::Zeroizing;
 
 use crate::x25519::KeyPair;
@@ -80,6 +80,12 @@ impl PrivateKey {
 }
 
 impl SymmetricKey {
+    /// Derives the identifier by which a network lists this key for a link.
+    pub fn to_pre_shared_id(&self) -> PreSharedKeyId {
+        let derived = self.derive_key(b"flatwire pre-shared key id");
+        PreSharedKeyId(*derived.as_bytes().first_chunk().expect("a key has 32 bytes"))
+    }
+
     /// Derives an independent key for each `label` with HMAC-SHA-256.
     pub fn derive_key(&self, label: &[u8]) -> Self {
         let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, self.as_bytes()), label);

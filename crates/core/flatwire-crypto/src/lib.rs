@@ -7,7 +7,9 @@ mod shared_seal;
 mod x25519;
 
 pub use cipher::{Cipher, TAG_BYTES};
-pub use handshake::{HANDSHAKE_OVERHEAD_BYTES, Initiator, Responder, SessionKeys};
+pub use handshake::{
+    HANDSHAKE_OVERHEAD_BYTES, HandshakeContext, Initiator, Responder, SessionKeys,
+};
 pub use keys::{PrivateKey, SymmetricKey, generate_seed};
 pub use shared_seal::{WrappedKey, open_shared, seal_shared};
 

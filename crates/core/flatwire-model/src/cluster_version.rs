@@ -15,7 +15,7 @@
 //! | Control, peer and Raft messages, log entries | Append an enum variant, and send it only from the new version on. Never change an existing variant | Beside the sender |
 //! | Results of applying a log entry | Append a command, or test the ledger's version | `ledger::previous_version` of the planner |
 //! | Ledger images and backups | Mark a new field with [`since_2`]. An image states its version | `storage::format` of the planner |
-//! | Network file | The same, or `Since` for the file's own tables. The version selects the format | `flatwire_config::format` |
+//! | Network file | The same, also in the file's own types. The version selects the format | `flatwire_config::format` |
 //! | Management replies between relays | [`since_2`]. The request states the version of the reply | `management::peer` of the relay |
 //! | Planner socket | The first byte of a connection | `flatwire_config::planner_socket` |
 //! | Attachment | A new ALPN name. Both ends keep the previous one for a release | |

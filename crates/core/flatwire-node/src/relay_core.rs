@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flatwire_control::messages::OperationToken;
 use flatwire_control::{ControlOutput, EdgeInput, RelayControl, ReplyHandle};
-use flatwire_crypto::PrivateKey;
+use flatwire_crypto::{PrivateKey, SymmetricKey};
 use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
 use flatwire_flow::api::ClientRequest;
 use flatwire_model::{
@@ -142,6 +142,14 @@ impl RelayCore {
         self.key_exchange.add_private_key(private_key.clone());
         self.edge.set_private_key(private_key.clone());
         self.control.set_private_key(private_key);
+    }
+
+    /// Sets the pre-shared keys that the relay has for each of its links.
+    pub fn set_pre_shared_keys(
+        &mut self,
+        keys: BTreeMap<flatwire_model::LinkId, Vec<SymmetricKey>>,
+    ) {
+        self.key_exchange.set_pre_shared_keys(keys);
     }
 
     /// Sets the static keys that peers with another network version may expect of this relay.
@@ -293,7 +301,14 @@ impl RelayCore {
             let (state, statistics) =
                 self.links.get(&network.get_port(direction)).cloned().unwrap_or_default();
             let neighbor = network.get_relay(network.get_receiver(direction)).name.clone();
-            LinkStatus { neighbor, schedule: network.get_schedule(direction), state, statistics }
+            let handshake = self.key_exchange.get_established_suite(network.get_port(direction));
+            LinkStatus {
+                handshake,
+                neighbor,
+                schedule: network.get_schedule(direction),
+                state,
+                statistics,
+            }
         });
         links.collect()
     }

@@ -83,6 +83,13 @@ pub struct LinkStatus {
     pub state: LinkState,
     /// As of the latest `ForwarderCommand::ReportStatistics`, which the daemon sends each second.
     pub statistics: LinkStatistics,
+    /// The link protocol and pre-shared key of the latest handshake.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub handshake: Option<flatwire_proto::SuiteId>,
 }
 
 impl RelayStatus {

@@ -10,16 +10,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_crypto::{
-    HANDSHAKE_OVERHEAD_BYTES, Initiator, PrivateKey, Responder, SessionKeys, generate_seed,
+    HANDSHAKE_OVERHEAD_BYTES, Initiator, PrivateKey, Responder, SessionKeys, SymmetricKey,
+    generate_seed,
 };
-use flatwire_model::{DirectedLinkId, Network, PortIndex, PublicKey, RelayId};
+use flatwire_model::{DirectedLinkId, LinkId, NS_PER_MS, Network, PortIndex, PublicKey, RelayId};
 
+use crate::handshake_suite::{HandshakeSuite, SuiteId, format_handshake_cell_label};
 use crate::link::LinkConfig;
 use crate::session::{KeyRole, Session};
 use crate::{FloodTable, ForwarderCommand};
 
 /// Size of a handshake message, whose payload is the sender's boot identifier.
 pub(crate) const HANDSHAKE_MESSAGE_BYTES: usize = HANDSHAKE_OVERHEAD_BYTES + 8;
+
+/// An initiator keeps a suite for this long beyond a round trip. A responder keeps only its latest
+/// session, so initiations of two acceptable suites that alternate within a round trip never connect.
+const SUITE_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
 
 pub(crate) type HandshakeMessage = [u8; HANDSHAKE_MESSAGE_BYTES];
 
@@ -32,7 +38,11 @@ pub struct KeyExchangeCommand {
 
 #[derive(Debug)]
 pub(crate) enum KeyAction {
-    SetStaticKeys { handshake_keys: Box<Session>, is_peer_key_replaced: bool },
+    /// With `has_new_requirement`, the present sessions have an outdated suite or key of the neighbor.
+    SetStaticKeys {
+        handshake_keys: Box<Session>,
+        has_new_requirement: bool,
+    },
     Install(KeyRole, Box<Session>),
     Send(OutgoingHandshake),
 }
@@ -55,7 +65,10 @@ pub struct KeyExchangeEvent {
 
 #[derive(Debug)]
 pub(crate) enum KeyRequest {
-    Initiate,
+    /// The next request follows after `retry_interval_ns`, unless a response arrives.
+    Initiate {
+        retry_interval_ns: u64,
+    },
     Read(HandshakeMessage),
     /// Frees a session, which the pacer thread must not do.
     Free(Box<Session>),
@@ -71,12 +84,25 @@ struct PortState {
     is_removed: bool,
     /// Changes when the link is listed again, because its cell indices then restart.
     boot_id: u64,
-    /// By key index, the handshake in progress and its first message.
-    initiations: BTreeMap<usize, (Initiator, HandshakeMessage)>,
-    /// The initiations sent since the last response.
-    attempt_count: usize,
+    required_suite: SuiteId,
+    /// Empty while the relay has no pre-shared key for a link that requires one.
+    suites: Vec<HandshakeSuite>,
+    suite_timeout_ns: u64,
+    /// That of the latest handshake.
+    established_suite: Option<SuiteId>,
+    /// By suite index and key index, the handshake in progress and its first message.
+    initiations: BTreeMap<(usize, usize), (Initiator, HandshakeMessage)>,
+    attempts: Attempts,
     /// The latest initiation, its key index and the response to it, which answers retransmissions.
     response: Option<(HandshakeMessage, usize, HandshakeMessage)>,
+}
+
+/// The unanswered initiations with one suite.
+#[derive(Debug, Default)]
+struct Attempts {
+    suite_index: usize,
+    count: usize,
+    duration_ns: u64,
 }
 
 /// Runs the handshakes that the [`Forwarder`](crate::Forwarder) requests.
@@ -86,6 +112,7 @@ pub struct LinkKeyExchange {
     relay: RelayId,
     private_key: PrivateKey,
     alternate_keys: Vec<PrivateKey>,
+    pre_shared_keys: BTreeMap<LinkId, Vec<SymmetricKey>>,
     ports: Vec<PortState>,
     commands: VecDeque<ForwarderCommand>,
 }
@@ -98,6 +125,7 @@ impl LinkKeyExchange {
             relay,
             private_key,
             alternate_keys: Vec::new(),
+            pre_shared_keys: BTreeMap::new(),
             ports: Vec::new(),
             commands: VecDeque::new(),
         };
@@ -119,8 +147,19 @@ impl LinkKeyExchange {
         self.update_ports();
     }
 
+    /// Sets the pre-shared keys that the relay has for each of its links.
+    pub fn set_pre_shared_keys(&mut self, keys: BTreeMap<LinkId, Vec<SymmetricKey>>) {
+        self.pre_shared_keys = keys;
+        self.update_ports();
+    }
+
+    /// Returns the suite of the latest handshake at `port`.
+    pub fn get_established_suite(&self, port: PortIndex) -> Option<SuiteId> {
+        self.ports.get(port.to_index())?.established_suite
+    }
+
     /// Applies a new network description and passes it on to the forwarder. Links whose static keys
-    /// changed rekey without interrupting traffic.
+    /// or required suite changed rekey without interrupting traffic.
     pub fn handle_network(&mut self, network: Arc<Network>) {
         self.commands.push_back(ForwarderCommand::SetNetwork(Arc::clone(&network)));
         let table = FloodTable::new(&network, self.relay);
@@ -133,7 +172,7 @@ impl LinkKeyExchange {
     pub fn handle_event(&mut self, KeyExchangeEvent { port, request }: KeyExchangeEvent) {
         let Some(state) = self.ports.get_mut(port.to_index()) else { return };
         let actions = match request {
-            KeyRequest::Initiate => state.write_initiation(),
+            KeyRequest::Initiate { retry_interval_ns } => state.write_initiation(retry_interval_ns),
             KeyRequest::Read(message) if state.direction.to_side() == 0 => {
                 state.read_response(&message)
             }
@@ -163,7 +202,18 @@ impl LinkKeyExchange {
             let is_removed = LinkConfig::new(&self.network, direction).is_none();
             let old = self.ports.get(index).filter(|old| old.is_removed == is_removed);
             let boot_id = old.map_or_else(generate_u64, |old| old.boot_id);
-            let is_peer_key_replaced = old.is_none_or(|old| old.peer_key != peer_key);
+            let required_suite = SuiteId::from_network(&self.network, direction);
+            let (link_id, link) = (direction.to_link(), self.network.get_link(direction));
+            let pre_shared_keys = self.pre_shared_keys.get(&link_id).map_or(&[][..], Vec::as_slice);
+            let suites = HandshakeSuite::list_acceptable(link_id, required_suite, pre_shared_keys);
+            // The file of a listed key can arrive after the version, and the session then has another key.
+            let has_required_suite =
+                |suites: &[HandshakeSuite]| suites.iter().any(|suite| suite.id == required_suite);
+            let has_new_requirement = old.is_none_or(|old| {
+                (old.peer_key, old.required_suite) != (peer_key, required_suite)
+                    || has_required_suite(&suites) && !has_required_suite(&old.suites)
+            });
+            let periods_ns: u64 = link.schedules.iter().map(|schedule| schedule.period_ns()).sum();
             let state = PortState {
                 boot_id,
                 direction,
@@ -171,11 +221,19 @@ impl LinkKeyExchange {
                 peer_key,
                 is_removed,
                 initiations: BTreeMap::new(),
-                attempt_count: 0,
+                required_suite,
+                suites,
+                suite_timeout_ns: SUITE_TIMEOUT_NS + 2 * link.latency_ns + 4 * periods_ns,
+                established_suite: old.and_then(|old| old.established_suite),
+                attempts: Attempts::default(),
                 response: None,
             };
             match self.ports.get_mut(index) {
-                Some(old) if !is_peer_key_replaced && old.local_keys == local_keys => {
+                Some(old)
+                    if !has_new_requirement
+                        && old.local_keys == local_keys
+                        && old.suites == state.suites =>
+                {
                     continue;
                 }
                 Some(old) => *old = state,
@@ -186,45 +244,56 @@ impl LinkKeyExchange {
                 Session::from_handshake_keys(keys).expect("local_keys has the listed key");
             self.commands.push_back(ForwarderCommand::KeyExchange(KeyExchangeCommand {
                 port: PortIndex::from_index(index),
-                action: KeyAction::SetStaticKeys { handshake_keys, is_peer_key_replaced },
+                action: KeyAction::SetStaticKeys { handshake_keys, has_new_requirement },
             }));
         }
     }
 }
 
 impl PortState {
-    /// Binds a handshake to the wire format version and to one link.
-    fn format_prologue(&self) -> Vec<u8> {
-        format!("flatwire link v8 {}", self.direction.to_link()).into_bytes()
-    }
-
     fn derive_handshake_keys(&self, local_key: &PrivateKey) -> SessionKeys {
-        let shared = local_key.derive_shared_key(&self.peer_key, &self.format_prologue());
+        let label = format_handshake_cell_label(self.direction.to_link());
+        let shared = local_key.derive_shared_key(&self.peer_key, label.as_bytes());
         let side = self.direction.to_side() as u8;
         SessionKeys { send: shared.derive_key(&[side]), receive: shared.derive_key(&[1 - side]) }
     }
 
-    /// Every other attempt uses the listed key, and the others use the alternate keys in turn.
-    fn write_initiation(&mut self) -> Option<Vec<KeyAction>> {
-        let alternate_index = (self.attempt_count / 2).checked_rem(self.local_keys.len() - 1);
+    /// Returns the suite index and key index of the next initiation. Every other attempt uses the listed
+    /// key, and the others use the alternate keys in turn. The suite changes once all of them have failed.
+    fn select_attempt(&mut self, retry_interval_ns: u64) -> Option<(usize, usize)> {
+        let (attempts, alternate_count) = (&mut self.attempts, self.local_keys.len() - 1);
+        if attempts.duration_ns >= self.suite_timeout_ns && attempts.count >= 2 * alternate_count {
+            let suite_index = (attempts.suite_index + 1).checked_rem(self.suites.len())?;
+            *attempts = Attempts { suite_index, ..Attempts::default() };
+        }
+        let alternate_index = (attempts.count / 2).checked_rem(alternate_count);
         let key_index =
-            alternate_index.filter(|_| self.attempt_count % 2 == 1).map_or(0, |index| index + 1);
-        self.attempt_count = self.attempt_count.wrapping_add(1);
-        if !self.initiations.contains_key(&key_index) {
-            let (prologue, payload) = (self.format_prologue(), self.boot_id.to_be_bytes());
+            alternate_index.filter(|_| attempts.count % 2 == 1).map_or(0, |index| index + 1);
+        attempts.count += 1;
+        attempts.duration_ns += retry_interval_ns;
+        Some((attempts.suite_index, key_index))
+    }
+
+    fn write_initiation(&mut self, retry_interval_ns: u64) -> Option<Vec<KeyAction>> {
+        let indices @ (suite_index, key_index) = self.select_attempt(retry_interval_ns)?;
+        if !self.initiations.contains_key(&indices) {
+            let (context, payload) =
+                (self.suites.get(suite_index)?.to_context(), self.boot_id.to_be_bytes());
             let local_key = &self.local_keys[key_index];
             let (initiator, message) =
-                Initiator::start_handshake(local_key, &self.peer_key, &prologue, &payload).ok()?;
-            self.initiations.insert(key_index, (initiator, message.try_into().ok()?));
+                Initiator::start_handshake(local_key, &self.peer_key, context, &payload).ok()?;
+            self.initiations.insert(indices, (initiator, message.try_into().ok()?));
         }
-        Some(vec![create_send_action(self.initiations[&key_index].1, key_index)])
+        Some(vec![create_send_action(self.initiations[&indices].1, key_index)])
     }
 
     fn read_response(&mut self, message: &HandshakeMessage) -> Option<Vec<KeyAction>> {
-        let mut initiations = self.initiations.values_mut();
-        let (keys, payload) =
-            initiations.find_map(|(initiator, _)| initiator.read_response(message).ok())?;
-        (self.initiations, self.attempt_count) = Default::default();
+        let (suite_index, (keys, payload)) =
+            self.initiations.iter_mut().find_map(|(&(suite_index, _), (initiator, _))| {
+                Some((suite_index, initiator.read_response(message).ok()?))
+            })?;
+        (self.initiations, self.attempts) = Default::default();
+        self.established_suite = Some(self.suites[suite_index].id);
         Some(vec![create_install_action(KeyRole::Current, &keys, &payload)?])
     }
 
@@ -234,11 +303,16 @@ impl PortState {
         {
             return Some(vec![create_send_action(response, key_index)]);
         }
-        let prologue = self.format_prologue();
-        let mut local_keys = self.local_keys.iter().enumerate();
-        let (key_index, (responder, payload)) = local_keys.find_map(|(index, key)| {
-            Some((index, Responder::read_initiation(key, &self.peer_key, &prologue, message).ok()?))
-        })?;
+        let local_keys = self.local_keys.iter().enumerate();
+        let mut candidates =
+            local_keys.flat_map(|key| self.suites.iter().map(move |suite| (key, suite)));
+        let (key_index, suite_id, (responder, payload)) =
+            candidates.find_map(|((index, key), suite)| {
+                let result =
+                    Responder::read_initiation(key, &self.peer_key, suite.to_context(), message);
+                Some((index, suite.id, result.ok()?))
+            })?;
+        self.established_suite = Some(suite_id);
         let (keys, response) = responder.write_response(&self.boot_id.to_be_bytes()).ok()?;
         let response = response.try_into().ok()?;
         self.response = Some((*message, key_index, response));

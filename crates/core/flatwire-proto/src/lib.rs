@@ -13,6 +13,7 @@ mod event_queue;
 mod feeder;
 mod forwarder;
 pub mod fuzz;
+mod handshake_suite;
 mod health;
 mod key_exchange;
 mod link;
@@ -30,5 +31,6 @@ pub use api::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot}
 pub use copies::FloodTable;
 pub use feeder::{RecordFeeder, estimate_record_bytes};
 pub use forwarder::Forwarder;
+pub use handshake_suite::SuiteId;
 pub use key_exchange::{KeyExchangeCommand, KeyExchangeEvent, LinkKeyExchange};
 pub use route_source::RouteSource;

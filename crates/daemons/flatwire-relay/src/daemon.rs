@@ -138,8 +138,10 @@ fn start_driver(
     let recorder = Recorder::new(entries, relay, network.clone());
     let alternate_keys =
         config.node.read_alternate_keys(&network, flatwire_model::NodeId::Relay(relay));
+    let link_keys = config.node.read_link_keys(&network, relay);
     let mut core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
     core.set_alternate_keys(alternate_keys);
+    core.set_pre_shared_keys(link_keys);
     tracing::info!(name, network_version = version, "relay started");
     let driver =
         Driver::new(core, pacer, clock, access, recorder, UpdateState::new(config.clone()));

@@ -1,10 +1,11 @@
 //! Reports the links whose cells arrive but never authenticate.
 //!
-//! The release is part of each link's keys, so a neighbor of another release looks like one with
-//! other keys.
+//! The cluster version is part of each link's keys, so a neighbor whose release lacks it looks like one
+//! with other keys.
 
 use std::collections::BTreeMap;
 
+use flatwire_model::Release;
 use flatwire_node::LinkStatus;
 use flatwire_proto::LinkState;
 
@@ -33,8 +34,8 @@ impl RejectedLinks {
             let check_count = if is_rejecting { check_count.saturating_add(1) } else { 0 };
             if check_count >= MIN_REJECTING_CHECK_COUNT {
                 let cause = format!(
-                    "no cell authenticates: release mismatch (this relay runs {}, which does not link to 0.9.0 or earlier), different keys in the two network versions, or the neighbor receives nothing",
-                    env!("CARGO_PKG_VERSION")
+                    "no cell authenticates: release mismatch (this relay runs {}, and one end lacks the other's cluster version), different keys in the two network versions, different pre-shared keys, or the neighbor receives nothing",
+                    Release::get_local()
                 );
                 causes.insert(format!("handshake with {neighbor}"), cause);
             }

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use flatwire_model::{
     AdminState, CircuitTable, ClusterVersion, HostLimits, Link, MAX_CELL_BYTES,
-    MAX_CLIENT_LATENCY_NS, MAX_DSCP, MIN_CELL_BYTES, MIN_MTU, NS_PER_S, Network, Policy, PublicKey,
-    Relay, RelayId, Schedule, Service, Site, UnixAccount,
+    MAX_CLIENT_LATENCY_NS, MAX_DSCP, MIN_CELL_BYTES, MIN_MTU, NS_PER_S, Network, Policy,
+    PreSharedKeyId, PublicKey, Relay, RelayId, Schedule, Service, Site, UnixAccount, since_2,
 };
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -121,6 +121,12 @@ struct LinkEntry<const V: u32> {
     dscp: Since<4, V, u8>,
     shared_risk_groups: Vec<String>,
     state: AdminState,
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pre_shared_key: Option<PreSharedKeyId>,
     schedules: [Schedule; 2],
 }
 
@@ -154,6 +160,7 @@ impl<const V: u32> NetworkDocument<V> {
             dscp: Since::from_value(&link.dscp),
             shared_risk_groups: link.shared_risk_groups.clone(),
             state: link.state,
+            pre_shared_key: link.pre_shared_key,
             schedules: link.schedules,
         });
         let endpoints = network.endpoints.iter().map(|endpoint| {
@@ -266,6 +273,7 @@ impl<const V: u32> LinkEntry<V> {
             dscp,
             shared_risk_groups: self.shared_risk_groups.clone(),
             state: self.state,
+            pre_shared_key: self.pre_shared_key,
         };
         for schedule in link.schedules {
             link.check_cell_size(schedule).map_err(|cause| format!("link {a}>{b}: {cause}"))?;

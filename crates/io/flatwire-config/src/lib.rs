@@ -9,6 +9,7 @@ mod format;
 mod keys;
 mod node;
 pub mod planner_socket;
+mod pre_shared_key;
 mod relay;
 mod signed;
 mod version_1;
@@ -19,6 +20,7 @@ pub use file::FormatVersion;
 pub use flatwire_text::FileError;
 pub use keys::{KeyKind, SecretKey};
 pub use node::{Adoption, NodeConfig, PlannerConfig};
+pub use pre_shared_key::{PRE_SHARED_KEY_EXTENSION, PreSharedKey};
 pub use relay::{
     ApiConfig, DEFAULT_API_SOCKET, LinkOverride, NEIGHBORS_FILE_NAME, PacerConfig, PaddingConfig,
     RelayConfig, TlsConfig,

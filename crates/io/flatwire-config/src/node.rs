@@ -1,20 +1,24 @@
 //! The settings that relays and planners have in common, and the planner's configuration file.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use flatwire_crypto::PrivateKey;
-use flatwire_model::{AdminState, Network, NodeId, PlannerId, PublicKey, RelayId};
+use flatwire_crypto::{PrivateKey, SymmetricKey};
+use flatwire_model::{AdminState, LinkId, Network, NodeId, PlannerId, PublicKey, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
 use crate::file::{FormatVersion, get_parent_directory, read_toml, write_toml};
 use crate::keys::{KeyKind, SecretKey};
+use crate::pre_shared_key::{PRE_SHARED_KEY_EXTENSION, PreSharedKey};
 use crate::signed::{SignedNetwork, UpdateError};
 
 /// Each key costs the pacer one decryption for each cell that is not authentic.
 const MAX_ALTERNATE_KEY_COUNT: usize = 8;
+/// Each pre-shared key of a link can delay its connection by about 0.5 s.
+const MAX_LINK_KEY_COUNT: usize = 3;
 
 /// What a committed version requires of a node that runs another or the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,17 +195,49 @@ impl NodeConfig {
         keys.iter().take(MAX_ALTERNATE_KEY_COUNT).map(|key| key.to_private_key()).collect()
     }
 
+    /// Lists the valid pre-shared keys in `key_directory`, the most recently modified first.
+    pub fn list_pre_shared_keys(&self) -> Vec<PreSharedKey> {
+        let paths = self.list_key_files(PRE_SHARED_KEY_EXTENSION).into_iter().flatten();
+        paths.flat_map(|path| PreSharedKey::read(&path)).collect()
+    }
+
+    /// Reads the pre-shared keys of each link of `relay`: the one that `network` lists, and the newest others.
+    pub fn read_link_keys(
+        &self,
+        network: &Network,
+        relay: RelayId,
+    ) -> BTreeMap<LinkId, Vec<SymmetricKey>> {
+        let mut link_keys = BTreeMap::<_, Vec<_>>::new();
+        for file in self.list_pre_shared_keys() {
+            let Some(link) = file.find_link(network, relay) else { continue };
+            let (keys, key) = (link_keys.entry(link).or_default(), file.to_symmetric_key());
+            let is_listed =
+                network.links[link.to_index()].pre_shared_key == Some(key.to_pre_shared_id());
+            if !keys.contains(&key) && (is_listed || keys.len() < MAX_LINK_KEY_COUNT) {
+                keys.push(key);
+            }
+        }
+        link_keys
+    }
+
     fn read_keys(&self) -> Result<impl Iterator<Item = Result<SecretKey, FileError>>, FileError> {
+        Ok(self
+            .list_key_files("key")?
+            .into_iter()
+            .map(|path| SecretKey::read(&path, KeyKind::Node)))
+    }
+
+    /// Lists the files in `key_directory` that have `extension`, the most recently modified first.
+    fn list_key_files(&self, extension: &str) -> Result<Vec<PathBuf>, FileError> {
         let directory = &self.key_directory;
         let entries = fs::read_dir(directory).map_err(|error| FileError::new(directory, error))?;
         let paths = entries.flatten().map(|entry| entry.path());
-        let mut paths: Vec<_> = paths
-            .filter(|path| path.extension().is_some_and(|extension| extension == "key"))
-            .collect();
+        let mut paths =
+            Vec::from_iter(paths.filter(|path| path.extension() == Some(extension.as_ref())));
         paths.sort_by_cached_key(|path| {
             Reverse(fs::metadata(path).and_then(|file| file.modified()).ok())
         });
-        Ok(paths.into_iter().map(|path| SecretKey::read(&path, KeyKind::Node)))
+        Ok(paths)
     }
 
     fn is_listed(&self, network: &Network) -> bool {

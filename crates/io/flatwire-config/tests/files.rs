@@ -8,7 +8,9 @@ use flatwire_config::{
     Adoption, Deployment, KeyKind, PlannerConfig, RelayConfig, SecretKey, SignedNetwork,
     UpdateError, write_deployment,
 };
-use flatwire_model::{Link, NamePattern, Network, Policy, Principal, Role, Site, UnixAccount};
+use flatwire_model::{
+    ClusterVersion, Link, NamePattern, Network, Policy, Principal, Role, Site, UnixAccount,
+};
 use tempfile::TempDir;
 
 fn create_deployment() -> (TempDir, Deployment) {
@@ -338,4 +340,32 @@ fn node_follows_missed_changes_of_the_signer_but_accepts_no_revoked_one() {
     let [listed, unlisted] = [&second, &third].map(|key| key.to_public_key().to_string());
     replace_text(&node.network_file, &listed, &unlisted);
     assert_untrusted(&initial, &SignedNetwork::read(&node.network_file).unwrap());
+}
+
+/// Release 0.10.0 wrote the fixture.
+#[test]
+fn network_of_cluster_version_1_is_signed_as_release_0_10_0_signs_it() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
+    let fixture = fixtures.join("version-4-network.toml");
+    let original = SignedNetwork::read(&fixture).unwrap();
+    assert_eq!(original.get_network().cluster_version, ClusterVersion::V1);
+
+    let directory = TempDir::new().unwrap();
+    let stored_file = directory.path().join("stored.toml");
+    let key = SecretKey::from_bytes(KeyKind::Authority, [1; 32]);
+    let signed = SignedNetwork::sign(original.get_network(), &key).unwrap();
+    SignedNetwork::from_bytes(&signed.to_bytes()).unwrap().write(&stored_file).unwrap();
+    assert_eq!(fs::read_to_string(&stored_file).unwrap(), fs::read_to_string(&fixture).unwrap());
+    replace_text(&stored_file, "capacity_bps", "pre_shared_key = '0123456789abcdef'\ncapacity_bps");
+    assert!(SignedNetwork::read(&stored_file).unwrap_err().cause.contains("cluster_version 2"));
+}
+
+#[test]
+fn later_cluster_version_is_refused_with_the_remedy() {
+    let (_directory, deployment) = create_deployment();
+    let later_version = ClusterVersion(ClusterVersion::LATEST.0 + 1);
+    let error =
+        sign_change(&deployment, |network| network.cluster_version = later_version).unwrap_err();
+    assert_eq!(error, UpdateError::UnsupportedClusterVersion(later_version));
+    assert!(error.to_string().contains("install one that supports it"));
 }

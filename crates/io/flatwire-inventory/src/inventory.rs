@@ -149,27 +149,42 @@ fn add_link(
     link.mtu =
         read_limit(row, "mtu", "mtu", MIN_MTU.into()..=u16::MAX.into())?.map(|mtu| mtu as u16);
     link.dscp = read_limit(row, "dscp", "dscp", 0..=MAX_DSCP.into())?.unwrap_or(0) as u8;
+    link.pre_shared_key = read_pre_shared_key(row)?;
     link.state = read_state(row)?;
     link.shared_risk_groups = groups.read_field(row)?;
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
 }
 
-/// Reads an optional integer. Other columns are ignored, so the header must not have one with `keyword`
-/// in place of `column`: a misnamed limit would be no limit.
+/// Other columns are ignored, so the header must not have one with a keyword in place of `column`: a
+/// misnamed limit or key would be none.
+fn check_column_name(row: &Row<'_>, column: &str, keywords: &[&str]) -> Result<(), FileError> {
+    let header = row.to_header();
+    let columns = header.get_columns();
+    if !columns.iter().any(|name| name == column)
+        && let Some(similar) =
+            columns.iter().find(|name| keywords.iter().any(|keyword| name.contains(keyword)))
+    {
+        return Err(header.create_similar_column_error(column, similar));
+    }
+    Ok(())
+}
+
+/// Reads an optional integer. See [`check_column_name`] for `keyword`.
 fn read_limit(
     row: &Row<'_>,
     column: &str,
     keyword: &str,
     range: RangeInclusive<u64>,
 ) -> Result<Option<u64>, FileError> {
-    let header = row.to_header();
-    let columns = header.get_columns();
-    if !columns.iter().any(|name| name == column)
-        && let Some(similar) = columns.iter().find(|name| name.contains(keyword))
-    {
-        return Err(header.create_similar_column_error(column, similar));
-    }
+    check_column_name(row, column, &[keyword])?;
     row.get_optional_text(column).map(|_| row.get_integer(column, range)).transpose()
+}
+
+fn read_pre_shared_key(row: &Row<'_>) -> Result<Option<flatwire_model::PreSharedKeyId>, FileError> {
+    let column = "pre_shared_key";
+    check_column_name(row, column, &["psk", "shared_key"])?;
+    let id = row.get_optional_text(column).map(str::parse).transpose();
+    id.map_err(|cause| row.create_error(format!("{column}: {cause}")))
 }
 
 fn read_host_limits(row: &Row<'_>) -> Result<HostLimits, FileError> {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_version::since_2;
 use crate::ids::{DirectedLinkId, RelayId, SiteId};
 use crate::schedule::{IP_UDP_HEADER_BYTES, MAX_CELL_BYTES, STANDARD_CELL_BYTES, Schedule};
 use crate::units::NS_PER_MS;
@@ -34,6 +35,31 @@ impl std::str::FromStr for PublicKey {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+/// Identifies a link's pre-shared key, and reveals nothing of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreSharedKeyId(#[serde(with = "hex")] pub [u8; 8]);
+
+/// Keeps a spreadsheet from reading an identifier as a number.
+const PRE_SHARED_KEY_PREFIX: &str = "psk-";
+
+impl std::fmt::Display for PreSharedKeyId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{PRE_SHARED_KEY_PREFIX}{}", hex::encode(self.0))
+    }
+}
+
+impl std::str::FromStr for PreSharedKeyId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.to_ascii_lowercase();
+        let bytes = text.strip_prefix(PRE_SHARED_KEY_PREFIX).map(hex::FromHex::from_hex);
+        let error =
+            "expected psk- and 16 hexadecimal digits, as `flatwire key pre-shared` prints them";
+        bytes.and_then(Result::ok).map(Self).ok_or(error)
     }
 }
 
@@ -159,6 +185,13 @@ pub struct Link {
     pub shared_risk_groups: Vec<String>,
     /// The administrative state, which the operator sets.
     pub state: AdminState,
+    /// The key that each handshake must include, so that recorded cells stay secret if X25519 is broken.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub pre_shared_key: Option<PreSharedKeyId>,
 }
 
 impl Link {
@@ -176,6 +209,7 @@ impl Link {
             dscp: 0,
             shared_risk_groups: Vec::new(),
             state: AdminState::Active,
+            pre_shared_key: None,
         }
     }
 

@@ -85,6 +85,7 @@ impl<Mtu, Accounts> NetworkFields<Mtu, Accounts> {
             capacity_bps: old.capacity_bps,
             mtu: convert_mtu(old.mtu),
             dscp: 0,
+            pre_shared_key: None,
             shared_risk_groups: old.shared_risk_groups,
             state: old.state,
         });

@@ -16,7 +16,7 @@ const CONNECT_RETRY_NS: u64 = 40 * NS_PER_MS;
 const CONFIRMATION_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 /// Caps the public-key work that replayed handshake cells can cause.
 const MIN_READ_INTERVAL_NS: u64 = 10 * NS_PER_MS;
-/// How long a session outlives the replacement of the neighbor's static key.
+/// How long a session outlives the replacement of the neighbor's static key, or of the required suite.
 const KEY_ROTATION_GRACE_NS: u64 = 60 * NS_PER_S;
 
 #[derive(Debug, Default)]
@@ -51,9 +51,9 @@ impl Link {
                 self.activate_session(session, events);
             }
             KeyAction::Install(role, session) => self.set_session(role, Some(session), events),
-            KeyAction::SetStaticKeys { handshake_keys, is_peer_key_replaced } => {
-                // The neighbor may need the session to fetch the version, so only its own key ends it.
-                if is_peer_key_replaced {
+            KeyAction::SetStaticKeys { handshake_keys, has_new_requirement } => {
+                // The neighbor may need the session to fetch the version, so a new local key does not end it.
+                if has_new_requirement {
                     self.sessions.limit_lifetime(now_ns + KEY_ROTATION_GRACE_NS);
                     self.handshake = HandshakeState::default();
                 }
@@ -86,7 +86,7 @@ impl Link {
             false => CONNECT_RETRY_NS.max(4 * self.config.schedule.period_ns()),
         };
         self.handshake.retry_ns = now_ns + retry_interval_ns;
-        self.push_key_request(KeyRequest::Initiate, events);
+        self.push_key_request(KeyRequest::Initiate { retry_interval_ns }, events);
     }
 
     pub(super) fn handle_handshake_message(

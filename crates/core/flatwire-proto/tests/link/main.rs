@@ -8,6 +8,7 @@ mod delay_bound;
 mod faults;
 mod flood;
 mod handshake_replay;
+mod handshake_suites;
 mod harness;
 mod imprecise_ages;
 mod jitter;

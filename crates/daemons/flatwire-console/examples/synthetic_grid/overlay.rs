@@ -73,6 +73,7 @@ impl SyntheticOverlay {
         ensure!(!self.state.lock().crashed_relays.contains(&id), "relay {id} is down");
         let (network, relay) = (&self.network, self.network.get_relay(id));
         let links = relay.ports.iter().map(|&direction| LinkStatus {
+            handshake: None,
             neighbor: network.get_relay(network.get_receiver(direction)).name.clone(),
             schedule: network.get_schedule(direction),
             state: LinkState::InService,

@@ -199,6 +199,17 @@ impl Leader {
         self.proposals.push_command(command);
     }
 
+    /// Holds back batches until the last one is applied, and then proposes the command that `decide` returns
+    /// for that ledger. Call it before each [`Self::handle_applied`] until it returns a result.
+    pub(crate) fn propose_decision<E>(
+        &mut self,
+        decide: impl FnOnce() -> Result<Command, E>,
+    ) -> Option<Result<(), E>> {
+        let result = self.proposals.suspend_batches().then(decide)?;
+        self.proposals.resume_batches(result.as_ref().ok().cloned());
+        Some(result.map(drop))
+    }
+
     pub(crate) fn count_degraded_flows(&self) -> usize {
         self.repairs.count_impaired_flows()
     }

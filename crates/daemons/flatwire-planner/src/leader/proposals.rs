@@ -62,6 +62,8 @@ pub(super) struct Proposals {
     start_ns: u64,
     start_clock_ms: u64,
     network_version: u64,
+    /// Whether batches wait for [`Self::resume_batches`].
+    is_suspended: bool,
 }
 
 impl Proposals {
@@ -77,6 +79,7 @@ impl Proposals {
             start_ns: context.now_ns,
             start_clock_ms: context.state.get_clock_ms(),
             network_version: context.state.get_network().version,
+            is_suspended: false,
         }
     }
 
@@ -109,6 +112,21 @@ impl Proposals {
         self.request_batch(self.rate_limit.get_conforming_ns());
     }
 
+    /// Holds back further batches. Returns whether at most one is still in flight.
+    pub(crate) fn suspend_batches(&mut self) -> bool {
+        self.is_suspended = true;
+        self.in_flight.len() <= 1
+    }
+
+    /// Ends a suspension. `first_command` precedes those that have waited.
+    pub(crate) fn resume_batches(&mut self, first_command: Option<Command>) {
+        self.is_suspended = false;
+        if let Some(command) = first_command {
+            self.commands.push_front(command);
+            self.request_batch(0);
+        }
+    }
+
     /// Returns whether every command is applied.
     pub(crate) fn is_drained(&self) -> bool {
         self.commands.is_empty() && self.in_flight.is_empty()
@@ -120,7 +138,9 @@ impl Proposals {
 
     /// Returns the time from which the next batch may be proposed.
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let due_ns = self.due_ns.filter(|_| self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT)?;
+        let due_ns = self
+            .due_ns
+            .filter(|_| !self.is_suspended && self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT)?;
         Some(due_ns.max(self.last_proposal_ns + SPACING_PER_BATCH_NS * self.in_flight.len() as u64))
     }
 

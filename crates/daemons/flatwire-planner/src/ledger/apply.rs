@@ -71,6 +71,11 @@ impl LedgerState {
                 let quota_scope = command.to_quota_scope();
                 self.publish_network(quota_scope, Some(*is_forced), epoch, &mut released)
             }
+            Command::CommitNetwork { closed_flows, .. } => {
+                self.commit_network(closed_flows, &mut released)?;
+                self.adoption.record_publication(epoch);
+                Ok(())
+            }
             Command::ReplayPublication { quota_scope } => {
                 self.publish_network(*quota_scope, None, epoch, &mut released)
             }

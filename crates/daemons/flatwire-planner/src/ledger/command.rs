@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use flatwire_model::{EndpointId, FlowId, Grant, Leg, RelayId, Route};
+use flatwire_model::{ClusterVersion, EndpointId, FlowId, Grant, Leg, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 use super::divergence::LedgerSummary;
@@ -69,7 +69,7 @@ pub(crate) enum Command {
     StageNetworkWithQuotas { version: u64, operator: String, is_forced: bool },
     /// Ends the transition to `version`, and gives added homes the flows of their sources.
     CompleteTransition { version: u64 },
-    /// Commits the uploaded network, and switches the ledger to its transitional form.
+    /// Cluster version 1's form of `CommitNetwork`. Each replica runs the admission test.
     PublishNetwork { version: u64, operator: String, is_forced: bool },
     /// The form of `AdoptCommittedNetwork` in format versions 5 and 6.
     AdoptNetworkWithQuotas { rank: u64 },
@@ -84,6 +84,9 @@ pub(crate) enum Command {
     /// A publication of formats 3 to 7 that its release has accepted. It passes no admission test, and
     /// closes the flows in `quota_scope`.
     ReplayPublication { quota_scope: Option<QuotaScope> },
+    /// From cluster version 2 on. Commits the uploaded network, switches the ledger to its transitional form,
+    /// and closes `closed_flows`. The leader has tested the version on the ledger that precedes this command.
+    CommitNetwork { cluster_version: ClusterVersion, operator: String, closed_flows: Vec<FlowId> },
 }
 
 impl Command {
@@ -116,6 +119,18 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    /// Finds a cluster version that the batch commits and that this release does not run.
+    pub(crate) fn find_unsupported_version(&self) -> Option<ClusterVersion> {
+        self.commands.iter().find_map(|command| match *command {
+            Command::CommitNetwork { cluster_version, .. }
+                if cluster_version > ClusterVersion::LATEST =>
+            {
+                Some(cluster_version)
+            }
+            _ => None,
+        })
+    }
+
     /// Counts the commands. One with a new flow counts twice, for its size and its cost of replay.
     pub(crate) fn compute_weight(&self) -> usize {
         let has_grant = |command: &&Command| matches!(command, Command::PutFlow(write) if write.grant.is_some());

@@ -10,6 +10,7 @@ mod image;
 mod names;
 pub(crate) mod network_update;
 mod paged_map;
+pub(crate) mod previous_version;
 mod puts;
 mod quotas;
 mod record;

@@ -14,7 +14,7 @@ use flatwire_model::{
 use serde::{Deserialize, Serialize};
 
 use super::circuits::{CircuitChange, admit_circuits, check_protection, overbook_circuits};
-use super::{FlowPhase, FlowRecord, LedgerState, Rejection, Reservation};
+use super::{Command, FlowPhase, FlowRecord, LedgerState, QuotaScope, Rejection, Reservation};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NetworkUpdate {
@@ -93,15 +93,51 @@ impl LedgerState {
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let (archive, network) = self.take_uploaded_network()?;
+        let open = self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping);
+        let denied = open.filter(|record| !is_permitted(&network, &record.grant));
+        let denied_flows = denied.map(|record| record.grant.flow).collect();
+        self.switch_network(archive, self.stage_untested(network, denied_flows)?, released)
+    }
+
+    /// Tests the uploaded version, and returns the command that commits it if it directly follows this state.
+    pub(crate) fn review_upload(
+        &self,
+        operator: String,
+        is_forced: bool,
+    ) -> Result<Command, Refusal> {
+        let StagedNetwork { network, denied_flows: mut closed_flows, .. } =
+            self.check_archive(&self.network_update.upload, is_forced)?;
+        let excess_flows = self.check_flow_counts(&network, QuotaScope::LoweredLimit, is_forced)?;
+        closed_flows.extend(excess_flows.into_iter().map(|(flow, _)| flow));
+        Ok(Command::CommitNetwork {
+            cluster_version: network.cluster_version,
+            operator,
+            closed_flows,
+        })
+    }
+
+    /// Stages the uploaded version if an authority has signed it, and closes `closed_flows`.
+    pub(super) fn commit_network(
+        &mut self,
+        closed_flows: &[FlowId],
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let archive = std::mem::take(&mut self.network_update.upload);
+        let signed = self.verify_archive(&archive).map_err(Refusal::InvalidRequest)?;
+        let staged = self.stage_untested(signed.get_network().clone(), closed_flows.to_vec())?;
+        self.switch_network(archive, staged, released)
+    }
+
+    fn stage_untested(
+        &self,
+        network: Arc<Network>,
+        denied_flows: Vec<FlowId>,
+    ) -> Result<StagedNetwork, Refusal> {
         let transitional = build_transitional_network(self.get_network(), &network);
         let mut links = self.book_all_flows(Ledger::new(Arc::new(transitional)))?;
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
         overbook_circuits(&mut links, &circuits)?;
-        let open = self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping);
-        let denied = open.filter(|record| !is_permitted(&network, &record.grant));
-        let denied_flows = denied.map(|record| record.grant.flow).collect();
-        let staged = StagedNetwork { network, links, denied_flows, circuits };
-        self.switch_network(archive, staged, released)
+        Ok(StagedNetwork { network, links, denied_flows, circuits })
     }
 
     /// Returns `links` with the routes of every flow, which pass no admission test.

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::{ElectionDelay, Entry, LogId, Types, Vote};
 use crate::boot::Watermark;
+use crate::ledger::previous_version::resolve_publications;
 use crate::storage::{Storage, Writer, tables};
 use crate::{PlannerError, SimulatedWriteTimes};
 
@@ -40,11 +41,12 @@ pub(crate) struct LogStore {
 
 impl LogStore {
     pub(crate) fn load(storage: &Storage, writer: Writer) -> Result<Self, PlannerError> {
-        let entries = storage.read_entries::<Entry>()?.into_iter();
+        let mut entries = storage.read_entries::<Entry>()?;
+        resolve_publications(&mut entries);
         let log = Log {
             vote: storage.read_value(tables::VOTE_KEY)?,
             last_purged_log_id: storage.read_value(tables::PURGED_KEY)?,
-            entries: entries.map(|entry| (entry.log_id.index, entry)).collect(),
+            entries: entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect(),
             purged_entries: BTreeMap::new(),
         };
         Ok(Self {

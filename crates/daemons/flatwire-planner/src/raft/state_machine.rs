@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_config::UpdateError;
 use flatwire_control::activity::Activity;
 use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
@@ -79,6 +80,12 @@ impl Replica {
             && let Err(difference) = self.summaries.check_batch(batch)
         {
             return Err(io::Error::other(self.divergence.insert(difference).clone()));
+        }
+        // Rejecting that version would make this replica take its ledger for damaged.
+        if let EntryPayload::Normal(batch) = &entry.payload
+            && let Some(version) = batch.find_unsupported_version()
+        {
+            return Err(io::Error::other(UpdateError::UnsupportedClusterVersion(version)));
         }
         let leader = entry.log_id.leader_id;
         self.last_applied = Some(entry.log_id);
@@ -268,5 +275,37 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         Ok(self.snapshots.current.lock().await.as_ref().map(|(_, snapshot)| snapshot.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{ClusterVersion, Network};
+
+    use super::*;
+    use crate::ledger::{Batch, Command};
+    use crate::storage::format::encode_image;
+
+    const LATER_VERSION: ClusterVersion = ClusterVersion(ClusterVersion::LATEST.0 + 1);
+
+    #[test]
+    fn later_cluster_version_stops_the_replica_and_is_no_divergence() {
+        let (operator, closed_flows) = Default::default();
+        let commands =
+            vec![Command::CommitNetwork { cluster_version: LATER_VERSION, operator, closed_flows }];
+        let entry = Entry {
+            log_id: LogId::new(LeaderId { term: 1, node_id: Default::default() }, 1),
+            payload: EntryPayload::Normal(Arc::new(Batch { commands, ..Batch::default() })),
+        };
+        let replica = SharedReplica::new(ActivityRecorder::default());
+        let mut replica = replica.lock();
+        let error = replica.apply_entry(entry).unwrap_err();
+        assert!(error.to_string().starts_with("unsupported cluster_version 3"), "{error}");
+        assert!(replica.divergence.is_none() && replica.last_applied.is_none());
+
+        let mut network = Network::default();
+        network.cluster_version = LATER_VERSION;
+        let image = encode_image(&LedgerState::new(Arc::new(network)).to_image());
+        assert!(matches!(decode_state(&image), Err(PlannerError::UnsupportedFormat(10))));
     }
 }

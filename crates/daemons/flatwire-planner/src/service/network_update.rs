@@ -7,7 +7,7 @@ use flatwire_config::SignedNetwork;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::OperatorReply;
-use flatwire_model::{Refusal, RelayId, Route};
+use flatwire_model::{ClusterVersion, Refusal, RelayId, Route};
 
 use super::circuit_rows::check_circuit_rows;
 use crate::leader::Leader;
@@ -36,6 +36,8 @@ pub(crate) type SharedKnownVersion = Arc<parking_lot::Mutex<Option<KnownVersion>
 pub(super) struct PendingUpdate {
     handle: Option<ReplyHandle>,
     commands: std::vec::IntoIter<Command>,
+    /// The operator and `is_forced` of a publication that is uploaded, and that the leader must now decide.
+    review: Option<(String, bool)>,
     /// Sent on drop, so that the end of the tenure makes the relay retry at once.
     reply: PlannerReply,
     rpc: RpcClient,
@@ -57,28 +59,42 @@ impl PendingUpdate {
         leader: &mut Leader,
         rpc: RpcClient,
     ) -> Self {
-        let mut update =
-            Self { handle, commands: commands.into_iter(), reply: PlannerReply::Unavailable, rpc };
-        update.propose_next_command(leader);
+        let mut update = Self {
+            handle,
+            commands: commands.into_iter(),
+            review: None,
+            reply: PlannerReply::Unavailable,
+            rpc,
+        };
+        update.commands.next().into_iter().for_each(|command| leader.propose_command(command));
         update
     }
 
-    fn propose_next_command(&mut self, leader: &mut Leader) {
-        self.commands.next().into_iter().for_each(|command| leader.propose_command(command));
+    fn propose_next_command(&mut self, state: &LedgerState, leader: &mut Leader) {
+        match self.commands.next() {
+            Some(Command::PublishNetwork { operator, is_forced, .. })
+                if state.get_network().cluster_version >= ClusterVersion::V2 =>
+            {
+                self.review = Some((operator, is_forced))
+            }
+            command => command.into_iter().for_each(|command| leader.propose_command(command)),
+        }
     }
 
     /// Advances the update. Once it is decided, returns whether it replaced the network.
     pub(crate) fn handle_applied(
         &mut self,
+        state: &LedgerState,
         applied: &AppliedBatch,
         leader: &mut Leader,
     ) -> Option<bool> {
         for (command, result) in applied.batch.commands.iter().zip(&applied.results) {
             match command {
                 Command::UploadNetwork { .. } | Command::HoldCircuits(_) => {
-                    self.propose_next_command(leader)
+                    self.propose_next_command(state, leader)
                 }
                 Command::PublishNetwork { .. }
+                | Command::CommitNetwork { .. }
                 | Command::AdoptCommittedNetwork { .. }
                 | Command::RaiseNetworkRank(_)
                 | Command::OpenLinks { .. }
@@ -95,7 +111,11 @@ impl PendingUpdate {
                 _ => {}
             }
         }
-        None
+        let (operator, is_forced) = self.review.clone()?;
+        let result = leader.propose_decision(|| state.review_upload(operator, is_forced))?;
+        self.review = None;
+        self.reply = describe_refusal(&result.err()?).into();
+        Some(false)
     }
 }
 
@@ -107,7 +127,7 @@ fn describe_refusal(refusal: &Refusal) -> OperatorReply {
 }
 
 /// Returns the version in `archive` if it can be committed, or else the reply. Nothing that fails
-/// here enters the log. Every replica checks the flows again, since opens may commit in between.
+/// here enters the log. The flows are checked again after the upload, since opens may commit in between.
 pub(super) fn check_archive(
     state: &LedgerState,
     raft: &Raft,

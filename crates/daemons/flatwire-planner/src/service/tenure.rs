@@ -167,7 +167,8 @@ impl Tenure {
         match &mut self.leader {
             Some(leader) => {
                 if let Some(update) = &mut self.network_update
-                    && let Some(is_network_replaced) = update.handle_applied(&applied, leader)
+                    && let Some(is_network_replaced) =
+                        update.handle_applied(context.state, &applied, leader)
                 {
                     self.network_update = None;
                     if is_network_replaced {

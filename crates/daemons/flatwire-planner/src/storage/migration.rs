@@ -1,6 +1,5 @@
 //! The migration of a database from format versions 1 to 7.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_control::messages::decode;
@@ -14,6 +13,7 @@ use super::format::{FIRST_GATED_FORMAT, encode_image};
 use super::tables::{self, SnapshotHeader};
 use super::{LedgerId, Storage};
 use crate::PlannerError;
+use crate::ledger::previous_version::{iter_batches, resolve_publications};
 use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2, version_6, version_7};
 use crate::raft::{self, LogId, Vote};
 
@@ -143,34 +143,12 @@ fn fix_network_outcomes(entries: &mut [raft::Entry], format_version: u32) {
     }
 }
 
-/// Replaces each publication of formats 3 to 7 by its outcome, which this release's admission test could
-/// change. The first summary of the leader's ledger at or after its index shows the outcome. Without
-/// one the command stays, and is tested again: its leader had tested it before it entered the log.
-///
-/// It then removes the summaries. If this release derived another ledger in some other way, every replica
-/// would take its own for damaged. The first entry of this release still compares the replicas.
+/// Resolves the publications of formats 3 to 7, and removes the summaries. If this release derived another
+/// ledger in some other way, every replica would take its own for damaged. The first entry of this release
+/// still compares the replicas.
 fn fix_publication_outcomes(entries: &mut [raft::Entry]) {
-    let mut batches = Vec::from_iter(entries.iter_mut().filter_map(|entry| {
-        let EntryPayload::Normal(batch) = &mut entry.payload else { return None };
-        Some((entry.log_id.index, Arc::get_mut(batch).expect("a decoded batch is not shared")))
-    }));
-    let summaries = batches.iter_mut().filter_map(|(_, batch)| batch.leader_state.take());
-    let versions =
-        BTreeMap::from_iter(summaries.map(|(index, summary)| (index, summary.network_version)));
-    for (log_index, batch) in batches {
-        let Some((_, &later_version)) = versions.range(log_index..).next() else { break };
-        for command in &mut batch.commands {
-            if let Command::StageNetwork { version, .. }
-            | Command::StageNetworkWithQuotas { version, .. }
-            | Command::PublishNetwork { version, .. } = *command
-            {
-                *command = match later_version == version {
-                    true => Command::ReplayPublication { quota_scope: command.to_quota_scope() },
-                    false => Command::UploadNetwork { offset: 0, bytes: Vec::new() },
-                };
-            }
-        }
-    }
+    resolve_publications(entries);
+    iter_batches(entries).for_each(|(_, batch)| batch.leader_state = None);
 }
 
 #[cfg(test)]

@@ -4,7 +4,8 @@ use flatwire_config::{KeyKind, NodeConfig, SecretKey, SignedNetwork};
 use flatwire_control::messages::{OperationResult, PlannerReply, PlannerRequest, decode, encode};
 use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
 use flatwire_model::{
-    AdminState, FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Policy, RelayId,
+    AdminState, ClusterVersion, FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Policy,
+    RelayId,
 };
 
 use crate::harness::Cluster;
@@ -12,8 +13,15 @@ use crate::restores::{create_backup, restore_backup};
 use crate::workload::*;
 
 pub(crate) async fn start_signed_cluster() -> (Cluster, SecretKey) {
+    start_cluster_of_version(ClusterVersion::LATEST).await
+}
+
+pub(crate) async fn start_cluster_of_version(
+    cluster_version: ClusterVersion,
+) -> (Cluster, SecretKey) {
     let key = SecretKey::generate(KeyKind::Authority);
     let mut network = create_network(3, 16);
+    network.cluster_version = cluster_version;
     (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
     (Cluster::start(network, 1).await, key)
 }
@@ -106,8 +114,9 @@ async fn relays_that_all_missed_a_schedule_change_get_no_flow_until_they_have_it
 
 #[tokio::test(start_paused = true)]
 async fn an_open_and_a_version_that_breaks_its_bound_never_both_succeed() {
-    for delay_ms in 0..24 {
-        let (mut cluster, key) = start_signed_cluster().await;
+    let versions = ClusterVersion::OLDEST.iter_to_latest();
+    for (version, delay_ms) in versions.flat_map(|version| (0..24).map(move |ms| (version, ms))) {
+        let (mut cluster, key) = start_cluster_of_version(version).await;
         let stage = create_stage(&create_next_version(&cluster, &key, raise_latencies), false);
         send_request(&mut cluster, &stage);
         cluster.advance_time(delay_ms).await;

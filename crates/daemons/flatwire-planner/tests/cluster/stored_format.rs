@@ -4,14 +4,14 @@
 use std::path::PathBuf;
 
 use flatwire_control::messages::OperationResult;
-use flatwire_control::operator::decompress_network as decompress;
-use flatwire_model::{FlowId, RelayId};
+use flatwire_control::operator::{OperatorReply, decompress_network as decompress};
+use flatwire_model::{ClusterVersion, FlowId, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::disk::Disk;
 use crate::harness::Cluster;
-use crate::network::start_signed_cluster;
+use crate::network::*;
 use crate::workload::*;
 
 const DATABASE_FIXTURE: &str = "version-1.redb.deflate";
@@ -197,4 +197,30 @@ async fn planners_start_from_a_database_of_format_7_and_read_its_backup() {
     assert!(cluster.list_followers().iter().all(|&id| cluster.read_records(id) == records));
     let backup = Backup::from_bytes(&read_fixture("release-0.9.0.backup")).unwrap();
     assert_eq!(Backup::from_bytes(&backup.to_bytes()).unwrap().count_open_flows(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ledger_keeps_format_8_until_it_applies_cluster_version_2() {
+    let (mut cluster, key) = start_cluster_of_version(ClusterVersion::V1).await;
+    let flow = cluster.open_flow("a").await;
+    for (cluster_version, expected_format) in [(1, 8), (2, 9), (2, 9)] {
+        let next = create_next_version(&cluster, &key, |network| {
+            network.cluster_version = ClusterVersion(cluster_version)
+        });
+        assert_eq!(
+            call_leader(&mut cluster, create_stage(&next, false)).await,
+            OperatorReply::Done
+        );
+        update_relays(&mut cluster, &next);
+        cluster.advance_time(1_000).await;
+        for id in cluster.list_planners() {
+            cluster.crash_planner(id);
+            assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [expected_format]);
+            cluster.start_planner(id);
+        }
+        cluster.assert_converged([flow]).await;
+        let bytes = crate::restores::create_backup(&cluster);
+        assert_eq!(bytes[b"flatwire ledger backup\n".len() + 3], expected_format);
+        assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
+    }
 }

@@ -2,7 +2,7 @@
 
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{decode, encode};
-use flatwire_model::{ClusterVersion, FlowId, NodeId, PublicKey, RelayId, Release};
+use flatwire_model::{ClusterVersion, FlowId, NodeId, PreSharedKeyId, PublicKey, RelayId, Release};
 use flatwire_node::{Query, QueryReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub(crate) enum PeerRequest {
     FlowLatency(FlowId),
     /// Answered with the relay's [`Release`]. Release 0.10.0 does not know this request.
     Release,
+    /// Queries whether the key directory holds this pre-shared key for the link between these relays.
+    HasPreSharedKey(PreSharedKeyId, [String; 2]),
 }
 
 /// A request, and the version whose encoding its reply must have.
@@ -165,6 +167,15 @@ async fn answer_peer_request(
         PeerRequest::FlowLatency(flow) => {
             let driver = driver.lock();
             encode_reply(version, &driver.core.get_edge().get_latency(driver.clock.now_ns(), flow))
+        }
+        PeerRequest::HasPreSharedKey(id, [a, b]) => {
+            let has_key = run_blocking(move || {
+                let mut keys = updates.config.node.list_pre_shared_keys().into_iter();
+                Ok(keys.any(|key| {
+                    key.has_relays([&a, &b]) && key.to_symmetric_key().to_pre_shared_id() == id
+                }))
+            });
+            encode_reply(version, &has_key.await.unwrap_or(false))
         }
         PeerRequest::Release => encode_reply(version, &Release::get_local()),
     }

@@ -11,13 +11,14 @@ use flatwire_control::operator::{
 use flatwire_management::UpdateProgress;
 use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
 
 use super::planner::{call_leader, call_planner, upload_to_leader};
 use super::releases::check_cluster_version;
-use super::rollout::survey_relays;
+use super::rollout::{MAX_CONCURRENT_QUERY_COUNT, survey_relays};
 use super::{NetworkArchive, NetworkId, create_refusal};
 use crate::driver::SharedDriver;
 use crate::event_log::EventKind;
@@ -91,6 +92,7 @@ async fn submit_network(
 ) -> Result<(), Status> {
     if !is_forced {
         check_replaced_keys(driver, network).await?;
+        check_pre_shared_keys(driver, network).await?;
         check_update_paths(driver, network).await?;
     }
     check_planner_keys(driver, network).await?;
@@ -200,6 +202,34 @@ async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<()
         });
     }
     try_join_all(checks).await.map(drop)
+}
+
+/// Refuses a version that gives a link a pre-shared key which a running relay at its end lacks.
+async fn check_pre_shared_keys(driver: &SharedDriver, next: &Network) -> Result<(), Status> {
+    let current = driver.lock().core.get_network().clone();
+    let mut checks = Vec::new();
+    for (index, link) in next.links.iter().enumerate() {
+        let listed_id = current.links.get(index).and_then(|old| old.pre_shared_key);
+        let new_id = link
+            .pre_shared_key
+            .filter(|&id| Some(id) != listed_id && link.state != AdminState::Removed);
+        let Some(id) = new_id else { continue };
+        for relay in link.relays.into_iter().filter(|relay| relay.to_index() < current.relays.len())
+        {
+            checks.push(async move {
+                let [a, b] = link.relays.map(|relay| &next.get_relay(relay).name);
+                let request = PeerRequest::HasPreSharedKey(id, [a.clone(), b.clone()]);
+                match query_relay(driver, relay, &request, QUERY_TIMEOUT_NS).await {
+                    Ok(false) => Err(create_refusal(format!(
+                        "relay {:?} is running and lacks the pre-shared key {id} for link {a}>{b}; copy the *.psk file into its key_directory",
+                        next.get_relay(relay).name
+                    ))),
+                    _ => Ok(()),
+                }
+            });
+        }
+    }
+    stream::iter(checks).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).try_collect().await
 }
 
 /// Queries the leader and every relay.

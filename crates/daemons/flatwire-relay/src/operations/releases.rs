@@ -7,11 +7,11 @@ use tonic::Status;
 
 use super::create_refusal;
 use super::planner::call_planner;
+use super::rollout::MAX_CONCURRENT_QUERY_COUNT;
 use crate::driver::SharedDriver;
 use crate::management::peer::{PeerRequest, send_peer_request};
 
 const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 /// Most nodes that a refusal names.
 const MAX_LISTED_NODE_COUNT: usize = 10;
 

@@ -19,7 +19,7 @@ const PLANNER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after which the links between updated relays open without the outdated ones.
 const OUTDATED_RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
+pub(super) const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 
 /// The relays that have not confirmed a version.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use flatwire_config::file::read_toml;
-use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_config::{KeyKind, PRE_SHARED_KEY_EXTENSION, PreSharedKey, SecretKey, SignedNetwork};
 use flatwire_inventory::PlanArguments;
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{AdminState, Network, PublicKey};
@@ -54,7 +54,16 @@ pub(crate) enum KeyCommand {
         #[arg(long)]
         authority: bool,
     },
-    /// Print the public key of a key file
+    /// Create the pre-shared key of a link, and print its identifier for links.csv
+    PreShared {
+        /// The new file, which ends in .psk; copy it into the key_directory of both relays
+        file: PathBuf,
+        /// The relay at one end
+        a: String,
+        /// The relay at the other end
+        b: String,
+    },
+    /// Print the public key of a key file, or the identifier of a pre-shared key
     Show {
         /// The key file
         file: PathBuf,
@@ -119,10 +128,22 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn run_key_command(command: KeyCommand) -> anyhow::Result<String> {
+    let is_pre_shared = |file: &Path| file.extension() == Some(PRE_SHARED_KEY_EXTENSION.as_ref());
     Ok(match command {
         KeyCommand::Generate { file, authority } => {
             let kind = if authority { KeyKind::Authority } else { KeyKind::Node };
             SecretKey::create(&file, kind)?.to_public_key().to_string()
+        }
+        KeyCommand::PreShared { file, a, b } => {
+            anyhow::ensure!(
+                is_pre_shared(&file),
+                "{} does not end in .{PRE_SHARED_KEY_EXTENSION}",
+                file.display()
+            );
+            PreSharedKey::create(&file, [a, b])?.to_symmetric_key().to_pre_shared_id().to_string()
+        }
+        KeyCommand::Show { file } if is_pre_shared(&file) => {
+            PreSharedKey::read(&file)?.to_symmetric_key().to_pre_shared_id().to_string()
         }
         KeyCommand::Show { file } => read_toml::<SecretKey>(&file)?.to_public_key().to_string(),
         KeyCommand::Certificate { certificate_file, private_key_file } => {
