@@ -20,7 +20,7 @@ pub struct Stalls {
 
 impl Stalls {
     /// Merges `intervals_us`, whose starts are sorted, and omits the parts outside `0..cycle_us`.
-    pub(crate) fn new(intervals_us: impl Iterator<Item = Range<i64>>, cycle_us: i64) -> Self {
+    pub fn new(intervals_us: impl Iterator<Item = Range<i64>>, cycle_us: i64) -> Self {
         let to_ns = |time_us: i64| time_us.clamp(0, cycle_us) as u64 * NS_PER_US;
         let mut intervals_ns: Vec<Range<u64>> = Vec::new();
         for interval in intervals_us.map(|interval| to_ns(interval.start)..to_ns(interval.end)) {

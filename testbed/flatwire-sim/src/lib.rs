@@ -18,6 +18,7 @@ mod result;
 mod shard;
 mod simulation;
 pub mod sweep;
+mod throttling;
 mod wire;
 
 pub use message_log::{MessageReport, Miss, MissLocation};

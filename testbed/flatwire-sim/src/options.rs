@@ -67,6 +67,15 @@ pub struct SimulationOptions {
     /// Pause each planner for its measured CPU time on this many cores; such a run cannot be replayed
     #[arg(long, value_name = "CORES", value_parser = parse_core_count)]
     pub planner_cores: Option<f64>,
+    /// Virtual time that a planner needs to make a vote or log entries durable
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    pub disk_write_us: u16,
+    /// Stall the planners' relays and this many of the busiest once in every 100 ms, like hosts over their CPU quota
+    #[arg(long, value_name = "N")]
+    pub throttled_relays: Option<u16>,
+    /// Mean of the exponentially distributed length of those stalls [default: 15]
+    #[arg(long, value_name = "MILLISECONDS", requires = "throttled_relays")]
+    pub throttle_ms: Option<u8>,
     /// Drop every spare copy at its ingress, to measure the booked routes alone
     #[arg(long)]
     pub no_spare_copies: bool,

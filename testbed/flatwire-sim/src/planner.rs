@@ -1,5 +1,6 @@
 //! A planner's host: a disk and, while the planner runs, a tokio runtime with a paused clock.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -7,7 +8,9 @@ use std::time::Duration;
 use flatwire_config::SignedNetwork;
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{ControlDatagram, NS_PER_MS, Network, PlannerId, RelayId};
-use flatwire_planner::{Backup, PlannerHandle, PlannerOptions, Storage, start_planner};
+use flatwire_planner::{
+    Backup, PlannerHandle, PlannerOptions, SimulatedWriteTimes, Storage, start_planner,
+};
 use flatwire_sys::priority::read_cpu_time;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::{Builder, Runtime};
@@ -24,6 +27,8 @@ struct Process {
     handle: PlannerHandle,
     inbound: mpsc::Sender<ControlDatagram>,
     outbound: mpsc::Receiver<ControlDatagram>,
+    /// The datagrams on their way from the relay, each with its arrival time.
+    in_flight: VecDeque<(u64, ControlDatagram)>,
     runtime: Runtime,
     /// The virtual time that the runtime's clock shows.
     clock_ns: u64,
@@ -49,6 +54,11 @@ impl Process {
 
     /// Advances the clock to `now_ns`, then runs the tasks until all are idle.
     fn run_tick(&mut self, now_ns: u64) {
+        while let Some((_, datagram)) =
+            self.in_flight.pop_front_if(|(arrival_ns, _)| *arrival_ns <= now_ns)
+        {
+            self.inbound.try_send(datagram).ok();
+        }
         let pause = Duration::from_nanos(now_ns.saturating_sub(self.clock_ns));
         self.runtime.block_on(async {
             if !pause.is_zero() {
@@ -134,6 +144,9 @@ impl PlannerHost {
             random.random(),
         );
         options.simulated_search_time = Duration::from_micros(simulation.search_time_us.into());
+        let write_time = Duration::from_micros(simulation.disk_write_us.into());
+        options.simulated_write_times =
+            SimulatedWriteTimes { vote: write_time, append: write_time };
         let storage = Storage::open_backend(self.disk.clone())
             .expect("the database must open after any power loss");
         let handle = {
@@ -144,6 +157,7 @@ impl PlannerHost {
             handle,
             inbound,
             outbound,
+            in_flight: VecDeque::new(),
             runtime,
             clock_ns: now_ns,
             informed_version: 0,
@@ -221,10 +235,10 @@ impl PlannerHost {
         self.disk = Disk::new(self.saved_image.clone());
     }
 
-    /// Queues `datagram` for the next tick. A partition, a crash or a full queue drops it.
-    pub(crate) fn push_datagram(&mut self, datagram: ControlDatagram) {
-        if let Some(process) = self.process.as_ref().filter(|_| !self.is_partitioned) {
-            process.inbound.try_send(datagram).ok();
+    /// Queues `datagram` for the first tick from `arrival_ns` on. A partition, a crash or a full queue drops it.
+    pub(crate) fn push_datagram(&mut self, arrival_ns: u64, datagram: ControlDatagram) {
+        if let Some(process) = self.process.as_mut().filter(|_| !self.is_partitioned) {
+            process.in_flight.push_back((arrival_ns, datagram));
         }
     }
 

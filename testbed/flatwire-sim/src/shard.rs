@@ -1,4 +1,8 @@
 //! A group of relays with their planners and endpoints, which one thread steps in time order.
+//!
+//! Relays that share an endpoint, or a link of under 100 µs, form a shard; usually that is a site. No cell
+//! crosses between shards in less than the shortest remaining latency, the lookahead. Shards therefore run
+//! one lookahead independently, each with its own random numbers, and then exchange cells in a fixed order.
 
 use std::sync::Arc;
 
@@ -13,7 +17,7 @@ use crate::message_log::{MessageLog, Stage};
 use crate::planner::PlannerHost;
 use crate::relay::{ClientInput, RelayHost, RelayInput};
 use crate::wire::{CellBatch, Wire};
-use crate::{Counters, Random, SimulationOptions};
+use crate::{Counters, Random, RelayInputMode, SimulationOptions};
 
 /// The state that the hosts of a shard share, and their pending output.
 pub(crate) struct Environment {
@@ -51,6 +55,19 @@ impl Environment {
 
     fn get_local_arrival_ns(&self, now_ns: u64) -> u64 {
         now_ns + self.options.host_timing.get_local_latency_ns()
+    }
+
+    /// Returns the recorded connections if the planners are on other hosts than their relays.
+    fn find_planner_path(&mut self) -> Option<&mut ClientHost> {
+        self.client_host.as_mut().filter(|_| self.options.relay_input == RelayInputMode::Proxy)
+    }
+
+    /// Returns the arrival time of what a planner sends to its `relay` at `now_ns`.
+    fn send_from_planner(&mut self, now_ns: u64, relay: RelayId) -> u64 {
+        match self.find_planner_path() {
+            Some(host) => host.send_to_relay(now_ns, relay),
+            None => self.get_local_arrival_ns(now_ns),
+        }
     }
 
     /// Returns the earliest arrival of what `relay` and a client send each other at `now_ns`.
@@ -134,12 +151,17 @@ impl Shard {
                 self.outbound_cells.push(batch);
             }
         }
-        for datagram in self.environment.planner_datagrams.drain(..) {
+        for datagram in std::mem::take(&mut self.environment.planner_datagrams) {
+            let relay = &self.relays[relay_index];
+            let arrival_ns = match self.environment.find_planner_path() {
+                Some(host) => host.send_to_client(relay.compute_write_ns(now_ns), relay.id),
+                None => now_ns,
+            };
             let mut planners = self.planners.iter_mut();
             if let Some(planner) =
                 planners.find(|planner| NodeId::Planner(planner.id) == datagram.destination)
             {
-                planner.push_datagram(datagram);
+                planner.push_datagram(arrival_ns, datagram);
             }
         }
     }
@@ -147,8 +169,8 @@ impl Shard {
     fn run_planner(&mut self, now_ns: u64, planner_index: usize) {
         let planner = &mut self.planners[planner_index];
         let relay = &mut self.relays[planner.relay_index];
-        let arrival_ns = self.environment.get_local_arrival_ns(now_ns);
         planner.run_tick(now_ns, |datagram| {
+            let arrival_ns = self.environment.send_from_planner(now_ns, relay.id);
             relay.push_input(arrival_ns, RelayInput::Planner(datagram))
         });
     }
@@ -205,7 +227,7 @@ impl Shard {
     fn crash_planner(&mut self, now_ns: u64, id: PlannerId) {
         let Some(planner) = self.planners.iter_mut().find(|host| host.id == id) else { return };
         if planner.get_handle().is_some() && !planner.is_partitioned {
-            let arrival_ns = self.environment.get_local_arrival_ns(now_ns);
+            let arrival_ns = self.environment.send_from_planner(now_ns, planner.relay);
             self.relays[planner.relay_index]
                 .push_input(arrival_ns, RelayInput::PlannerDisconnect(id));
         }

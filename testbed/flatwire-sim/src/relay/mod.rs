@@ -64,7 +64,7 @@ pub(crate) struct RelayHost {
     input_mode: crate::RelayInputMode,
     /// The end of the latest pause.
     resume_ns: Option<u64>,
-    /// Set if the relay replays a recorded host.
+    /// Set if the relay is throttled or replays a recorded host.
     pub stalls: Option<Stalls>,
     /// Delay the forwarder's events further.
     pub event_loop_stalls: Option<Stalls>,
@@ -176,6 +176,12 @@ impl RelayHost {
             self.resume_ns = self.resume_ns.max(Some(resume_ns));
             self.wake_ns = self.wake_ns.max(resume_ns);
         }
+    }
+
+    /// Makes the present stall, if any, the last one.
+    pub(crate) fn end_stalls(&mut self) {
+        self.stalls = None;
+        self.pause_process(self.wake_ns);
     }
 
     pub(crate) fn set_clock_drift(&mut self, now_ns: u64, drift_ppm: f64) {

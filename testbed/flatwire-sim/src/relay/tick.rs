@@ -41,7 +41,7 @@ impl RelayHost {
     }
 
     /// Returns when an event of the tick at `now_ns` leaves for its client.
-    pub(super) fn compute_write_ns(&self, now_ns: u64) -> u64 {
+    pub(crate) fn compute_write_ns(&self, now_ns: u64) -> u64 {
         now_ns + if self.input_mode == RelayInputMode::Proxy { FRAME_WRITE_DELAY_NS } else { 0 }
     }
 

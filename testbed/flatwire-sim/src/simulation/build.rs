@@ -12,6 +12,7 @@ use crate::partition::Partition;
 use crate::planner::PlannerHost;
 use crate::relay::RelayHost;
 use crate::shard::{Environment, Shard};
+use crate::throttling::draw_throttling;
 use crate::wire::Wire;
 use crate::{Random, SimulationOptions};
 
@@ -46,9 +47,11 @@ pub(super) fn create_shards(
         let loss_rate = scenario.loss_rates.get(direction.to_link().to_index());
         Wire::new(&network, direction, loss_rate.copied().unwrap_or(0.0), partition)
     };
+    let throttling = draw_throttling(&network, options, random);
     let create_relay = |id: RelayId, environment: &mut Environment| {
         let wires = network.get_relay(id).ports.iter().map(create_wire).collect();
         let mut relay = RelayHost::new(id, relay_keys[id.to_index()].clone(), wires, environment);
+        relay.stalls = throttling[id.to_index()].clone();
         relay.start_process(now_ns, environment);
         relay
     };

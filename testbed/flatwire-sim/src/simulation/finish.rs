@@ -36,6 +36,11 @@ impl Simulation {
     /// Replays the rest of the scenario, waits for the outstanding answers and checks the run.
     pub fn finish_replay(mut self) -> SimulationResult {
         self.replay_until(self.scenario.manifest.duration_ns());
+        if self.options.throttled_relays.is_some() {
+            // Stalls that take links out of service would leave no final state to check.
+            let relays = self.shards.iter_mut().flat_map(|shard| &mut shard.relays);
+            relays.for_each(RelayHost::end_stalls);
+        }
         let drain_end_ns = self.now_ns + get_drain_timeout_ns(&self.scenario);
         while self.now_ns < drain_end_ns
             && !self.iter_progress().all(|progress| progress.is_drained())

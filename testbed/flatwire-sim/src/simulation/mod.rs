@@ -117,6 +117,7 @@ impl Simulation {
     }
 
     /// Makes the relays, links and clients replay `traces` from now on, and logs each message's way.
+    /// A throttled relay keeps its own stalls.
     pub fn replay_host_traces(&mut self, traces: &HostTraces) {
         let network = &self.scenario.network;
         let assigned = traces.assign_to_network(network, self.now_ns);
@@ -124,7 +125,9 @@ impl Simulation {
             shard.environment.client_host = Some(ClientHost::new(&assigned));
             shard.environment.message_log.is_enabled = true;
             for relay in &mut shard.relays {
-                relay.stalls = Some(assigned.relay_stalls[relay.id.to_index()].clone());
+                relay
+                    .stalls
+                    .get_or_insert_with(|| assigned.relay_stalls[relay.id.to_index()].clone());
                 relay.event_loop_stalls =
                     Some(assigned.event_loop_stalls[relay.id.to_index()].clone());
                 for (wire, direction) in
