@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use flatwire_control::messages::OperationResult;
 use flatwire_crypto::PrivateKey;
-use flatwire_model::{NS_PER_S, Network, Refusal};
+use flatwire_model::{FlowClass, NS_PER_S, Network, Refusal, RelayId};
 use flatwire_scenario::Flow;
 use serde::Serialize;
 
@@ -43,16 +43,33 @@ pub struct StormReport {
     pub follower_cpu_us: f64,
     /// The datagrams between the leader and its relay, for each setup and its close.
     pub leader_datagram_count: f64,
+    /// The payloads that the leader sends, for each setup and its close.
+    pub leader_sent_bytes: u64,
+    /// Set if a relay crashed in this storm.
+    pub crash: Option<CrashReport>,
+}
+
+/// The reroutes between a relay's crash and the end of its storm.
+#[derive(Debug, Serialize)]
+pub struct CrashReport {
+    /// The reroutes of all classes.
+    pub reroute_count: usize,
+    /// The 90th percentile of their times from the crash.
+    pub p90_ms: f64,
+    /// The 90th percentile for trips.
+    pub trip_p90_ms: f64,
 }
 
 /// Opens the lasting `flows` on the planned `network`. Then it repeats the short-lived ones for `duration`
 /// at each of `rates`, with lifetimes that keep as many open as in the scenario.
+/// `crashed_relay`, which must host no planner, crashes after a quarter of the last storm.
 /// Fails if the ledger loses or leaks a flow, or books more than a link supplies.
 pub fn run_benchmark(
     mut network: Network,
     flows: &[Flow],
     rates: &[u32],
     duration: Duration,
+    crashed_relay: Option<RelayId>,
 ) -> anyhow::Result<Vec<StormReport>> {
     let create_key = || PrivateKey::from_bytes(flatwire_crypto::generate_seed());
     let relay_keys = Vec::from_iter(network.relays.iter().map(|_| create_key()));
@@ -80,16 +97,21 @@ pub fn run_benchmark(
     let open_flow_count = planners.count_open_flows();
 
     let mut first_index = 0;
-    let run_storm = |&rate: &u32| {
+    let run_storm = |(storm_index, &rate): (usize, &u32)| {
         let setups = list_setups(&transient, first_index, rate, duration)?;
         first_index += setups.len();
         let (setup_count, start_usage) = (setups.len() as f64, planners.read_cpu_times_ns());
         let leader = planners.find_leader()?;
         let start_datagram_count = relays.count_datagrams(leader);
+        let start_bytes = relays.count_sent_bytes(leader);
+        let crash_ns = (crashed_relay.filter(|_| storm_index + 1 == rates.len()))
+            .map(|relay| relays.schedule_crash(relay, duration.as_nanos() as u64 / 4));
         let answers = relays.run_setups(setups);
+        // The routes of a crashed ingress stay booked.
         wait_until("the release of the closed flows", || {
-            planners.count_records() == open_flow_count
+            crash_ns.is_some() || planners.count_records() == open_flow_count
         })?;
+        let reroutes = relays.take_reroutes();
         planners.check_supply()?;
         let mut cpu_us = Vec::from_iter(
             (planners.read_cpu_times_ns().iter().zip(start_usage))
@@ -100,10 +122,12 @@ pub fn run_benchmark(
             leader_cpu_us: cpu_us.remove(leader.to_index()),
             follower_cpu_us: cpu_us.into_iter().fold(0.0, f64::max),
             leader_datagram_count: (datagram_count as f64 * 10.0 / setup_count).round() / 10.0,
+            leader_sent_bytes: (relays.count_sent_bytes(leader) - start_bytes) / setup_count as u64,
+            crash: crash_ns.map(|crash_ns| summarize_reroutes(crash_ns, &reroutes)),
             ..summarize_answers(rate, &answers)
         })
     };
-    rates.iter().map(run_storm).collect()
+    rates.iter().enumerate().map(run_storm).collect()
 }
 
 /// Lists the setups of one storm, which continues at `first_index` in an endless repetition of `flows`.
@@ -138,11 +162,8 @@ fn summarize_answers(setups_per_second: u32, answers: &[Answer]) -> StormReport 
             _ => {}
         }
     }
-    latencies_ns.sort_unstable();
-    let [p50_ms, p99_ms] = [50, 99].map(|percent| {
-        let latency_ns = latencies_ns.get(latencies_ns.len() * percent / 100);
-        latency_ns.map_or(f64::NAN, |&latency_ns| (latency_ns / 100_000) as f64 / 10.0)
-    });
+    let [p50_ms, p99_ms] =
+        [50, 99].map(|percent| compute_percentile_ms(&mut latencies_ns, percent));
     StormReport {
         setups_per_second,
         granted_count: latencies_ns.len(),
@@ -153,7 +174,24 @@ fn summarize_answers(setups_per_second: u32, answers: &[Answer]) -> StormReport 
         leader_cpu_us: 0.0,
         follower_cpu_us: 0.0,
         leader_datagram_count: 0.0,
+        leader_sent_bytes: 0,
+        crash: None,
     }
+}
+
+fn summarize_reroutes(crash_ns: u64, reroutes: &[(FlowClass, u64)]) -> CrashReport {
+    let [p90_ms, trip_p90_ms] = [FlowClass::Other, FlowClass::Trip].map(|last_class| {
+        let selected = reroutes.iter().filter(|(class, _)| *class <= last_class);
+        let times_ns = selected.map(|(_, time_ns)| time_ns.saturating_sub(crash_ns));
+        compute_percentile_ms(&mut Vec::from_iter(times_ns), 90)
+    });
+    CrashReport { reroute_count: reroutes.len(), p90_ms, trip_p90_ms }
+}
+
+fn compute_percentile_ms(times_ns: &mut [u64], percent: usize) -> f64 {
+    times_ns.sort_unstable();
+    let time_ns = times_ns.get(times_ns.len() * percent / 100);
+    time_ns.map_or(f64::NAN, |&time_ns| (time_ns / 100_000) as f64 / 10.0)
 }
 
 fn wait_until(event: &str, condition: impl Fn() -> bool) -> anyhow::Result<()> {

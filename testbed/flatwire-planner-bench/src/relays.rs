@@ -1,23 +1,30 @@
 //! The control layers of all relays and the clients that submit to them, on a few threads.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use flatwire_control::messages::{Operation, OperationResult, OperationToken, Presence};
+use flatwire_control::messages::{
+    Instruction, Operation, OperationResult, OperationToken, Presence,
+};
 use flatwire_control::{ControlOutput, EdgeInput, RelayControl};
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    ControlPriority, EndpointId, ExpectedRevision, FlowChange, FlowPut, FlowSpec, Network, NodeId,
-    OutboundRecord, PlannerId, PortIndex, RelayId,
+    ControlPriority, EndpointId, ExpectedRevision, FlowChange, FlowClass, FlowPut, FlowSpec,
+    NS_PER_MS, Network, NodeId, OutboundRecord, PlannerId, PortIndex, Refusal, RelayId,
 };
 
 use crate::planners::PlannerSocket;
 
 /// A thread handles its input at this interval, as a relay does once in each tick.
 const TICK: Duration = Duration::from_millis(1);
+
+/// The time after which a crashed relay's neighbors take its links out of service.
+const SILENCE_TIMEOUT_NS: u64 = 100 * NS_PER_MS;
+/// The time between the submission of a storm and its start.
+const START_DELAY_NS: u64 = 500 * NS_PER_MS;
 
 /// An open, and its close if it has a lifetime.
 pub(crate) struct Setup {
@@ -47,6 +54,8 @@ struct Request {
 enum Input {
     Record { port: PortIndex, priority: ControlPriority, body: Vec<u8> },
     Request(Box<Request>),
+    Crash,
+    LinkFailure(PortIndex),
 }
 
 /// An input, with the time at which its relay gets it.
@@ -60,7 +69,13 @@ struct Shared {
     registered_count: AtomicUsize,
     /// For each planner, in both directions.
     datagram_counts: Vec<AtomicU64>,
+    /// For each planner, the payloads that it has sent.
+    sent_bytes: Vec<AtomicU64>,
     next_request_id: AtomicU64,
+    /// The relay that crashes, and when.
+    crash: OnceLock<(RelayId, u64)>,
+    /// The class of a flow and the time, whenever an ingress has switched to new routes.
+    reroutes: Mutex<Vec<(FlowClass, u64)>>,
 }
 
 impl Shared {
@@ -71,6 +86,10 @@ impl Shared {
     fn send_event(&self, event: Event) {
         // The threads end one after another.
         let _ = self.queues[event.1.to_index() % self.queues.len()].send(event);
+    }
+
+    fn has_crashed(&self, now_ns: u64, relay: RelayId) -> bool {
+        self.crash.get().is_some_and(|&(crashed, crash_ns)| crashed == relay && crash_ns <= now_ns)
     }
 
     fn create_put(&self, name: String, change: FlowChange) -> FlowPut {
@@ -101,7 +120,10 @@ impl Relays {
             queues,
             registered_count: AtomicUsize::new(0),
             datagram_counts: sockets.iter().map(|_| AtomicU64::new(0)).collect(),
+            sent_bytes: sockets.iter().map(|_| AtomicU64::new(0)).collect(),
             next_request_id: AtomicU64::new(1 << 62),
+            crash: OnceLock::new(),
+            reroutes: Mutex::default(),
         });
         let ((answer_sender, answers), lifetime) = (channel(), Arc::new(()));
         for (thread_index, events) in receivers.into_iter().enumerate() {
@@ -149,10 +171,36 @@ impl Relays {
         self.shared.datagram_counts[planner.to_index()].load(Ordering::Relaxed)
     }
 
+    pub(crate) fn count_sent_bytes(&self, planner: PlannerId) -> u64 {
+        self.shared.sent_bytes[planner.to_index()].load(Ordering::Relaxed)
+    }
+
+    /// Crashes `relay` at `offset_ns` of a storm that is submitted now, and returns that time.
+    pub(crate) fn schedule_crash(&self, relay: RelayId, offset_ns: u64) -> u64 {
+        let (shared, network) = (&self.shared, &self.shared.network);
+        let crash_ns = shared.read_time_ns() + START_DELAY_NS + offset_ns;
+        shared.send_event((crash_ns, relay, Input::Crash));
+        for &direction in &network.get_relay(relay).ports {
+            let input = Input::LinkFailure(network.get_port(direction.to_reverse()));
+            shared.send_event((
+                crash_ns + SILENCE_TIMEOUT_NS,
+                network.get_receiver(direction),
+                input,
+            ));
+        }
+        let _ = shared.crash.set((relay, crash_ns));
+        crash_ns
+    }
+
+    /// Takes the class and time of each switch of an ingress to new routes.
+    pub(crate) fn take_reroutes(&self) -> Vec<(FlowClass, u64)> {
+        std::mem::take(&mut self.shared.reroutes.lock().expect("a panic ends the process"))
+    }
+
     /// Submits each of `setups` at its time to a home of its source, and waits for their closes.
     pub(crate) fn run_setups(&self, setups: Vec<Setup>) -> Vec<Answer> {
         let (shared, setup_count) = (&self.shared, setups.len());
-        let start_ns = shared.read_time_ns() + flatwire_model::NS_PER_S / 2;
+        let start_ns = shared.read_time_ns() + START_DELAY_NS;
         for Setup { name, spec, offset_ns, lifetime_ns } in setups {
             let (source, due_ns) = (spec.source, start_ns + offset_ns);
             let put = shared.create_put(name, FlowChange::Open(spec));
@@ -173,7 +221,7 @@ struct RelayThread {
     /// By time, and then in the order of arrival.
     inputs: BTreeMap<(u64, u64), (RelayId, Input)>,
     input_count: u64,
-    requests: HashMap<OperationToken, Box<Request>>,
+    requests: HashMap<OperationToken, (RelayId, Box<Request>)>,
     /// What each client knows of the ledger.
     revisions: HashMap<EndpointId, ExpectedRevision>,
     answers: Sender<Answer>,
@@ -190,9 +238,24 @@ impl RelayThread {
         let mut active_relays = BTreeSet::from_iter(due_timers.map(|(&relay, _)| relay));
         while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= now_ns) {
             let ((_, number), (relay, input)) = entry.remove_entry();
+            let Some(control) = self.controls.get_mut(&relay) else {
+                if let Input::Request(request) = input {
+                    self.retry_at_other_home(now_ns, relay, request);
+                }
+                continue;
+            };
             active_relays.insert(relay);
-            let control = self.controls.get_mut(&relay).expect("the relay is on this thread");
             match input {
+                Input::Crash => {
+                    self.controls.remove(&relay);
+                    self.timers.remove(&relay);
+                    active_relays.remove(&relay);
+                    let requests = self.requests.extract_if(|_, (home, _)| *home == relay);
+                    for (_, (_, request)) in Vec::from_iter(requests) {
+                        self.retry_at_other_home(now_ns, relay, request);
+                    }
+                }
+                Input::LinkFailure(port) => control.handle_link_state(now_ns, port, false),
                 Input::Record { port, priority, body } => {
                     control.handle_record(now_ns, port, priority, &body)
                 }
@@ -201,7 +264,7 @@ impl RelayThread {
                     let (source, put) = (request.source, request.put.clone());
                     let operation = Operation::Put { source, put, is_id_ambiguous: false };
                     control.submit_operation(now_ns, OperationToken(number), operation);
-                    self.requests.insert(OperationToken(number), request);
+                    self.requests.insert(OperationToken(number), (relay, request));
                 }
             }
         }
@@ -210,12 +273,28 @@ impl RelayThread {
             while let Ok(datagram) = socket.from_planner.try_recv() {
                 let count = &self.shared.datagram_counts[socket.id.to_index()];
                 count.fetch_add((!datagram.is_watermark()).into(), Ordering::Relaxed);
+                self.shared.sent_bytes[socket.id.to_index()]
+                    .fetch_add(datagram.payload.len() as u64, Ordering::Relaxed);
                 active_relays.insert(relay);
                 let control = self.controls.get_mut(&relay).expect("the relay is on this thread");
                 control.handle_planner_datagram(now_ns, datagram);
             }
         }
         active_relays.into_iter().for_each(|relay| self.drain_relay(now_ns, relay));
+    }
+
+    /// Passes `request` from the `crashed` home of its source to the other one, or else ends it.
+    fn retry_at_other_home(&self, now_ns: u64, crashed: RelayId, request: Box<Request>) {
+        let homes = &self.shared.network.get_endpoint(request.source).home_relays;
+        match homes.iter().find(|&&home| home != crashed) {
+            Some(&home) => self.shared.send_event((now_ns, home, Input::Request(request))),
+            None => {
+                let relay = self.shared.network.get_relay(crashed).name.clone();
+                let result = OperationResult::Refused(Refusal::Installation { relay });
+                let answer = request.open_answer.unwrap_or(Answer { result, latency_ns: 0 });
+                let _ = self.answers.send(answer);
+            }
+        }
     }
 
     fn drain_relay(&mut self, now_ns: u64, relay: RelayId) {
@@ -226,8 +305,9 @@ impl RelayThread {
             match output {
                 ControlOutput::Record(OutboundRecord::Control { path, priority, body }) => {
                     let (network, mut receiver, mut due_ns) = (&shared.network, relay, now_ns);
-                    let mut last_direction = None;
+                    let (mut last_direction, mut is_lost) = (None, false);
                     for port in path {
+                        is_lost |= shared.has_crashed(due_ns, receiver);
                         let direction = network.get_relay(receiver).ports[port.to_index()];
                         due_ns += network.get_link(direction).latency_ns
                             + network.get_schedule(direction).period_ns() / 2;
@@ -236,7 +316,13 @@ impl RelayThread {
                     }
                     let direction = last_direction.expect("a path has a hop");
                     let (port, body) = (network.get_port(direction.to_reverse()), body.to_vec());
-                    shared.send_event((due_ns, receiver, Input::Record { port, priority, body }));
+                    if !is_lost {
+                        shared.send_event((
+                            due_ns,
+                            receiver,
+                            Input::Record { port, priority, body },
+                        ));
+                    }
                 }
                 ControlOutput::PlannerDatagram(datagram) => {
                     let is_destination = |socket: &&PlannerSocket| {
@@ -256,6 +342,15 @@ impl RelayThread {
                 ControlOutput::Edge(EdgeInput::Registered { .. }) => {
                     shared.registered_count.fetch_add(1, Ordering::Relaxed);
                 }
+                ControlOutput::Edge(EdgeInput::Instruction(Instruction::Install {
+                    grant,
+                    is_ingress_enabled: true,
+                })) if grant.version > 1
+                    && grant.iter_routes().next().is_some_and(|route| route.ingress == relay) =>
+                {
+                    let mut reroutes = shared.reroutes.lock().expect("a panic ends the process");
+                    reroutes.push((grant.spec.class, now_ns));
+                }
                 ControlOutput::Edge(EdgeInput::OperationResult { token, result }) => {
                     results.push((token, result))
                 }
@@ -264,7 +359,7 @@ impl RelayThread {
         }
         self.timers.insert(relay, control.poll_timeout().unwrap_or(u64::MAX));
         for (token, result) in results {
-            let request = self.requests.remove(&token).expect("each operation has one result");
+            let (_, request) = self.requests.remove(&token).expect("each operation has one result");
             self.handle_result(now_ns, relay, request, result);
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use flatwire_bench::admission::{Arguments, OpenSummary, Report, run_benchmark};
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
-use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
+use flatwire_scenario::{FaultAction, PlanArguments, Scenario, plan_schedules};
 
 use crate::output::{print_json, print_table};
 
@@ -35,11 +35,14 @@ pub(crate) struct GridArguments {
     /// Setups a second of each storm on that grid
     #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "2000,10000", requires = "relays", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     rates: Vec<u32>,
+    /// Crash the grid's busiest relay in the last storm
+    #[arg(long, requires = "relays")]
+    crash_relay: bool,
 }
 
 fn measure_grid(
     relay_count: usize,
-    GridArguments { seed, rates, .. }: GridArguments,
+    GridArguments { seed, rates, crash_relay, .. }: GridArguments,
     storm_duration: Duration,
     json: bool,
 ) -> anyhow::Result<ExitCode> {
@@ -48,8 +51,18 @@ fn measure_grid(
     let mut scenario = generate_scenario(&options)?;
     plan_schedules(&mut scenario, &PlanArguments::default().to_options())?;
     eprintln!("running the storms");
-    let Scenario { network, flows, .. } = scenario;
-    let storms = flatwire_planner_bench::run_benchmark(network, &flows, &rates, storm_duration)?;
+    let Scenario { network, flows, faults, .. } = scenario;
+    let crashed_relay = faults.iter().find_map(|fault| match fault.action {
+        FaultAction::CrashRelay(relay) if crash_relay => Some(relay),
+        _ => None,
+    });
+    let storms = flatwire_planner_bench::run_benchmark(
+        network,
+        &flows,
+        &rates,
+        storm_duration,
+        crashed_relay,
+    )?;
     if json {
         print_json(&serde_json::json!({ "storms": storms }))?;
         return Ok(ExitCode::SUCCESS);
@@ -64,6 +77,7 @@ fn measure_grid(
         "LEADER US",
         "FOLLOWER US",
         "DATAGRAMS",
+        "SENT BYTES",
     ];
     let rows = storms.iter().map(|storm| {
         [
@@ -76,9 +90,17 @@ fn measure_grid(
             storm.leader_cpu_us.to_string(),
             storm.follower_cpu_us.to_string(),
             storm.leader_datagram_count.to_string(),
+            storm.leader_sent_bytes.to_string(),
         ]
     });
     print_table(header, rows)?;
+    if let Some(crash) = storms.last().and_then(|storm| storm.crash.as_ref()) {
+        let row = [crash.reroute_count as f64, crash.p90_ms, crash.trip_p90_ms];
+        print_table(
+            ["\nREROUTES", "P90 MS", "P90 MS OF TRIPS"],
+            [row.map(|value| value.to_string())],
+        )?;
+    }
     Ok(ExitCode::SUCCESS)
 }
 
