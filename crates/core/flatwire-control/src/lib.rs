@@ -23,7 +23,8 @@ pub use agent::OPERATION_TIMEOUT_NS;
 pub use output::{ControlCounters, ControlOutput, ControlStatus, EdgeInput};
 pub use relay_control::RelayControl;
 pub use transport::{
-    KeyEvent, MAX_MESSAGE_BYTES, ReplyHandle, RequestError, RequestId, Transport, TransportEvent,
+    KeyEvent, MAX_MESSAGE_BYTES, ReplyHandle, RequestError, RequestId, SHORT_REPLY_LIFETIME_NS,
+    Transport, TransportEvent,
 };
 
 /// Returns the earliest of the timeouts that are set.

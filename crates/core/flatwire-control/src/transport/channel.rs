@@ -89,7 +89,7 @@ impl Channel {
                 std::iter::from_fn(|| self.outbox.write_chunk(&mut bytes, max_bytes)).collect();
             if !segments.is_empty() {
                 self.route_variant = route_variant;
-                self.recovery.record_packet(now_ns, packet_number, segments);
+                self.recovery.record_packet(now_ns, packet_number, route_variant, segments);
             }
         }
         Some(PlainPacket { packet_number, header_bytes, bytes })

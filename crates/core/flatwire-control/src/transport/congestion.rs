@@ -1,7 +1,8 @@
 //! Round-trip estimation and the send window of one channel.
 //!
-//! The window follows queueing delay. Loss alone shrinks it only past 20%, because eight links that
-//! each lose 1% at random must not throttle it.
+//! The window follows a standing queue, which delays every packet. A stalled host delays only those
+//! that it holds, and a smaller window would not help them. Loss alone shrinks the window only past 20%,
+//! because eight links that each lose 1% at random must not throttle it.
 
 use flatwire_model::{NS_PER_MS, NS_PER_S};
 
@@ -10,11 +11,20 @@ pub(crate) const ACK_DELAY_NS: u64 = 5 * NS_PER_MS;
 /// Smallest window, and the packet count at which a receiver acknowledges without delay.
 pub(crate) const MIN_WINDOW_PACKETS: usize = 4;
 pub(crate) const INITIAL_WINDOW_PACKETS: usize = 12;
+/// A relay resubmits its operations to a new leader, which answers them all at once.
+pub(crate) const INITIAL_SETUP_WINDOW_PACKETS: usize = 64;
 /// A new leader's first entries hold the operations that relays queued during the election.
-pub(crate) const INITIAL_REPLICATION_WINDOW_PACKETS: usize = 192;
+pub(crate) const INITIAL_REPLICATION_WINDOW_PACKETS: usize = 256;
 const MAX_WINDOW_PACKETS: usize = 768;
-/// The window grows while the round trip exceeds its minimum by less than this.
-const TARGET_QUEUE_DELAY_NS: u64 = 25 * NS_PER_MS;
+/// The window is stored in these fractions of a packet.
+const PACKET_UNITS: isize = 8;
+/// A round trip is delayed if it exceeds the minimum by this and by that minimum. The waits for slots
+/// alone vary that much on a long route.
+const MIN_TARGET_QUEUE_DELAY_NS: u64 = 25 * NS_PER_MS;
+/// A queue is standing if the packets that are sent in this time after a delayed one are all delayed.
+const STANDING_QUEUE_INTERVAL_NS: u64 = 100 * NS_PER_MS;
+/// For this long after a standing queue, the window grows by an eighth in a round trip and does not double.
+const SLOW_GROWTH_INTERVAL_NS: u64 = NS_PER_S;
 const MIN_RTT_LIFETIME_NS: u64 = 10 * NS_PER_S;
 const INITIAL_PROBE_TIMEOUT_NS: u64 = 80 * NS_PER_MS;
 /// Covers the reordering that a link causes when it resends a cell.
@@ -24,8 +34,14 @@ const OUTLIER_MARGIN_NS: u64 = NS_PER_S / 2;
 
 #[derive(Debug)]
 pub(crate) struct Congestion {
-    /// In half packets, so that an acknowledgement can subtract one half.
-    doubled_window: usize,
+    /// In [`PACKET_UNITS`].
+    window_units: isize,
+    /// A standing queue shrinks the window no further. Other traffic or a slow host may be its cause.
+    delay_floor_units: isize,
+    /// The time of the first of the latest consecutive delayed samples.
+    first_delayed_ns: Option<u64>,
+    has_standing_queue: bool,
+    slow_growth_end_ns: u64,
     smoothed_rtt_ns: Option<u64>,
     rtt_variation_ns: u64,
     latest_rtt_ns: u64,
@@ -44,7 +60,11 @@ impl Default for Congestion {
 impl Congestion {
     pub(crate) fn new(window_packets: usize) -> Self {
         Self {
-            doubled_window: 2 * window_packets,
+            window_units: PACKET_UNITS * window_packets as isize,
+            delay_floor_units: PACKET_UNITS * (window_packets / 2) as isize,
+            first_delayed_ns: None,
+            has_standing_queue: false,
+            slow_growth_end_ns: 0,
             smoothed_rtt_ns: None,
             rtt_variation_ns: 0,
             latest_rtt_ns: 0,
@@ -55,7 +75,7 @@ impl Congestion {
     }
 
     pub(crate) fn get_window_packets(&self) -> usize {
-        self.doubled_window / 2
+        (self.window_units / PACKET_UNITS) as usize
     }
 
     pub(crate) fn get_round_trip_limit_ns(&self) -> Option<u64> {
@@ -102,32 +122,66 @@ impl Congestion {
             (3 * self.rtt_variation_ns + smoothed_ns.abs_diff(rtt_ns)) / 4
         });
         self.smoothed_rtt_ns = Some((7 * self.smoothed_rtt_ns.unwrap_or(rtt_ns) + rtt_ns) / 8);
+        self.detect_standing_queue(now_ns, rtt_ns);
+    }
+
+    fn detect_standing_queue(&mut self, now_ns: u64, rtt_ns: u64) {
+        let is_delayed = rtt_ns > self.min_rtt_ns + self.min_rtt_ns.max(MIN_TARGET_QUEUE_DELAY_NS);
+        self.first_delayed_ns = self.first_delayed_ns.or(Some(now_ns)).filter(|_| is_delayed);
+        self.has_standing_queue = (self.first_delayed_ns)
+            .is_some_and(|first_ns| now_ns - rtt_ns >= first_ns + STANDING_QUEUE_INTERVAL_NS);
+        if self.has_standing_queue {
+            self.slow_growth_end_ns = now_ns + SLOW_GROWTH_INTERVAL_NS;
+        }
     }
 
     /// Adjusts the window for one acknowledged packet. A window that was not in use does not grow.
-    pub(crate) fn handle_ack(&mut self, was_window_limited: bool) {
-        if self.latest_rtt_ns > self.min_rtt_ns + TARGET_QUEUE_DELAY_NS {
-            self.resize_window(-1);
-        } else if was_window_limited {
-            self.resize_window(2);
+    pub(crate) fn handle_ack(&mut self, now_ns: u64, was_window_limited: bool) {
+        let is_below_floor = self.window_units < self.delay_floor_units;
+        if self.has_standing_queue && self.window_units > self.delay_floor_units {
+            self.resize_window(-PACKET_UNITS / 2);
+        } else if was_window_limited && (self.first_delayed_ns.is_none() || is_below_floor) {
+            self.resize_window(if now_ns < self.slow_growth_end_ns { 1 } else { PACKET_UNITS });
         }
     }
 
     pub(crate) fn handle_loss(&mut self) {
-        self.resize_window(-8);
+        self.resize_window(-4 * PACKET_UNITS);
     }
 
-    fn resize_window(&mut self, half_packets: isize) {
-        self.doubled_window = self
-            .doubled_window
-            .saturating_add_signed(half_packets)
-            .clamp(2 * MIN_WINDOW_PACKETS, 2 * MAX_WINDOW_PACKETS);
+    fn resize_window(&mut self, change_units: isize) {
+        let [min_units, max_units] =
+            [MIN_WINDOW_PACKETS, MAX_WINDOW_PACKETS].map(|count| PACKET_UNITS * count as isize);
+        self.window_units = (self.window_units + change_units).clamp(min_units, max_units);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns the window after 2 s in which a packet is sent every millisecond, and is acknowledged at
+    /// the time that `compute_ack_ms` returns.
+    fn compute_final_window(compute_ack_ms: impl Fn(u64) -> u64) -> usize {
+        let mut congestion = Congestion::new(100);
+        congestion.handle_rtt_sample(NS_PER_S, 20 * NS_PER_MS);
+        for sent_ms in 1_000..3_000 {
+            let now_ns = compute_ack_ms(sent_ms) * NS_PER_MS;
+            congestion.handle_rtt_sample(now_ns, now_ns - sent_ms * NS_PER_MS);
+            congestion.handle_ack(now_ns, false);
+        }
+        congestion.get_window_packets()
+    }
+
+    #[test]
+    fn standing_queue_shrinks_the_window_and_periodic_stalls_do_not() {
+        assert_eq!(compute_final_window(|sent_ms| sent_ms + 60), 50);
+        for (stall_ms, period_ms) in [(70, 100), (300, 400)] {
+            let compute_ack_ms =
+                |sent_ms: u64| sent_ms.max(sent_ms / period_ms * period_ms + stall_ms) + 20;
+            assert_eq!(compute_final_window(compute_ack_ms), 100);
+        }
+    }
 
     #[test]
     fn pause_leaves_the_timers_and_a_slower_path_lengthens_them() {

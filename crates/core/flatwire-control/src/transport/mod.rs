@@ -32,6 +32,7 @@ use rand_chacha::ChaCha20Rng;
 pub use self::channel::fuzz_frames;
 pub use self::event::*;
 use self::peer::Peer;
+pub use self::send::SHORT_REPLY_LIFETIME_NS;
 use crate::ControlCounters;
 
 /// Largest body of a request, reply or notification.

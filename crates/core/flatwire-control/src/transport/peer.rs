@@ -3,7 +3,9 @@
 use flatwire_model::{ControlDatagram, ControlPriority, MAX_DATAGRAM_BYTES, NS_PER_S, NodeId};
 
 use super::channel::Channel;
-use super::congestion::{INITIAL_REPLICATION_WINDOW_PACKETS, INITIAL_WINDOW_PACKETS};
+use super::congestion::{
+    INITIAL_REPLICATION_WINDOW_PACKETS, INITIAL_SETUP_WINDOW_PACKETS, INITIAL_WINDOW_PACKETS,
+};
 use super::outbox::OutgoingMessage;
 use super::route_selector::RouteSelector;
 use super::sessions::Sessions;
@@ -42,6 +44,7 @@ impl Peer {
     fn get_channel(&mut self, priority: ControlPriority) -> &mut Channel {
         let window_packets = match (self.is_between_planners, priority) {
             (true, ControlPriority::Restoration) => INITIAL_REPLICATION_WINDOW_PACKETS,
+            (false, ControlPriority::Setup) => INITIAL_SETUP_WINDOW_PACKETS,
             _ => INITIAL_WINDOW_PACKETS,
         };
         self.channels[priority as usize]

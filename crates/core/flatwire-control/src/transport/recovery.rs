@@ -13,6 +13,7 @@ const MAX_BACKOFF_NS: u64 = 320 * NS_PER_MS;
 
 struct SentPacket {
     sent_ns: u64,
+    route_variant: u8,
     segments: Vec<Segment>,
 }
 
@@ -22,6 +23,8 @@ pub(crate) struct Recovery {
     pub congestion: Congestion,
     /// One past the largest acknowledged packet number.
     acknowledged_end: u64,
+    /// The route variant of that packet.
+    acknowledged_variant: u8,
     /// One past the last packet that was in flight while the window was full.
     window_limited_end: u64,
     /// The time of the last acknowledgement or probe.
@@ -49,10 +52,12 @@ impl Recovery {
         &mut self,
         now_ns: u64,
         packet_number: u64,
+        route_variant: u8,
         segments: Vec<Segment>,
     ) {
         self.is_probe_due = false;
-        self.in_flight.insert(packet_number, SentPacket { sent_ns: now_ns, segments });
+        self.in_flight
+            .insert(packet_number, SentPacket { sent_ns: now_ns, route_variant, segments });
     }
 
     pub(crate) fn handle_ack(&mut self, now_ns: u64, ack: &Ack, outbox: &mut Outbox) {
@@ -62,10 +67,11 @@ impl Recovery {
             {
                 if packet_number >= self.acknowledged_end {
                     self.acknowledged_end = packet_number + 1;
+                    self.acknowledged_variant = packet.route_variant;
                     self.congestion
                         .handle_rtt_sample(now_ns, now_ns.saturating_sub(packet.sent_ns));
                 }
-                self.congestion.handle_ack(packet_number < self.window_limited_end);
+                self.congestion.handle_ack(now_ns, packet_number < self.window_limited_end);
                 packet.segments.into_iter().for_each(|segment| outbox.acknowledge_segment(segment));
                 (self.progress_ns, self.probe_count) = (now_ns, 0);
             }
@@ -101,17 +107,20 @@ impl Recovery {
     pub(crate) fn detect_losses(&mut self, now_ns: u64, outbox: &mut Outbox) -> u64 {
         let mut lost_count = 0;
         while self.get_loss_deadline_ns().is_some_and(|deadline_ns| deadline_ns <= now_ns) {
-            self.requeue_oldest_packet(outbox);
-            self.congestion.handle_loss();
+            // A failed or stalled route says nothing about the queues of the one that has replaced it.
+            if self.requeue_oldest_packet(outbox) == Some(self.acknowledged_variant) {
+                self.congestion.handle_loss();
+            }
             lost_count += 1;
         }
         lost_count
     }
 
-    fn requeue_oldest_packet(&mut self, outbox: &mut Outbox) {
-        if let Some((_, packet)) = self.in_flight.pop_first() {
-            packet.segments.into_iter().rev().for_each(|segment| outbox.requeue_segment(segment));
-        }
+    /// Returns the route variant of the packet.
+    fn requeue_oldest_packet(&mut self, outbox: &mut Outbox) -> Option<u8> {
+        let (_, packet) = self.in_flight.pop_first()?;
+        packet.segments.into_iter().rev().for_each(|segment| outbox.requeue_segment(segment));
+        Some(packet.route_variant)
     }
 
     /// Prepares a probe if acknowledgements have stopped, and returns whether they have.

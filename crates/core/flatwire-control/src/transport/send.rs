@@ -1,10 +1,22 @@
 //! The methods of [`Transport`] that queue messages.
 
-use flatwire_model::{ControlPriority, NS_PER_MS, NodeId};
+use flatwire_model::{ControlPriority, MAX_DATAGRAM_BYTES, NS_PER_MS, NS_PER_S, NodeId};
 
 use super::outbox::OutgoingMessage;
 use super::wire::MessageKind;
 use super::{ReplyHandle, RequestError, RequestId, Transport, TransportEvent};
+
+/// A reply that fits a datagram is retransmitted for this long. An acknowledged request is not repeated
+/// before its timeout, so a longer timeout would be spent waiting for a reply that has expired.
+pub const SHORT_REPLY_LIFETIME_NS: u64 = 20 * NS_PER_S;
+
+/// A long reply has 5 s plus its transfer time at 10 kB/s, since it delays the reply to a repeated request.
+fn compute_reply_lifetime_ns(body_bytes: usize) -> u64 {
+    match body_bytes {
+        ..=MAX_DATAGRAM_BYTES => SHORT_REPLY_LIFETIME_NS,
+        _ => (5_000 + body_bytes as u64 / 10) * NS_PER_MS,
+    }
+}
 
 impl Transport {
     /// Queues a request, whose outcome is one [`TransportEvent::Reply`].
@@ -44,8 +56,7 @@ impl Transport {
             let reply = TransportEvent::Reply { request: RequestId(message_id), result: Ok(body) };
             self.context.events.push_back(reply);
         } else if self.peers.get(&peer).is_some_and(|peer| peer.boot_id == Some(peer_boot_id)) {
-            // Five seconds, plus the transfer time at 10 kB/s.
-            let deadline_ns = now_ns + (5_000 + body.len() as u64 / 10) * NS_PER_MS;
+            let deadline_ns = now_ns + compute_reply_lifetime_ns(body.len());
             let kind = MessageKind::Reply { request_message_id: message_id };
             let message = OutgoingMessage { kind, body, deadline_ns, request: None };
             _ = self.queue_message(now_ns, peer, priority, message);

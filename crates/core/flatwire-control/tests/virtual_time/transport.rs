@@ -135,3 +135,21 @@ fn a_backlog_of_peer_messages_is_reported_until_they_are_acknowledged() {
     grid.run_for_ms(1_000);
     assert_eq!(list_reports(&grid), [true, false]);
 }
+
+#[test]
+fn a_reply_is_retransmitted_for_as_long_as_its_request_waits() {
+    let mut grid = Grid::new(2, 3, 10_000_000);
+    let priority = ControlPriority::Setup;
+    let id =
+        grid.planners[0].send_request(grid.now_ns, PLANNERS[1], priority, vec![], 20 * NS_PER_S);
+    grid.run_for_ms(500);
+    let Some(TransportEvent::Request { handle, .. }) = grid.planner_events[1].pop() else {
+        panic!("the request did not arrive");
+    };
+    grid.loss_rate = 1.0;
+    grid.planners[1].send_reply(grid.now_ns, handle, vec![1]);
+    grid.run_for_ms(6_000);
+    grid.loss_rate = 0.0;
+    grid.run_for_ms(500);
+    assert_eq!(list_replies(&grid, id), [Ok(vec![1])]);
+}
