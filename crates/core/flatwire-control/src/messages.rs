@@ -21,7 +21,7 @@ pub use crate::presence::{ClientKey, Presence, SoleHomes};
 
 /// Most operations in one [`PlannerRequest::Submit`].
 pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
-/// Most flows in one [`FlowPage`] or [`OperationResult::Listed`].
+/// Most committed flows in one [`FlowPage`] or [`OperationResult::Listed`].
 pub const MAX_PAGE_FLOW_COUNT: usize = 1_024;
 
 /// The bits of a term from this one up are its epoch, which advances when the ledger may have lost
@@ -197,6 +197,8 @@ pub enum PlannerRequest {
     /// The socket of this planner, which the sending relay hosts, has closed. It is only a hint that
     /// the planner has failed. Answered with [`PlannerReply::Accepted`] by leader and follower alike.
     Disconnected(PlannerId),
+    /// Like `Disconnected`, if `planner` has not answered the relay since. Sent from cluster version 2 on.
+    Stopped { planner: PlannerId, final_watermark: Vec<u8> },
 }
 
 /// A planner's answer to a [`PlannerRequest`].
@@ -292,6 +294,11 @@ pub enum RelayRequest {
     FinalWatermark(PlannerId),
     /// Asks a home relay about clients. Answered with [`RelayReply::Clients`].
     QueryClients(Vec<ClientKey>),
+    /// Answered with [`RelayReply::DisabledFlows`], once no leader before `term` can instruct the relay.
+    ListDisabledFlows {
+        /// The term of the requesting leader.
+        term: u64,
+    },
 }
 
 /// A relay's answer to a [`RelayRequest`].
@@ -319,6 +326,8 @@ pub enum RelayReply {
     FinalWatermark(Vec<u8>),
     /// One entry for each client of a [`RelayRequest::QueryClients`].
     Clients(Vec<Presence>),
+    /// The online flows on their first routes whose ingress is not enabled here. Their entries may be lost.
+    DisabledFlows(Vec<FlowId>),
 }
 
 /// The flows that a relay holds from earlier epochs.

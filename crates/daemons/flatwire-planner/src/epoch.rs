@@ -4,10 +4,13 @@
 //! backup. Relays then read their flows again, and terms, flow identifiers and incarnations continue
 //! from values that the lost entries cannot have used.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use flatwire_control::messages::EPOCH_SHIFT;
 use flatwire_model::{FlowId, PlannerId};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use crate::ledger::FIRST_FLOW;
 
@@ -18,6 +21,8 @@ pub(crate) const NONEXISTENT_PLANNER: PlannerId = PlannerId(u8::MAX);
 const FIRST_EPOCH_UNIX_TIME_S: u64 = 1_767_225_600;
 /// Exceeds the flows that can be opened in the one second between two epochs.
 const FLOWS_PER_EPOCH: u64 = 1 << 20;
+/// Exceeds the commands of the entries that a leader has in flight.
+const MAX_PROPOSED_FLOW_COUNT: u64 = 1 << 17;
 const MIN_EPOCH_STEP: u32 = 1 << 12;
 
 /// Returns the epoch of `term`.
@@ -46,29 +51,47 @@ pub(crate) fn select_next_term(term: u64, unix_time_ms: u64) -> u64 {
     to_first_value(least_epoch.max(elapsed_s.min(i32::MAX as u64) as u32))
 }
 
-/// The least flow identifier that a planner process assigns. It is fixed when the process first leads.
+/// Selects the least flow identifier of each leader that one planner process runs.
 #[derive(Clone)]
-pub(crate) struct FirstFlow {
+pub(crate) struct FirstFlow(Arc<Mutex<Selection>>);
+
+struct Selection {
+    rng: ChaCha20Rng,
     random_offset: u32,
-    value: Arc<OnceLock<u64>>,
+    /// Fixed when the process first leads.
+    process_flow: Option<u64>,
 }
 
 impl FirstFlow {
     pub(crate) fn new(random_offset: u32) -> Self {
-        Self { random_offset, value: Arc::default() }
+        let rng = ChaCha20Rng::seed_from_u64(random_offset.into());
+        Self(Arc::new(Mutex::new(Selection { rng, random_offset, process_flow: None })))
     }
 
-    pub(crate) fn get_or_select(&self, next_flow: FlowId, unix_time_ms: u64) -> u64 {
-        *self.value.get_or_init(|| select_first_flow(next_flow.0, unix_time_ms, self.random_offset))
+    /// Returns an identifier past those that earlier leaders can have proposed, if `next_revision` is the
+    /// first that the ledger has not used. Two leaders that start from one revision differ by the clock or at random.
+    pub(crate) fn select(&self, next_flow: FlowId, next_revision: u64, unix_time_ms: u64) -> u64 {
+        let Selection { rng, random_offset, process_flow } = &mut *self.0.lock();
+        let least_flow = *process_flow
+            .get_or_insert_with(|| select_first_flow(next_flow.0, unix_time_ms, *random_offset));
+        if next_revision == FIRST_FLOW.0 {
+            return least_flow.max(compute_clock_flow(unix_time_ms));
+        }
+        let gap = rng.random_range(MAX_PROPOSED_FLOW_COUNT..FLOWS_PER_EPOCH);
+        least_flow.max(compute_clock_flow(unix_time_ms)).max(next_revision + gap)
     }
+}
+
+fn compute_clock_flow(unix_time_ms: u64) -> u64 {
+    let elapsed_ms = unix_time_ms.saturating_sub(1_000 * FIRST_EPOCH_UNIX_TIME_S);
+    elapsed_ms.min(1_000 * i32::MAX as u64) * FLOWS_PER_EPOCH / 1_000
 }
 
 /// Every disk may be an old copy, and no reachable relay may show that. Identifiers therefore follow
 /// the wall clock, which is ahead of all that lost entries have assigned. If it is behind the ledger,
 /// they skip 2^32 and `random_offset`.
 fn select_first_flow(next_flow: u64, unix_time_ms: u64, random_offset: u32) -> u64 {
-    let elapsed_ms = unix_time_ms.saturating_sub(1_000 * FIRST_EPOCH_UNIX_TIME_S);
-    let clock_flow = elapsed_ms.min(1_000 * i32::MAX as u64) * FLOWS_PER_EPOCH / 1_000;
+    let clock_flow = compute_clock_flow(unix_time_ms);
     if clock_flow > next_flow || next_flow == FIRST_FLOW.0 {
         clock_flow.max(next_flow)
     } else {
@@ -79,6 +102,18 @@ fn select_first_flow(next_flow: u64, unix_time_ms: u64, random_offset: u32) -> u
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_leader_of_a_process_starts_past_the_proposals_of_the_previous_one() {
+        for unix_time_ms in [0, 1_800_000_000_000] {
+            let first_flow = FirstFlow::new(1);
+            let first = first_flow.select(FlowId(7), 7, unix_time_ms);
+            assert!(
+                first_flow.select(FlowId(first + 1), first + 1, unix_time_ms)
+                    > first + MAX_PROPOSED_FLOW_COUNT
+            );
+        }
+    }
 
     #[test]
     fn processes_that_start_from_one_ledger_assign_distinct_flows() {

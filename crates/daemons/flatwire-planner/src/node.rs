@@ -216,6 +216,7 @@ pub fn start_planner(
         rpc: rpc.clone(),
         election_delay: ElectionDelay::default(),
         last_silence: Arc::default(),
+        stopped_leader: Arc::default(),
         reachability: Arc::default(),
     };
     let (reachability, election_delay) =

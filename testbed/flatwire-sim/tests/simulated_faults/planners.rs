@@ -120,3 +120,16 @@ fn restore_keeps_flows_on_the_routes_that_they_got_after_the_backup() {
         assert!(missed_times_ms.iter().all(|time_ms| *time_ms < 2_000), "{missed_times_ms:?}");
     }
 }
+
+#[test]
+fn throttled_relays_refuse_no_setup_and_leave_nothing_booked() {
+    let mut grid = Grid::create_ring(FAST, 2.5);
+    (grid.options.throttled_relays, grid.options.disk_write_us) = (Some(6), 3_000);
+    grid.add_setups(500, 0..2_000);
+    grid.add_fault(1_000, CrashPlanner(Leader));
+    let result = grid.start_simulation().finish_replay();
+    println!("{result}");
+    assert_eq!(result.list_failures(), []);
+    assert_eq!(result.admissions.iter().find(|row| row.bound_us.is_none()), None);
+    assert!(measure_admission_gap_ms(&result, 1_000) <= 200);
+}

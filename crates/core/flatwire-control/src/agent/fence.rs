@@ -55,6 +55,14 @@ impl Fence {
         Some(Instruction::Install { grant: self.grants.get(&flow)?.clone(), is_ingress_enabled })
     }
 
+    /// Lists the online flows whose latest instruction installed their first grant with the ingress disabled.
+    pub(crate) fn list_disabled_flows(&self) -> Vec<FlowId> {
+        let disabled = Stage::Installed { grant_version: 1, is_ingress_enabled: false };
+        let flows =
+            self.flows.iter().filter(|(flow, (_, stage))| *stage == disabled && !flow.is_circuit());
+        flows.map(|(&flow, _)| flow).collect()
+    }
+
     /// Iterates over the grants from before the epoch of `term`.
     pub(crate) fn iter_earlier_grants(&self, term: u64) -> impl Iterator<Item = &Arc<Grant>> {
         self.grants.values().filter(move |grant| {

@@ -136,6 +136,12 @@ impl Agent {
         RelayReply::MayBeGranted(is_enabled || !self.is_registered())
     }
 
+    /// Answers [`RelayRequest::ListDisabledFlows`](crate::messages::RelayRequest::ListDisabledFlows).
+    pub(crate) fn list_disabled_flows(&mut self, planner: PlannerId, term: u64) -> RelayReply {
+        self.observe_leader(planner, term);
+        RelayReply::DisabledFlows(self.fence.list_disabled_flows())
+    }
+
     /// Answers [`RelayRequest::AppliedVersion`](crate::messages::RelayRequest::AppliedVersion).
     pub(crate) fn get_applied_version(&self) -> RelayReply {
         RelayReply::AppliedVersion(

@@ -1,5 +1,6 @@
 //! The control layer of one relay.
 
+mod local_planners;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,11 +11,10 @@ use flatwire_model::{
     ControlDatagram, ControlPriority, NS_PER_S, Network, NodeId, PlannerId, PortIndex, RelayId,
 };
 
+use self::local_planners::LocalPlanners;
 use self::requests::OwnerRequest;
 use crate::agent::{Agent, LinkReporter};
-use crate::messages::{
-    Operation, OperationToken, PlannerRequest, RelayReply, RelayRequest, decode, encode,
-};
+use crate::messages::{Operation, OperationToken, RelayReply, RelayRequest, decode, encode};
 use crate::router::{ControlBody, Router, decode_body, to_boot_tag};
 use crate::transport::find_public_key;
 use crate::{
@@ -23,8 +23,6 @@ use crate::{
 };
 
 const PEER_MESSAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-/// A later hint would gain nothing over the election timeout.
-const HINT_TIMEOUT_NS: u64 = NS_PER_S / 2;
 
 fn has_queued_receipts(transport: &Transport, peer: RelayId) -> bool {
     transport.has_queued_message(NodeId::Relay(peer), ControlPriority::Receipt)
@@ -40,10 +38,7 @@ pub struct RelayControl {
     owner_requests: BTreeMap<RequestId, OwnerRequest>,
     /// The relays whose latest [`EdgeInput::PeerBacklog`] reported a backlog.
     backlog_peers: BTreeSet<RelayId>,
-    /// The latest watermark of each local planner, which outlasts that planner's restart.
-    watermarks: BTreeMap<NodeId, ControlDatagram>,
-    /// The local planners whose socket has closed since their latest watermark.
-    stopped_planners: BTreeSet<NodeId>,
+    local_planners: LocalPlanners,
 }
 
 impl RelayControl {
@@ -66,8 +61,7 @@ impl RelayControl {
             link_reporter: LinkReporter::default(),
             owner_requests: BTreeMap::new(),
             backlog_peers: BTreeSet::new(),
-            watermarks: BTreeMap::new(),
-            stopped_planners: BTreeSet::new(),
+            local_planners: LocalPlanners::default(),
         }
     }
 
@@ -103,7 +97,7 @@ impl RelayControl {
     /// Reports that this relay may have resumed from a snapshot of its memory, which would have rolled
     /// its planners' watermarks back with their disks. A running planner sends its own again.
     pub fn discard_watermarks(&mut self) {
-        self.watermarks.clear();
+        self.local_planners.watermarks.clear();
     }
 
     /// Delivers or forwards a datagram from a planner that this relay hosts.
@@ -116,24 +110,18 @@ impl RelayControl {
         } else if !datagram.is_watermark() {
             self.route_datagram(now_ns, datagram);
         } else if datagram.payload.is_empty() {
-            let watermark = self.watermarks.get(&datagram.source).cloned().unwrap_or(datagram);
+            let watermark =
+                self.local_planners.watermarks.get(&datagram.source).cloned().unwrap_or(datagram);
             self.agent.outputs.push_back(ControlOutput::PlannerDatagram(watermark));
         } else {
-            self.stopped_planners.remove(&datagram.source);
-            self.watermarks.insert(datagram.source, datagram);
+            self.local_planners.store_watermark(datagram);
         }
     }
 
     /// Notifies the other planners that the socket of the local `planner` has closed, so that they need
     /// not wait for an election timeout.
     pub fn handle_planner_disconnect(&mut self, now_ns: u64, planner: PlannerId) {
-        self.stopped_planners.insert(NodeId::Planner(planner));
-        let planners = (0..self.network.planners.len()).map(PlannerId::from_index);
-        for peer in planners.filter(|peer| *peer != planner).map(NodeId::Planner) {
-            let body = encode(&PlannerRequest::Disconnected(planner));
-            let priority = ControlPriority::Consensus;
-            self.agent.transport.send_request(now_ns, peer, priority, body, HINT_TIMEOUT_NS);
-        }
+        self.local_planners.handle_disconnect(now_ns, planner, &mut self.agent.transport);
     }
 
     /// See [`Transport::set_private_key`].
@@ -152,7 +140,7 @@ impl RelayControl {
         self.agent.handle_network(now_ns, network.clone());
         // A planner may have run at another relay under a version that this one has skipped.
         let is_consecutive = network.version <= self.network.version + 1;
-        self.watermarks
+        (self.local_planners.watermarks)
             .retain(|&planner, _| is_consecutive && network.get_host_relay(planner) == self.relay);
         self.network = network;
     }
@@ -217,6 +205,7 @@ impl RelayControl {
             self.router.poll_timeout(),
             self.agent.poll_timeout(),
             self.link_reporter.poll_timeout(),
+            self.local_planners.poll_timeout(),
         ])
     }
 
@@ -268,6 +257,7 @@ impl RelayControl {
             self.agent.transport.retry_handshakes(now_ns);
         }
         self.link_reporter.send_reports(now_ns, down_links, &mut self.agent.transport);
+        self.local_planners.send_due_hints(now_ns, &self.network, &mut self.agent.transport);
         self.agent.flush_outputs(now_ns);
     }
 
@@ -340,14 +330,16 @@ impl RelayControl {
                 let reply = self.agent.check_grant(planner, term, flow);
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
+            (Some(RelayRequest::ListDisabledFlows { term }), NodeId::Planner(planner)) => {
+                let reply = self.agent.list_disabled_flows(planner, term);
+                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
+            }
             (Some(RelayRequest::AppliedVersion), NodeId::Planner(_)) => {
                 let reply = self.agent.get_applied_version();
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
             (Some(RelayRequest::FinalWatermark(planner)), NodeId::Planner(_)) => {
-                let stopped = self.stopped_planners.get(&NodeId::Planner(planner));
-                let watermark = stopped.and_then(|planner| self.watermarks.get(planner));
-                let bytes = watermark.map_or_else(Vec::new, |datagram| datagram.payload.clone());
+                let bytes = self.local_planners.get_final_watermark(planner);
                 self.agent.transport.send_reply(
                     now_ns,
                     handle,

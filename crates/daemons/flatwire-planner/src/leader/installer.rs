@@ -32,6 +32,21 @@ impl Installer {
         self.changed.push(flow);
     }
 
+    /// See [`Progress::from_proposal`].
+    pub(crate) fn start_proposed_flow(
+        &mut self,
+        context: &Context,
+        flow: FlowId,
+        relays: Vec<RelayId>,
+    ) {
+        self.flows.insert(flow, Progress::from_proposal(context.now_ns, relays));
+    }
+
+    /// Removes a proposed flow whose entry was rejected.
+    pub(crate) fn remove_flow(&mut self, flow: FlowId) {
+        self.flows.remove(&flow);
+    }
+
     /// See [`Progress::abort_flow`].
     pub(crate) fn abort_flow(&mut self, flow: FlowId, relay: RelayId, proposals: &mut Proposals) {
         if let Some(progress) = self.flows.get_mut(&flow) {
@@ -129,6 +144,8 @@ impl Installer {
         if let Some(record) = context.state.get_flow(flow).filter(|_| is_awaited) {
             outbox.queue_instruction(relay, record);
             self.changed.push(flow);
+        } else if let Some(proposed) = outbox.proposed_flows.get(&flow) {
+            outbox.queue_setup(relay, proposed.grant.spec.class, flow);
         }
     }
 
@@ -149,7 +166,9 @@ impl Installer {
             self.changed.extend(self.timers.pop_first().map(|(_, flow)| flow));
         }
         for flow in std::mem::take(&mut self.changed) {
-            let Some(progress) = self.flows.get_mut(&flow) else { continue };
+            let progress =
+                self.flows.get_mut(&flow).filter(|_| !outbox.proposed_flows.contains_key(&flow));
+            let Some(progress) = progress else { continue };
             if let Some(timer_ns) = progress.timer_ns.take() {
                 self.timers.remove(&(timer_ns, flow));
             }

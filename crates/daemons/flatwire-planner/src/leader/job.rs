@@ -20,6 +20,9 @@ const MAX_INLINE_TASK_COUNT: usize = 8;
 const CACHED_TASKS_PER_SEARCH: usize = 8;
 /// A job starts no further task of a list after this time, since a new repair waits for the job.
 const LIST_TIME_LIMIT: Duration = Duration::from_millis(4);
+/// The limit for opens beside other repairs than those of trips. Thousands of those follow a crash, and
+/// get a third of the time or what the opens leave.
+const SHARED_TIME_LIMIT: Duration = Duration::from_millis(8);
 /// The limit for opens while nothing more urgent waits. No search runs between two jobs, and under load
 /// the service takes some milliseconds to start the next.
 const UNCONTESTED_TIME_LIMIT: Duration = Duration::from_millis(16);
@@ -86,11 +89,15 @@ impl SearchJob {
         let mut output = SearchOutput { ledger, results: Vec::new(), skipped_tasks: Vec::new() };
         // A simulated job ends before its time passes, so it would never learn of a contest.
         let may_extend = executor.has_threads() && task_lists[0].is_empty() && move_task.is_none();
-        let get_time_limit = || match may_extend && !is_contested.load(Ordering::Relaxed) {
-            true => UNCONTESTED_TIME_LIMIT,
-            false => LIST_TIME_LIMIT,
-        };
-        for mut tasks in task_lists {
+        let has_other_repairs = task_lists[0].first().is_some_and(|task| !task.is_trip());
+        for (mut tasks, has_opens) in task_lists.into_iter().zip([false, true]) {
+            let get_time_limit = || match has_opens {
+                true if has_other_repairs => SHARED_TIME_LIMIT,
+                true if may_extend && !is_contested.load(Ordering::Relaxed) => {
+                    UNCONTESTED_TIME_LIMIT
+                }
+                _ => LIST_TIME_LIMIT,
+            };
             let searched_count =
                 output.search_list(executor, is_parallel, &outages, &tasks, get_time_limit);
             output.skipped_tasks.extend(tasks.drain(searched_count..));

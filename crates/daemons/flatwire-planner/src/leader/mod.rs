@@ -4,6 +4,7 @@
 mod backlog;
 mod circuits;
 mod contention;
+mod early_installation;
 mod home_moves;
 mod installer;
 mod job;
@@ -16,6 +17,7 @@ mod proposals;
 mod registration;
 mod release;
 mod repair;
+mod repair_delay;
 mod repair_states;
 mod retired_routes;
 mod route_cache;
@@ -82,7 +84,7 @@ impl Context<'_> {
         InstructionBatch { version: self.version, version_proof, network_version, instructions }
     }
 
-    fn get_epoch(&self) -> u32 {
+    pub(crate) fn get_epoch(&self) -> u32 {
         crate::epoch::from_term(self.version.term)
     }
 
@@ -147,6 +149,8 @@ pub(crate) struct Leader {
     verification_deadline_ns: Option<u64>,
     /// No earlier leader has applied this index, unless the ledger has lost entries.
     first_log_index: u64,
+    /// The log index from which the latest page of a registration was read.
+    last_page_index: Option<u64>,
     is_epoch_ending: bool,
 }
 
@@ -169,6 +173,7 @@ impl Leader {
             outputs: Vec::new(),
             verification_deadline_ns: None,
             first_log_index: context.version.log_index,
+            last_page_index: None,
             is_epoch_ending: false,
         };
         for record in
@@ -380,10 +385,11 @@ impl Leader {
         self.predecessors.close_due_flows(context, &mut self.proposals);
         self.expire_unplaced_opens(context);
         self.sequencer.resume_opens(context.now_ns);
-        self.outbox.flush_requests(context, |request| self.outputs.push(Output::Send(request)));
         while let Some(batch) = self.proposals.poll_batch(context) {
+            self.install_proposed_flows(context, &batch);
             self.outputs.push(Output::Propose(batch));
         }
+        self.outbox.flush_requests(context, |request| self.outputs.push(Output::Send(request)));
         if !self.check_verification_pending(context) && !self.proposals.is_backlogged() {
             let job = self.sequencer.start_search(context, &mut self.repairs);
             self.outputs.extend(job.map(Output::Search));

@@ -44,6 +44,12 @@ pub(super) struct PendingWrite {
     deferred: Vec<PutRequest>,
 }
 
+impl PendingWrite {
+    pub(super) fn get_requester(&self) -> Requester {
+        self.request.requester
+    }
+}
+
 pub(super) fn defer_put(deferred: &mut Vec<PutRequest>, request: PutRequest) {
     deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(request));
 }
@@ -228,6 +234,7 @@ impl Leader {
         write: &FlowWrite,
         result: Result<(), Rejection>,
     ) {
+        write.grant.iter().for_each(|grant| self.finish_proposal(grant.flow, result.is_err()));
         if let (Some(grant), Err(_)) = (&write.grant, &result) {
             self.outbox.new_flows.remove(&grant.flow);
             let routes = grant.iter_routes().cloned().collect();

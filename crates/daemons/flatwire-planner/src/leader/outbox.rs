@@ -10,7 +10,8 @@ use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, Refusal, Rel
 
 use super::Context;
 use super::backlog::Backlog;
-use crate::ledger::{FlowPhase, FlowRecord};
+use super::early_installation::ProposedFlow;
+use crate::ledger::{FIRST_REVISION, FlowPhase, FlowRecord};
 
 /// Most unanswered requests to one relay at one priority.
 const MAX_IN_FLIGHT_COUNT: usize = 16;
@@ -76,6 +77,8 @@ pub(super) struct Outbox {
     pub backlog: Backlog,
     /// The flows that this leader may still abort, because it has enabled none of their ingresses.
     pub new_flows: BTreeSet<FlowId>,
+    /// Those of them that relays install before their commit.
+    pub proposed_flows: BTreeMap<FlowId, ProposedFlow>,
     /// The new flows of earlier leaders, until this one shows them to a client or a registering relay.
     pub inherited_flows: BTreeSet<FlowId>,
     /// The inherited flows with a silent egress, for which the source's homes are to be queried.
@@ -124,6 +127,11 @@ impl Outbox {
         let priority =
             if is_rerouted { ControlPriority::Restoration } else { ControlPriority::Setup };
         self.select_queue((relay, priority)).flows.insert((grant.spec.class, grant.flow));
+    }
+
+    /// Like [`Self::queue_instruction`], for a flow that the ledger does not have.
+    pub(crate) fn queue_setup(&mut self, relay: RelayId, class: FlowClass, flow: FlowId) {
+        self.select_queue((relay, ControlPriority::Setup)).flows.insert((class, flow));
     }
 
     pub(crate) fn cancel_instruction(&mut self, relay: RelayId, record: &FlowRecord) {
@@ -208,7 +216,7 @@ impl Outbox {
                 && queue.retry_ns <= context.now_ns
                 && !(queue.flows.is_empty() && queue.results.is_empty())
             {
-                let request = queue.take_request(context, key, |record| {
+                let request = queue.take_request(context, key, &self.proposed_flows, |record| {
                     let flow = record.grant.flow;
                     self.new_flows.contains(&flow)
                         || self.preparing_flows.contains(&flow) && record.is_ingress(key.0)
@@ -232,6 +240,7 @@ impl Queue {
         &mut self,
         context: &Context,
         (relay, priority): QueueKey,
+        proposed_flows: &BTreeMap<FlowId, ProposedFlow>,
         is_preparation: impl Fn(&FlowRecord) -> bool,
     ) -> OutgoingRequest {
         let queued_flows =
@@ -255,7 +264,17 @@ impl Queue {
                 revisions.push(SentRevision { flow, revision: record.revision, is_preparation });
                 record.derive_instruction(relay, !is_preparation)
             }
-            None => Instruction::Remove(flow),
+            None => match proposed_flows.get(&flow).and_then(|flow| flow.find_instruction(relay)) {
+                Some(instruction) => {
+                    revisions.push(SentRevision {
+                        flow,
+                        revision: FIRST_REVISION,
+                        is_preparation: true,
+                    });
+                    instruction
+                }
+                None => Instruction::Remove(flow),
+            },
         };
         let instructions = flows.into_iter().map(derive_instruction).collect();
         let batch = context.create_batch(network_version, instructions);

@@ -10,7 +10,7 @@ use super::proposals::Proposals;
 use super::retired_routes::RetiredRoutes;
 use super::{Context, Requester};
 use crate::ledger::{
-    Command, FlowPhase, FlowRecord, collect_relays, has_same_links, iter_egresses,
+    Command, FIRST_REVISION, FlowPhase, FlowRecord, collect_relays, has_same_links, iter_egresses,
     iter_source_relays,
 };
 
@@ -111,6 +111,18 @@ impl Progress {
         }
         outbox.set_preparation(record.grant.flow, !progress.preparing.is_empty());
         progress
+    }
+
+    /// Starts the first revision of a flow before its commit. `relays` have been instructed.
+    pub(crate) fn from_proposal(now_ns: u64, relays: Vec<RelayId>) -> Self {
+        Self {
+            revision: FIRST_REVISION,
+            stage_start_ns: now_ns,
+            admission: Admission::Installing,
+            has_ingress_check: true,
+            preparing: relays,
+            ..Self::default()
+        }
     }
 
     /// Returns whether every relay in service has applied the revision.

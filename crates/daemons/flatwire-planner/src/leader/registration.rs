@@ -1,11 +1,10 @@
 //! A relay's incarnation and its linearizable read of its own flows.
 
-use std::collections::BTreeSet;
-
 use flatwire_control::ReplyHandle;
-use flatwire_control::messages::{FlowPage, MAX_PAGE_FLOW_COUNT, PlannerReply};
+use flatwire_control::messages::{FlowPage, Instruction, MAX_PAGE_FLOW_COUNT, PlannerReply};
 use flatwire_model::{FlowId, RelayId};
 
+use super::outbox::Outbox;
 use super::proposals::Continuation;
 use super::{Context, Leader, Output};
 use crate::epoch;
@@ -41,7 +40,8 @@ impl Leader {
 
     pub(super) fn send_page(&mut self, context: &Context, request: PageRequest) {
         self.outbox.mark_verified(request.relay);
-        let page = read_page(context, &request, &self.outbox.new_flows);
+        self.last_page_index = Some(context.version.log_index);
+        let page = read_page(context, &request, &self.outbox);
         for instruction in page.iter().flat_map(|page| &page.batch.instructions) {
             self.outbox.inherited_flows.remove(&instruction.get_flow());
         }
@@ -50,22 +50,28 @@ impl Leader {
     }
 }
 
-fn read_page(
-    context: &Context,
-    request: &PageRequest,
-    new_flows: &BTreeSet<FlowId>,
-) -> Option<FlowPage> {
+fn read_page(context: &Context, request: &PageRequest, outbox: &Outbox) -> Option<FlowPage> {
     let incarnation = context.state.find_incarnation(request.relay, request.boot_id)?;
     let mut records = context.state.iter_relay_flows(request.relay, request.after);
     let page: Vec<_> = records.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
-    let instructions = page
+    let mut instructions: Vec<_> = page
         .iter()
         .map(|record| {
-            record.derive_instruction(request.relay, !new_flows.contains(&record.grant.flow))
+            record.derive_instruction(request.relay, !outbox.new_flows.contains(&record.grant.flow))
         })
         .collect();
+    let has_more = records.next().is_some();
+    let last_flow = page.last().map(|record| record.grant.flow).filter(|_| has_more);
+    let proposed_flows = outbox.proposed_flows.iter().filter(|&(&flow, _)| {
+        request.after < Some(flow)
+            && last_flow.is_none_or(|last_flow| flow < last_flow)
+            && context.state.get_flow(flow).is_none()
+    });
+    instructions
+        .extend(proposed_flows.filter_map(|(_, flow)| flow.find_instruction(request.relay)));
+    instructions.sort_by_key(Instruction::get_flow);
     let versions = page.iter().map(|record| record.standing.network_version);
     let network_version = versions.fold(context.state.get_required_network_version(), u64::max);
     let batch = context.create_batch(network_version, instructions);
-    Some(FlowPage { incarnation, batch, has_more: records.next().is_some() })
+    Some(FlowPage { incarnation, batch, has_more })
 }

@@ -9,6 +9,7 @@ use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_MS, Protection,
 use super::Context;
 use super::circuits::ReturningCircuits;
 use super::presence::{ANSWER_POLL_INTERVAL_NS, PresenceCache, SOLE_HOME_POLL_INTERVAL_NS};
+use super::repair_delay::RepairDelays;
 use super::repair_states::{Failures, RepairKey, RepairState, RepairStates, SearchConditions};
 use super::scan::Scanner;
 use super::search::{RepairFailure, RepairTask, SearchTask};
@@ -21,12 +22,15 @@ const REPAIR_ANSWER_TIMEOUT_NS: u64 = 75 * NS_PER_MS;
 const MAX_JOB_REPAIR_COUNT: usize = 128;
 /// Most uncommitted repairs without precedence. More would queue ahead of the commits of new flows.
 const MAX_SHARED_REPAIR_COUNT: usize = 64;
+/// The same for the repairs with precedence, other than those of trips.
+const MAX_PRECEDING_REPAIR_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
     states: RepairStates,
     /// The active flows that are degraded or down, whether or not a repair can help them.
     impaired: BTreeSet<FlowId>,
+    delays: RepairDelays,
     settling: SettlingFlows,
     /// The queued flows that get one search for a route to or from another home.
     home_moves: BTreeMap<FlowId, SoleHome>,
@@ -53,10 +57,15 @@ fn needs_new_routes(context: &Context, record: &FlowRecord) -> bool {
         && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
 }
 
-/// A link that is out of service for a moment degrades thousands of flows. Unless they are trips or
-/// alarms, their repairs share the leader with new flows (journal/setup-pauses.md).
-fn has_precedence(context: &Context, class: FlowClass) -> bool {
-    class <= FlowClass::Alarm || !context.outages.relays.is_empty()
+/// Returns the most uncommitted repairs beside which one of `class` may start. A link that is out of
+/// service for a moment degrades thousands of flows (journal/setup-pauses.md).
+fn get_repair_limit(context: &Context, class: FlowClass) -> usize {
+    match class {
+        FlowClass::Trip => usize::MAX,
+        FlowClass::Alarm => MAX_PRECEDING_REPAIR_COUNT,
+        _ if context.outages.relays.is_empty() => MAX_SHARED_REPAIR_COUNT,
+        _ => MAX_PRECEDING_REPAIR_COUNT,
+    }
 }
 
 impl RepairQueue {
@@ -64,10 +73,18 @@ impl RepairQueue {
         self.impaired.len()
     }
 
-    /// Returns whether a flow that takes precedence over new flows awaits its first search.
-    pub(crate) fn has_urgent_flows(&self, context: &Context) -> bool {
+    /// Returns whether a trip awaits its first search, which precedes new flows of other classes.
+    pub(crate) fn has_urgent_trip(&self) -> bool {
         let first = self.states.find_first(RepairState::Urgent);
-        matches!(first, Some((RepairState::Urgent, (class, _))) if has_precedence(context, class))
+        matches!(first, Some((RepairState::Urgent, (FlowClass::Trip, _))))
+    }
+
+    /// Returns the flow to search next. Trips go first, and otherwise first searches precede retries.
+    fn find_next_flow(&self) -> Option<RepairKey> {
+        let heads = [RepairState::Urgent, RepairState::Due]
+            .into_iter()
+            .filter_map(|least| self.states.find_first(least).filter(|(state, _)| *state == least));
+        heads.map(|(_, key)| key).min_by_key(|(class, _)| *class != FlowClass::Trip)
     }
 
     /// Returns whether any flow awaits a search.
@@ -131,6 +148,8 @@ impl RepairQueue {
             self.remove_flow(key);
         } else if !self.is_in_progress(grant.flow)
             && self.states.get_failures(key.1).is_none_or(has_lost_route)
+            && (self.states.get_state(key.1).is_some()
+                || self.delays.request_repair(context, grant))
         {
             self.home_moves.remove(&key.1);
             self.states.reset_flow(key.1);
@@ -193,12 +212,19 @@ impl RepairQueue {
         self.home_moves.remove(&key.1);
         self.states.reset_flow(key.1);
         self.trip_priority.remove_flow(key.1);
+        self.delays.remove_flow(key.1);
     }
 
     /// Processes the timers, and continues the scan that follows a change of the outages.
     pub(crate) fn update_queue(&mut self, context: &Context) {
         while let Some(flow) = self.settling.pop_settled(context.now_ns) {
             self.check_flow(context, flow);
+        }
+        while let Some(flow) = self.delays.pop_due_flow(context.now_ns) {
+            match context.state.get_flow(flow) {
+                Some(record) => self.check_record(context, record),
+                None => self.delays.remove_flow(flow),
+            }
         }
         let previous = self.scanner.outages.clone();
         for record in self.scanner.poll_records(context) {
@@ -221,6 +247,7 @@ impl RepairQueue {
         let timeouts_ns = [
             self.scanner.poll_timeout(),
             self.states.poll_timeout(),
+            self.delays.poll_timeout(),
             self.settling.poll_timeout(),
             self.returning.poll_timeout(),
             self.trip_priority.poll_timeout(),
@@ -228,19 +255,14 @@ impl RepairQueue {
         timeouts_ns.into_iter().flatten().min()
     }
 
-    /// Takes the tasks of a job, trips first: those of urgent flows, or else the due retries.
+    /// Takes the tasks of a job.
     pub(crate) fn take_tasks(&mut self, context: &Context) -> Vec<SearchTask> {
         self.searched_outages = context.outages.clone();
         self.searched_release_count = self.states.get_release_count();
-        let has_urgent =
-            matches!(self.states.find_first(RepairState::Urgent), Some((RepairState::Urgent, _)));
-        let taken_state = if has_urgent { RepairState::Urgent } else { RepairState::Due };
         let mut tasks = Vec::new();
         while tasks.len() < MAX_JOB_REPAIR_COUNT
-            && let Some((state, key @ (class, flow))) = self.states.find_first(taken_state)
-            && state == taken_state
-            && (has_precedence(context, class)
-                || self.states.count_in_progress() < MAX_SHARED_REPAIR_COUNT)
+            && let Some(key @ (class, flow)) = self.find_next_flow()
+            && self.states.count_in_progress() < get_repair_limit(context, class)
             && self.trip_priority.request_search(context.now_ns, class)
         {
             let has_move = self.home_moves.contains_key(&flow);

@@ -168,6 +168,14 @@ impl SearchTask {
         if let Self::Open(open, _) = self { Some(open.spec.class) } else { None }
     }
 
+    pub(crate) fn is_trip(&self) -> bool {
+        FlowClass::Trip
+            == match self {
+                Self::Open(open, _) => open.spec.class,
+                Self::Repair(task) => task.grant.spec.class,
+            }
+    }
+
     pub(crate) fn has_cached_routes(&self) -> bool {
         matches!(self, Self::Open(_, Some(_)))
     }

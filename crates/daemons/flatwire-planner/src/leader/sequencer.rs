@@ -235,9 +235,8 @@ impl Sequencer {
             self.is_job_contested.fetch_or(is_contested, Ordering::Relaxed);
             return None;
         }
-        // While admitted flows wait for their first search, only new trips compete with them.
-        let last_class =
-            if repairs.has_urgent_flows(context) { FlowClass::Trip } else { FlowClass::Other };
+        // While admitted trips wait for their first search, only new trips compete with them.
+        let last_class = if repairs.has_urgent_trip() { FlowClass::Trip } else { FlowClass::Other };
         let repair_tasks = repairs.take_tasks(context);
         let mut open_tasks = Vec::new();
         for (_, queue) in self.queues.range_mut(..=last_class) {
@@ -258,7 +257,7 @@ impl Sequencer {
         let task_lists = [repair_tasks, open_tasks];
         let may_move = last_class != FlowClass::Trip;
         let move_task = may_move.then(|| self.take_move_task(context, repairs)).flatten();
-        let is_idle = (may_move || repairs.has_urgent_flows(context))
+        let is_idle = (may_move || repairs.has_urgent_trip())
             && move_task.is_none()
             && task_lists.iter().all(Vec::is_empty);
         if is_idle && self.released.len() < MAX_RELEASED_COUNT {

@@ -44,8 +44,8 @@ use paged_map::PagedMap;
 pub(crate) use puts::FlowWrite;
 pub(crate) use quotas::QuotaScope;
 pub(crate) use record::{
-    FlowKey, Reservation, collect_relays, create_flow_key, has_same_links, iter_egresses,
-    iter_source_relays, subtract_multiset,
+    FIRST_REVISION, FlowKey, Reservation, collect_relays, create_flow_key, has_same_links,
+    iter_egresses, iter_source_relays, subtract_multiset,
 };
 pub use record::{FlowPhase, FlowRecord};
 pub(crate) use standing::Standing;

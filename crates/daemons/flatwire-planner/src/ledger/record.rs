@@ -11,6 +11,9 @@ use super::Standing;
 /// The source endpoint and name that stay the same when a flow is reopened or replaced.
 pub(crate) type FlowKey = (EndpointId, String);
 
+/// The [`FlowRecord::revision`] of a new flow that replaces none.
+pub(crate) const FIRST_REVISION: u32 = 1;
+
 /// Returns the key of the flow that `grant` describes.
 pub(crate) fn create_flow_key(grant: &Grant) -> FlowKey {
     (grant.spec.source, grant.name.clone())
@@ -69,7 +72,9 @@ impl FlowRecord {
 
     /// Returns whether this is an online flow that has not changed since its activation.
     pub(crate) fn is_first_revision(&self) -> bool {
-        self.phase == FlowPhase::Active && self.revision == 1 && !self.grant.flow.is_circuit()
+        self.phase == FlowPhase::Active
+            && self.revision == FIRST_REVISION
+            && !self.grant.flow.is_circuit()
     }
 
     /// Returns the state that the flow must have on `relay`. Without `may_send`, its ingress is

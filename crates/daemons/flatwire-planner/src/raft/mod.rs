@@ -32,7 +32,7 @@ use openraft_rt::deterministic_rng::DeterministicRng;
 
 pub(crate) use client::{PeerClient, PeerRequest};
 pub(crate) use election_delay::ElectionDelay;
-pub(crate) use failover::{Failover, HintKind};
+pub(crate) use failover::{Failover, FailureHint, HintKind};
 pub(crate) use handover::Reachability;
 pub(crate) use log_store::LogStore;
 pub(crate) use quorum_contact::QuorumContact;

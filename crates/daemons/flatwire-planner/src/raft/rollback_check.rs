@@ -14,11 +14,12 @@ use flatwire_control::messages::{LedgerVersion, RelayReply, RelayRequest, decode
 use flatwire_model::{AdminState, ControlPriority, NodeId, PlannerId, RelayId};
 use futures_util::future::{join_all, ready};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::failover::read_vote;
-use super::{LeaderId, LogId, PeerClient, PeerRequest, Raft, Reachability, Vote};
+use super::failover::{StoppedLeader, read_vote};
+use super::{LeaderId, LogId, PeerClient, PeerRequest, Raft, Reachability, Types, Vote};
 use crate::boot::Watermark;
 use crate::epoch;
 use crate::rpc::RpcClient;
@@ -31,6 +32,9 @@ const RELAY_TIMEOUT_INTERVAL_COUNT: u64 = 6;
 const POLL_LIFETIME_INTERVAL_COUNT: u64 = 12;
 /// In heartbeat intervals. It exceeds the election timeout, so an ordinary failover awaits no distant relay.
 const MAX_FAILOVER_INTERVAL_COUNT: u64 = 12;
+/// In heartbeat intervals, each of which exceeds a round trip between two planners.
+const MAX_HINT_AGE_INTERVAL_COUNT: u64 = 2;
+const POLL_DELAY: Duration = Duration::from_millis(2);
 const LINK_STATE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 fn to_duration(raft: &Raft, interval_count: u64) -> Duration {
@@ -125,13 +129,19 @@ impl RollbackCheck {
     pub(super) async fn check_candidate(
         &self,
         raft: &Raft,
-        vote: Vote,
-        last_log_id: Option<LogId>,
+        request: &VoteRequest<Types>,
+        stopped_leader: Option<StoppedLeader>,
         silence_ms: u64,
     ) -> bool {
+        let (vote, position) = (request.vote, to_version(request.last_log_id));
         let is_failover = self.is_failover(raft, silence_ms);
+        // The hint stands for a query of the leader's relay only in the election that it has started.
+        let stopped_leader = stopped_leader.filter(|leader| {
+            request.leadership_transfer_from == Some(leader.vote)
+                && leader.time.elapsed() <= to_duration(raft, MAX_HINT_AGE_INTERVAL_COUNT)
+        });
         let _guard = self.lock.lock().await;
-        self.check_position(raft, vote, is_failover, || ready(Some(to_version(last_log_id)))).await
+        self.check_position(raft, vote, stopped_leader, is_failover, || ready(Some(position))).await
     }
 
     /// Returns whether this planner may take entries from the leader of `vote`.
@@ -155,7 +165,7 @@ impl RollbackCheck {
         let committed =
             raft.with_raft_state(|state| to_version(state.local_committed().copied())).await;
         let is_valid = read_leader_position().await >= committed.ok()
-            && self.check_position(raft, vote, is_failover, read_leader_position).await;
+            && self.check_position(raft, vote, None, is_failover, read_leader_position).await;
         if is_valid {
             self.record_contact(vote, outage_count);
         }
@@ -167,17 +177,22 @@ impl RollbackCheck {
         &self,
         raft: &Raft,
         vote: Vote,
+        stopped_leader: Option<StoppedLeader>,
         is_failover: bool,
         read_checked_position: impl Fn() -> F,
     ) -> bool {
         let is_reached = async |version| read_checked_position().await >= Some(version);
         let check_voters = async {
-            match self.read_voter_positions(raft, vote.leader_id.node_id).await {
+            match self.read_voter_positions(raft, vote.leader_id.node_id, stopped_leader).await {
                 Some(version) => is_reached(version).await,
                 None => false,
             }
         };
         let check_relays = async {
+            // Of three voters, no other has to answer then, so the poll of every relay is rarely needed.
+            if stopped_leader.is_some() {
+                tokio::time::sleep(POLL_DELAY).await;
+            }
             match self.read_applied_version(raft, vote, is_failover).await {
                 Ok(Some((version, relay))) if !is_reached(version).await => Err(Some(relay)),
                 Ok(_) => Ok(()),
@@ -201,12 +216,18 @@ impl RollbackCheck {
     }
 
     /// Returns the greatest position of the voters other than `checked`, if all answer.
-    async fn read_voter_positions(&self, raft: &Raft, checked: PlannerId) -> Option<LedgerVersion> {
+    async fn read_voter_positions(
+        &self,
+        raft: &Raft,
+        checked: PlannerId,
+        stopped_leader: Option<StoppedLeader>,
+    ) -> Option<LedgerVersion> {
         let ids = raft.voter_ids().filter(|id| *id != checked && !self.lost_planners.contains(id));
         let queries = Vec::from_iter(ids.map(|id| async move {
-            match id == *raft.node_id() {
-                true => read_position(raft).await,
-                false => tokio::select! {
+            match stopped_leader {
+                _ if id == *raft.node_id() => read_position(raft).await,
+                Some(leader) if leader.vote.leader_id.node_id == id => Some(to_version(Some(leader.final_log_id))),
+                _ => tokio::select! {
                     biased;
                     Ok(position) = async { self.create_client(id).call_peer(PeerRequest::Position).await } => Some(position),
                     Some(position) = self.read_final_position(raft, id) => Some(position),

@@ -103,8 +103,12 @@ impl PeerServer {
             (Some(PeerRequest::Vote { request, silence_ms, outage_count }), Some(raft))
                 if self.may_support(&request) =>
             {
-                let VoteRequest { vote, last_log_id, .. } = request;
-                if !self.rollback_check.check_candidate(&raft, vote, last_log_id, silence_ms).await
+                let (vote, stopped_leader) = (request.vote, *self.failover.stopped_leader.lock());
+                if self.failover.supersede_candidate(&raft, &request).await
+                    || !self
+                        .rollback_check
+                        .check_candidate(&raft, &request, stopped_leader, silence_ms)
+                        .await
                 {
                     return encode(&None::<VoteResponse<Types>>);
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use flatwire_control::messages::{
     EarlierFlows, PlannerNotification, RelayPosition, RelayReply, RelayRequest, decode, encode,
 };
-use flatwire_model::{ControlPriority, NodeId, RelayId};
+use flatwire_model::{ControlPriority, FlowId, NodeId, RelayId};
 use openraft::raft::VoteRequest;
 
 use crate::epoch;
@@ -52,6 +52,21 @@ pub(super) async fn announce_term(rpc: RpcClient, relay: RelayId, term: u64) -> 
             report_timeout = MAX_REPORT_TIMEOUT.min(2 * report_timeout);
         }
         retry.await;
+    }
+}
+
+/// Repeats [`RelayRequest::ListDisabledFlows`] until `relay` answers.
+pub(super) async fn list_disabled_flows(rpc: RpcClient, relay: RelayId, term: u64) -> Vec<FlowId> {
+    let (relay, body) = (NodeId::Relay(relay), encode(&RelayRequest::ListDisabledFlows { term }));
+    let mut timeout = ANNOUNCEMENT_TIMEOUT;
+    loop {
+        // The first request leaves the links to the operations that have waited for the election.
+        tokio::time::sleep(MIN_RETRY_INTERVAL).await;
+        let reply = rpc.call_node(relay, ControlPriority::Telemetry, body.clone(), timeout).await;
+        if let Some(RelayReply::DisabledFlows(flows)) = reply.ok().and_then(|body| decode(&body)) {
+            return flows;
+        }
+        timeout = MAX_REPORT_TIMEOUT.min(2 * timeout);
     }
 }
 

@@ -33,14 +33,14 @@ use outages::LinkState;
 use tenure::{Tenure, TenureEvent};
 
 use crate::activity::ActivityRecorder;
-use crate::boot::BootGate;
+use crate::boot::{BootGate, Watermark};
 use crate::clock::Clock;
 use crate::epoch::FirstFlow;
 use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, Requester, RouteCache, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
-use crate::raft::{HintKind, LeaderId, Reachability, Replica, SharedReplica};
+use crate::raft::{FailureHint, HintKind, LeaderId, LogId, Reachability, Replica, SharedReplica};
 use crate::rpc::RpcClient;
 
 /// The longest time for which a step of the boot rule goes unnoticed, and the delay after a failed
@@ -65,7 +65,7 @@ pub(crate) struct Resources {
     pub clock: Clock,
     pub executor: Executor,
     /// Takes the planners that may have failed.
-    pub failure_hints: mpsc::Sender<(PlannerId, HintKind)>,
+    pub failure_hints: mpsc::Sender<FailureHint>,
     pub first_flow: FirstFlow,
     pub gate: BootGate,
     pub known_version: SharedKnownVersion,
@@ -296,11 +296,9 @@ impl Service {
                 });
                 PlannerReply::Accepted
             }
-            PlannerRequest::Disconnected(suspect) => {
-                self.report_failures(HintKind::Disconnected, |planner, host| {
-                    (planner, host) == (suspect, relay)
-                });
-                PlannerReply::Accepted
+            PlannerRequest::Disconnected(planner) => self.report_disconnect(relay, planner, None),
+            PlannerRequest::Stopped { planner, final_watermark } => {
+                self.report_disconnect(relay, planner, Watermark::decode_floor(&final_watermark))
             }
             request => return Some((relay, handle, request)),
         };
@@ -308,11 +306,29 @@ impl Service {
         None
     }
 
+    /// Sends a failure hint for `suspect`, if `relay` hosts it.
+    fn report_disconnect(
+        &self,
+        relay: RelayId,
+        suspect: PlannerId,
+        final_log_id: Option<LogId>,
+    ) -> PlannerReply {
+        if self.network.planners.get(suspect.to_index()).is_some_and(|entry| entry.relay == relay) {
+            let hint = FailureHint { suspect, kind: HintKind::Disconnected, final_log_id };
+            let _ = self.resources.failure_hints.try_send(hint);
+        }
+        PlannerReply::Accepted
+    }
+
     /// Sends a failure hint for each planner and host relay for which `is_suspect` holds.
     fn report_failures(&self, kind: HintKind, is_suspect: impl Fn(PlannerId, RelayId) -> bool) {
         for (id, planner) in (0..).map(PlannerId::from_index).zip(&self.network.planners) {
             if is_suspect(id, planner.relay) {
-                let _ = self.resources.failure_hints.try_send((id, kind));
+                let _ = self.resources.failure_hints.try_send(FailureHint {
+                    suspect: id,
+                    kind,
+                    final_log_id: None,
+                });
             }
         }
     }

@@ -13,7 +13,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::announcement::{
-    MIN_RETRY_INTERVAL, RelayReport, announce_term, campaign_after_term, request_reread,
+    MIN_RETRY_INTERVAL, RelayReport, announce_term, campaign_after_term, list_disabled_flows,
+    request_reread,
 };
 use super::client_query::query_clients;
 use super::grant_check::check_grant;
@@ -30,7 +31,8 @@ use crate::ledger::{AppliedBatch, Batch, Command};
 use crate::raft::{LeaderId, Raft, Types};
 use crate::rpc::RpcClient;
 
-const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(20);
+const INSTRUCTION_TIMEOUT: Duration =
+    Duration::from_nanos(flatwire_control::SHORT_REPLY_LIFETIME_NS);
 const MAX_RECOVERY_BATCH_COMMAND_COUNT: usize = 256;
 /// Shorter than the timeout of the registrations that wait meanwhile.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,6 +46,7 @@ pub(super) enum TenureEvent {
     },
     Announced(RelayId, RelayReport),
     ClientsQueried(RelayId, Vec<Presence>),
+    DisabledFlowsListed(RelayId, Vec<FlowId>),
     /// The home relays of its source have answered whether they have granted the flow.
     GrantChecked {
         flow: FlowId,
@@ -219,8 +222,11 @@ impl Tenure {
         if !commands.is_empty() {
             return self.propose_recovery(context, &commands);
         }
-        let first_flow =
-            self.first_flow.get_or_select(context.state.get_next_flow(), context.unix_time_ms);
+        let first_flow = self.first_flow.select(
+            context.state.get_next_flow(),
+            context.state.get_last_revision(context.get_epoch()) + 1,
+            context.unix_time_ms,
+        );
         let leader = Leader::new(context, self.next_sequence, first_flow);
         let restart_index = self
             .first_index_after_boot
@@ -241,7 +247,14 @@ impl Tenure {
                     || context.has_registration(relay)
                         && !leader.is_foreign(context, relay, report.position) =>
             {
-                leader.handle_position(context, relay, report.position)
+                leader.handle_position(context, relay, report.position);
+                if context.allows_early_installation() && context.has_registration(relay) {
+                    let flows = list_disabled_flows(self.rpc.clone(), relay, self.leader_id.term);
+                    let events = self.event_sender.clone();
+                    self.tasks.spawn(async move {
+                        let _ = events.send(TenureEvent::DisabledFlowsListed(relay, flows.await));
+                    });
+                }
             }
             _ => self.spawn_announcement(relay, MIN_RETRY_INTERVAL),
         }
@@ -277,6 +290,9 @@ impl Tenure {
             }
             (TenureEvent::ClientsQueried(relay, answer), Some(leader)) => {
                 leader.handle_client_presence(context, relay, answer)
+            }
+            (TenureEvent::DisabledFlowsListed(relay, flows), Some(leader)) => {
+                leader.remove_lost_flows(context, relay, flows)
             }
             (TenureEvent::Announced(relay, report), _) => {
                 return self.handle_report(context, relay, report);

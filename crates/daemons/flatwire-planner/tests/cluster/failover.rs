@@ -171,3 +171,37 @@ async fn stalled_leader_that_a_hint_has_deposed_delays_no_open_and_causes_no_sec
     cluster.assert_converged([expect_grant(cluster.results[&token].clone())]).await;
     assert_eq!(cluster.find_leader(), successor);
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_with_the_longer_log_replaces_a_stopped_leader_at_once() {
+    for lagging_index in 0..2 {
+        let (mut cluster, leader) = start_stable_cluster(3, 4).await;
+        let followers = cluster.list_followers();
+        cluster.partitioned.insert(NodeId::Planner(followers[lagging_index]));
+        let flow = cluster.open_flow("a").await;
+        cluster.crash_planner(leader);
+        cluster.partitioned.clear();
+        report_disconnect(&mut cluster, leader);
+        let expected_leader = Some(followers[1 - lagging_index]);
+        cluster.wait_until(100, |cluster| cluster.find_leader() == expected_leader).await;
+        cluster.assert_converged([flow]).await;
+    }
+}
+
+/// On 400 loaded hosts, such a delay shrank the window of log replication to 4 packets.
+#[tokio::test(start_paused = true)]
+async fn setups_keep_their_rate_when_round_trips_between_planners_get_longer() {
+    let (mut cluster, _) = start_stable_cluster(3, 5).await;
+    let mut submitted_count = 0_usize;
+    for time_ms in 0..3_000 {
+        if time_ms == 200 {
+            let followers = cluster.list_followers();
+            cluster.planner_delays_ms.extend(followers.into_iter().map(|id| (id, 50)));
+        }
+        cluster.submit_operation(INGRESS, create_open(&time_ms.to_string()));
+        submitted_count += 1;
+        cluster.advance_time(1).await;
+        assert!(submitted_count - cluster.results.len() < 150, "at {time_ms} ms");
+    }
+    cluster.results.values().cloned().map(expect_grant).for_each(drop);
+}

@@ -262,3 +262,57 @@ async fn close_is_confirmed_only_after_the_other_home_in_service_has_removed_the
     assert_eq!(cluster.wait_for_result(token).await, OperationResult::Closed { was_open: true });
     assert!(!cluster.relays[&second_home].flows.contains_key(&flow));
 }
+
+/// Submits an open whose entry reaches no follower, and waits until the egress has installed its flow.
+async fn install_without_commit(cluster: &mut Cluster) -> OperationToken {
+    let leader = cluster.find_leader().unwrap();
+    let followers = cluster.list_planners().into_iter().filter(|id| *id != leader);
+    cluster.partitioned.extend(followers.map(NodeId::Planner));
+    let token = cluster.submit_operation(INGRESS, create_open("a"));
+    cluster.wait_until(30, |cluster| !cluster.relays[&EGRESS].flows.is_empty()).await;
+    cluster.advance_time(30).await;
+    assert!(cluster.read_leader_records().is_empty() && cluster.relays[&INGRESS].flows.is_empty());
+    token
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_removes_a_flow_whose_entry_was_lost() {
+    let mut cluster = start_cluster(1).await;
+    let earlier_flow = cluster.open_flow("earlier").await;
+    cluster.run_operation(INGRESS, create_close("earlier")).await;
+    cluster.assert_converged([]).await;
+    let token = install_without_commit(&mut cluster).await;
+    let lost_flow = *cluster.relays[&EGRESS].flows.keys().next().unwrap();
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    cluster.advance_time(20).await;
+    cluster.partitioned.clear();
+    let flow = expect_grant(cluster.wait_for_result(token).await);
+    assert!(earlier_flow < lost_flow && lost_flow < flow);
+    cluster.wait_until(2_000, |cluster| cluster.relays[&EGRESS].flows.keys().eq([&flow])).await;
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn egress_that_restarts_around_the_commit_has_the_granted_flow() {
+    for open_ms in 0..60 {
+        let mut cluster = start_cluster(1).await;
+        // Each commit takes 20 ms, so the proposal falls before, within and after that of the registration.
+        let leader = cluster.find_leader().unwrap();
+        let followers = cluster.list_planners().into_iter().filter(|id| *id != leader);
+        cluster.planner_delays_ms.extend(followers.map(|id| (id, 20)));
+        let mut token = None;
+        for time_ms in 0..60 {
+            if time_ms == 15 {
+                cluster.start_relay(EGRESS);
+            }
+            if time_ms == open_ms {
+                token = Some(cluster.submit_operation(INGRESS, create_open("a")));
+            }
+            cluster.advance_time(1).await;
+        }
+        let flow = expect_grant(cluster.wait_for_result(token.unwrap()).await);
+        cluster.wait_until(1_000, |cluster| cluster.relays[&EGRESS].incarnation.is_some()).await;
+        cluster.advance_time(100).await;
+        assert!(cluster.relays[&EGRESS].flows.contains_key(&flow), "{open_ms}");
+    }
+}
