@@ -1,4 +1,4 @@
-"""Stand-ins for an IEC 104 RTU and its master: `device.py rtu` or `device.py master`."""
+"""Stand-ins for an IEC 104 RTU and its master: `device.py rtu [ADDRESS]` or `device.py master`."""
 
 import queue
 import sys
@@ -11,7 +11,7 @@ BREAKER_ADDRESS = 7
 TIMEOUT_S = 5
 
 
-def run_rtu() -> None:
+def run_rtu(address: str = HOST) -> None:
     """Prints each command for the breaker, until interrupted."""
     commands: queue.Queue[bool] = queue.Queue()
 
@@ -23,7 +23,7 @@ def run_rtu() -> None:
         commands.put(bool(point.value))
         return c104.ResponseState.SUCCESS
 
-    server = c104.Server(ip=HOST)
+    server = c104.Server(ip=address)
     station = server.add_station(common_address=1)
     station.add_point(BREAKER_ADDRESS, c104.Type.C_SC_NA_1).on_receive(accept_command)
     server.start()
@@ -61,8 +61,8 @@ def run_master() -> None:
 
 if __name__ == "__main__":
     match sys.argv[1:]:
-        case ["rtu"]:
-            run_rtu()
+        case ["rtu", *addresses] if len(addresses) <= 1:
+            run_rtu(*addresses)
         case ["master"]:
             run_master()
         case _:

@@ -67,6 +67,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'flatwire_circuit_unavailable{source="a",flow="trip",state="unknown"}', values: 1x5}
+      - {series: 'flatwire_circuit_unavailable{source="a",flow="trip",state="faulted"}', values: _x6 1x9}
+    alert_rule_test:
+      - {alertname: FlatwireCircuitFaulted, eval_time: 5m}
+      - alertname: FlatwireCircuitFaulted
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, source: a, flow: trip, state: faulted}
+            exp_annotations:
+              summary: "Circuit trip of a is faulted."
+
+  - interval: 1m
+    input_series:
       - {series: 'flatwire_flows{class="alarm",state="down"}', values: 0x5 2x9}
     alert_rule_test:
       - {alertname: FlatwireFlowsDown, eval_time: 5m}

@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "{{ $value }} {{ $labels.class }} flows have no route in service."
 
+      - alert: FlatwireCircuitFaulted
+        expr: flatwire_circuit_unavailable{state=~"faulted|no_gateway"} > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Circuit {{ $labels.flow }} of {{ $labels.source }} is {{ $labels.state }}."
+
       - alert: FlatwireFlowsDegraded
         expr: flatwire_flows{state="degraded"} > 0
         for: 1m

@@ -10,6 +10,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         // Unboxed, these variants would quadruple the size of every event.
         .boxed(".flatwire.v1.Reply.kind.granted")
         .boxed(".flatwire.v1.Event.kind.replaced")
+        .boxed(".flatwire.v1.Request.Acknowledge.circuit_report")
         .build_transport(false)
         .build_server(false)
         .compile_fds(descriptors.clone())?;

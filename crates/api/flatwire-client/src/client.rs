@@ -5,6 +5,7 @@ use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 
 use flatwire_flow::api::{FlowInfo, RequestId};
+use flatwire_flow::probe::CircuitReport;
 use flatwire_flow::{Delivery, EndpointCore, EndpointEvent, MAX_HOME_COUNT, OperationError};
 use flatwire_model::FlowSpec;
 use tokio::sync::oneshot;
@@ -120,6 +121,11 @@ impl Client {
     /// replacement that removes the others is refused. Their outcome is `not_delivered`. Needs no planner.
     pub fn restrict_destinations(&self, name: &str, destinations: Vec<String>) {
         self.get_shared().lock_state().core.restrict_destinations(name.to_owned(), destinations);
+    }
+
+    /// Enters the state of a gateway's flow in the history that the home relays keep.
+    pub fn report_circuit(&self, report: &CircuitReport) {
+        self.get_shared().update_state(|state, now_ns| state.core.report_circuit(now_ns, report));
     }
 
     /// Closes the flow `name` and frees its reservation. Returns whether it was open.

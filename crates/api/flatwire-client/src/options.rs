@@ -45,6 +45,12 @@ impl ConnectOptions {
         self
     }
 
+    /// States that the client uses the gateways' framing, so that the event log omits its probes.
+    pub fn enable_probes(mut self) -> Self {
+        self.config.is_gateway = true;
+        self
+    }
+
     /// Makes the relays refuse this client's sessions while a protected one is connected, as they do
     /// those of `flatwire send` and `flatwire receive`.
     pub fn yield_to_protected_sessions(mut self) -> Self {

@@ -1,5 +1,7 @@
 //! The rows of a relay's event log, and queries for them.
 
+use flatwire_flow::probe::CircuitState;
+use flatwire_model::since_2;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -25,10 +27,12 @@ pub enum EventStream {
     Admissions,
     /// Network versions and operators' commands.
     Changes,
+    /// The states of the trip circuits and the gateways' flows that start at the relay.
+    Circuits,
 }
 
 /// What happened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     /// The ingress put a trip on its routes.
@@ -55,9 +59,11 @@ pub enum EventKind {
     OperatorCommand,
     /// A forced network version closed a flow that it does not permit.
     ForcedClose,
-    /// Events are or may be missing, from the time of the preceding row on.
+    /// Events are or may be missing, from the time of the preceding row on, or for `age_us` if that is set.
     #[default]
     Gap,
+    /// A circuit has been in `state` for `age_us`.
+    CircuitState,
 }
 
 /// How the row of a trip's failure counts toward the console's failed trips.
@@ -108,6 +114,28 @@ pub struct EventRow {
     pub sq_num: Option<u32>,
     /// Set in a `Rejected`, `NotDelivered` or `Unconfirmed` row of one trip, from release 0.9.0.
     pub counted_as: Option<FailureKind>,
+    /// The number of unchanged repeats of a GOOSE state for which the row stands. Its other fields are
+    /// those of the last. `None` for a new state.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub repeat_count: Option<u32>,
+    /// Whether a GOOSE frame is marked as simulated.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub is_simulated: Option<bool>,
+    /// The state in a `CircuitState` row.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub state: Option<CircuitState>,
 }
 
 /// A position in a stream. The default value precedes every row.
@@ -130,6 +158,13 @@ pub struct EventQuery {
     pub until: Option<Timestamp>,
     /// The name of a flow.
     pub flow: Option<String>,
+    /// Selects only the failures of trips, and the gaps.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub is_failure_only: bool,
     /// The position after the previous page.
     pub cursor: EventCursor,
 }
@@ -141,9 +176,22 @@ pub struct EventPage {
     pub rows: Vec<EventRow>,
     /// `None` at the end of the stream.
     pub next: Option<EventCursor>,
+    /// Every event before this time was stored when the page was read. `None` after a clean stop.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub stored_until: Option<Timestamp>,
 }
 
 impl EventQuery {
+    /// Selects every row of `stream`.
+    pub fn new(stream: EventStream) -> Self {
+        let cursor = EventCursor::default();
+        Self { stream, since: None, until: None, flow: None, is_failure_only: false, cursor }
+    }
+
     /// Returns whether the query selects any time from `earliest` to `latest`.
     pub fn overlaps(&self, earliest: Timestamp, latest: Timestamp) -> bool {
         self.since.is_none_or(|since| latest >= since)
@@ -156,6 +204,12 @@ impl EventQuery {
         if row.event == EventKind::Gap {
             return self.overlaps(previous_time.unwrap_or(Timestamp::MIN), row.time);
         }
-        self.overlaps(row.time, row.time) && (self.flow.is_none() || self.flow == row.flow)
+        let is_failure = matches!(
+            row.event,
+            EventKind::Rejected | EventKind::NotDelivered | EventKind::Unconfirmed
+        );
+        self.overlaps(row.time, row.time)
+            && (self.flow.is_none() || self.flow == row.flow)
+            && (is_failure || !self.is_failure_only)
     }
 }

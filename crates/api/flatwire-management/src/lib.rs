@@ -2,6 +2,7 @@
 
 mod client;
 mod events;
+mod history;
 mod logs;
 mod ranges;
 mod report;
@@ -14,10 +15,15 @@ pub use events::{
     EventCursor, EventKind, EventPage, EventQuery, EventRow, EventStream, FailureKind,
 };
 pub use flatwire_edge::FlowLatency;
+pub use flatwire_flow::probe::CircuitState;
 pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};
+pub use history::{
+    CHECKPOINT_INTERVAL_NS, CircuitName, RelayHistory, StateInterval, Timeline, UNSUPERVISED_CAUSE,
+};
 pub use logs::{LogCursor, LogPage};
 pub use report::{
-    FailedFlow, MAX_FAILED_FLOW_COUNT, RECENT_FAILURE_WINDOW_NS, RelayReport, TripCounters,
+    CircuitStatus, FailedFlow, MAX_FAILED_FLOW_COUNT, MAX_REPORTED_CIRCUIT_COUNT,
+    RECENT_FAILURE_WINDOW_NS, RelayReport, RouteSummary, TripCounters,
 };
 pub use request::{FlowPage, ManagementRequest};
 pub use services::ServicePage;

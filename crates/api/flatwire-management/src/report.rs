@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use flatwire_model::{EndpointId, Grant, NS_PER_S};
+use flatwire_flow::probe::CircuitState;
+use flatwire_model::{EndpointId, FlowClass, FlowState, Grant, NS_PER_S, since_2};
 use flatwire_node::RelayStatus;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ const SLOW_TRIP_PERCENT: u64 = 75;
 pub const RECENT_FAILURE_WINDOW_NS: u64 = 15 * 60 * NS_PER_S;
 /// Most entries of [`RelayReport::failed_flows`].
 pub const MAX_FAILED_FLOW_COUNT: usize = 32;
+/// Most entries of [`RelayReport::unavailable_circuits`].
+pub const MAX_REPORTED_CIRCUIT_COUNT: usize = 256;
 
 /// The status of a relay, with the counters that only the daemon keeps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +33,48 @@ pub struct RelayReport {
     pub has_event_log_gap: bool,
     /// Whether the relay started within [`RECENT_FAILURE_WINDOW_NS`], after an earlier run.
     pub has_restarted: bool,
+    /// The circuits from this relay that are not known to be available, trips first.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub unavailable_circuits: Vec<CircuitStatus>,
+    /// Whether there are more than [`MAX_REPORTED_CIRCUIT_COUNT`].
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub omits_circuits: bool,
+}
+
+/// The present state of a circuit at one home relay of its source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CircuitStatus {
+    /// The circuit's source.
+    pub source: EndpointId,
+    /// Its name.
+    pub name: String,
+    /// Its state from end to end.
+    pub state: CircuitState,
+    /// Empty, or the reason for `state`.
+    pub cause: String,
+    /// For how long both have held.
+    pub age_ns: u64,
+    /// What the planners count for it. `None` if it has no grant.
+    pub routes: Option<RouteSummary>,
+}
+
+/// The grant of a circuit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteSummary {
+    /// The class of the flow.
+    pub class: FlowClass,
+    /// The state of its routes.
+    pub state: FlowState,
+    /// Whether it requests more than one route.
+    pub has_protection: bool,
 }
 
 /// The trips of one flow that failed within [`RECENT_FAILURE_WINDOW_NS`], as one relay recorded them.

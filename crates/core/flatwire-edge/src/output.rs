@@ -2,7 +2,7 @@
 
 use flatwire_control::messages::{Operation, OperationToken};
 use flatwire_flow::api::{Priority, RelayEvent};
-use flatwire_model::{OutboundRecord, RelayId};
+use flatwire_model::{FlowId, FlowState, OutboundRecord, RelayId};
 use serde::{Deserialize, Serialize};
 
 /// Identifies a client connection. Within a boot, an endpoint's later connection has a higher one.
@@ -21,6 +21,8 @@ pub enum EdgeOutput {
     Event { connection: ConnectionId, event: RelayEvent, priority: Priority },
     /// A [`RelayEvent::Receipt`] whose sender has disconnected, for the event log.
     UnreportedReceipt(RelayEvent),
+    /// The first state of an outgoing circuit's routes, or a change of it, for the event log.
+    CircuitRoutes { flow: FlowId, state: FlowState },
     /// For `RelayControl::submit_operation`. Tokens count up from 0.
     Operation { token: OperationToken, operation: Operation },
     /// For `RelayControl::send_to_relay`.

@@ -10,6 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::probe::CircuitReport;
+
 /// The version of this protocol.
 pub const PROTOCOL_VERSION: u32 = 2;
 /// Sender sessions start at pseudorandom 56-bit sequence numbers, so numbers this close share a session.
@@ -111,7 +113,14 @@ impl From<FlowClass> for Priority {
 pub enum ClientRequest {
     /// The first request of a connection.
     /// With `confirms_pauses`, the client gets and answers [`RelayEvent::ClockPaused`].
-    Attach { protocol_version: u32, endpoint: String, client_ns: u64, confirms_pauses: bool },
+    /// With `is_gateway`, the event log has no rows for the [probes](crate::probe) that it sends and gets.
+    Attach {
+        protocol_version: u32,
+        endpoint: String,
+        client_ns: u64,
+        confirms_pauses: bool,
+        is_gateway: bool,
+    },
     /// Answers [`RelayEvent::ClockPaused`], behind every message whose origin does not allow for it.
     ConfirmPause { length_ns: u64 },
     /// Answered with [`RelayEvent::Pong`].
@@ -149,6 +158,8 @@ pub enum ClientRequest {
     ReportRejection { flow: FlowId, origin_ns: u64, payload: Bytes, rejection: Rejection },
     /// Reports to the event log what became of a trip that was sent. It has no answer.
     ReportOutcome(OutcomeReport),
+    /// Reports to the event log the state that a gateway's flow had at `sent_ns`. It has no answer.
+    ReportCircuit { sent_ns: u64, report: Box<CircuitReport> },
 }
 
 /// The final outcome of a message for one destination.

@@ -1,12 +1,23 @@
 //! The layout of a GOOSE frame, as far as gateways and the event log read it.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::FxHasher;
 
 /// The BER tag of `gocbRef`.
 pub const CONTROL_BLOCK_REFERENCE_TAG: u8 = 0x80;
 /// The BER tag of `stNum`.
 pub const STATE_NUMBER_TAG: u8 = 0x85;
 const SEQUENCE_NUMBER_TAG: u8 = 0x86;
+/// The BER tag of `t`, the time of the latest change of state.
+pub const STATE_TIME_TAG: u8 = 0x84;
+/// The BER tag of `allData`.
+pub const DATA_TAG: u8 = 0xab;
+/// The BER tag of `simulation`, which edition 1 calls `test`.
+const SIMULATION_TAG: u8 = 0x87;
+/// The S bit in the first byte of the reserved fields, which edition 2 sets along with it.
+const SIMULATION_BIT: u8 = 0x80;
 const PDU_TAG: u8 = 0x61;
 /// The size of the destination and source addresses.
 pub const ADDRESS_BYTES: usize = 12;
@@ -59,31 +70,64 @@ pub struct FrameIdentity {
     pub state_number: u32,
     /// `sqNum`.
     pub sequence_number: u32,
+    /// Whether a test set or an IED in simulation has marked the frame as its own.
+    pub is_simulated: bool,
+    /// Equal for the frames of one control block from one source, simulated or not.
+    pub publisher_hash: u64,
+    /// Equal for the frames that repeat one state.
+    pub state_hash: u64,
 }
 
 impl FrameIdentity {
-    /// Returns `None` unless `frame` is GOOSE with an unencrypted PDU. It reads no data values.
+    /// Returns `None` unless `frame` is GOOSE with an unencrypted PDU. It keeps no data values.
     pub fn parse(frame: &[u8]) -> Option<Self> {
-        let mut fields = find_pdu_fields(split_header(frame)?.1)?;
-        let mut find_value = |expected_tag| {
-            let mut elements = std::iter::from_fn(|| take_element(&mut fields));
-            elements.find_map(|(tag, value)| (tag == expected_tag).then_some(value))
-        };
-        let reference = find_value(CONTROL_BLOCK_REFERENCE_TAG)?;
+        let (application_id, body) = split_header(frame)?;
+        let mut fields = find_pdu_fields(body)?;
+        let (mut reference, mut state_number, mut sequence_number) = (None, None, None);
+        let mut state = FxHasher::default();
+        while let Some((tag, value)) = take_element(&mut fields) {
+            match tag {
+                CONTROL_BLOCK_REFERENCE_TAG => reference = reference.or(Some(value)),
+                STATE_NUMBER_TAG => state_number = state_number.or(Some(value)),
+                SEQUENCE_NUMBER_TAG => sequence_number = sequence_number.or(Some(value)),
+                STATE_TIME_TAG | DATA_TAG => value.hash(&mut state),
+                _ => {}
+            }
+        }
+        let (reference, state_number) = (reference?, decode_unsigned(state_number?)?);
+        state_number.hash(&mut state);
+        let (is_simulated, mut publisher) = (is_simulated(frame), FxHasher::default());
+        (&frame[..ADDRESS_BYTES], application_id, reference, is_simulated).hash(&mut publisher);
         let reference = &reference[..reference.len().min(MAX_REFERENCE_BYTES)];
         Some(Self {
-            state_number: decode_unsigned(find_value(STATE_NUMBER_TAG)?)?,
-            sequence_number: decode_unsigned(find_value(SEQUENCE_NUMBER_TAG)?)?,
+            state_number,
+            sequence_number: decode_unsigned(sequence_number?)?,
             control_block: String::from_utf8_lossy(reference).into_owned(),
+            is_simulated,
+            publisher_hash: publisher.finish(),
+            state_hash: state.finish(),
         })
     }
 }
 
 impl fmt::Display for FrameIdentity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { control_block, state_number, sequence_number } = self;
-        write!(formatter, "gocbRef {control_block}, stNum {state_number}, sqNum {sequence_number}")
+        let Self { control_block, state_number, sequence_number, .. } = self;
+        let prefix = if self.is_simulated { "simulated, " } else { "" };
+        write!(
+            formatter,
+            "{prefix}gocbRef {control_block}, stNum {state_number}, sqNum {sequence_number}"
+        )
     }
+}
+
+/// Returns whether `frame` is GOOSE, and has the S bit or the `simulation` field set.
+pub fn is_simulated(frame: &[u8]) -> bool {
+    let Some((_, body @ [_, _, reserved, ..])) = split_header(frame) else { return false };
+    let mut fields = find_pdu_fields(body).unwrap_or_default();
+    reserved & SIMULATION_BIT != 0
+        || std::iter::from_fn(|| take_element(&mut fields))
+            .any(|(tag, value)| tag == SIMULATION_TAG && value.iter().any(|&byte| byte != 0))
 }
 
 /// Returns the value of a BER integer's `bytes`, if it fits.
@@ -104,5 +148,21 @@ mod tests {
         assert_eq!(identity.to_string(), "gocbRef gcb, stNum 4294967295, sqNum 2");
         assert!((0..frame.len()).all(|length| FrameIdentity::parse(&frame[..length]).is_none()));
         assert_eq!(decode_unsigned(&[1, 0, 0, 0, 0]), None);
+    }
+
+    #[test]
+    fn simulation_and_data_tell_frames_of_one_state_number_apart() {
+        let parse = |reserved, simulation, repeat, data| {
+            let header = [0x88, 0xb8, 0, 3, 0, 0, reserved, 0, 0, 0, 0x61, 15, 0x80, 1, b'G'];
+            let fields = [0x85, 1, 1, 0x86, 1, repeat, 0x87, 1, simulation, 0xab, 1, data];
+            FrameIdentity::parse(&[&[1; ADDRESS_BYTES][..], &header, &fields].concat()).unwrap()
+        };
+        let (first, repeat) = (parse(0, 0, 0, 0), parse(0, 0, 1, 0));
+        assert_eq!(FrameIdentity { sequence_number: 0, ..repeat }, first);
+        assert!(!first.is_simulated && parse(0, 0, 1, 1).state_hash != first.state_hash);
+        for simulated in [parse(0x80, 0, 0, 0), parse(0, 0xff, 0, 0)] {
+            assert_eq!(simulated.to_string(), "simulated, gocbRef G, stNum 1, sqNum 0");
+            assert_ne!(simulated.publisher_hash, first.publisher_hash);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The rows of `services.csv`: the device traffic that gateways carry, with both of its ends.
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
@@ -75,6 +76,13 @@ impl Service {
         self.source == endpoint || self.destinations.iter().any(|name| name == endpoint)
     }
 
+    /// Iterates over the endpoints that send on its `flow`. GOOSE has no flow back to its source.
+    pub fn iter_senders(&self) -> impl Iterator<Item = &str> {
+        let has_return_flow = self.transport.get_protocol() != Protocol::Goose;
+        let destinations = self.destinations.iter().filter(move |_| has_return_flow);
+        destinations.chain([&self.source]).map(String::as_str)
+    }
+
     /// Returns the endpoints with which the gateway of `endpoint` exchanges the service's messages.
     pub fn list_peers(&self, endpoint: &str) -> &[String] {
         if self.source == endpoint {
@@ -108,6 +116,14 @@ impl Service {
         } else {
             transport.validate()
         }
+    }
+}
+
+/// Lists the first three `names`, and counts the others.
+pub fn summarize_names(names: &[impl Borrow<str>]) -> String {
+    match names.split_at_checked(3) {
+        Some((first, others @ [_, ..])) => format!("{}; {} more", first.join("; "), others.len()),
+        _ => names.join("; "),
     }
 }
 

@@ -6,7 +6,7 @@ use flatwire_control::messages::{
 use flatwire_control::{ReplyHandle, RequestError, RequestId};
 use flatwire_edge::ConnectionId;
 use flatwire_flow::api::{Priority, RelayEvent};
-use flatwire_model::{ControlDatagram, PlannerId, RelayId};
+use flatwire_model::{ControlDatagram, FlowId, FlowState, PlannerId, RelayId};
 use flatwire_proto::ForwarderCommand;
 
 /// An output of [`RelayCore::poll_output`](crate::RelayCore::poll_output). A driver that serves no
@@ -27,6 +27,8 @@ pub enum RelayOutput {
     Instruction(Instruction),
     /// A [`RelayEvent::Receipt`] whose sender has disconnected, for the event log.
     UnreportedReceipt(RelayEvent),
+    /// The first state of an outgoing circuit's routes, or a change of it, for the event log.
+    CircuitRoutes { flow: FlowId, state: FlowState },
     /// Reported exactly once for each [`Query`].
     QueryResult { query: QueryId, result: Result<QueryReply, RequestError> },
     /// Answered with [`RelayCore::send_management_reply`](crate::RelayCore::send_management_reply).

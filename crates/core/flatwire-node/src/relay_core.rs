@@ -365,6 +365,9 @@ impl RelayCore {
             EdgeOutput::UnreportedReceipt(event) => {
                 return Some(RelayOutput::UnreportedReceipt(event));
             }
+            EdgeOutput::CircuitRoutes { flow, state } => {
+                return Some(RelayOutput::CircuitRoutes { flow, state });
+            }
             EdgeOutput::MissingKey { peer } => self.control.handle_missing_key(now_ns, peer),
         }
         None

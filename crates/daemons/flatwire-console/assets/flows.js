@@ -1,7 +1,8 @@
 // The flow search and the detail view of one flow.
 
+import { findFlow, renderCircuitCause, renderHistory, selectState } from "./circuits.js";
 import {
-  createBadge, createBar, createCaption, createElement, createFlowLink, createLink, createNote, createProperties,
+  createBadge, createBar, createCaption, createElement, createError, createFlowLink, createLink, createNote, createProperties,
   createRelayLink, createTable, createTitle, createValue, fetchJson, formatCount, formatDuration, formatMilliseconds, formatQuery,
   normalizeText,
 } from "./elements.js";
@@ -9,8 +10,6 @@ import { formatFailureCount } from "./lists.js";
 
 /** These queries cross the overlay under a rate limit. */
 const QUERY_TIMEOUT_MS = 20000;
-
-const findFlow = (flows, { source, name }) => flows.find((flow) => flow.source === source && flow.name === name);
 
 /** A flow's state describes its routes, so its failed trips are shown beside it. */
 function renderFailedTrips(overview, flow) {
@@ -20,31 +19,38 @@ function renderFailedTrips(overview, flow) {
   return createCaption(createElement("span", { class: `badge ${failures.trip_count ? "down" : "unknown"}` }, text));
 }
 
-/** Returns whether the filter in `parameters` certainly selects a trip flow with this `source` and `name`. */
-function isSelected({ source, name }, parameters) {
+/** Returns whether the filter in `parameters` certainly selects a flow with this `source`, `name` and `class`. */
+function isSelected({ source, name, class: flowClass, state }, parameters) {
   const { text = "", relay, link, site, is_impaired: isImpaired } = parameters;
-  return !(relay || link || site || isImpaired) && (parameters.class || "trip") === "trip"
+  return !(relay || link || site || (isImpaired && !state)) && (parameters.class || flowClass) === flowClass
     && (parameters.source ?? source) === source && (parameters.name ?? name) === name
     && [name, source].some((entry) => normalizeText(entry).includes(normalizeText(text)));
 }
 
-/** The leader orders `rows` by their routes alone. Flows with failed trips move up to follow those that are down. */
-function orderByFailures(rows, { failed_flows: failedFlows }, parameters) {
-  const failedRows = failedFlows.map((flow) => findFlow(rows, flow)
-    ?? (!parameters.offset && isSelected(flow, parameters) && { source: flow.source, name: flow.name, class: "trip" }));
-  return [...new Set([...rows.filter((row) => row.state === "down"), ...failedRows.filter(Boolean), ...rows])];
+/** The leader orders `rows` by their routes alone. Circuits that do not work, and then flows with failed trips, move up to follow those that are down. */
+function orderByFailures(rows, { failed_flows: failedFlows, unavailable_circuits: circuits }, parameters) {
+  const flows = [
+    ...circuits.filter(({ state }) => state !== "unknown").map(({ source, name, state, routes }) => ({ source, name, state, class: routes?.class ?? "" })),
+    ...failedFlows.map(({ source, name }) => ({ source, name, class: "trip" })),
+  ];
+  const movedRows = flows.filter((flow) => findFlow(flows, flow) === flow)
+    .map((flow) => findFlow(rows, flow) ?? (!parameters.offset && isSelected(flow, parameters) && flow));
+  return [...new Set([...rows.filter((row) => row.state === "down"), ...movedRows.filter(Boolean), ...rows])];
 }
 
 export async function renderFlows({ overview }, parameters) {
   const { rows, match_count: matchCount } = await fetchJson(`flows?${formatQuery(parameters)}`, QUERY_TIMEOUT_MS);
   const [last, offset] = [rows.at(-1), Number(parameters.offset ?? 0) + rows.length];
   const nextPage = last && { ...parameters, offset, after_state: last.state, after_class: last.class, after_flow: last.flow };
+  const orderedRows = orderByFailures(rows, overview, parameters);
   const content = [
-    createNote(`${formatCount(matchCount)} found, worst first`),
-    createTable(["Flow", "Class", "State"], orderByFailures(rows, overview, parameters).map((row) => [
-      [createFlowLink(row), createCaption(row.destinations ? `${row.source} → ${row.destinations.join(", ")}` : `from ${row.source}`)],
+    createNote(`${formatCount(Math.max(matchCount, orderedRows.length))} found, worst first`),
+    createTable(["Flow", "Class", "State"], orderedRows.map((row) => [
+      [createFlowLink(row), createCaption(row.destinations ? `${row.source} → ${row.destinations.join(", ")}` : `from ${row.source}`),
+        Boolean(row.services) && createCaption(row.services)],
       createValue(row.class),
-      [Boolean(row.state) && createBadge(row.state), row.state === "partly_protected" && createCaption(`survives ${row.survives}`),
+      [Boolean(row.state) && createBadge(selectState(overview, row)), renderCircuitCause(overview, row),
+        row.state === "partly_protected" && createCaption(`survives ${row.survives}`),
         renderFailedTrips(overview, row)],
     ])),
     nextPage && offset < matchCount && createNote(createLink(nextPage, "Next page")),
@@ -73,19 +79,30 @@ async function fetchFlows({ source, name }) {
 }
 
 export async function renderFlow(state, parameters) {
-  const views = (await fetchFlows(parameters)).map((flow) => renderDetails(state, flow));
+  const flows = await fetchFlows(parameters).catch((error) => error);
+  const source = flows[0]?.source ?? parameters.source;
+  const history = Boolean(source) && await renderHistory({ source, name: parameters.name }, QUERY_TIMEOUT_MS);
+  if (flows instanceof Error) {
+    // The home relays have the history also while there is no leader, or the flow is closed.
+    if (!history) throw flows;
+    return { content: [createError(`No current data: ${flows.message}`), history.timeline, history.changes] };
+  }
+  const views = flows.map((flow, index) => renderDetails(state, flow, index === 0 && history));
   const note = views.length > 1
     && createNote(`${views.length} specifications are open until the sender attaches to the newest.`);
   const links = views.flatMap((view) => view.selection.links);
   return { content: [note, ...views.flatMap((view) => view.content)], selection: { links } };
 }
 
-function renderDetails({ topology, overview }, flow) {
+function renderDetails({ topology, overview }, flow, history) {
   const { spec, routes } = flow;
   const content = [
-    createTitle(flow.name, flow.state),
+    createTitle(flow.name, selectState(overview, flow)),
+    renderCircuitCause(overview, flow),
     renderFailedTrips(overview, flow),
+    history.timeline,
     createProperties({
+      ...(flow.services && { Services: flow.services }),
       Source: flow.source,
       Class: spec.class,
       "Requested protection": spec.protection,
@@ -99,6 +116,7 @@ function renderDetails({ topology, overview }, flow) {
     createElement("h3", {}, "Routes"),
     createTable(["Route", "State"], routes.map((route, index) =>
       [renderRoute(topology, route, index), createBadge(route.is_in_service ? "in_service" : "down")])),
+    history.changes,
   ];
   const links = routes.flatMap((route, index) =>
     route.paths.flat().map((direction) => ({ id: direction >> 1, className: getRouteClass(route, index) })));

@@ -10,6 +10,7 @@ const PAGE_ROW_COUNT = 100;
 /** The states that are not healthy, worst first, with the CSS class of their summary. */
 export const PROBLEM_STATES = {
   down: "down",
+  faulted: "down",
   unreachable: "down",
   degraded: "degraded",
   not_ready: "degraded",

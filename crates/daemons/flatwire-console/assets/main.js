@@ -55,6 +55,7 @@ function invalidateOverview(overview) {
     planners: overview.planners.map((planner) => ({ ...planner, state: invalidateState(planner.state), status: null })),
     flow_counts: null,
     failed_flows: [],
+    unavailable_circuits: [],
     host_fault_counts: [],
   };
 }
@@ -64,7 +65,8 @@ function describeConnectivity() {
   const overview = model?.overview;
   const hasLeader = overview?.planners.some((planner) => planner.state === "leader");
   const failedFlows = overview?.failed_flows.map((flow) => [flow.source, flow.name]).sort();
-  return JSON.stringify([overview?.network_version, overview?.link_states, hasLeader, failedFlows]);
+  const circuits = overview?.unavailable_circuits.map((circuit) => [circuit.source, circuit.name, circuit.state]);
+  return JSON.stringify([overview?.network_version, overview?.link_states, hasLeader, failedFlows, circuits]);
 }
 
 async function refreshOverview() {

@@ -1,5 +1,6 @@
 // The tiles above the map.
 
+import { listMiscountedCircuits } from "./circuits.js";
 import {
   classifyLoad, createCaption, createElement, formatCount, formatDuration, formatPercent, formatQuery, formatRate, formatState,
 } from "./elements.js";
@@ -10,7 +11,7 @@ const LIMITED_STATES = ["partly_protected", "unprotected"];
 const NO_DATA = { value: "–", detail: "no current data", tone: "unknown" };
 
 export function renderSummary({ topology, overview }) {
-  const otherFlows = summarizeFlows(overview.flow_counts?.filter((counts) => counts.class !== "trip"));
+  const otherFlows = summarizeFlows(overview.flow_counts?.filter((counts) => counts.class !== "trip"), listMiscountedCircuits(overview, false));
   return [
     createTile("Trip flows protected", { view: "flows", class: "trip" }, summarizeTripFlows(overview)),
     createTile(`Trips failed in ${formatDuration(overview.failure_window_s)}`, { view: "failures" }, summarizeFailures(overview)),
@@ -47,19 +48,32 @@ function summarizeStates(states) {
 
 const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 
-function summarizeTripFlows({ flow_counts: flowCounts, failed_flows: failedFlows }) {
+/** Returns how many of `circuits` do not work, and how many are not known to. */
+function countFaults(circuits) {
+  const unknownCount = circuits.filter(({ state }) => state === "unknown").length;
+  return [circuits.length - unknownCount, unknownCount];
+}
+
+function summarizeTripFlows(overview) {
+  const { flow_counts: flowCounts, failed_flows: failedFlows } = overview;
   const counts = flowCounts?.find((entry) => entry.class === "trip");
   if (!counts) return NO_DATA;
   const [protectedCount, oneRouteCount] = [counts.protected + counts.partly_protected, counts.degraded + counts.unprotected];
+  const miscounted = listMiscountedCircuits(overview, true);
+  const workingCount = Math.max(protectedCount - miscounted.filter(({ routes }) => routes.has_protection).length, 0);
+  const [faultedCount, unknownCount] = countFaults(overview.unavailable_circuits.filter(({ routes }) => routes?.class === "trip" && routes.state !== "down"));
   const details = [
+    faultedCount && `${formatCount(faultedCount)} faulted`,
+    unknownCount && `${formatCount(unknownCount)} unverified`,
     `${formatCount(oneRouteCount)} on one route`,
     `${formatCount(counts.down)} down`,
     counts.partly_protected && `${formatCount(counts.partly_protected)} only partly protected`,
     failedFlows.length && `${formatCount(failedFlows.length)} with failed trips`,
   ];
-  const tones = [[counts.down + failedFlows.length, "down"], [counts.degraded, "degraded"], [counts.unprotected, "unprotected"]];
+  const tones = [[counts.down + faultedCount + failedFlows.length, "down"], [counts.degraded, "degraded"], [unknownCount, "unknown"],
+    [counts.unprotected, "unprotected"]];
   return {
-    value: `${formatCount(protectedCount)} / ${formatCount(protectedCount + oneRouteCount + counts.down)}`,
+    value: `${formatCount(workingCount)} / ${formatCount(protectedCount + oneRouteCount + counts.down)}`,
     detail: details.filter(Boolean).join(", "),
     tone: tones.find(([count]) => count)?.[1] ?? "up",
   };
@@ -94,9 +108,11 @@ function summarizeRelays(overview) {
   return summary.isImpaired ? { ...summary, detail: `${summary.detail}, ${detail}` } : { ...summary, detail, tone: "degraded" };
 }
 
-function summarizeFlows(flowCounts) {
+function summarizeFlows(flowCounts, miscounted) {
   if (!flowCounts) return NO_DATA;
-  const countState = (state) => flowCounts.reduce((sum, counts) => sum + (counts[state] ?? 0), 0);
+  const [faultedCount, unknownCount] = countFaults(miscounted);
+  const countState = (state) =>
+    flowCounts.reduce((sum, counts) => sum + (counts[state] ?? 0), { faulted: faultedCount, unknown: unknownCount }[state] ?? 0);
   const totalCount = ["protected", ...LIMITED_STATES, "degraded", "down"].reduce((sum, state) => sum + countState(state), 0);
   const summary = summarizeCounts(totalCount, countState);
   const limits = LIMITED_STATES.filter(countState).map((state) => `${formatCount(countState(state))} ${formatState(state)}`);

@@ -3,6 +3,7 @@
 //! The collector polls the overlay at a bounded rate and fills a store. Scrapes and the overview
 //! read only that store. A browser's flow queries go to the overlay, under a rate limit of their own.
 
+mod circuits;
 mod collector;
 mod failures;
 mod health;

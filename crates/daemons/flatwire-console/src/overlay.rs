@@ -3,7 +3,9 @@
 use anyhow::Result;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
-use flatwire_management::{FlowLatency, ManagementClient, RelayReport, RelayStatus};
+use flatwire_management::{
+    EventPage, EventQuery, FlowLatency, ManagementClient, RelayReport, RelayStatus,
+};
 use flatwire_model::{FlowId, Network};
 
 /// The read-only queries that the console sends through its local relay. Each must time out.
@@ -25,6 +27,12 @@ pub trait Overlay: Send + Sync + 'static {
         relay: &str,
         flow: FlowId,
     ) -> impl Future<Output = Result<FlowLatency>> + Send;
+    /// Returns one page of the event log of `relay`.
+    fn fetch_events(
+        &self,
+        relay: &str,
+        query: EventQuery,
+    ) -> impl Future<Output = Result<EventPage>> + Send;
     /// Sends `request` to the planner leader.
     fn query_leader(
         &self,
@@ -51,6 +59,10 @@ impl Overlay for ManagementClient {
 
     async fn fetch_latency(&self, relay: &str, flow: FlowId) -> Result<FlowLatency> {
         Ok(self.get_flow_latency(relay, flow).await?)
+    }
+
+    async fn fetch_events(&self, relay: &str, query: EventQuery) -> Result<EventPage> {
+        Ok(self.get_event_page(Some(relay.to_owned()), query).await?)
     }
 
     async fn query_leader(&self, request: MonitorRequest) -> Result<MonitorReply> {

@@ -1,6 +1,6 @@
 //! The latest answers from the overlay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use flatwire_control::activity::ActivityReport;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{Connectivity, FlowCounts, LinkReservation};
 use flatwire_management::RelayReport;
-use flatwire_model::{LinkId, Network, PlannerId, RelayId};
+use flatwire_model::{EndpointId, FlowClass, LinkId, Network, PlannerId, RelayId};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
@@ -67,6 +67,8 @@ pub(crate) struct RelayEntry {
 #[derive(Debug, Default)]
 pub(crate) struct Store {
     pub network: Arc<Network>,
+    /// The class and the services of each flow of `services.csv`, by source and name.
+    pub service_flows: BTreeMap<(EndpointId, String), (FlowClass, Vec<String>)>,
     pub local_relay: Option<RelayId>,
     /// The flooded link state, as the local relay has it.
     pub down_links: Sample<BTreeSet<LinkId>>,
@@ -84,6 +86,13 @@ impl Store {
     pub(crate) fn set_network(&mut self, network: Network) {
         self.relays.resize_with(network.relays.len(), RelayEntry::default);
         self.planners.resize_with(network.planners.len(), Sample::default);
+        self.service_flows.clear();
+        for service in &network.services {
+            for source in service.iter_senders().filter_map(|name| network.find_endpoint(name)) {
+                let entry = self.service_flows.entry((source, service.flow.clone()));
+                entry.or_insert((service.contract.class, Vec::new())).1.push(service.name.clone());
+            }
+        }
         self.network = Arc::new(network);
     }
 

@@ -215,6 +215,10 @@ impl Alarms {
         self.health_states.get_or_create(&[("service", flow.into())]).set(is_healthy.into());
     }
 
+    pub(crate) fn get_table_version(&self) -> u64 {
+        self.table_version.get() as u64
+    }
+
     pub(crate) fn set_table_version(&self, version: u64) {
         self.table_version.set(version as i64);
     }

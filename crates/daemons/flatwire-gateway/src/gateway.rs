@@ -16,7 +16,6 @@ use crate::alarm::{AlarmKind, Alarms, log_warning};
 use crate::arrival::monitor_clocks;
 use crate::catalog::{Catalog, GroupEntry};
 use crate::config::{Device, GatewayConfig};
-use crate::flow::OutgoingFlow;
 use crate::group::RunningGroup;
 use crate::lan::LanMonitor;
 use crate::monitor::{GroupDirectory, serve_monitor};
@@ -89,6 +88,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
 fn build_connect_options(config: &GatewayConfig) -> Result<ConnectOptions, ConnectError> {
     Ok(ConnectOptions::new(&config.endpoint, config.relays.clone())?
         .enable_receiving()
+        .enable_probes()
         .protect_senders())
 }
 
@@ -119,7 +119,7 @@ impl GroupHandle {
         self.tasks.spawn(report_outcomes(injections, move |delivery, is_delivered| {
             receiver.acknowledge_delivery(delivery, is_delivered)
         }));
-        self.tasks.spawn(self.running.clone().check_peers());
+        self.tasks.spawn(self.running.clone().check_peers(client.clone()));
         if self.entry.group.flow.is_some() {
             self.tasks.spawn(self.running.flow.clone().maintain_flow(client.clone()));
             self.tasks.spawn(self.running.clone().send_probes());
@@ -255,10 +255,16 @@ impl Services {
     fn dispatch_event(&self, event: EndpointEvent) {
         match event {
             EndpointEvent::FlowState { flow, state } => {
-                self.iter_flows(flow).for_each(|flow| flow.report_state(state))
+                for group in self.iter_groups(flow) {
+                    group.flow.report_state(state);
+                    group.supervision.change.notify_one();
+                }
             }
             EndpointEvent::FlowEnded { flow, .. } => {
-                self.iter_flows(flow).for_each(OutgoingFlow::handle_flow_closed)
+                for group in self.iter_groups(flow) {
+                    group.flow.handle_flow_closed();
+                    group.supervision.change.notify_one();
+                }
             }
             EndpointEvent::Detached { reason, .. } => {
                 self.alarms.raise(AlarmKind::RelayRefused, reason)
@@ -267,10 +273,10 @@ impl Services {
         }
     }
 
-    fn iter_flows(&self, id: FlowId) -> impl Iterator<Item = &OutgoingFlow> {
-        let flows = self.groups.values().map(|handle| &*handle.running.flow);
-        flows.filter(move |flow| {
-            flow.get_sender().is_some_and(|sender| sender.get_info().flow == id)
+    fn iter_groups(&self, id: FlowId) -> impl Iterator<Item = &RunningGroup> {
+        let groups = self.groups.values().map(|handle| &*handle.running);
+        groups.filter(move |group| {
+            group.flow.get_sender().is_some_and(|sender| sender.get_info().flow == id)
         })
     }
 }

@@ -184,9 +184,14 @@ impl RunningGroup {
         self.lock_state().digests
     }
 
-    /// Returns whether some service can put a message on its LAN.
+    /// Returns whether each service with trips, or else some service, can put a message on its LAN.
     pub(crate) fn has_lan(&self) -> bool {
-        self.lock_state().members.values().any(|member| member.service.has_lan())
+        let state = self.lock_state();
+        let mut services = state.members.values().map(|member| &member.service).peekable();
+        match services.peek().is_some_and(|service| service.uplink.service.carries_trips) {
+            true => services.all(|service| service.has_lan()),
+            false => services.any(|service| service.has_lan()),
+        }
     }
 
     /// Names a service whose LAN is down, or whose publisher or stream is silent.

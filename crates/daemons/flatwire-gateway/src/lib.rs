@@ -7,6 +7,7 @@ mod alarm;
 mod arrival;
 mod authentication;
 mod catalog;
+mod circuit_state;
 mod config;
 mod departure;
 mod device_socket;

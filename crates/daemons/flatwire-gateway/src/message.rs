@@ -14,6 +14,8 @@ pub(crate) const HEADER_BYTES: usize = 5;
 pub(crate) const PROBE_BYTES: usize = PROBE_PREFIX.len() + 8;
 /// The length of each client in a probe.
 pub(crate) const CLIENT_BYTES: usize = 8;
+/// Precedes the version in a probe. No service has this identifier.
+const VERSION_ID: ServiceId = 0;
 const SEGMENT_TYPE: u8 = 2;
 const DATAGRAM_TYPE: u8 = 4;
 
@@ -26,6 +28,8 @@ pub(crate) struct Probe {
     pub sequence: u32,
     /// Describes the services that the sender has on the flow.
     pub digest: u32,
+    /// The low bits of the network version of those services, if they are published and the probe has room.
+    pub table_version: Option<u32>,
     /// Some of the sender's UDP clients, whose sockets a restarted gateway must open again.
     pub clients: Vec<(ServiceId, u32)>,
 }
@@ -48,9 +52,13 @@ impl Message {
             Self::Frame(frame) => frame,
             Self::Segment(service, body) => add_header(SEGMENT_TYPE, service, body),
             Self::Datagram(service, body) => add_header(DATAGRAM_TYPE, service, body),
-            Self::Probe(Probe { sequence, digest, clients }) => {
-                let words =
-                    [(sequence, digest)].into_iter().chain(clients).flat_map(<[u32; 2]>::from);
+            Self::Probe(Probe { sequence, digest, table_version, clients }) => {
+                let version = table_version.map(|version| (VERSION_ID, version));
+                let words = [(sequence, digest)]
+                    .into_iter()
+                    .chain(version)
+                    .chain(clients)
+                    .flat_map(<[u32; 2]>::from);
                 PROBE_PREFIX.into_iter().chain(words.flat_map(u32::to_be_bytes)).collect()
             }
         }
@@ -62,8 +70,11 @@ impl Message {
             let mut pairs = pairs.iter().map(|&pair| u64::from_be_bytes(pair));
             let split_pair = |pair: u64| ((pair >> 32) as u32, pair as u32);
             let (sequence, digest) = split_pair(pairs.next()?);
-            let clients = pairs.map(split_pair).collect();
-            return Some(Self::Probe(Probe { sequence, digest, clients }));
+            let mut pairs = pairs.map(split_pair).peekable();
+            let table_version =
+                pairs.next_if(|&(id, _)| id == VERSION_ID).map(|(_, version)| version);
+            let clients = pairs.collect();
+            return Some(Self::Probe(Probe { sequence, digest, table_version, clients }));
         }
         let (&message_type, rest) = message.split_first()?;
         if message_type & 1 == 1 {
@@ -104,11 +115,15 @@ mod tests {
     #[test]
     fn each_message_has_its_documented_bytes() {
         let (service, body) = (hash_text("rtu"), Bytes::from_static(b"\x01body"));
-        let probe = Probe { sequence: 1, digest: 2, clients: vec![(3, 4)] };
+        let probe = Probe { sequence: 1, digest: 2, table_version: None, clients: vec![(3, 4)] };
         for (message, expected) in [
             (Message::Frame(body.clone()), &b"\x01body"[..]),
             (Message::Segment(service, body.clone()), b"\x02\x3b\x52\x6b\x8e\x01body"),
             (Message::Datagram(service, body), b"\x04\x3b\x52\x6b\x8e\x01body"),
+            (
+                Message::Probe(Probe { table_version: Some(5), clients: Vec::new(), ..probe }),
+                b"\0fwprobe\0\0\0\x01\0\0\0\x02\0\0\0\0\0\0\0\x05",
+            ),
             (Message::Probe(probe), b"\0fwprobe\0\0\0\x01\0\0\0\x02\0\0\0\x03\0\0\0\x04"),
         ] {
             let bytes = message.clone().encode();

@@ -23,6 +23,7 @@ use crate::uplink::Uplink;
 
 /// Longest time between two checks of a socket, or two attempts to open it.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const SILENT_SENDER_CAUSE: &str = "a sender is silent";
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The sockets of one service.
@@ -41,9 +42,9 @@ pub(crate) trait Adapter: Send + Sync {
     fn get_check_interval(&self) -> Duration {
         CHECK_INTERVAL
     }
-    /// Returns whether `device_silent` holds for a publisher or stream.
-    fn has_silent_sender(&self) -> bool {
-        false
+    /// Returns why the messages of a publisher or stream do not enter the flow.
+    fn find_sender_fault(&self) -> Option<&'static str> {
+        None
     }
     /// Lists the UDP clients for which the peers must have a socket.
     fn list_clients(&self) -> Vec<u32> {
@@ -92,7 +93,7 @@ impl RunningService {
     /// Returns why the service's traffic may not pass between this gateway and its devices.
     pub(crate) fn find_fault(&self) -> Option<String> {
         self.lan.get_fault().or_else(|| match self.get_adapter() {
-            Some(adapter) => adapter.has_silent_sender().then(|| "a sender is silent".into()),
+            Some(adapter) => adapter.find_sender_fault().map(str::to_owned),
             None => Some("its socket is not open".into()),
         })
     }

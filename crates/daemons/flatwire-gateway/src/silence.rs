@@ -10,6 +10,8 @@ use crate::uplink::Uplink;
 
 /// How long after the start a configured sender may first be heard.
 pub(crate) const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after a deadline in which the messages that have waited for this thread are read.
+const READ_DURATION: Duration = Duration::from_millis(100);
 /// Further senders replace silent ones, or else are not watched.
 const MAX_SENDER_COUNT: usize = 4_096;
 
@@ -52,6 +54,12 @@ impl<K: Clone + Eq + Hash + Display> SilenceMonitor<K> {
         }
         self.silent_senders.extend(senders.iter().map(|sender| (sender.clone(), false)));
         senders
+    }
+
+    /// Returns the time after which [`Self::report_changes`] is due, if that is less than `max_interval`.
+    pub(crate) fn compute_check_interval(&self, max_interval: Duration) -> Duration {
+        let Some(&deadline) = self.deadlines.values().min() else { return max_interval };
+        deadline.saturating_duration_since(Instant::now()).clamp(READ_DURATION, max_interval)
     }
 
     pub(crate) fn has_silent_sender(&self) -> bool {

@@ -8,20 +8,22 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use flatwire_client::{
-    Delivery, FlowClass, FlowSender, FlowState, MessageResult, Outcome, Rejection,
+    Client, Delivery, FlowClass, FlowSender, FlowState, MessageResult, Outcome, Rejection,
 };
+use flatwire_flow::probe::CircuitReport;
 use flatwire_model::{PROBES_PER_SECOND, Protocol, TRIP_PROBES_PER_SECOND};
 use serde::{Deserialize, Serialize};
-use tokio::sync::broadcast;
+use tokio::sync::{Notify, broadcast};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::alarm::AlarmKind;
+use crate::circuit_state::{CircuitTracker, Observation};
 use crate::group::RunningGroup;
 use crate::message::{CLIENT_BYTES, Message, PROBE_BYTES, Probe};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(1_000 / PROBES_PER_SECOND as u64);
-/// The interval on a trip flow while someone reads the samples.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(1_000 / PROBES_PER_SECOND as u64);
+/// The interval on a trip flow while someone reads the samples, or until a probe passes again.
 const TEST_INTERVAL: Duration = Duration::from_millis(1_000 / TRIP_PROBES_PER_SECOND as u64);
 /// Consecutive failed probes after which a peer is lost. They must also span two usual intervals.
 const MAX_FAILURE_COUNT: u32 = 3;
@@ -31,7 +33,7 @@ const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
 /// The probes of a TCP flow take turns with its segments, so a flow has none if they would take over
 /// a tenth of its rate.
 const MAX_TCP_INTERVAL_NS: u64 = PROBE_INTERVAL.as_nanos() as u64 / 10;
-/// How long the published services of two gateways may differ, since they get a version at different times.
+/// How long the published services of two gateways may differ while they have different versions.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
 const SAMPLE_QUEUE_CAPACITY: usize = 256;
 
@@ -54,13 +56,47 @@ pub struct ProbeSample {
     pub fault: Option<String>,
 }
 
+/// What the probes to one peer show.
+#[derive(Default)]
+pub(crate) struct ProbeOutcomes {
+    /// When the latest confirmed probe was sent.
+    pub success_time: Option<Instant>,
+    /// The time of the first of the probes that have failed since, and their number.
+    pub failures: Option<(Instant, u32)>,
+    /// Why they fail, once they have for too long.
+    pub fault: Option<&'static str>,
+}
+
+impl ProbeOutcomes {
+    /// Takes the outcome of a probe that was sent at `time`.
+    pub(crate) fn record_outcome(&mut self, time: Instant, outcome: Outcome) {
+        if outcome == Outcome::Confirmed {
+            *self = Self { success_time: self.success_time.max(Some(time)), ..Self::default() };
+        }
+        // A failure is known later than the success of a later probe.
+        if Some(time) <= self.success_time {
+            return;
+        }
+        let (start, count) = self.failures.get_or_insert((time, 0));
+        *count = count.saturating_add(1);
+        if *count >= MAX_FAILURE_COUNT && time >= *start + PROBE_INTERVAL * (MAX_FAILURE_COUNT - 1)
+        {
+            self.fault = Some(match outcome {
+                Outcome::NotDelivered => {
+                    "the probes are not_delivered: the peer gateway has stopped, has other services, or has lost its LAN"
+                }
+                _ => {
+                    "the probes are unconfirmed: the peer gateway has stopped or stalls, or the routes lose them"
+                }
+            });
+        }
+    }
+}
+
 /// What the probes in both directions show about one peer.
 #[derive(Default)]
 struct Peer {
-    /// The time of the first of the consecutive probes to it that have failed, and their number.
-    failures: Option<(Instant, u32)>,
-    /// Why the probes to it fail, once they have for too long.
-    outgoing_fault: Option<&'static str>,
+    outgoing: ProbeOutcomes,
     /// The intervals since its last matching probe, if it has sent one or must.
     silent_count: Option<u32>,
     /// The time since which its probes have shown other services.
@@ -81,28 +117,13 @@ impl Peer {
 
     /// Takes the outcome of a probe that was sent at `time`.
     fn record_outcome(&mut self, time: Instant, outcome: Outcome) {
-        if outcome == Outcome::Confirmed {
-            (self.failures, self.outgoing_fault, self.is_confirmed) = (None, None, true);
-            return;
-        }
-        let (start, count) = self.failures.get_or_insert((time, 0));
-        *count = count.saturating_add(1);
-        if *count >= MAX_FAILURE_COUNT && time >= *start + PROBE_INTERVAL * (MAX_FAILURE_COUNT - 1)
-        {
-            self.outgoing_fault = Some(match outcome {
-                Outcome::NotDelivered => {
-                    "the probes are not_delivered: the peer gateway has stopped, has other services, or has lost its LAN"
-                }
-                _ => {
-                    "the probes are unconfirmed: the peer gateway has stopped or stalls, or the routes lose them"
-                }
-            });
-        }
+        self.outgoing.record_outcome(time, outcome);
+        self.is_confirmed |= outcome == Outcome::Confirmed;
     }
 
     fn get_fault(&self) -> Option<&'static str> {
         let is_silent = self.silent_count.is_some_and(|count| count >= MAX_SILENT_INTERVAL_COUNT);
-        self.outgoing_fault.or(is_silent.then_some(
+        self.outgoing.fault.or(is_silent.then_some(
             "no matching probe arrives: the peer gateway has stopped, has other services, or has no route",
         ))
     }
@@ -110,6 +131,9 @@ impl Peer {
 
 pub(crate) struct Supervision {
     peers: Mutex<BTreeMap<String, Peer>>,
+    circuit: Mutex<CircuitTracker>,
+    /// Notified when the state of the circuit may have changed.
+    pub change: Notify,
     samples: broadcast::Sender<ProbeSample>,
 }
 
@@ -119,12 +143,18 @@ impl Supervision {
         let create_peer = || Peer { silent_count: expects_probes.then_some(0), ..Peer::default() };
         Self {
             peers: Mutex::new(peers.iter().map(|name| (name.clone(), create_peer())).collect()),
+            circuit: Mutex::new(CircuitTracker::new(Instant::now(), peers)),
+            change: Notify::new(),
             samples: broadcast::Sender::new(SAMPLE_QUEUE_CAPACITY),
         }
     }
 
     pub(crate) fn subscribe_samples(&self) -> broadcast::Receiver<ProbeSample> {
         self.samples.subscribe()
+    }
+
+    fn lock_circuit(&self) -> MutexGuard<'_, CircuitTracker> {
+        self.circuit.lock().expect("no holder of the lock panics")
     }
 
     fn lock_peers(&self) -> MutexGuard<'_, BTreeMap<String, Peer>> {
@@ -143,13 +173,14 @@ impl RunningGroup {
     /// Returns whether `probe` is confirmed.
     pub(crate) fn handle_probe(&self, delivery: &Delivery, probe: Probe) -> bool {
         let (peer, [_, expected_digest]) = (&delivery.flow.source, self.get_digests());
-        let tolerance =
-            if self.flow.get_group().is_published { ROLLOUT_TIMEOUT } else { Duration::ZERO };
+        let is_rollout = self.flow.get_group().is_published
+            && probe.table_version != Some(self.alarms.get_table_version() as u32);
+        let tolerance = if is_rollout { ROLLOUT_TIMEOUT } else { Duration::ZERO };
         let is_match = self.supervision.lock_peers().get_mut(peer).is_some_and(|state| {
             state.record_probe(Instant::now(), probe.digest == expected_digest, tolerance)
         });
         let failure = match is_match {
-            true => (!self.has_lan()).then_some("no service of the flow has its LAN"),
+            true => (!self.has_lan()).then_some("the LAN of the flow's services is down"),
             false => Some("the peer gateway has other services on this flow"),
         };
         for (service, client) in probe.clients {
@@ -162,19 +193,47 @@ impl RunningGroup {
             failure: failure.map(str::to_owned),
             latency_us: delivery.age_ns / 1_000,
             bound_us: delivery.flow.bound_ns / 1_000,
-            fault: self.find_fault(),
+            fault: self.find_flow_fault().or_else(|| self.find_service_fault()),
         });
         failure.is_none()
     }
 
-    /// Raises `peer_lost` and `peer_found`, and updates the metric of the flow's health. Never returns.
-    pub(crate) async fn check_peers(self: Arc<Self>) {
+    /// Raises `peer_lost` and `peer_found`, and reports the flow's health in the metric and to the relays. Never returns.
+    pub(crate) async fn check_peers(self: Arc<Self>, client: Client) {
+        *self.supervision.lock_circuit() =
+            CircuitTracker::new(Instant::now(), &self.flow.get_group().peers);
+        let mut check_time = Instant::now() + PROBE_INTERVAL;
         loop {
-            sleep(PROBE_INTERVAL).await;
-            for peer in self.supervision.lock_peers().values_mut() {
-                peer.silent_count = peer.silent_count.map(|count| count.saturating_add(1));
+            if timeout_at(check_time, self.supervision.change.notified()).await.is_err() {
+                check_time = Instant::now() + PROBE_INTERVAL;
+                for peer in self.supervision.lock_peers().values_mut() {
+                    peer.silent_count = peer.silent_count.map(|count| count.saturating_add(1));
+                }
             }
             self.report_peers();
+            let (group, service_fault) = (self.flow.get_group(), self.find_service_fault());
+            self.alarms.set_health(
+                &group.name,
+                service_fault.is_none() && self.find_flow_fault().is_none(),
+            );
+            if group.flow.is_some() {
+                client.report_circuit(&self.describe_circuit(service_fault));
+            }
+        }
+    }
+
+    fn describe_circuit(&self, service_fault: Option<String>) -> CircuitReport {
+        let (sender, now) = (self.flow.get_sender(), Instant::now());
+        let routes = sender.as_ref().and_then(|sender| sender.get_state());
+        let has_probes = self.find_probe_sender().is_some();
+        let mut circuit = self.supervision.lock_circuit();
+        circuit.update_state(now, Observation { routes, has_probes, service_fault });
+        CircuitReport {
+            name: self.flow.get_group().name.clone(),
+            flow: sender.map(|sender| sender.get_info().flow),
+            state: circuit.state,
+            cause: circuit.cause.clone(),
+            age_ns: (now - circuit.start).as_nanos() as u64,
         }
     }
 
@@ -192,11 +251,10 @@ impl RunningGroup {
                 );
             }
         }
-        self.alarms.set_health(name, self.find_fault().is_none());
     }
 
-    /// Returns why the traffic of some service may not pass from end to end.
-    fn find_fault(&self) -> Option<String> {
+    /// Returns why messages may not pass between this gateway and a peer.
+    fn find_flow_fault(&self) -> Option<String> {
         let sends = self.flow.get_group().flow.is_some();
         let state = self.flow.get_sender().and_then(|sender| sender.get_state());
         if sends && state.is_none_or(|state| state == FlowState::Down) {
@@ -209,10 +267,8 @@ impl RunningGroup {
         }
         // Only a peer that sends is known to a service that only receives.
         let confirmed_count = peers.values().filter(|peer| peer.is_confirmed).count();
-        if confirmed_count < if sends { peers.len() } else { 1 } {
-            return Some("no probe has passed yet".into());
-        }
-        self.find_service_fault()
+        (confirmed_count < if sends { peers.len() } else { 1 })
+            .then(|| "no probe has passed yet".into())
     }
 
     /// Sends the probes, and records their outcomes. Never returns.
@@ -253,7 +309,8 @@ impl RunningGroup {
 
     async fn wait_for_probe(&self, previous_time: Instant) {
         let group = self.flow.get_group();
-        let is_tested = self.supervision.samples.receiver_count() > 0
+        let is_tested = (self.supervision.samples.receiver_count() > 0
+            || self.supervision.lock_circuit().awaits_success())
             && group.flow.as_ref().is_some_and(|flow| flow.class == FlowClass::Trip);
         sleep_until(previous_time + if is_tested { TEST_INTERVAL } else { PROBE_INTERVAL }).await;
         if group.protocol == Protocol::Tcp && self.find_probe_sender().is_some() {
@@ -276,10 +333,18 @@ impl RunningGroup {
         let message_bytes = sender.get_info().spec.max_message_bytes as usize;
         let capacity = message_bytes.saturating_sub(PROBE_BYTES) / CLIENT_BYTES;
         let clients = self.list_clients();
+        let has_version = self.flow.get_group().is_published && capacity > clients.len().min(1);
+        let table_version = has_version.then(|| self.alarms.get_table_version() as u32);
+        let capacity = capacity - usize::from(has_version);
         let chunk_index = *sequence as usize % clients.len().div_ceil(capacity.max(1)).max(1);
         let clients = clients.into_iter().skip(chunk_index * capacity).take(capacity).collect();
-        Message::Probe(Probe { sequence: *sequence, digest: self.get_digests()[0], clients })
-            .encode()
+        Message::Probe(Probe {
+            sequence: *sequence,
+            digest: self.get_digests()[0],
+            table_version,
+            clients,
+        })
+        .encode()
     }
 
     /// A rejection says nothing about the peers, and the flow's own alarms give its cause.
@@ -292,6 +357,11 @@ impl RunningGroup {
                 (Some(_), Err(_)) => {}
                 (None, _) => continue,
             }
+            let circuit_outcome = outcome.unwrap_or(Outcome::Unconfirmed);
+            if self.supervision.lock_circuit().record_outcome(endpoint, probe.time, circuit_outcome)
+            {
+                self.supervision.change.notify_one();
+            }
             self.publish_sample(|| ProbeSample {
                 peer: endpoint.clone(),
                 is_outgoing: true,
@@ -303,7 +373,7 @@ impl RunningGroup {
                 },
                 latency_us: (end - probe.time).as_micros() as u64,
                 bound_us: info.bound_ns / 1_000,
-                fault: self.find_fault(),
+                fault: self.find_flow_fault().or_else(|| self.find_service_fault()),
             });
         }
         if result

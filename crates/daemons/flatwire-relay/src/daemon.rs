@@ -135,7 +135,7 @@ fn start_driver(
     // Threads that start after the pacer inherit `pacer.other_cores`.
     let (entries, event_writer) =
         start_writer(clock.now_ns(), &config.node.state_directory, &network)?;
-    let recorder = Recorder::new(entries, relay, network.clone());
+    let recorder = Recorder::new(clock.now_ns(), entries, relay, network.clone());
     let alternate_keys =
         config.node.read_alternate_keys(&network, flatwire_model::NodeId::Relay(relay));
     let link_keys = config.node.read_link_keys(&network, relay);

@@ -32,6 +32,13 @@ pub(crate) fn format_table<const N: usize>(
     Ok(String::from_utf8_lossy(&text).into_owned())
 }
 
+/// Keeps a spreadsheet from evaluating a name that an endpoint chose.
+pub(crate) fn escape_formula(text: &mut String) {
+    if text.trim_start().starts_with(['=', '+', '-', '@']) {
+        text.insert(0, '\'');
+    }
+}
+
 /// Formats a duration as milliseconds.
 pub(crate) fn format_ms(duration_ns: u64) -> String {
     format!("{:.3}", duration_ns as f64 / 1e6)

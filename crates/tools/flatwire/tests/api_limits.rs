@@ -58,6 +58,7 @@ fn create_attach(protocol_version: u32, endpoint: &str) -> ClientRequest {
         endpoint: endpoint.into(),
         client_ns: 0,
         confirms_pauses: false,
+        is_gateway: false,
     }
 }
 

@@ -47,6 +47,7 @@ async fn operation_before_a_half_close_gets_its_reply() {
         endpoint: "meter".into(),
         client_ns: 0,
         confirms_pauses: false,
+        is_gateway: false,
     };
     let operation = FlowOperation::List { after: None, has_other_home: false };
     for request in [attach, ClientRequest::Operation { request: RequestId(1), operation }] {

@@ -109,8 +109,11 @@ async fn grid_runs_from_the_files_and_the_backup_of_release_0_4_0() {
     for stream in ["trips", "admissions", "changes"] {
         let expected = fs::read_to_string(fixture.join(format!("events-{stream}.jsonl"))).unwrap();
         let arguments = ["events", stream, "--json", "--state-directory=relay-0/state"];
-        // An export has this later column, which is empty in the fixture's rows.
-        let rows = run_flatwire(directory, &arguments).replace(r#","counted_as":null"#, "");
+        // An export has these later columns, which are empty in the fixture's rows.
+        let rows = run_flatwire(directory, &arguments).replace(
+            r#","counted_as":null,"repeat_count":null,"is_simulated":null,"state":null"#,
+            "",
+        );
         assert!(!expected.is_empty() && rows.starts_with(&expected), "{stream}: {rows}");
     }
 }

@@ -97,6 +97,11 @@ macro_rules! map_enum {
 
 map_enum!(flatwire_model::FlowClass, FlowClass, [Trip, Alarm, Control, Telemetry, Other]);
 map_enum!(flatwire_model::FlowState, FlowState, [Protected, Degraded, Down]);
+map_enum!(
+    flatwire_flow::probe::CircuitState,
+    CircuitState,
+    [Healthy, Degraded, Down, Faulted, NoGateway, Closed, Unknown]
+);
 map_enum!(flatwire_model::Protection, Protection, [None, Relay, Full]);
 map_enum!(flatwire_flow::api::Verdict, Verdict, [Delivered, NotDelivered, Discarded]);
 map_enum!(

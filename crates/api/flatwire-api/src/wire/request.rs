@@ -5,6 +5,7 @@ use flatwire_flow::api::{
     Acknowledgement, ClientRequest, FlowOperation, OutcomeReport, RequestId, SessionKind,
     SessionRank,
 };
+use flatwire_flow::probe::CircuitReport;
 use flatwire_model::{ExpectedRevision, FlowChange, FlowId, FlowPut};
 
 use super::flow::decode_spec;
@@ -17,9 +18,19 @@ impl From<ClientRequest> for proto::Request {
     fn from(request: ClientRequest) -> Self {
         use request::Kind;
         let kind = match request {
-            ClientRequest::Attach { protocol_version, endpoint, client_ns, confirms_pauses } => {
-                Kind::Attach(Attach { protocol_version, endpoint, client_ns, confirms_pauses })
-            }
+            ClientRequest::Attach {
+                protocol_version,
+                endpoint,
+                client_ns,
+                confirms_pauses,
+                is_gateway,
+            } => Kind::Attach(Attach {
+                protocol_version,
+                endpoint,
+                client_ns,
+                confirms_pauses,
+                is_gateway,
+            }),
             ClientRequest::Ping { client_ns } => Kind::Ping(client_ns),
             ClientRequest::Operation { request, operation } => Kind::Operation(proto::Operation {
                 request: request.0,
@@ -61,6 +72,13 @@ impl From<ClientRequest> for proto::Request {
                 let outcome_report = Some(report.into());
                 Kind::Acknowledge(Acknowledge { outcome_report, ..Default::default() })
             }
+            ClientRequest::ReportCircuit { sent_ns, report } => {
+                let CircuitReport { name, flow, state, cause, age_ns } = *report;
+                let (flow, state) = (flow.map(|flow| flow.0), state.to_wire());
+                let report = request::CircuitReport { name, flow, state, cause, sent_ns, age_ns };
+                let circuit_report = Some(Box::new(report));
+                Kind::Acknowledge(Acknowledge { circuit_report, ..Default::default() })
+            }
             ClientRequest::ConfirmSubscription { exclusive_ns } => {
                 let other_home_exclusive_ns = Some(exclusive_ns);
                 Kind::Acknowledge(Acknowledge { other_home_exclusive_ns, ..Default::default() })
@@ -76,8 +94,14 @@ impl TryFrom<proto::Request> for ClientRequest {
     fn try_from(request: proto::Request) -> Result<Self, DecodeError> {
         use request::Kind;
         Ok(match require_field(request.kind, "Request.kind")? {
-            Kind::Attach(Attach { protocol_version, endpoint, client_ns, confirms_pauses }) => {
-                Self::Attach { protocol_version, endpoint, client_ns, confirms_pauses }
+            Kind::Attach(Attach {
+                protocol_version,
+                endpoint,
+                client_ns,
+                confirms_pauses,
+                is_gateway,
+            }) => {
+                Self::Attach { protocol_version, endpoint, client_ns, confirms_pauses, is_gateway }
             }
             Kind::Ping(client_ns) => Self::Ping { client_ns },
             Kind::Operation(operation) => Self::Operation {
@@ -110,6 +134,14 @@ impl TryFrom<proto::Request> for ClientRequest {
                 if ranges.is_empty() =>
             {
                 Self::ReportOutcome(report.try_into()?)
+            }
+            Kind::Acknowledge(Acknowledge { ranges, circuit_report: Some(report), .. })
+                if ranges.is_empty() =>
+            {
+                let request::CircuitReport { name, flow, state, cause, sent_ns, age_ns } = *report;
+                let (flow, state) = (flow.map(FlowId), WireEnum::from_wire(state)?);
+                let report = Box::new(CircuitReport { name, flow, state, cause, age_ns });
+                Self::ReportCircuit { sent_ns, report }
             }
             Kind::Acknowledge(Acknowledge {
                 ranges,

@@ -28,6 +28,7 @@ impl Edge {
             | Acknowledge(_)
             | ConfirmPause { .. }
             | ReportRejection { .. }
+            | ReportCircuit { .. }
             | ReportOutcome(_) => WaitLimit::MAX,
             // A flow that is not installed yet may turn out to be a trip flow.
             Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {

@@ -358,8 +358,13 @@ impl Edge {
         connection: ConnectionId,
         request: ClientRequest,
     ) -> Result<(), String> {
-        let ClientRequest::Attach { protocol_version, endpoint: name, client_ns, confirms_pauses } =
-            request
+        let ClientRequest::Attach {
+            protocol_version,
+            endpoint: name,
+            client_ns,
+            confirms_pauses,
+            ..
+        } = request
         else {
             return Err("the first request of a connection must be Attach".to_owned());
         };
@@ -463,7 +468,9 @@ impl Edge {
                 }
             }
             // Only the relay's event log reads it.
-            ClientRequest::ReportRejection { .. } | ClientRequest::ReportOutcome(_) => {}
+            ClientRequest::ReportRejection { .. }
+            | ClientRequest::ReportOutcome(_)
+            | ClientRequest::ReportCircuit { .. } => {}
             ClientRequest::Release { flow } => ingress.handle_release(client, flow),
             ClientRequest::ConfirmPause { length_ns } => {
                 if let Some(notices) = context.pause_notices.get_mut(&client.connection) {

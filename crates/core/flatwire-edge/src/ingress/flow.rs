@@ -41,6 +41,8 @@ pub(super) struct IngressFlow {
     pub is_enabled: bool,
     /// The flow's state at the latest change of its grant, the network or the link state.
     pub state: FlowState,
+    /// The state in the latest [`crate::EdgeOutput::CircuitRoutes`] since the flow was opened.
+    pub logged_state: Option<FlowState>,
     /// Set once the flow is removed: the time until which it is kept for its outcomes.
     pub deletion_ns: Option<u64>,
     /// The time by which the records of this relay's previous boot have drained.
@@ -82,6 +84,7 @@ impl IngressFlow {
         Self {
             is_enabled: false,
             state: FlowState::Protected,
+            logged_state: None,
             deletion_ns: None,
             drained_ns: add_boot_time(restart_delay_ns),
             ready_ns: add_boot_time(restart_delay_ns.min(ready_delay_ns)),

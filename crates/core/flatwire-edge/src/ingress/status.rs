@@ -6,8 +6,8 @@ use flatwire_model::{FlowId, FlowState, NS_PER_MS};
 use super::claim::Claim;
 use super::egress_leases::{find_lease_peer, get_boot_restriction_end_ns};
 use super::{ClaimKey, Ingress};
-use crate::EdgeStatus;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT};
+use crate::{EdgeOutput, EdgeStatus};
 
 /// The interval at which keys are requested again while one is missing.
 const KEY_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
@@ -94,6 +94,12 @@ impl Ingress {
             self.egress_checks.mark_unreachable_egresses(context, flow);
             let had_receivers = !flow.receivers.is_empty();
             flow.update_state(context);
+            let state = (id.is_circuit() && flow.is_open()).then_some(flow.state);
+            if std::mem::replace(&mut flow.logged_state, state) != state {
+                context
+                    .outputs
+                    .extend(state.map(|state| EdgeOutput::CircuitRoutes { flow: id, state }));
+            }
             let is_unnamed =
                 || self.claims.get(&flow.claim_key).is_some_and(|claim| !claim.names_receivers);
             if (had_receivers || !flow.receivers.is_empty()) && is_unnamed() {

@@ -201,6 +201,7 @@ fn new_receiver_gets_each_flow_described_once_before_any_message() {
         endpoint: "dual_sink".into(),
         client_ns: 0,
         confirms_pauses: false,
+        is_gateway: false,
     };
     let subscribe = |session| ClientRequest::Subscribe {
         rank: flatwire_flow::api::SessionRank {

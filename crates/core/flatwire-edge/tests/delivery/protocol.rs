@@ -27,6 +27,7 @@ fn exchange_requests_at(
         endpoint: endpoint.into(),
         client_ns: 0,
         confirms_pauses: false,
+        is_gateway: false,
     };
     for request in std::iter::once(attach).chain(requests) {
         harness.queue_input(relay, 0, RelayInput::Request(ConnectionId(harness.now_ns), request));
@@ -297,8 +298,13 @@ fn generation_that_no_later_session_could_exceed_is_refused() {
 fn client_of_an_earlier_release_is_detached_with_the_remedy() {
     let mut harness = Harness::start(build_single_homed_grant());
     let (endpoint, confirms_pauses) = ("source".into(), true);
-    let attach =
-        ClientRequest::Attach { protocol_version: 1, endpoint, client_ns: 0, confirms_pauses };
+    let attach = ClientRequest::Attach {
+        protocol_version: 1,
+        endpoint,
+        client_ns: 0,
+        confirms_pauses,
+        is_gateway: false,
+    };
     harness.queue_input(0, 0, RelayInput::Request(ConnectionId(1), attach));
     harness.run_ms(1);
     let [RelayEvent::Detached { reason }] = &harness.unrouted_events[..] else { panic!() };

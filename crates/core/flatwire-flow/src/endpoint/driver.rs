@@ -32,6 +32,7 @@ impl EndpointCore {
             endpoint,
             client_ns: now_ns,
             confirms_pauses: true,
+            is_gateway: self.config.is_gateway,
         };
         self.context.send_request(home_index, request);
     }

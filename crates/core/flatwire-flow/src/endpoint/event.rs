@@ -22,6 +22,8 @@ pub struct EndpointConfig {
     pub home_count: usize,
     /// Whether to start a receiver session, which fences the endpoint's previous one.
     pub is_receiver: bool,
+    /// Whether the application is a gateway, which sends and takes [probes](crate::probe).
+    pub is_gateway: bool,
     /// The kind of its sender sessions. A receiver is `Protected` unless this is `Yielding`.
     pub session_kind: SessionKind,
     /// How long an operation is retried before it fails with [`OperationError::Pending`].
@@ -38,6 +40,7 @@ impl EndpointConfig {
             endpoint: endpoint.into(),
             home_count,
             is_receiver,
+            is_gateway: false,
             session_kind: SessionKind::Ordinary,
             operation_timeout_ns,
             start_unix_ms: 0,

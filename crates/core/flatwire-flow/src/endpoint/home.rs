@@ -85,6 +85,7 @@ pub(super) struct Context {
     pub homes: Vec<Home>,
     pub outputs: VecDeque<EndpointOutput>,
     pub events: VecDeque<EndpointEvent>,
+    pub is_gateway: bool,
     max_ping_interval_ns: u64,
     /// The latest clock offset of each home, which outlasts its connection.
     last_offsets: [Option<ClockOffset>; MAX_HOME_COUNT],
@@ -103,6 +104,7 @@ impl Context {
             homes,
             outputs: VecDeque::new(),
             events: VecDeque::new(),
+            is_gateway: false,
             max_ping_interval_ns,
             last_offsets: [None; _],
             total_pauses_ns: [None; _],
@@ -136,6 +138,7 @@ impl Context {
             | ClientRequest::Acknowledge(_)
             | ClientRequest::ConfirmPause { .. }
             | ClientRequest::ReportOutcome(_)
+            | ClientRequest::ReportCircuit { .. }
             | ClientRequest::ReportRejection { .. } => Priority::Normal,
             _ => Priority::Urgent,
         };

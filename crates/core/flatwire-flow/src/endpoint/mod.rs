@@ -30,7 +30,8 @@ use self::operation::Operations;
 use self::rank::RankClock;
 use self::receiver::Receiver;
 use self::sender::Sender;
-use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId, SessionKind};
+use crate::api::{ClientRequest, FlowInfo, FlowOperation, Rejection, RequestId, SessionKind};
+use crate::probe::CircuitReport;
 
 /// One start of an application. After a batch of inputs, drain `poll_output` and `poll_event`.
 #[derive(Debug)]
@@ -56,8 +57,10 @@ impl EndpointCore {
         };
         let create_receiver =
             || Receiver::new(now_ns, rank_clock.create_rank(now_ns, rng.next_u64(), kind));
+        let mut context = Context::new(config.home_count, config.is_receiver);
+        context.is_gateway = config.is_gateway;
         Self {
-            context: Context::new(config.home_count, config.is_receiver),
+            context,
             startup: Startup::AwaitingFirstHome,
             operations: Operations::default(),
             sender: Sender::default(),
@@ -172,6 +175,14 @@ impl EndpointCore {
         rejection: Rejection,
     ) {
         self.sender.report_rejection(&mut self.context, flow, origin_ns, payload, rejection);
+    }
+
+    /// Sends `report` to the attached home relays.
+    pub fn report_circuit(&mut self, now_ns: u64, report: &CircuitReport) {
+        for (home_index, offset) in self.context.iter_attached() {
+            let (sent_ns, report) = (offset.to_earliest_relay_ns(now_ns), Box::new(report.clone()));
+            self.context.send_request(home_index, ClientRequest::ReportCircuit { sent_ns, report });
+        }
     }
 
     /// Makes the following `send` on `flow` faster, and returns what a later pass should prefetch.

@@ -113,7 +113,7 @@ impl Outstanding {
         let (Some(name), Message { flow, sequence, .. }) = (&self.trip_name, &self.message) else {
             return;
         };
-        if crate::probe::is_probe(&self.message.payload) {
+        if crate::probe::is_probe(context.is_gateway, &self.message.payload) {
             return;
         }
         for (home_index, attempt) in self.attempts.iter().enumerate() {

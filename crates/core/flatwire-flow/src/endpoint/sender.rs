@@ -255,6 +255,7 @@ impl Sender {
         let flow = self.resolve_handle(handle);
         let Some(session) = self.sessions.get_mut(&flow) else { return };
         if session.info.spec.class != FlowClass::Trip
+            || crate::probe::is_probe(context.is_gateway, payload)
             || !session.report_policer.try_take_token(origin_ns)
         {
             return;

@@ -12,7 +12,8 @@ use flatwire_control::monitor::{
     Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
 use flatwire_management::{
-    FailedFlow, FlowLatency, HostFault, LinkStatus, RelayReport, RelayStatus,
+    CircuitStatus, EventPage, EventQuery, FailedFlow, FlowLatency, HostFault, LinkStatus,
+    RelayReport, RelayStatus,
 };
 use flatwire_model::{
     DirectedLinkId, FlowId, Grant, LinkId, NS_PER_S, Network, PlannerId, RelayId,
@@ -33,6 +34,7 @@ pub(crate) struct OverlayState {
     pub is_disconnected: bool,
     /// What each relay, by name, reports as failed.
     pub failed_flows: BTreeMap<String, Vec<FailedFlow>>,
+    pub unavailable_circuits: BTreeMap<String, Vec<CircuitStatus>>,
     pub host_faults: BTreeMap<RelayId, Vec<HostFault>>,
     /// The encoded size of all replies that would cross a link.
     pub reply_bytes: usize,
@@ -136,6 +138,8 @@ impl Overlay for SyntheticOverlay {
         let status = self.create_status(id)?;
         let has_restarted = self.state.lock().restarted_relays.contains(&id);
         let failed_flows = self.state.lock().failed_flows.get(relay).cloned().unwrap_or_default();
+        let unavailable_circuits =
+            self.state.lock().unavailable_circuits.get(relay).cloned().unwrap_or_default();
         self.send_reply(
             relay,
             RelayReport {
@@ -145,6 +149,8 @@ impl Overlay for SyntheticOverlay {
                 omits_failed_flows: false,
                 has_event_log_gap: false,
                 has_restarted,
+                unavailable_circuits,
+                omits_circuits: false,
             },
         )
     }
@@ -175,6 +181,10 @@ impl Overlay for SyntheticOverlay {
             idle_ns: NS_PER_S,
         };
         self.send_reply(relay, latency)
+    }
+
+    async fn fetch_events(&self, relay: &str, _query: EventQuery) -> Result<EventPage> {
+        self.send_reply(relay, EventPage::default())
     }
 
     async fn query_leader(&self, request: MonitorRequest) -> Result<MonitorReply> {

@@ -1,4 +1,4 @@
-//! Flow search and flow details, which query the overlay on demand.
+//! Flow search, flow details and the history of a circuit, which query the overlay on demand.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -10,11 +10,14 @@ use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router};
 use flatwire_control::monitor::{FlowDetail, FlowFilter, FlowRank, FlowScan};
+use flatwire_management::{RelayHistory, Timeline};
 use flatwire_model::{
-    EndpointId, FlowClass, FlowId, HealthLabel, LinkId, MAX_NAME_BYTES, Network, RelayId,
+    ClusterVersion, EndpointId, FlowClass, FlowId, HealthLabel, LinkId, MAX_NAME_BYTES, Network,
+    RelayId,
 };
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
+use jiff::{SignedDuration, Timestamp};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -27,6 +30,7 @@ use crate::ledger::LedgerClient;
 const MAX_PENDING_QUERY_COUNT: usize = 8;
 const CACHE_DURATION: Duration = Duration::from_secs(2);
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const HISTORY_DURATION: SignedDuration = SignedDuration::from_hours(24);
 
 type HttpError = (StatusCode, String);
 /// A request and the links that were down. No reply is reused after a change of the link state.
@@ -37,6 +41,12 @@ struct FlowService<O> {
     context: Arc<Context<O>>,
     /// Pending and recent queries, so that browsers that show the same view share one.
     queries: Mutex<HashMap<QueryKey, Shared<BoxFuture<'static, Reply>>>>,
+}
+
+#[derive(Deserialize)]
+struct CircuitName {
+    source: String,
+    name: String,
 }
 
 /// The rank of the last row of the previous page.
@@ -61,12 +71,13 @@ pub(crate) fn build_router(context: Arc<Context<impl Overlay>>) -> Router {
     Router::new()
         .route("/api/flows", get(list_flows))
         .route("/api/flows/{flow}", get(get_flow))
+        .route("/api/history", get(get_history))
         .with_state(Arc::new(FlowService { context, queries: Mutex::default() }))
 }
 
 async fn list_flows<O: Overlay>(
     State(service): State<Arc<FlowService<O>>>,
-    Query(filter): Query<FlowFilter>,
+    Query(mut filter): Query<FlowFilter>,
     Query(start): Query<PageStart>,
     uri: Uri,
 ) -> Reply {
@@ -74,6 +85,11 @@ async fn list_flows<O: Overlay>(
     if texts.into_iter().flatten().any(|text| text.len() > MAX_NAME_BYTES) {
         let message = format!("text, name or source exceeds {MAX_NAME_BYTES} bytes");
         return Err((StatusCode::BAD_REQUEST, message));
+    }
+    let network = service.context.store.read().network.clone();
+    let text = filter.text.trim();
+    if let Some(row) = network.services.iter().find(|row| row.name.eq_ignore_ascii_case(text)) {
+        filter.text = row.flow.clone();
     }
     let scan = FlowScan { filter, after_rank: start.to_rank(), ..FlowScan::default() };
     service.share_query(uri, service.clone().search_flows(scan).boxed())?.await
@@ -85,6 +101,17 @@ async fn get_flow<O: Overlay>(
     uri: Uri,
 ) -> Reply {
     service.share_query(uri, service.clone().describe_flow(flow).boxed())?.await
+}
+
+async fn get_history<O: Overlay>(
+    State(service): State<Arc<FlowService<O>>>,
+    Query(circuit): Query<CircuitName>,
+    uri: Uri,
+) -> Reply {
+    if circuit.name.len() > MAX_NAME_BYTES {
+        return Err((StatusCode::BAD_REQUEST, format!("name exceeds {MAX_NAME_BYTES} bytes")));
+    }
+    service.share_query(uri, service.clone().describe_history(circuit).boxed())?.await
 }
 
 impl<O: Overlay> FlowService<O> {
@@ -151,6 +178,7 @@ impl<O: Overlay> FlowService<O> {
                 "state": row.rank.state,
                 "survives": row.tolerance.to_string(),
                 "name": row.name,
+                "services": self.context.store.read().describe_services(row.source, &row.name),
                 "source": get_endpoint_name(&network, row.source),
                 "destinations": Value::from_iter(destinations),
             })
@@ -170,6 +198,7 @@ impl<O: Overlay> FlowService<O> {
             join_all(egresses.into_iter().map(|relay| self.describe_egress(relay, flow))).await;
         Ok(Json(json!({
             "name": grant.name,
+            "services": self.context.store.read().describe_services(grant.spec.source, &grant.name),
             "state": detail.health.to_label(),
             "survives": detail.health.tolerance.to_string(),
             "source": get_endpoint_name(&network, grant.spec.source),
@@ -177,6 +206,47 @@ impl<O: Overlay> FlowService<O> {
             "bound_ns": grant.bound_ns,
             "routes": describe_routes(&network, &detail),
             "egresses": egresses,
+        })))
+    }
+
+    /// The intervals are absent for a flow without a history.
+    async fn describe_history(self: Arc<Self>, CircuitName { source, name }: CircuitName) -> Reply {
+        let Context { overlay, limits, store } = &*self.context;
+        let network = store.read().network.clone();
+        let endpoint = network.find_endpoint(&source).map(|id| network.get_endpoint(id));
+        let endpoint = endpoint
+            .ok_or_else(|| (StatusCode::NOT_FOUND, format!("unknown endpoint {source:?}")))?;
+        let now = Timestamp::now();
+        let (since, key) = (now - HISTORY_DURATION, (source, name));
+        let homes =
+            endpoint.home_relays.iter().filter(|_| network.cluster_version >= ClusterVersion::V2);
+        let histories = join_all(homes.map(async |&home| {
+            let relay = &network.get_relay(home).name;
+            anyhow::ensure!(
+                store.read().relays[home.to_index()].is_reachable,
+                "{relay} is unreachable"
+            );
+            let fetch_page = |query| limits.browsers.run_query(overlay.fetch_events(relay, query));
+            RelayHistory::fetch(since, now, Some(key.1.clone()), fetch_page)
+                .await
+                .context(relay.clone())
+        }))
+        .await;
+        let errors =
+            histories.iter().filter_map(|result| Some(format!("{:#}", result.as_ref().err()?)));
+        let records = histories
+            .iter()
+            .flatten()
+            .filter_map(|history| history.timelines.get(&key).zip(history.end));
+        let record =
+            records.fold(None, |merged: Option<(Timeline, Timestamp)>, (timeline, end)| {
+                let (merged, latest) = merged.unwrap_or((Timeline::default(), end));
+                Some((merged.merge(timeline), latest.max(end)))
+            });
+        Ok(Json(json!({
+            "errors": Value::from_iter(errors),
+            "intervals": record.as_ref().map(|(timeline, end)| timeline.list_intervals(since, *end)),
+            "state_start": record.as_ref().and_then(|(timeline, end)| timeline.find_state_start(*end)),
         })))
     }
 

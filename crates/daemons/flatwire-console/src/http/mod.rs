@@ -28,6 +28,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/console.css", "text/css; charset=utf-8", include_str!("../../assets/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../../assets/icon.svg")),
     ("/alerts.js", JAVASCRIPT, include_str!("../../assets/alerts.js")),
+    ("/circuits.js", JAVASCRIPT, include_str!("../../assets/circuits.js")),
     ("/details.js", JAVASCRIPT, include_str!("../../assets/details.js")),
     ("/elements.js", JAVASCRIPT, include_str!("../../assets/elements.js")),
     ("/flows.js", JAVASCRIPT, include_str!("../../assets/flows.js")),

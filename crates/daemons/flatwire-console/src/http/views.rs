@@ -80,6 +80,7 @@ pub(crate) async fn get_overview(State(store): State<SharedStore>) -> Json<Value
         "planners": Value::from_iter(planners),
         "flow_counts": flow_counts,
         "failed_flows": store.list_flow_failures(),
+        "unavailable_circuits": store.list_unavailable_circuits(),
         "omits_failed_flows": store.omits_flow_failures(),
         "event_log_gap_count": store.count_event_log_gaps(),
         "failure_window_s": RECENT_FAILURE_WINDOW_NS / NS_PER_S,

@@ -136,6 +136,12 @@ fn write_activities(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
 }
 
 fn write_flows(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let circuits = store.list_unavailable_circuits();
+    let states = Vec::from_iter(circuits.iter().map(|circuit| circuit.state.to_string()));
+    let series = circuits.iter().zip(&states).map(|(circuit, state)| {
+        (vec![("source", circuit.source), ("flow", circuit.name), ("state", state.as_str())], 1.0)
+    });
+    writer.write_family("circuit_unavailable", "A circuit that is not known to work.", series)?;
     let Some(flow_counts) = store.get_flow_counts() else { return Ok(()) };
     let classes = FLOW_CLASSES.map(|class| class.to_string());
     let mut write_counts = |name, help, key, get_value: fn(HealthLabel) -> Option<String>| {

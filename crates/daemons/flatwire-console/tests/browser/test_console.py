@@ -107,6 +107,8 @@ def check_healthy_cluster(page: Page, prometheus: Prometheus) -> None:
 
     rules = (REPOSITORY / "packaging/prometheus/alerts.yml").read_text()
     rule_metrics = set(re.findall(r"flatwire_(?!gateway)\w+", rules))
+    # It has no series without a fault. The tutorial's suite causes one.
+    rule_metrics.remove("flatwire_circuit_unavailable")
     wait_until(
         lambda: rule_metrics <= prometheus.query_labels('{job="flatwire"}', "__name__")
     )
@@ -208,9 +210,11 @@ def test_flow_page_drops_its_state_when_cut_off_from_the_leader(
         cluster.crash_node("relays", "north-1")
         cluster.crash_node("relays", SOUTH_RELAY)
         expect(page.locator("#panel .protected")).to_have_count(0, timeout=8000)
-        expect(page.locator("#panel")).to_have_text(
+        expect(page.locator("#panel .error")).to_have_text(
             "No current data: no planner leader is reachable"
         )
+        expect(page.locator("#panel h2, #panel dl")).to_have_count(0)
+        expect(page.locator("#state-since")).to_contain_text("down since")
         expect(get_tile(page, TRIP_TILE)).to_have_class("card unknown")
         expect(page.get_by_role("alert")).to_contain_text("This console is cut off")
 

@@ -5,14 +5,12 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use flatwire_flow::goose::{
-    CONTROL_BLOCK_REFERENCE_TAG, STATE_NUMBER_TAG, decode_unsigned, find_pdu_fields, split_header,
-    take_element,
+    CONTROL_BLOCK_REFERENCE_TAG, DATA_TAG, STATE_NUMBER_TAG, STATE_TIME_TAG, decode_unsigned,
+    find_pdu_fields, split_header, take_element,
 };
 use macaddr::MacAddr6;
 
 const TIME_TO_LIVE_TAG: u8 = 0x81;
-const STATE_TIME_TAG: u8 = 0x84;
-const DATA_TAG: u8 = 0xab;
 
 /// The origin of a sequence of states. It displays as the addresses that identify the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

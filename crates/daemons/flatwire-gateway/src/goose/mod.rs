@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
-use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
+use flatwire_flow::goose::{ADDRESS_BYTES, is_simulated, split_header};
 use flatwire_sys::ethernet::{
     get_bound_interface, get_interface_flags, marks_sent_frames, open_ethernet_socket,
 };
@@ -143,7 +143,10 @@ impl GooseAdapter {
                 continue;
             }
             let summary = parse_frame(frame);
-            if let Some(FrameSummary { control_block, .. }) = summary {
+            // A test set neither stands in for a silent publisher, nor is missed after its test.
+            if let Some(FrameSummary { control_block, .. }) =
+                summary.filter(|_| !is_simulated(frame))
+            {
                 let time_to_live = parse_time_to_live(frame);
                 self.lock_publishers().record_local_frame(
                     Instant::now(),
@@ -233,6 +236,10 @@ impl GooseAdapter {
             return;
         };
         let spec = &sender.get_info().spec;
+        if frame.len() > spec.max_message_bytes as usize {
+            self.lock_publishers()
+                .record_oversized_frame(Instant::now(), parse_time_to_live(&frame));
+        }
         // The rest of the flow is for the probes and the other services. An outdated flow has no probes.
         let contract = match &self.uplink.service.flow {
             Some(own) if scheduler.is_shared || self.uplink.flow.has_all_tokens(&sender) => {
@@ -311,11 +318,10 @@ impl Adapter for GooseAdapter {
         let mut transmission = self.lock_taps().start_transmission();
         let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
         lan.lock_injected_states().record_frame(Instant::now(), summary);
-        self.lock_publishers().record_remote_frame(
-            Instant::now(),
-            control_block,
-            parse_time_to_live(frame),
-        );
+        if !is_simulated(frame) {
+            let time_to_live = parse_time_to_live(frame);
+            self.lock_publishers().record_remote_frame(Instant::now(), control_block, time_to_live);
+        }
         if let Err(error) = result {
             let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
             self.report_frame_error(summary, frame, detail);
@@ -330,8 +336,12 @@ impl Adapter for GooseAdapter {
         )
     }
 
-    fn has_silent_sender(&self) -> bool {
-        self.lock_publishers().has_silent_sender()
+    fn get_check_interval(&self) -> Duration {
+        self.lock_publishers().compute_check_interval()
+    }
+
+    fn find_sender_fault(&self) -> Option<&'static str> {
+        self.lock_publishers().find_fault(Instant::now())
     }
 
     fn check_socket(&self, lan: &LanStatus) -> bool {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use super::frame::{ControlBlock, format_address};
 use super::{DEFAULT_TIME_TO_LIVE, FrameFilter};
 use crate::lan::{MAX_TIME_TO_LIVE, TIME_TO_LIVE_MARGIN};
+use crate::service::{CHECK_INTERVAL, SILENT_SENDER_CAUSE};
 use crate::silence::{FIRST_MESSAGE_TIMEOUT, SilenceMonitor};
 use crate::uplink::Uplink;
 
@@ -44,6 +45,8 @@ pub(super) struct PublisherMonitor {
     /// Whether the service selects one `gocbRef`, so that a frame from another address is a spare device's.
     has_one_block: bool,
     latest_sender: Option<Sender>,
+    /// Until when a frame that was too large is the latest of its control block.
+    oversize_end: Option<Instant>,
 }
 
 impl PublisherMonitor {
@@ -66,6 +69,7 @@ impl PublisherMonitor {
             has_max_time: filter.max_time.is_some(),
             has_one_block: incoming.unwrap_or(filter).control_block.is_some(),
             latest_sender: None,
+            oversize_end: None,
         }
     }
 
@@ -77,8 +81,20 @@ impl PublisherMonitor {
         self.senders.expect_message(sender, deadline);
     }
 
-    pub(super) fn has_silent_sender(&self) -> bool {
-        self.senders.has_silent_sender()
+    pub(super) fn compute_check_interval(&self) -> Duration {
+        self.senders.compute_check_interval(CHECK_INTERVAL)
+    }
+
+    pub(super) fn find_fault(&self, now: Instant) -> Option<&'static str> {
+        let is_oversized = Some(now) < self.oversize_end;
+        (self.senders.has_silent_sender().then_some(SILENT_SENDER_CAUSE))
+            .or(is_oversized.then_some("a publisher's frames exceed max_message_bytes"))
+    }
+
+    /// Records a frame that the flow cannot carry, although it carries the probes.
+    pub(super) fn record_oversized_frame(&mut self, now: Instant, time_to_live: Option<Duration>) {
+        let end = compute_deadline(now, time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
+        self.oversize_end = self.oversize_end.max(Some(end));
     }
 
     /// Records a selected frame of this LAN.

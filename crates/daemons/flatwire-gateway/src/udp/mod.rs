@@ -35,7 +35,7 @@ use crate::message::{Message, hash_text};
 use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
-use crate::service::Adapter;
+use crate::service::{Adapter, SILENT_SENDER_CAUSE};
 use crate::uplink::Uplink;
 
 /// How long a datagram blocks the thread for a neighbor that the kernel had forgotten.
@@ -426,8 +426,8 @@ impl Adapter for UdpAdapter {
         }
     }
 
-    fn has_silent_sender(&self) -> bool {
-        self.lock_state().streams.as_ref().is_some_and(StreamMonitor::has_silent_sender)
+    fn find_sender_fault(&self) -> Option<&'static str> {
+        self.lock_state().streams.as_ref()?.has_silent_sender().then_some(SILENT_SENDER_CAUSE)
     }
 
     /// Also resolves the device's address ahead of the next datagram.

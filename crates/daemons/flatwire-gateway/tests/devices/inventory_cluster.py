@@ -16,8 +16,10 @@ def run_flatwire(*arguments: object) -> str:
 class InventoryCluster(Cluster):
     """Each relay is the home of the endpoint of its name. `flow_rows` are the flows.csv."""
 
-    def __init__(self, directory: Path, flow_rows: list[str]) -> None:
-        self.directory, self.processes = directory, []
+    def __init__(
+        self, directory: Path, flow_rows: list[str], latency_ms: int = 100
+    ) -> None:
+        self.directory, self.processes, self.latency_ms = directory, [], latency_ms
         run_flatwire("key", "generate", "--authority", directory / "authority.key")
         self.write_inventory(directory / "inventory", flow_rows)
         self.configure_network()
@@ -66,7 +68,7 @@ class InventoryCluster(Cluster):
             ],
             "links": [
                 "a,b,latency_ms,min_latency_ms,capacity_bps,a_address,b_address",
-                f"west,east,100,0,100000000,127.0.0.1:{next(PORTS)},127.0.0.2:{next(PORTS)}",
+                f"west,east,{self.latency_ms},0,100000000,127.0.0.1:{next(PORTS)},127.0.0.2:{next(PORTS)}",
             ],
             "endpoints": ["name,home_relays"] + [f"{host},{host}" for host in HOSTS],
             "policy": [

@@ -38,10 +38,10 @@ EXAMPLE_DIRECTORY = Path(__file__).parents[5] / "examples/scl"
 class Grid:
     """Two sites, whose gateways' files name only their interfaces."""
 
-    def __init__(self, stack: contextlib.ExitStack) -> None:
+    def __init__(self, stack: contextlib.ExitStack, latency_ms: int = 100) -> None:
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.services_file = self.directory / "inventory/services.csv"
-        self.cluster = InventoryCluster(self.directory, FORECAST)
+        self.cluster = InventoryCluster(self.directory, FORECAST, latency_ms)
         stack.callback(self.cluster.close)
         self.cluster.start_nodes()
         self.lans = {name: create_lan(2) for name in ["west", "east"]}
@@ -110,8 +110,8 @@ def check_echo(master: socket.socket, data: bytes) -> None:
     assert master.makefile("rb").read(len(data)) == data
 
 
-def format_trip(control_block: str) -> str:
-    return f"trip-{control_block},goose,,west,east,4000,,,{WEST_GROUP},{control_block}"
+def format_trip(control_block: str, deadline_ms: int = 4_000) -> str:
+    return f"trip-{control_block},goose,,west,east,{deadline_ms},,,{WEST_GROUP},{control_block}"
 
 
 def test_added_changed_and_removed_services_disturb_no_other(grid: Grid) -> None:
@@ -159,6 +159,51 @@ def test_added_changed_and_removed_services_disturb_no_other(grid: Grid) -> None
     wait_until(lambda: sent[-1] in received)
     assert [other for other in received if other != frame] == sent
     assert master.makefile("rb").read(len(sent) * len(frame)) == b"".join(sent)
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_one_trip_that_the_peer_cannot_deliver_faults_the_shared_circuit(
+    grid: Grid, is_missing: bool
+) -> None:
+    """The peer's file takes the name of the second row, or that row names an absent interface."""
+    if is_missing:
+        grid.gateways[1].close()
+        tables = format_table("", interface=grid.lans["east"][0])
+        tables += format_table(
+            "[[goose]]", name="trip-B", interface="lo", peers=["west"]
+        )
+        grid.gateways[1] = Gateway(grid.cluster, "east", tables)
+    with contextlib.closing(grid.gateways[1]):
+        rows = [
+            f"{HEADER},max_time_ms,destination_interface",
+            format_trip("A") + ",,60000",
+        ]
+        grid.services_file.write_text("\n".join(rows))
+        grid.publish_rows(None)
+        wait_until(lambda: grid.gateways[0].read_metric("healthy") == 1)
+        rows.append(format_trip("B") + ",,60000," + ("" if is_missing else "absent"))
+        grid.services_file.write_text("\n".join(rows))
+        alarm_count = grid.gateways[0].count_alarms("peer_lost")
+        grid.publish_rows(None)
+        # This times out before gateways with different versions would give up.
+        wait_until(lambda: grid.gateways[0].count_alarms("peer_lost") > alarm_count)
+        assert grid.gateways[0].read_metric("healthy") == 0
+
+
+def test_frames_past_the_size_limit_fault_the_circuit(grid: Grid) -> None:
+    grid.services_file.write_text(f"{HEADER},max_time_ms\n{format_trip('A')},,60000")
+    grid.publish_rows(None)
+    grid.wait_for_health(1)
+    open_raw_socket(grid.lans["west"][1]).send(
+        build_state(1, ord("A"), 1, 0).ljust(513, b"\0")
+    )
+    command = [
+        "events",
+        "circuits",
+        "--relay",
+        *grid.cluster.summary["endpoints"]["west"],
+    ]
+    wait_until(lambda: "frames exceed max_message_bytes" in run_flatwire(*command))
 
 
 def test_busy_service_leaves_the_others_of_its_flow_their_share(grid: Grid) -> None:

@@ -60,6 +60,7 @@ async fn unread_streams_do_not_block_the_others_of_their_connection() {
             endpoint,
             client_ns: 0,
             confirms_pauses: false,
+            is_gateway: false,
         };
         requests.send_item(request, Priority::Normal).unwrap();
         streams.push((requests, events));

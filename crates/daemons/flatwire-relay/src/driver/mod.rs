@@ -161,7 +161,7 @@ impl Driver {
     /// Gives the core a later network version, and detaches the clients whose credentials it revokes.
     pub(crate) fn apply_network(&mut self, network: Arc<Network>) {
         self.access.load_credentials(&network);
-        self.recorder.handle_network(network.clone());
+        self.recorder.handle_network(self.clock.now_ns(), network.clone());
         self.padded_ns = estimate_padded_ns(&network, self.core.get_relay_id());
         self.slot_times = TimeGrid::from_slots(&network, self.core.get_relay_id());
         self.core.handle_network(self.clock.now_ns(), network);
@@ -197,8 +197,13 @@ impl Driver {
                 self.recorder.handle_event(now_ns, connection, &event);
                 self.send_event(connection, event, priority);
             }
-            RelayOutput::Instruction(instruction) => self.recorder.handle_instruction(instruction),
+            RelayOutput::Instruction(instruction) => {
+                self.recorder.handle_instruction(now_ns, instruction)
+            }
             RelayOutput::UnreportedReceipt(event) => self.recorder.handle_receipt(now_ns, &event),
+            RelayOutput::CircuitRoutes { flow, state } => {
+                self.recorder.handle_routes(now_ns, flow, state)
+            }
             RelayOutput::Planner(datagram) => {
                 // The sender retries a datagram that an absent or stalled planner misses.
                 if let Some((planner, _)) = self.planners.get(&datagram.destination) {

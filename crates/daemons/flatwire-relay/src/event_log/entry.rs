@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flatwire_edge::describe_grant;
 use flatwire_flow::api::FlowInfo;
-use flatwire_management::FailureKind;
+use flatwire_management::{CircuitState, FailureKind};
 pub use flatwire_management::{EventKind, EventRow, EventStream};
 use flatwire_model::{EndpointId, Grant, LinkId, NS_PER_US, Network, Route};
 use jiff::Timestamp;
@@ -34,6 +34,9 @@ pub(super) struct Fields {
     /// The links that were out of service when a trip's outcome timed out.
     pub down_links: Option<Arc<[LinkId]>>,
     pub detail: String,
+    /// The repeats for which the row stands, if it is not just that of `trip`.
+    pub repeat_count: Option<u32>,
+    pub state: Option<CircuitState>,
 }
 
 impl Fields {
@@ -65,6 +68,11 @@ impl Entry {
             control_block: frame.map(|frame| frame.control_block.clone()),
             st_num: frame.map(|frame| frame.state_number),
             sq_num: frame.map(|frame| frame.sequence_number),
+            is_simulated: frame.map(|frame| frame.is_simulated),
+            repeat_count: fields
+                .repeat_count
+                .or(fields.trip.as_ref().and_then(|trip| trip.is_repeat.then_some(1))),
+            state: fields.state,
             counted_as: fields.counted_as,
             sequence: fields.sequence,
             age_us: fields.age_ns.map(|age_ns| age_ns.div_ceil(NS_PER_US)),

@@ -1,5 +1,6 @@
-//! The durable, bounded record of trip outcomes, admissions and changes in a relay's state directory.
+//! The durable, bounded record of trip outcomes, admissions, changes and circuit states in a relay's state directory.
 
+mod circuit_states;
 mod early_acknowledgements;
 mod entry;
 mod lines;
@@ -8,6 +9,7 @@ mod query;
 mod recent_failures;
 mod recorded_legs;
 mod recorder;
+mod repeats;
 mod run_marker;
 mod segments;
 mod stored_failures;

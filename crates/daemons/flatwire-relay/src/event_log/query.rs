@@ -8,6 +8,7 @@ use jiff::Timestamp;
 
 use super::entry::{EventKind, EventRow, EventStream};
 use super::lines::{HEADER_LINE, has_supported_version, parse_row, split_lines};
+use super::run_marker::RunMarker;
 use super::segments::{SEGMENT_BYTES, get_stream_directory, list_segments, read_segment};
 
 fn read_write_time(path: &Path) -> Option<Timestamp> {
@@ -52,12 +53,31 @@ pub fn read_event_page(
     query: &EventQuery,
     max_row_count: usize,
 ) -> anyhow::Result<EventPage> {
+    let stored_until = RunMarker::new(state_directory).read_time();
+    let (rows, next) = read_rows(state_directory, query, max_row_count)?;
+    Ok(EventPage { rows, next, stored_until })
+}
+
+fn read_rows(
+    state_directory: &Path,
+    query: &EventQuery,
+    max_row_count: usize,
+) -> anyhow::Result<(Vec<EventRow>, Option<EventCursor>)> {
     let directory = get_stream_directory(state_directory, query.stream);
     let segments = list_segments(&directory).with_context(|| directory.display().to_string())?;
     let mut segments =
         segments.into_iter().skip_while(|(index, _)| *index < query.cursor.segment_index);
-    let Some((segment_index, path)) = segments.next() else { return Ok(EventPage::default()) };
+    let Some((segment_index, path)) = segments.next() else { return Ok((Vec::new(), None)) };
     let is_finished = segments.next().is_some();
+    let next =
+        is_finished.then_some(EventCursor { segment_index: segment_index + 1, offset_bytes: 0 });
+    // Reports are frequent, so they skip the old segments. An export also finds rows from before a step of the clock.
+    let is_report = query.is_failure_only || query.stream == EventStream::Circuits;
+    if is_report
+        && query.since.zip(read_write_time(&path)).is_some_and(|(since, time)| time < since)
+    {
+        return Ok((Vec::new(), next));
+    }
     let bytes = read_segment(&path).with_context(|| path.display().to_string())?;
     ensure!(
         has_supported_version(&bytes),
@@ -83,8 +103,7 @@ pub fn read_event_page(
             }));
             // A page starts with an intact row that is no gap, so that a gap has a start time.
             if rows.len() >= max_row_count && row.event != EventKind::Gap {
-                let next = Some(EventCursor { segment_index, offset_bytes });
-                return Ok(EventPage { rows, next });
+                return Ok((rows, Some(EventCursor { segment_index, offset_bytes })));
             }
             let previous_time = previous.as_ref().map(|row: &EventRow| row.time);
             rows.extend(query.matches(&row, previous_time).then(|| row.clone()));
@@ -106,6 +125,5 @@ pub fn read_event_page(
         detail
             .and_then(|text| describe_loss(query, text, previous.as_ref(), read_write_time(&path))),
     );
-    let next = EventCursor { segment_index: segment_index + 1, offset_bytes: 0 };
-    Ok(EventPage { rows, next: is_finished.then_some(next) })
+    Ok((rows, next))
 }

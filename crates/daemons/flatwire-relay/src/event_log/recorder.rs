@@ -1,5 +1,6 @@
 //! Derives events from the requests, events and instructions that pass through the driver.
 
+mod circuits;
 mod egress;
 mod ingress;
 
@@ -10,19 +11,23 @@ use std::time::Duration;
 
 use flatwire_control::messages::Instruction;
 use flatwire_flow::api::{ClientRequest, FlowOperation, OperationReply, RelayEvent, RequestId};
+use flatwire_flow::probe::is_probe;
 use flatwire_management::{FailedFlow, FailureKind, RECENT_FAILURE_WINDOW_NS, TripCounters};
 use flatwire_model::{
-    EndpointId, FlowClass, FlowId, Grant, LinkId, MAX_NAME_BYTES, NS_PER_S, Network, RelayId,
+    ClusterVersion, EndpointId, FlowClass, FlowId, Grant, LinkId, MAX_NAME_BYTES, NS_PER_S,
+    Network, RelayId,
 };
 use flatwire_node::ConnectionId;
 use jiff::Timestamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::ingress::SentTrip;
+use super::circuit_states::CircuitStates;
 use super::early_acknowledgements::EarlyAcknowledgements;
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::recent_failures::RecentFailures;
 use super::recorded_legs::{RecordedLegs, SentKey};
+use super::repeats::RepeatCounter;
 use super::trip::{FailureCause, Trip};
 use super::writer::EntryQueue;
 
@@ -47,6 +52,7 @@ struct Client {
     endpoint: EndpointId,
     /// Whether the client sends `ReportOutcome`, as every library that confirms pauses does.
     reports_outcomes: bool,
+    is_gateway: bool,
     /// The flow name of each unanswered `Open`.
     opens: BTreeMap<RequestId, String>,
 }
@@ -73,6 +79,10 @@ pub(crate) struct Recorder {
     rejection_counts: FxHashMap<(EndpointId, String), u32>,
     /// The trips that the core has not answered yet, with their sequence numbers.
     submitted_trips: BTreeMap<(FlowId, u64), Arc<Trip>>,
+    /// The same for the gateways' probes, which have no rows, with the times at which they expire.
+    submitted_probes: FxHashMap<(FlowId, u64), u64>,
+    repeats: RepeatCounter,
+    circuits: CircuitStates,
     recent_failures: RecentFailures,
     /// Whether `recent_failures` includes those of earlier runs.
     has_stored_failures: bool,
@@ -85,8 +95,13 @@ impl Recorder {
     pub(crate) const TICK_INTERVAL: Duration =
         Duration::from_nanos(OUTCOME_TIMEOUT_NS / TIMEOUT_TICK_COUNT as u64);
 
-    pub(crate) fn new(queue: EntryQueue, relay: RelayId, network: Arc<Network>) -> Self {
-        let recorder = Self {
+    pub(crate) fn new(
+        now_ns: u64,
+        queue: EntryQueue,
+        relay: RelayId,
+        network: Arc<Network>,
+    ) -> Self {
+        let mut recorder = Self {
             trip_counters: TripCounters::default(),
             queue,
             relay,
@@ -102,17 +117,23 @@ impl Recorder {
             acknowledged_trips: FxHashMap::default(),
             rejection_counts: FxHashMap::default(),
             submitted_trips: BTreeMap::new(),
+            submitted_probes: FxHashMap::default(),
+            repeats: RepeatCounter::default(),
+            circuits: CircuitStates::default(),
             recent_failures: RecentFailures::default(),
             has_stored_failures: false,
             tick_times_ns: VecDeque::new(),
         };
         recorder.record_change(EventKind::NetworkApplied, "relay started");
+        recorder.circuits.handle_network(now_ns, &recorder.network, relay);
         recorder
     }
 
-    pub(crate) fn handle_network(&mut self, network: Arc<Network>) {
+    pub(crate) fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.network = network;
         self.record_change(EventKind::NetworkApplied, "");
+        self.circuits.handle_network(now_ns, &self.network, self.relay);
+        self.store_circuit_rows();
     }
 
     /// Has the writer pad each of its rounds to `byte_count`, unless that is 0.
@@ -131,7 +152,7 @@ impl Recorder {
         self.push_entry(EventStream::Changes, event, Fields { detail, ..Fields::default() });
     }
 
-    pub(crate) fn handle_instruction(&mut self, instruction: Instruction) {
+    pub(crate) fn handle_instruction(&mut self, now_ns: u64, instruction: Instruction) {
         let (event, grant) = match instruction {
             Instruction::Install { grant, .. } => {
                 self.trip_flows.extend((grant.spec.class == FlowClass::Trip).then_some(grant.flow));
@@ -141,7 +162,12 @@ impl Recorder {
             }
             Instruction::Remove(flow) => {
                 self.trip_flows.remove(&flow);
-                (EventKind::Removed, self.grants.remove(&flow))
+                let grant = self.grants.remove(&flow);
+                if let Some(grant) = &grant {
+                    self.circuits.handle_routes(now_ns, grant, None);
+                    self.store_circuit_rows();
+                }
+                (EventKind::Removed, grant)
             }
         };
         if grant.is_some() {
@@ -157,10 +183,11 @@ impl Recorder {
         request: &ClientRequest,
     ) {
         match (request, self.clients.get_mut(&connection)) {
-            (ClientRequest::Attach { endpoint, confirms_pauses, .. }, None) => {
+            (ClientRequest::Attach { endpoint, confirms_pauses, is_gateway, .. }, None) => {
                 let client = self.network.find_endpoint(endpoint).map(|endpoint| Client {
                     endpoint,
                     reports_outcomes: *confirms_pauses,
+                    is_gateway: *is_gateway,
                     opens: BTreeMap::new(),
                 });
                 self.clients.extend(client.map(|client| (connection, client)));
@@ -171,20 +198,31 @@ impl Recorder {
             ) if put.change.get_spec().is_some() => {
                 client.opens.insert(*request, truncate_text(&put.name, MAX_NAME_BYTES));
             }
-            (ClientRequest::Send(message), Some(&mut Client { endpoint, .. })) => {
-                if let Some(grant) = self.find_outgoing_grant(endpoint, message.flow) {
-                    let trip = Trip::new(now_ns, grant, message.origin_ns, &message.payload);
-                    self.submitted_trips.insert((message.flow, message.sequence), trip);
+            (ClientRequest::Send(message), Some(&mut Client { endpoint, is_gateway, .. })) => {
+                let key = (message.flow, message.sequence);
+                match self.find_outgoing_grant(endpoint, message.flow) {
+                    Some(grant) if self.is_probe(is_gateway, &message.payload) => {
+                        self.submitted_probes.insert(key, now_ns + grant.bound_ns);
+                    }
+                    Some(grant) => {
+                        let trip = self.classify_trip(
+                            Trip::new(now_ns, grant, message.origin_ns, &message.payload),
+                            None,
+                        );
+                        self.submitted_trips.insert(key, trip);
+                    }
+                    None => {}
                 }
             }
             (
                 ClientRequest::ReportRejection { flow, origin_ns, payload, rejection },
-                Some(&mut Client { endpoint, .. }),
+                Some(&mut Client { endpoint, is_gateway, .. }),
             ) => {
                 if let Some(grant) = self.find_outgoing_grant(endpoint, *flow)
-                    && !flatwire_flow::probe::is_probe(payload)
+                    && !self.is_probe(is_gateway, payload)
                 {
-                    let trip = Trip::new(now_ns, grant, *origin_ns, payload);
+                    let trip =
+                        self.classify_trip(Trip::new(now_ns, grant, *origin_ns, payload), None);
                     let cause = FailureCause::RejectedBySender(*rejection);
                     let fields = Fields { cause: Some(cause), ..describe_trip(trip, None) };
                     self.record_rejection(now_ns, fields, FailureKind::Unsent);
@@ -192,6 +230,14 @@ impl Recorder {
             }
             (ClientRequest::ReportOutcome(report), Some(&mut Client { endpoint, .. })) => {
                 self.handle_outcome_report(now_ns, endpoint, report);
+            }
+            (
+                ClientRequest::ReportCircuit { sent_ns, report },
+                Some(&mut Client { endpoint, .. }),
+            ) => {
+                let grant = report.flow.and_then(|flow| self.grants.get(&flow)).map(Arc::as_ref);
+                self.circuits.handle_report(now_ns, endpoint, *sent_ns, report, grant);
+                self.store_circuit_rows();
             }
             (ClientRequest::Acknowledge(ranges), Some(&mut Client { endpoint, .. })) => {
                 for range in ranges {
@@ -226,11 +272,13 @@ impl Recorder {
             RelayEvent::Receipt { .. } => self.handle_receipt(now_ns, event),
             RelayEvent::Deliver(ref message) => {
                 if let Some(grant) = self.find_trip_grant(message.flow)
-                    && let Some(client) = self.clients.get(&connection)
+                    && let Some(&Client { endpoint, is_gateway, .. }) =
+                        self.clients.get(&connection)
+                    && !self.is_probe(is_gateway, &message.payload)
                 {
-                    let key = (message.flow, client.endpoint, message.sequence);
                     let trip = Trip::new(now_ns, grant, message.origin_ns, &message.payload);
-                    self.handle_delivery(key, trip);
+                    let trip = self.classify_trip(trip, Some(endpoint));
+                    self.handle_delivery((message.flow, endpoint, message.sequence), trip);
                 }
             }
             RelayEvent::Reply { request, ref reply } => {
@@ -247,6 +295,8 @@ impl Recorder {
             self.tick_times_ns.pop_front();
         }
         self.tick_times_ns.push_back(now_ns);
+        self.circuits.advance_time(now_ns);
+        self.store_circuit_rows();
         if let Some(failures) = self.queue.take_stored_failures() {
             self.recent_failures.prepend(failures);
             self.has_stored_failures = true;
@@ -269,9 +319,15 @@ impl Recorder {
         for (key, pending) in Vec::from_iter(self.received_trips.extract_if(.., is_overdue)) {
             let fields = describe_failure(key, pending.trip, pending.timeout_cause);
             let fields = self.count_failure(now_ns, fields, FailureKind::Nothing);
-            self.push_entry(EventStream::Trips, EventKind::Unconfirmed, fields);
+            self.push_trip_entry(EventKind::Unconfirmed, fields);
         }
         self.submitted_trips.retain(|_, trip| !has_timed_out(trip));
+        self.submitted_probes.retain(|_, expiry_ns| *expiry_ns >= cutoff_ns);
+        for (event, fields) in self.repeats.poll_summaries(now_ns) {
+            self.push_entry(EventStream::Trips, event, fields);
+        }
+        self.circuits.expire_reports(now_ns, cutoff_ns);
+        self.store_circuit_rows();
         self.recent_failures.remove_expired(now_ns);
         self.early_acknowledgements.remove_expired(now_ns);
         self.acknowledged_trips.retain(|_, expiry_ns| now_ns <= *expiry_ns);
@@ -282,6 +338,12 @@ impl Recorder {
     /// Records what a stop of the relay would otherwise omit without a trace.
     pub(crate) fn record_stop(&mut self) {
         self.record_counted_rejections();
+        for (event, fields) in self.repeats.take_summaries() {
+            self.push_entry(EventStream::Trips, event, fields);
+        }
+        let fields =
+            Fields { age_ns: Some(0), detail: "the relay stopped".into(), ..Fields::default() };
+        self.push_entry(EventStream::Circuits, EventKind::Gap, fields);
         if let pending_count @ 1.. = self.sent_trips.len() + self.received_trips.len() {
             let detail = format!("the relay stopped before it knew {pending_count} outcomes");
             self.push_entry(
@@ -370,7 +432,24 @@ impl Recorder {
 
     fn record_outcome(&mut self, event: EventKind, fields: Fields) {
         self.trip_counters.count_event(event);
-        self.push_entry(EventStream::Trips, event, fields);
+        self.push_trip_entry(event, fields);
+    }
+
+    /// A gateway of release 0.10.0 does not state that it is one.
+    fn is_probe(&self, is_gateway: bool, payload: &[u8]) -> bool {
+        is_probe(is_gateway || self.network.cluster_version < ClusterVersion::V2, payload)
+    }
+
+    fn classify_trip(&mut self, mut trip: Trip, destination: Option<EndpointId>) -> Arc<Trip> {
+        self.repeats.classify_trip(&mut trip, destination);
+        Arc::new(trip)
+    }
+
+    /// Stores or counts the event of one trip.
+    fn push_trip_entry(&mut self, event: EventKind, fields: Fields) {
+        for fields in self.repeats.filter_event(event, fields).into_iter().flatten() {
+            self.push_entry(EventStream::Trips, event, fields);
+        }
     }
 
     fn push_entry(&self, stream: EventStream, event: EventKind, fields: Fields) {

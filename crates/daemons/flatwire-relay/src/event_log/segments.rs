@@ -170,11 +170,9 @@ mod tests {
         let mut next = Some(EventCursor::default());
         while let Some(cursor) = next {
             let query = EventQuery {
-                stream: EventStream::Trips,
-                since: None,
-                until: None,
                 flow: flow.map(str::to_owned),
                 cursor,
+                ..EventQuery::new(EventStream::Trips)
             };
             let page = read_event_page(directory.path(), &query, 2)?;
             for row in page.rows {

@@ -47,13 +47,8 @@ pub(super) fn read_stored_failures(
         }
         let mut cursor = find_start_cursor(state_directory, stream, since)?;
         while let Some(page_cursor) = cursor {
-            let query = EventQuery {
-                stream,
-                flow: None,
-                since: Some(since),
-                until: None,
-                cursor: page_cursor,
-            };
+            let query =
+                EventQuery { since: Some(since), cursor: page_cursor, ..EventQuery::new(stream) };
             let page = read_event_page(state_directory, &query, PAGE_ROW_COUNT)?;
             page.rows.into_iter().for_each(|row| count_row(&mut failures, network, start, row));
             cursor = page.next;
@@ -79,7 +74,7 @@ fn count_row(failures: &mut RecentFailures, network: &Network, start: StartTime,
         (Gap, ..) if expiry_ns == start.monotonic_ns => {
             failures.add_gap(start.compute_expiry_ns(start.wall_time));
         }
-        // These also are the row that counts further rejections, and the rows of earlier releases.
+        // These also are the rows that count further rejections and repeats, and the rows of earlier releases.
         (Gap | Rejected | NotDelivered | Unconfirmed, ..) => failures.add_gap(expiry_ns),
         _ => {}
     }

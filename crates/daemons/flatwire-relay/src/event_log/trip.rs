@@ -6,7 +6,6 @@ use std::sync::atomic::AtomicBool;
 
 use flatwire_flow::api::Rejection;
 use flatwire_flow::goose::FrameIdentity;
-use flatwire_flow::probe::is_probe;
 use flatwire_model::Grant;
 
 /// A message of a trip flow, as it reached this relay. The rows of all its destinations share it.
@@ -16,23 +15,23 @@ pub(super) struct Trip {
     pub origin_ns: u64,
     pub arrival_age_ns: u64,
     pub frame: Option<FrameIdentity>,
-    /// Whether it is a gateway's probe, which has no rows and is not counted.
-    pub is_probe: bool,
+    /// Whether `frame` repeats the state of an earlier frame.
+    pub is_repeat: bool,
     /// Set by the first destination that fails, so that the trip is counted once.
     pub has_failed: AtomicBool,
 }
 
 impl Trip {
-    pub(crate) fn new(now_ns: u64, grant: Arc<Grant>, origin_ns: u64, payload: &[u8]) -> Arc<Self> {
+    pub(crate) fn new(now_ns: u64, grant: Arc<Grant>, origin_ns: u64, payload: &[u8]) -> Self {
         let origin_ns = origin_ns.min(now_ns);
-        Arc::new(Self {
+        Self {
             grant,
             origin_ns,
             arrival_age_ns: now_ns - origin_ns,
             frame: FrameIdentity::parse(payload),
-            is_probe: is_probe(payload),
+            is_repeat: false,
             has_failed: AtomicBool::new(false),
-        })
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use flatwire_management::RECENT_FAILURE_WINDOW_NS;
 use flatwire_model::Network;
@@ -149,10 +149,15 @@ pub(crate) fn start_writer(
     let queue = EntryQueue::default();
     let marker = RunMarker::new(state_directory);
     let has_lost_events = marker.is_set();
-    if has_lost_events {
+    if let Some(stored_until) = marker.read_time() {
         for &stream in EventStream::VARIANTS {
             let detail = "events may be missing: the relay stopped before it had stored them all";
-            queue.push_entry(stream, create_gap(network, detail.to_owned()));
+            let mut gap = create_gap(network, detail.to_owned());
+            if stream == EventStream::Circuits {
+                gap.fields.age_ns =
+                    u64::try_from(gap.time.duration_since(stored_until).as_nanos()).ok();
+            }
+            queue.push_entry(stream, gap);
         }
     }
     let unanswered_check_count = queue.unanswered_check_count.clone();
@@ -182,9 +187,14 @@ pub(crate) fn start_writer(
         while is_running {
             is_running =
                 stop_receiver.recv_timeout(SYNC_INTERVAL) == Err(RecvTimeoutError::Timeout);
+            let round_time = SystemTime::now();
             let results = Vec::from_iter(writers.iter_mut().map(StreamWriter::store_entries));
-            padding
-                .pad_round(padded_bytes.load(Ordering::Relaxed), results.iter().flatten().copied());
+            // The rows of the circuits do not follow the load, and so need no sync in the other rounds.
+            let padded_results = &results[..EventStream::Circuits as usize];
+            padding.pad_round(
+                padded_bytes.load(Ordering::Relaxed),
+                padded_results.iter().flatten().copied(),
+            );
             let errors = results.into_iter().filter_map(Result::err);
             let describe_error =
                 |error: &std::io::Error| format!("cannot write to {directory}: {error}");
@@ -196,6 +206,10 @@ pub(crate) fn start_writer(
                 true => marker.set(),
                 false => marker.clear(),
             };
+            if is_running && causes.is_empty() {
+                // A failure only lengthens the gap after a crash.
+                let _ = marker.write_time(round_time);
+            }
             let marker_cause = marker_result.as_ref().err().map(describe_error);
             set_fault(FAULT_RESOURCE, causes.into_iter().next().or(marker_cause));
         }

@@ -2,6 +2,7 @@
 
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{decode, encode};
+use flatwire_management::MAX_REPORTED_CIRCUIT_COUNT;
 use flatwire_model::{ClusterVersion, FlowId, NodeId, PreSharedKeyId, PublicKey, RelayId, Release};
 use flatwire_node::{Query, QueryReply};
 use serde::de::DeserializeOwned;
@@ -13,7 +14,7 @@ use super::{find_relay, read_local_events, run_blocking};
 use crate::LogCursor;
 use crate::RelayReport;
 use crate::driver::SharedDriver;
-use crate::event_log::EventQuery;
+use crate::event_log::{EventQuery, EventStream};
 use crate::operations::PageRequest;
 use crate::recent_log::read_log_page;
 
@@ -21,6 +22,8 @@ use crate::recent_log::read_log_page;
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 /// A page must cross a line of 64 kbit/s within the timeout of its query.
 const MAX_EVENT_ROW_COUNT: usize = 32;
+/// These rows have no routes.
+const MAX_CIRCUIT_ROW_COUNT: usize = 128;
 
 /// The index of no [`PeerRequest`].
 const VERSIONED_REQUEST_TAG: u8 = 127;
@@ -148,13 +151,23 @@ async fn answer_peer_request(
             encode_reply(version, &has_key.await.unwrap_or(false))
         }
         PeerRequest::Events(query) => {
-            encode_reply(version, &read_local_events(driver, query, MAX_EVENT_ROW_COUNT).await)
+            let row_count = match query.stream {
+                EventStream::Circuits => MAX_CIRCUIT_ROW_COUNT,
+                _ => MAX_EVENT_ROW_COUNT,
+            };
+            encode_reply(version, &read_local_events(driver, query, row_count).await)
         }
         PeerRequest::Report => {
             let driver = driver.lock();
+            let mut unavailable_circuits =
+                driver.recorder.list_unavailable_circuits(driver.clock.now_ns());
+            let omits_circuits = unavailable_circuits.len() > MAX_REPORTED_CIRCUIT_COUNT;
+            unavailable_circuits.truncate(MAX_REPORTED_CIRCUIT_COUNT);
             encode_reply(
                 version,
                 &RelayReport {
+                    unavailable_circuits,
+                    omits_circuits,
                     status: driver.get_status(),
                     trips: driver.recorder.trip_counters,
                     failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),

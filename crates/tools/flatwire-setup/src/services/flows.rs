@@ -18,11 +18,8 @@ const RATE_SIGNIFICANT_BITS: u32 = 3;
 fn group_services(services: &[Service]) -> BTreeMap<(&str, &str), Vec<&Service>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for service in services {
-        let has_return_flow = service.transport.get_protocol() != Protocol::Goose;
-        for source in
-            service.destinations.iter().filter(|_| has_return_flow).chain([&service.source])
-        {
-            groups.entry((source.as_str(), service.flow.as_str())).or_default().push(service);
+        for source in service.iter_senders() {
+            groups.entry((source, service.flow.as_str())).or_default().push(service);
         }
     }
     groups

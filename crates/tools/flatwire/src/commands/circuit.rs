@@ -154,7 +154,12 @@ fn format_report(report: &DirectionReport) -> [String; 9] {
         format_latency(1),
         format_latency(2),
         format_latency(3),
-        format_ms(report.bound_us * 1_000),
+        // A confirmation also waits for its receipt, which no bound covers.
+        if report.latency_kind == "one_way" {
+            format_ms(report.bound_us * 1_000)
+        } else {
+            "-".into()
+        },
     ]
 }
 

@@ -13,6 +13,7 @@ mod manual;
 mod operate;
 mod plan;
 mod relay;
+mod report;
 mod setup;
 mod upgrade;
 
@@ -56,6 +57,9 @@ pub(crate) enum Command {
     /// Test a gateway's circuit
     #[command(subcommand)]
     Circuit(circuit::Command),
+    /// Summarize the event logs of the relays
+    #[command(subcommand)]
+    Report(report::Command),
     /// Write services from the files of other tools
     #[command(subcommand)]
     Import(import::Command),
@@ -84,6 +88,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Plan(command) => plan::run_command(command),
         Command::Audit(command) => audit::run_command(command),
         Command::Circuit(command) => circuit::run_command(command),
+        Command::Report(command) => report::run_command(command),
         Command::Import(command) => import::run_command(command),
         Command::Lab(command) => lab::run_command(command),
         Command::Doctor(command) => doctor::run_command(command),

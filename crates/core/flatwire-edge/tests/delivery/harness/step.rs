@@ -161,7 +161,9 @@ impl Harness {
                     self.queue_input(peer.to_index(), delay_ms, RelayInput::Control(input));
                 }
             }
-            EdgeOutput::MissingKey { .. } | EdgeOutput::UnreportedReceipt(_) => {}
+            EdgeOutput::MissingKey { .. }
+            | EdgeOutput::UnreportedReceipt(_)
+            | EdgeOutput::CircuitRoutes { .. } => {}
         }
     }
 

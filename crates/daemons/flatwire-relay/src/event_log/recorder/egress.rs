@@ -12,7 +12,7 @@ use crate::event_log::trip::{FailureCause, Trip};
 impl Recorder {
     pub(super) fn handle_delivery(&mut self, key: TripKey, trip: Arc<Trip>) {
         // The edge replaces a provisional copy until it gets the acknowledgement, which may be deferred.
-        if trip.is_probe || self.acknowledged_trips.contains_key(&key) {
+        if self.acknowledged_trips.contains_key(&key) {
             return;
         }
         if let Some(range) = self.early_acknowledgements.find_range(key) {

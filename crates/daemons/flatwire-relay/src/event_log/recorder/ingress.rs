@@ -15,7 +15,7 @@ use super::{
     MAX_REJECTION_COUNT, Recorder, TripKey, describe_failure, describe_outcome, describe_trip,
     truncate_text,
 };
-use crate::event_log::entry::{EventKind, EventStream, Fields};
+use crate::event_log::entry::{EventKind, Fields};
 use crate::event_log::recorded_legs::SentKey;
 use crate::event_log::trip::{FailureCause, Trip};
 
@@ -54,13 +54,12 @@ impl Recorder {
         answer: Result<(), Rejection>,
     ) {
         let Some(trip) = self.submitted_trips.remove(&(flow, sequence)).or_else(|| {
-            self.find_trip_grant(flow).map(|grant| Trip::new(now_ns, grant, now_ns, &[]))
+            let grant = self.find_trip_grant(flow)?;
+            let is_probe = self.submitted_probes.contains_key(&(flow, sequence));
+            (!is_probe).then(|| Arc::new(Trip::new(now_ns, grant, now_ns, &[])))
         }) else {
             return;
         };
-        if trip.is_probe {
-            return;
-        }
         let cause = answer.err().map_or(FailureCause::NoReceipt, FailureCause::RejectedByIngress);
         let has_other_home = has_other_home(&self.network, &trip);
         let is_redundant_copy = answer.is_err()
@@ -78,7 +77,7 @@ impl Recorder {
         }
         if answer.is_ok() {
             let fields = describe_trip(trip, Some(sequence));
-            self.push_entry(EventStream::Trips, EventKind::Accepted, fields);
+            self.push_trip_entry(EventKind::Accepted, fields);
         }
     }
 
@@ -90,7 +89,7 @@ impl Recorder {
         let count = self.rejection_counts.entry(flow).or_default();
         *count += 1;
         if *count <= MAX_REJECTION_COUNT {
-            self.push_entry(EventStream::Trips, EventKind::Rejected, fields);
+            self.push_trip_entry(EventKind::Rejected, fields);
         }
     }
 

@@ -1,3 +1,6 @@
+mod circuits;
+mod repeats;
+
 use std::path::Path;
 
 use flatwire_flow::Outcome;
@@ -11,7 +14,8 @@ use super::*;
 use crate::event_log::run_marker::RunMarker;
 use crate::event_log::{WriterGuard, start_writer};
 
-const FLOW: FlowId = FlowId(1);
+/// In the range of the circuits.
+const FLOW: FlowId = FlowId(1 << 53);
 const RECEIVER: ConnectionId = ConnectionId(0);
 const SENDER: ConnectionId = ConnectionId(1);
 const BOUND_NS: u64 = 40 * NS_PER_MS;
@@ -44,9 +48,11 @@ fn create_home_recorder(home_names: &[&str], ingress: RelayId, uses_library: boo
     let legs = vec![Leg { destination, routes: vec![route] }];
     let grant =
         Grant { flow: FLOW, version: 1, name: "trip".into(), spec, bound_ns: BOUND_NS, legs };
-    let mut recorder = Recorder::new(EntryQueue::default(), RelayId(0), Arc::new(network));
-    recorder
-        .handle_instruction(Instruction::Install { grant: grant.into(), is_ingress_enabled: true });
+    let mut recorder = Recorder::new(0, EntryQueue::default(), RelayId(0), Arc::new(network));
+    recorder.handle_instruction(
+        0,
+        Instruction::Install { grant: grant.into(), is_ingress_enabled: true },
+    );
     for (connection, endpoint) in [(RECEIVER, "breaker"), (SENDER, "scada")] {
         let (protocol_version, endpoint) = (PROTOCOL_VERSION, endpoint.into());
         let attach = ClientRequest::Attach {
@@ -54,6 +60,7 @@ fn create_home_recorder(home_names: &[&str], ingress: RelayId, uses_library: boo
             endpoint,
             client_ns: 0,
             confirms_pauses: uses_library,
+            is_gateway: false,
         };
         recorder.handle_request(0, connection, &attach);
     }
@@ -97,15 +104,55 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
     assert_eq!(Vec::from_iter(unconfirmed.flat_map(|entry| entry.fields.sequence)), [9, 12]);
 }
 
+/// Passes a message through the ingress and the egress, whose receiver answers `is_delivered`.
+fn carry_message(
+    recorder: &mut Recorder,
+    now_ns: u64,
+    sequence: u64,
+    payload: &[u8],
+    is_delivered: bool,
+) {
+    let (flow, payload) = (FLOW, payload.to_vec().into());
+    let message = Message { flow, sequence, origin_ns: now_ns, payload, ..Message::default() };
+    recorder.handle_request(now_ns, SENDER, &ClientRequest::Send(message.clone()));
+    recorder.handle_event(now_ns, SENDER, &RelayEvent::Accepted { flow, sequence });
+    recorder.handle_event(now_ns, RECEIVER, &RelayEvent::Deliver(message));
+    let range = Acknowledgement { flow, first_sequence: sequence, count: 1, is_delivered };
+    recorder.handle_request(now_ns, RECEIVER, &ClientRequest::Acknowledge(vec![range]));
+    let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
+    recorder.handle_event(
+        now_ns,
+        SENDER,
+        &RelayEvent::Receipt { flow, sequence, leg_index: 0, verdict },
+    );
+}
+
+fn take_rows(recorder: &Recorder, stream: EventStream) -> Vec<crate::event_log::EventRow> {
+    recorder.queue.take_entries(stream).iter().map(Entry::to_row).collect()
+}
+
 #[test]
-fn rejected_probe_has_no_row_and_is_no_failed_trip() {
-    let mut recorder = create_recorder();
-    let payload = flatwire_flow::probe::PROBE_PREFIX.to_vec().into();
-    let (flow, rejection) = (FLOW, Rejection::Expired);
-    let report = ClientRequest::ReportRejection { flow, origin_ns: 0, payload, rejection };
-    recorder.handle_request(0, SENDER, &report);
-    assert_eq!(recorder.list_failed_flows(0), []);
-    assert!(recorder.queue.take_entries(EventStream::Trips).is_empty());
+fn only_the_probes_of_a_gateway_have_no_rows() {
+    use EventKind::{Accepted, Confirmed, Delivered, Rejected};
+    for (is_gateway, expected) in
+        [(true, &[][..]), (false, &[Accepted, Delivered, Confirmed, Rejected])]
+    {
+        let mut recorder = create_recorder();
+        recorder.clients.values_mut().for_each(|client| client.is_gateway = is_gateway);
+        carry_message(&mut recorder, 0, 1, &flatwire_flow::probe::PROBE_PREFIX, true);
+        let (payload, rejection) =
+            (flatwire_flow::probe::PROBE_PREFIX.to_vec().into(), Rejection::Expired);
+        recorder.handle_request(
+            0,
+            SENDER,
+            &ClientRequest::ReportRejection { flow: FLOW, origin_ns: 0, payload, rejection },
+        );
+        count_outcomes(&mut recorder);
+        assert_eq!(recorder.list_failed_flows(0).is_empty(), is_gateway);
+        let rows = take_rows(&recorder, EventStream::Trips);
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.event)), expected);
+        assert!(recorder.submitted_probes.is_empty());
+    }
 }
 
 #[test]
@@ -187,7 +234,7 @@ fn result_of_the_sender_replaces_the_view_of_one_home() {
 fn trips_are_recorded_without_their_grant() {
     let mut recorder = create_recorder();
     recorder.handle_event(0, SENDER, &RelayEvent::Accepted { flow: FLOW, sequence: 1 });
-    recorder.handle_instruction(Instruction::Remove(FLOW));
+    recorder.handle_instruction(0, Instruction::Remove(FLOW));
     let receipt =
         RelayEvent::Receipt { flow: FLOW, sequence: 1, leg_index: 0, verdict: Verdict::Delivered };
     recorder.handle_event(0, SENDER, &receipt);
@@ -247,7 +294,7 @@ fn unreported_rejection_at_the_home_without_routes_is_no_failure() {
         result.into_iter().for_each(|result| report_result(&mut recorder, 1, result));
         let mut network = Network::clone(&recorder.network);
         network.endpoints[0].home_relays.remove(0);
-        recorder.handle_network(Arc::new(network));
+        recorder.handle_network(0, Arc::new(network));
         recorder.handle_disconnect(SENDER);
         assert_eq!(
             count_outcomes(&mut recorder),

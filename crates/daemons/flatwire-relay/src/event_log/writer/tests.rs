@@ -2,7 +2,7 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use super::super::{EventCursor, EventQuery, read_event_page};
+use super::super::{EventQuery, read_event_page};
 use super::*;
 use crate::faults::list_faults;
 
@@ -11,8 +11,7 @@ fn create_entry(time: Timestamp) -> Entry {
 }
 
 fn read_events(directory: &TempDir, since: Option<Timestamp>) -> Vec<EventKind> {
-    let (stream, cursor) = (EventStream::Trips, EventCursor::default());
-    let query = EventQuery { stream, since, until: None, flow: None, cursor };
+    let query = EventQuery { since, ..EventQuery::new(EventStream::Trips) };
     let page = read_event_page(directory.path(), &query, usize::MAX).unwrap();
     page.rows.iter().map(|row| row.event).collect()
 }

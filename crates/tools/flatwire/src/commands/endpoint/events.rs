@@ -8,11 +8,11 @@ use flatwire_relay::event_log::{EventCursor, EventQuery, EventRow, EventStream, 
 use jiff::Timestamp;
 
 use super::connection::RelayArguments;
-use crate::output::print_json;
+use crate::output::{escape_formula, print_json};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// trips, admissions or changes
+    /// trips, admissions, changes or circuits
     stream: EventStream,
     /// Another relay to read, through the overlay
     name: Option<String>,
@@ -49,7 +49,8 @@ pub(crate) async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCo
     let mut writer = csv::Writer::from_writer(std::io::stdout());
     let mut next = Some(EventCursor::default());
     while let Some(cursor) = next {
-        let query = EventQuery { stream, since, until, flow: flow.clone(), cursor };
+        let query =
+            EventQuery { stream, since, until, flow: flow.clone(), is_failure_only: false, cursor };
         let page = match &state_directory {
             Some(directory) => read_event_page(directory, &query, usize::MAX)?,
             None => client.get_event_page(name.clone(), query).await?,
@@ -63,14 +64,11 @@ pub(crate) async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-/// Keeps a spreadsheet from evaluating a name that an endpoint chose.
 fn escape_formulas(mut row: EventRow) -> EventRow {
     let EventRow { source, flow, destination, route, control_block, detail, .. } = &mut row;
     let names =
         [source, flow, destination, route, control_block].into_iter().flatten().chain([detail]);
-    for name in names.filter(|name| name.trim_start().starts_with(['=', '+', '-', '@'])) {
-        name.insert(0, '\'');
-    }
+    names.for_each(escape_formula);
     row
 }
 
