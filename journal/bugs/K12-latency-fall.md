@@ -48,3 +48,18 @@ correction in one round trip, so ages are too high for 50 ms, where it was up to
 
 The script has six falls, of which only the first now counts. Its oldest message then has a stated age of up to 92 ms against the bound of 94, in both releases, so a short stall fails that one message.
 A debug build passed 6 of 6 runs alone on three cores, and 7 of 8 with three runs at once. Release 0.8.0 passed 7 of 7, beside other runs. The measured jitter and the event loop's tick leave about 1 ms less than before.
+
+## The cost of TU2's fix, and its repair in 0.11.0
+
+That [fix](TU2-three-close-pauses.md) revived a refuted correction at any fall within 50 ms. But the cells that waited through a pause arrive together, so a later cell on schedule now ends that wait.
+I lowered both directions of a 10 ms link by 4 ms, 0 to 49 ms apart. The sequences are 3,136 of three alternating pauses, and the seeds those of `random_pauses.rs`.
+
+| Rule | Gaps with a false pause of 13 ms; of 9 ms | Sequences with an age over 1 ms too low | Such seeds of 7,000 |
+|---|---|---|---|
+| No revival, as in 0.9.0 | 0; 39 | 207 | not run |
+| 0.10.0 | 23; 18 | 107 | 0 |
+| Any later cell without a fall ends it | 1; 40 | 107 | 1 |
+| **Only one that arrives on schedule** | 1; 40 | 107 | 0 |
+
+So one end counted both falls without that fix too. What remains of its cost is a second fall within about 2 ms of the correction's arrival, which looks like the real pause.
+The test is `refuted_correction_adds_nothing_to_a_later_fall_of_the_latency`.

@@ -194,6 +194,13 @@ impl ClockFilter {
         let fall_ns = self.minimum_ns - sample_ns;
         self.update_offsets(elapsed_ns, sample_ns);
         let excess_ns = sample_ns - self.minimum_ns;
+        // The cells that waited through a local pause arrive together, so this one follows any such pause.
+        if fall_ns <= FILTER_ERROR_NS as i64
+            && excess_ns <= self.floor.get_tolerance_ns() + ROUND_TRIP_MARGIN_NS
+            && (1..=2 * elapsed_ns).contains(&slot_time_ns.saturating_sub(self.peer_time_ns))
+        {
+            self.refuted_correction = None;
+        }
         (self.peer_time_ns, self.excess_ns) = (slot_time_ns, excess_ns);
         self.expire_evidence();
         // A smaller fall is jitter, or a pause far below those that a link can show.

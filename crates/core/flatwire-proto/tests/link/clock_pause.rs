@@ -509,6 +509,25 @@ fn only_link_that_gets_faster_adds_no_age() {
     assert_eq!(harness.nodes[1].clock_pauses.get_lost_ns(0), 0, "known issue K12");
 }
 
+/// The neighbor's correction for the first fall arrives after 11 ms. Until then, it can be among the
+/// cells that the second fall bunches, as after a real pause.
+#[test]
+fn refuted_correction_adds_nothing_to_a_later_fall_of_the_latency() {
+    for gap_ms in 12..50 {
+        let mut network = create_line(2, Schedule::default(), 100_000_000);
+        (network.links[0].min_latency_ns, network.links[0].latency_ns) = (0, 10 * MS);
+        let mut harness = Harness::new(network);
+        harness.run_for(600 * MS);
+        for (sender, duration_ms) in [(0, gap_ms), (1, 200)] {
+            harness.get_channel(sender, 1 - sender).extra_latency_ns = -4 * MS as i64;
+            harness.run_for(duration_ms * MS);
+        }
+        let totals_ns = [0, 1].map(|relay| harness.nodes[relay].clock_pauses.get_total_ns());
+        // Each fall counts at most once, with a period and the filter's error.
+        assert!(totals_ns[0] < 9_200_000 && totals_ns[1] < 5_200_000, "{gap_ms}: {totals_ns:?}");
+    }
+}
+
 #[test]
 fn pause_that_ends_as_the_neighbors_pause_shows_is_measured_in_full() {
     let mut harness = connect_with_least_latency(2, 14 * MS);
