@@ -114,6 +114,16 @@ Its risk is that one age that is too low lowers later ones. So a gain above the 
 | 2 ms | 348 | 3.33 / 4.29 |
 | **The copy's possible error, at most 4 ms** | 334 | 3.29 / 3.98 |
 
+**The reference lasts 1 s since 0.11.0.** A pause of the receiver's clock that no input shows ([K1](bugs/K1-stale-after-clock-pause.md)) lowered later ages until the drift allowance had used it up: 20 s for 4 ms.
+No rule can tell that from a slower path, so only its duration can be limited. Two agreeing samples do not help, since the pause makes all earlier ones wrong.
+
+| Longest use, on the given recording | Missed | Overstated, p50 / p99, ms |
+|---|---|---|
+| Unlimited, as in 0.10.0 | 258 | 3.31 / 4.04 |
+| **1 s,** which a gateway's probes still bridge | 265 | 3.37 / 4.39 |
+| 0.5 s; 0.25 s | 266; 273 | 3.43 / 4.49; 3.51 / 4.62 |
+| No timestamp, as in 0.9.0 | 321 | 3.86 / 5.18 |
+
 ## What did not help
 
 | Idea | Outcome |

@@ -12,6 +12,9 @@ use crate::clock::compute_drift_ns;
 
 /// Limits the gain of a copy whose own error has no known limit.
 const MAX_GAIN_NS: u64 = 4 * NS_PER_MS;
+/// A pause of the receiver's clock that nobody notices makes every earlier sample too late. This limits how
+/// long one is used.
+const MAX_REFERENCE_AGE_NS: i64 = 1_000 * NS_PER_MS as i64;
 
 /// What one copy shows of its message's origin.
 #[derive(Clone, Copy, Debug)]
@@ -24,16 +27,40 @@ pub(crate) struct OriginSample {
     pub total_pause_ns: u64,
 }
 
+impl OriginSample {
+    fn compute_interval_ns(self, later: Self) -> i64 {
+        later.timestamp.compute_interval_ns(self.timestamp)
+    }
+
+    /// Returns by how much this sample raises the origin of `later`, unless that is over `max_gain_ns`.
+    fn compute_gain_ns(self, later: Self, max_gain_ns: u64) -> Option<u64> {
+        let interval_ns = self.compute_interval_ns(later);
+        let least_ns = interval_ns - compute_drift_ns(interval_ns.unsigned_abs());
+        let gain_ns = self.origin_ns.saturating_add(least_ns).saturating_sub(later.origin_ns);
+        u64::try_from(gain_ns)
+            .ok()
+            .filter(|&gain_ns| interval_ns <= MAX_REFERENCE_AGE_NS && gain_ns <= max_gain_ns)
+    }
+}
+
 /// The best recent sample of one flow.
 #[derive(Debug, Default)]
 pub(crate) struct OriginFilter {
     reference: Option<OriginSample>,
+    /// The best sample of the second half of the reference's lifetime.
+    successor: Option<OriginSample>,
 }
 
 impl OriginFilter {
     /// Returns by how much the origin is known to follow `sample.origin_ns`. A gain above the sample's
     /// `max_error_ns` may come from a clock fault that nobody has noticed, so it ends the reference's use.
     pub(crate) fn add_sample(&mut self, sample: OriginSample, max_error_ns: Option<u64>) -> u64 {
+        if self
+            .reference
+            .is_some_and(|reference| reference.compute_interval_ns(sample) > MAX_REFERENCE_AGE_NS)
+        {
+            self.reference = self.successor.take();
+        }
         if let Some(reference) = self.reference
             && reference.total_pause_ns == sample.total_pause_ns
             && reference.sequence.abs_diff(sample.sequence) < SESSION_RADIUS
@@ -42,16 +69,20 @@ impl OriginFilter {
             if sample.sequence < reference.sequence {
                 return 0;
             }
-            let interval_ns = sample.timestamp.compute_interval_ns(reference.timestamp);
-            let least_ns = interval_ns - compute_drift_ns(interval_ns.unsigned_abs());
-            let gain_ns =
-                reference.origin_ns.saturating_add(least_ns).saturating_sub(sample.origin_ns);
             let max_gain_ns = max_error_ns.unwrap_or(u64::MAX).min(MAX_GAIN_NS);
-            if (0..=max_gain_ns as i64).contains(&gain_ns) {
-                return gain_ns as u64;
+            if let Some(gain_ns) = reference.compute_gain_ns(sample, max_gain_ns) {
+                let is_better = |successor: OriginSample| {
+                    successor.compute_gain_ns(sample, max_gain_ns).is_some()
+                };
+                if reference.compute_interval_ns(sample) >= MAX_REFERENCE_AGE_NS / 2
+                    && !self.successor.is_some_and(is_better)
+                {
+                    self.successor = Some(sample);
+                }
+                return gain_ns;
             }
         }
-        self.reference = Some(sample);
+        *self = Self { reference: Some(sample), successor: None };
         0
     }
 }
@@ -106,6 +137,26 @@ mod tests {
             let mut samples = (1..1_000).map(|sequence| create_sample(sequence, 500));
             assert!(samples.all(|sample| filter.add_sample(sample, max_error_ns) == 0));
         }
+    }
+
+    #[test]
+    fn unnoticed_pause_of_the_receiver_lowers_no_age_after_one_second() {
+        let mut filter = OriginFilter::default();
+        filter.add_sample(create_sample(0, 500), None);
+        // The receiver's clock has lost 3 ms, which looks like a larger error of every later sample.
+        let gains_ns = Vec::from_iter(
+            (1..100).map(|sequence| filter.add_sample(create_sample(sequence, 3_500), None)),
+        );
+        assert_eq!(gains_ns.iter().rposition(|&gain_ns| gain_ns > 0), Some(24));
+    }
+
+    #[test]
+    fn best_recent_sample_succeeds_an_expired_reference() {
+        let mut filter = OriginFilter::default();
+        for (sequence, error_us) in [(0, 1_000), (15, 2_500), (20, 2_000), (25, 3_000)] {
+            filter.add_sample(create_sample(sequence, error_us), None);
+        }
+        assert_eq!(filter.add_sample(create_sample(30, 3_500), None) / 1_000, 1_404);
     }
 
     proptest! {

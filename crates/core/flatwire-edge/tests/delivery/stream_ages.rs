@@ -29,9 +29,9 @@ fn trip_is_overstated_as_little_as_the_best_recent_one() {
     let mut harness = start_with_unknown_excesses();
     let errors_ms = [9, 6, 9, 8].map(|error_ms| measure_overstatement_ms(&mut harness, error_ms));
     assert_eq!(errors_ms, [9, 6, 6, 6]);
-    // The two clients' clocks may drift apart by 2 ms in that time.
-    harness.run_ms(10_000);
-    assert_eq!(measure_overstatement_ms(&mut harness, 9), 8);
+    // An unnoticed pause of the receiver's clock affects no trip that is this much later.
+    harness.run_ms(1_000);
+    assert_eq!(measure_overstatement_ms(&mut harness, 9), 9);
 }
 
 #[test]
