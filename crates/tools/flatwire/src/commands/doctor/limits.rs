@@ -1,10 +1,11 @@
-//! Measures the slots and bytes a second that a host carries, from the CPU time that more of them add.
+//! Measures the slots and bytes a second that a host carries, from the CPU time that three loads take.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use flatwire_admission::compute_host_capacity;
 use flatwire_model::{HostLimits, PortIndex, RelayId, Schedule};
 use flatwire_pacer::{Activity, PacerOptions, PortAddress, RelayClock, start_pacer};
 use flatwire_proto::Forwarder;
@@ -18,10 +19,14 @@ pub(crate) const PORT_COUNT: u16 = 12;
 const WARM_UP: Duration = Duration::from_millis(300);
 const PHASE_DURATION: Duration = Duration::from_secs(2);
 const PEER_TIMEOUT: Duration = Duration::from_secs(120);
-/// The part of the host's cores that slots may take, and again that bytes may. A host that is busier
-/// than both together stalls.
-const HOST_SHARE: f64 = 0.25;
-/// The same for the pacer's one thread.
+const IDLE_DURATION: Duration = Duration::from_millis(500);
+/// A hypervisor's quota also counts its own work for the guest's packets and wake-ups, which the guest does not see.
+const HYPERVISOR_FACTOR: f64 = 1.4;
+/// The cores that the event loop takes with one attachment. The measurement has neither.
+const EVENT_LOOP_CORES: f64 = 0.3;
+/// The least part of a host's CPU time that is left to bytes.
+const MIN_BYTE_SHARE: f64 = 0.15;
+/// The part of the pacer's one thread that slots may take, and again that bytes may.
 const PACER_SHARE: f64 = 0.3;
 /// A smaller difference between two phases, in cores, is noise.
 const MIN_DIFFERENCE: f64 = 0.01;
@@ -31,7 +36,7 @@ const USER_HZ: f64 = 100.0;
 /// The cores that a phase took.
 #[derive(Clone, Copy)]
 struct Usage {
-    /// Includes the kernel's work, that of any tunnel, and time that a hypervisor withheld.
+    /// Beyond the idle host's. Includes the kernel's work, that of any tunnel, and time that a hypervisor withheld.
     host_cores: f64,
     pacer_cores: f64,
 }
@@ -44,6 +49,19 @@ fn read_idle_seconds(cores: &[usize]) -> anyhow::Result<f64> {
     // The fourth and fifth columns are idle, and idle with I/O outstanding.
     let columns = rows.flat_map(|(_, times)| times.split(' ').skip(3).take(2));
     Ok(columns.map(str::parse::<f64>).sum::<Result<f64, _>>()? / USER_HZ)
+}
+
+/// Returns how many of `cores` are busy on average in the next `duration`.
+fn measure_busy_cores(cores: &[usize], duration: Duration) -> anyhow::Result<f64> {
+    let (start, idle_s) = (Instant::now(), read_idle_seconds(cores)?);
+    std::thread::sleep(duration);
+    Ok(cores.len() as f64 - (read_idle_seconds(cores)? - idle_s) / start.elapsed().as_secs_f64())
+}
+
+fn is_virtual_machine() -> anyhow::Result<bool> {
+    let text = std::fs::read_to_string("/proc/cpuinfo").context("cannot read /proc/cpuinfo")?;
+    let flags = text.lines().find(|line| line.starts_with("flags")).unwrap_or_default();
+    Ok(flags.split(' ').any(|flag| flag == "hypervisor"))
 }
 
 /// Returns once `doctor` runs at `peer` too.
@@ -80,6 +98,7 @@ fn measure_usage(
     (link_count, cells_per_slot, cell_bytes): (usize, u16, u16),
     ends: Option<[SocketAddr; 2]>,
     cores: &[usize],
+    background_cores: f64,
 ) -> anyhow::Result<Usage> {
     let schedule = Schedule { period_us: 1_000, cells_per_slot, cell_bytes };
     let (clock, network) =
@@ -95,29 +114,55 @@ fn measure_usage(
             .sum::<f64>()
     };
     std::thread::sleep(WARM_UP);
-    let (start, idle_s, work_s) = (Instant::now(), read_idle_seconds(cores)?, read_work_seconds());
-    std::thread::sleep(PHASE_DURATION);
-    let elapsed_s = start.elapsed().as_secs_f64();
+    let (start, work_s) = (Instant::now(), read_work_seconds());
     let usage = Usage {
-        host_cores: cores.len() as f64 - (read_idle_seconds(cores)? - idle_s) / elapsed_s,
-        pacer_cores: (read_work_seconds() - work_s) / elapsed_s,
+        host_cores: measure_busy_cores(cores, PHASE_DURATION)? - background_cores,
+        pacer_cores: (read_work_seconds() - work_s) / start.elapsed().as_secs_f64(),
     };
     // The peer may be a little behind.
     std::thread::sleep(WARM_UP);
     Ok(usage)
 }
 
-/// Returns the rate at which the first share is used up, if `added_rate` turned `base` into `loaded`.
-fn extrapolate_rate(base: Usage, loaded: Usage, added_rate: usize, core_count: usize) -> u64 {
-    let factors = [
-        (HOST_SHARE * core_count as f64, loaded.host_cores - base.host_cores),
-        (PACER_SHARE, loaded.pacer_cores - base.pacer_cores),
-    ]
-    .map(|(share, added_cores)| share / added_cores.max(MIN_DIFFERENCE));
-    let rate = (added_rate as f64 * factors[0].min(factors[1])) as u64;
-    // Two digits are significant.
-    let step = 10_u64.pow(rate.max(10).ilog10() - 1);
-    rate / step * step
+/// Returns the slots and the bytes a second that take `available_cores` together, given the usage in each of [`PHASES`].
+fn compute_rates([base, slots, bytes]: [Usage; 3], available_cores: f64) -> [u64; 2] {
+    let slot_rates = PHASES.map(|(link_count, ..)| (link_count * 1_000) as f64);
+    let byte_rates = PHASES.map(|(link_count, cell_count, cell_bytes)| {
+        (link_count * 1_000 * usize::from(cell_count * cell_bytes)) as f64
+    });
+    let get_added_cores = |loaded: f64, base: f64| (loaded - base).max(MIN_DIFFERENCE);
+    let byte_cores =
+        ((available_cores - base.host_cores) / 2.0).max(MIN_BYTE_SHARE * available_cores);
+    let (slot_cores, added_slot_rate) =
+        (available_cores - byte_cores, slot_rates[1] - slot_rates[0]);
+    let host_slot_rate = match slot_cores - base.host_cores {
+        // Fewer slots have longer periods, which save wake-ups in proportion.
+        ..0.0 => slot_rates[0] * slot_cores / base.host_cores,
+        spare_cores => {
+            slot_rates[0]
+                + added_slot_rate * spare_cores / get_added_cores(slots.host_cores, base.host_cores)
+        }
+    };
+    let pacer_slot_rate =
+        added_slot_rate * PACER_SHARE / get_added_cores(slots.pacer_cores, base.pacer_cores);
+    let byte_factor = f64::min(
+        byte_cores / get_added_cores(bytes.host_cores, base.host_cores),
+        PACER_SHARE / get_added_cores(bytes.pacer_cores, base.pacer_cores),
+    );
+    [host_slot_rate.min(pacer_slot_rate), (byte_rates[2] - byte_rates[0]) * byte_factor].map(
+        |rate| {
+            // Two digits are significant.
+            let rate = (rate as u64).max(10);
+            let step = 10_u64.pow(rate.ilog10() - 1);
+            rate / step * step
+        },
+    )
+}
+
+/// Returns the guest's CPU time, in cores, that a host with `core_count` cores has for its links.
+fn compute_available_cores(core_count: usize, is_virtual: bool) -> f64 {
+    let factor = if is_virtual { HYPERVISOR_FACTOR } else { 1.0 };
+    compute_host_capacity(core_count as u32) / factor - EVENT_LOOP_CORES
 }
 
 /// Runs the pacer on `cores`, receiving as much as it sends. `ends` are this host's address and a peer's.
@@ -126,16 +171,12 @@ pub(crate) fn measure_limits(
     cores: &[usize],
 ) -> anyhow::Result<HostLimits> {
     ends.map(wait_for_peer).transpose()?;
-    let [base, slots, bytes] = PHASES.map(|phase| measure_usage(phase, ends, cores));
-    let (base, slots, bytes) = (base?, slots?, bytes?);
-    let slot_rates = PHASES.map(|(link_count, ..)| link_count * 1_000);
-    let byte_rates = PHASES.map(|(link_count, cell_count, cell_bytes)| {
-        link_count * 1_000 * usize::from(cell_count * cell_bytes)
-    });
-    let slot_limit =
-        Some(extrapolate_rate(base, slots, slot_rates[1] - slot_rates[0], cores.len()));
-    let byte_limit =
-        Some(extrapolate_rate(base, bytes, byte_rates[2] - byte_rates[0], cores.len()));
+    let background_cores = measure_busy_cores(cores, IDLE_DURATION)?;
+    let [base, slots, bytes] =
+        PHASES.map(|phase| measure_usage(phase, ends, cores, background_cores));
+    let available_cores = compute_available_cores(cores.len(), is_virtual_machine()?);
+    let [slot_limit, byte_limit] =
+        compute_rates([base?, slots?, bytes?], available_cores).map(Some);
     Ok(HostLimits {
         slots_in_per_second: slot_limit,
         slots_out_per_second: slot_limit,
@@ -150,9 +191,11 @@ mod tests {
 
     #[test]
     fn a_tunnel_limits_a_small_host_and_the_pacer_a_large_one() {
-        let base = Usage { host_cores: 0.7, pacer_cores: 0.1 };
-        let loaded = Usage { host_cores: 1.6, pacer_cores: 0.23 };
-        let rates = [2, 32].map(|core_count| extrapolate_rate(base, loaded, 8_000, core_count));
-        assert_eq!(rates, [4_400, 18_000]);
+        let usages = [(1.0, 0.1), (1.5, 0.23), (1.13, 0.15)]
+            .map(|(host_cores, pacer_cores)| Usage { host_cores, pacer_cores });
+        let rates = [(2, true), (2, false), (32, false)].map(|(core_count, is_virtual)| {
+            compute_rates(usages, compute_available_cores(core_count, is_virtual))
+        });
+        assert_eq!(rates, [[3_300, 18_000_000], [8_000, 30_000_000], [18_000, 96_000_000]]);
     }
 }
