@@ -1,7 +1,9 @@
 //! An estimate of the CPU time that a relay takes on a small virtual machine, with what the kernel and
 //! the hypervisor spend on its packets. `journal/plans-for-hosts.md` has the measurements.
 
-use flatwire_model::{AdminState, Network, RelayId, Schedule};
+use flatwire_model::{AdminState, Network, Relay, RelayId, Schedule};
+
+use crate::host_load::HostResource;
 
 /// The cores of a host that nine relays in ten should have.
 pub const SMALL_HOST_CORE_COUNT: u32 = 2;
@@ -22,8 +24,10 @@ const CELL_TIME_S: f64 = 8e-6;
 /// The same for each byte.
 pub(crate) const BYTE_TIME_S: f64 = 3e-9;
 
+/// The bytes a second, as the mean of both directions, above which a virtual interface delays all its packets.
+pub const MAX_HOST_BYTE_RATE: u64 = 40_000_000;
 /// A host that is busier than this is throttled in its peaks.
-const MAX_UTILIZATION: f64 = 0.9;
+pub const MAX_UTILIZATION: f64 = 0.9;
 
 /// The hosts among which a plan divides the relays, one for each.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,9 +61,10 @@ impl HostPool {
 }
 
 /// Returns the highest load, in cores, at which a host with `core_count` cores rarely stalls. The pacer, the event loop
-/// and an interface's packets each have one thread, so further cores count half, and only up to six.
+/// and an interface's packets each have one thread, so further cores count half, and only up to four.
 pub fn compute_host_capacity(core_count: u32) -> f64 {
-    MAX_UTILIZATION * f64::from(core_count).min(1.0 + f64::from(core_count.min(6)) / 2.0)
+    MAX_UTILIZATION
+        * f64::from(core_count).min(1.0 + f64::from(core_count.min(LARGE_HOST_CORE_COUNT)) / 2.0)
 }
 
 /// Returns the cores that `schedule` takes of its sender's host, and as many of its receiver's.
@@ -97,4 +102,11 @@ pub fn estimate_host_loads(network: &Network) -> Vec<f64> {
             + schedules.map(estimate_schedule_load).sum::<f64>()
     };
     estimate_fixed_loads(network).into_iter().enumerate().map(add_links).collect()
+}
+
+/// Returns the mean of the bytes a second that `relay` receives and sends.
+pub fn compute_mean_byte_rate(network: &Network, relay: &Relay) -> u64 {
+    let resources = [HostResource::BytesIn, HostResource::BytesOut];
+    let [in_rate, out_rate] = resources.map(|resource| resource.compute_load(network, relay));
+    in_rate.midpoint(out_rate)
 }

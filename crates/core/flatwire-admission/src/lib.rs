@@ -33,7 +33,10 @@ pub use circuits::{
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;
-pub use host_cost::{HostPool, SMALL_HOST_CORE_COUNT, compute_host_capacity, estimate_host_loads};
+pub use host_cost::{
+    HostPool, MAX_HOST_BYTE_RATE, MAX_UTILIZATION, SMALL_HOST_CORE_COUNT, compute_host_capacity,
+    compute_mean_byte_rate, estimate_host_loads,
+};
 pub use host_load::{HostResource, list_host_excesses};
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};

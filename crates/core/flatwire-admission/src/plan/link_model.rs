@@ -6,7 +6,7 @@ use flatwire_model::{NS_PER_S, Schedule};
 
 use super::load::{COLUMN_COUNT, Curve, Load, RATE_COLUMN};
 use super::slots::CellLimit;
-use crate::demand::TAIL_INDEX;
+use crate::demand::{TAIL_INDEX, find_interval};
 use crate::link::MAX_RATE_PERCENT;
 
 /// The supply that one byte a second of long-term rate needs.
@@ -116,7 +116,13 @@ impl LinkModel {
 
     /// Returns the rate that the fullest window of `demand` needs, or else its long-term rate.
     pub(crate) fn compute_max_rate(&self, demand: &Curve) -> f64 {
-        (self.windows.iter())
+        self.compute_rate_from(demand, 0)
+    }
+
+    /// Like [`Self::compute_max_rate`], without the windows shorter than `least_window_ns`.
+    pub(crate) fn compute_rate_from(&self, demand: &Curve, least_window_ns: u64) -> f64 {
+        let first_index = self.window_indices[find_interval(least_window_ns)];
+        (self.windows.iter().skip(first_index.into()))
             .map(|&(index, factor)| self.compute_window_rate(demand[index], factor))
             .fold(demand[RATE_COLUMN] * LONG_TERM_FACTOR, select_larger)
     }

@@ -9,6 +9,7 @@ mod detour;
 mod flows;
 mod fresh;
 mod hop_cost;
+mod host_prices;
 mod hosts;
 mod link_model;
 mod load;

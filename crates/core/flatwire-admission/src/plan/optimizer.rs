@@ -17,7 +17,7 @@ use super::hop_cost::{Background, Norm};
 use super::link_model::LinkModel;
 use super::load::{HopLoad, list_hop_loads};
 use super::path_fit::{PathFitter, Precision, sum_uncertainty_ns};
-use super::periods::{PeriodChooser, PeriodPath, Periods};
+use super::periods::{PeriodChooser, PeriodPath};
 use super::problem::Problem;
 use super::rounds::Attempt;
 use super::slots::{CellLimit, SlotRule};
@@ -163,6 +163,9 @@ impl<'a> Optimizer<'a> {
                 self.choose_periods(true)?;
             } else {
                 self.update_slots(true);
+            }
+            if self.has_host_prices() && index + 2 < sweeps.len() {
+                self.update_host_prices();
             }
         }
         // A larger slot takes longer to serialize, which can break a bound.
@@ -334,7 +337,7 @@ impl<'a> Optimizer<'a> {
 
     pub(crate) fn choose_periods(&mut self, saves_slots: bool) -> Result<(), PlanError> {
         self.update_copied_trips();
-        let Periods { periods_us, byte_prices } = PeriodChooser::new(
+        let periods_us = PeriodChooser::new(
             self.problem,
             &self.network,
             &self.links,
@@ -343,17 +346,11 @@ impl<'a> Optimizer<'a> {
             self.min_period_us,
             self.attempt,
         )?
-        .choose_periods(saves_slots && !self.attempt.has_only_trips)?;
+        .choose_periods_us(saves_slots && !self.attempt.has_only_trips)?;
         self.links
             .iter_mut()
             .zip(periods_us)
             .for_each(|(link, period_us)| link.set_period(period_us));
-        // The loads follow the prices, which would oscillate without the mean.
-        for ((link, price), weight) in
-            self.links.iter_mut().zip(byte_prices).zip(&self.problem.weights)
-        {
-            link.weight = link.weight.midpoint(weight + price);
-        }
         self.update_slots(true);
         Ok(())
     }

@@ -104,10 +104,17 @@ impl<'a> Problem<'a> {
             !attempt.has_only_trips && flows.iter().any(|flow| flow.is_trip() && !flow.is_active);
         let flows = sort_by_priority(self.network, flows);
         let mut optimizer = Optimizer::new(self, flows, rules.clone(), attempt, baseline)?;
-        let mut sweeps = create_sweeps(
-            &[8, 8, 16, 16, 32, 64, 128],
-            [0b110_0000, 0b011_1000, 0b011_1111, 0b001_1100],
-        );
+        // The prices of the hosts follow from the loads, so the routes are chosen again under them.
+        let mut sweeps = match optimizer.has_host_prices() {
+            true => create_sweeps(
+                &[8, 8, 8, 16, 16, 32, 64, 128],
+                [0b1111_0000, 0b0101_1000, 0b0111_1111, 0b0001_1100],
+            ),
+            false => create_sweeps(
+                &[8, 8, 16, 16, 32, 64, 128],
+                [0b110_0000, 0b011_1000, 0b011_1111, 0b001_1100],
+            ),
+        };
         let mut best: Option<Solution> = None;
         for round in 0.. {
             optimizer.run_sweeps(&sweeps)?;

@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{DirectedLinkId, FlowClass, NS_PER_S, RelayId};
+use flatwire_model::timing::MAX_BOUND_NS;
+use flatwire_model::{DirectedLinkId, FlowClass, NS_PER_S};
 use rayon::prelude::*;
 
 use super::ForecastFlow;
 use super::flows::Role;
-use super::load::combine_curves;
+use super::load::{Curve, combine_curves};
 use super::online::{Group, find_group, find_peak, get_booked_ns};
 use super::optimizer::Optimizer;
 use super::problem::Problem;
@@ -44,15 +45,21 @@ pub(super) fn is_short_lived(flow: &ForecastFlow) -> bool {
 }
 
 impl Problem<'_> {
-    /// Returns the bytes a second that a leg needs on each link if all hops get an equal budget.
-    fn estimate_hop_rate(&self, forecast_index: usize, leg_index: usize) -> f64 {
-        let traffic = Traffic::new(&self.forecast[forecast_index].spec, 1);
+    /// Returns the budget of each hop of a leg if all are equal.
+    fn estimate_hop_budget_ns(&self, forecast_index: usize, leg_index: usize) -> u64 {
+        let bound_ns = Traffic::new(&self.forecast[forecast_index].spec, 1).bound_ns;
         let choice = &self.choices[forecast_index][leg_index][0];
         let budgets_ns = choice.iter().map(|path| {
-            self.finder.compute_leg_slack_ns(&path.directions, choice, traffic.bound_ns)
+            self.finder.compute_leg_slack_ns(&path.directions, choice, bound_ns)
                 / path.directions.len().max(1) as u64
         });
-        let budget_ns = budgets_ns.max().unwrap_or_default().max(1);
+        budgets_ns.max().unwrap_or_default().max(1)
+    }
+
+    /// Returns the bytes a second that a leg needs on each link with that budget.
+    fn estimate_hop_rate(&self, forecast_index: usize, leg_index: usize) -> f64 {
+        let traffic = Traffic::new(&self.forecast[forecast_index].spec, 1);
+        let budget_ns = self.estimate_hop_budget_ns(forecast_index, leg_index);
         (traffic.count_records(budget_ns) * traffic.body_bytes as u64 * NS_PER_S) as f64
             / budget_ns as f64
     }
@@ -93,36 +100,49 @@ impl Problem<'_> {
         groups.into_iter().map(sample_group).collect()
     }
 
-    /// A leased direction counts for a home relay only if one of its flows can choose it.
+    /// A direction of a home relay counts the flows that can choose it. The flows of an access relay can take any of its
+    /// links, and share those that one failure leaves.
     fn list_home_peak_rates(&self, indices: &[usize]) -> Vec<f64> {
         let network = self.network;
-        let mut homes: BTreeMap<(RelayId, bool), Vec<(usize, f64)>> = BTreeMap::new();
-        let mut chosen = BTreeSet::new();
+        let mut loads: BTreeMap<(DirectedLinkId, bool), Vec<(usize, i64)>> = BTreeMap::new();
         for &index in indices {
             let spec = &self.forecast[index].spec;
             for (leg_index, &destination) in spec.destinations.iter().enumerate() {
                 let rate = self.estimate_hop_rate(index, leg_index);
+                let paths = self.choices[index][leg_index].iter().flat_map(|choice| choice.iter());
                 for (endpoint, is_source) in [(spec.source, true), (destination, false)] {
-                    for &home in &network.get_endpoint(endpoint).home_relays {
-                        homes.entry((home, is_source)).or_default().push((index, rate));
+                    let homes = &network.get_endpoint(endpoint).home_relays;
+                    let route_count = self.choices[index][leg_index][0].len().div_ceil(homes.len());
+                    let is_chosen = |id| {
+                        let mut paths = paths.clone().map(|path| &path.directions);
+                        paths.any(
+                            |path| if is_source { path.first() } else { path.last() } == Some(&id),
+                        )
+                    };
+                    for &home in homes {
+                        let ports = &network.get_relay(home).ports;
+                        let is_gateway = ports.iter().any(|&port| is_leased(network, port));
+                        let shared_rate =
+                            rate * (route_count as f64 / (ports.len().max(2) - 1) as f64).min(1.0);
+                        for id in ports
+                            .iter()
+                            .map(|&port| if is_source { port } else { port.to_reverse() })
+                        {
+                            let rate = match is_gateway {
+                                false => shared_rate,
+                                true if is_chosen(id) => rate,
+                                true => continue,
+                            };
+                            loads.entry((id, is_source)).or_default().push((index, rate as i64));
+                        }
                     }
-                }
-                for path in self.choices[index][leg_index].iter().flat_map(|choice| choice.iter()) {
-                    chosen.extend(path.directions.first().map(|&id| (id, true)));
-                    chosen.extend(path.directions.last().map(|&id| (id, false)));
                 }
             }
         }
         let mut rates = vec![0.0; network.iter_directions().len()];
-        for ((home, is_source), loads) in homes {
-            let loads = loads.into_iter().map(|(index, rate)| (index, rate as i64));
-            let (peak_rate, _) = find_peak(self.forecast, loads);
-            for &port in &network.get_relay(home).ports {
-                let id = if is_source { port } else { port.to_reverse() };
-                if !is_leased(network, id) || chosen.contains(&(id, is_source)) {
-                    rates[id.to_index()] = f64::max(rates[id.to_index()], peak_rate as f64);
-                }
-            }
+        for ((id, _), loads) in loads {
+            let (peak_rate, _) = find_peak(self.forecast, loads.into_iter());
+            rates[id.to_index()] = f64::max(rates[id.to_index()], peak_rate as f64);
         }
         rates
     }
@@ -133,6 +153,8 @@ impl Problem<'_> {
 struct Crossings {
     group_rates: BTreeMap<Group, f64>,
     square_sum: f64,
+    /// The sum of their rates, each times its budget.
+    budget_sum_ns: f64,
 }
 
 impl SetupLoads {
@@ -159,10 +181,13 @@ impl Optimizer<'_> {
             return;
         }
         let mut crossings = vec![Crossings::default(); self.links.len()];
+        let mut least_budget_ns = MAX_BOUND_NS;
         for flow in placeholders.filter(|flow| flow.is_active) {
             let group = find_group(problem.network, flow.spec);
             for (leg_index, leg) in flow.legs.iter().enumerate() {
                 let rate = problem.estimate_hop_rate(flow.forecast_index, leg_index);
+                let budget_ns = problem.estimate_hop_budget_ns(flow.forecast_index, leg_index);
+                least_budget_ns = least_budget_ns.min(budget_ns);
                 let reserved =
                     leg.replacements.iter().filter_map(|state| state.get_reserved_path());
                 let paths = leg.get_choice().iter().chain(reserved);
@@ -171,6 +196,7 @@ impl Optimizer<'_> {
                 for id in directions {
                     *crossings[id.to_index()].group_rates.entry(group).or_default() += rate;
                     crossings[id.to_index()].square_sum += rate * rate;
+                    crossings[id.to_index()].budget_sum_ns += rate * budget_ns as f64;
                 }
             }
         }
@@ -179,20 +205,29 @@ impl Optimizer<'_> {
         self.links.par_iter_mut().zip(inputs).for_each(|(link, (crossings, &home_peak_rate))| {
             let placed_rate: f64 = crossings.group_rates.values().sum();
             let peak_rate = loads.estimate_peak_rate(crossings).max(home_peak_rate);
+            let budget_ns = match placed_rate > 0.0 {
+                true => (crossings.budget_sum_ns / placed_rate) as u64,
+                false => least_budget_ns,
+            };
+            let compute_setup_rate = |demand: &Curve| link.compute_rate_from(demand, budget_ns);
+            let mut usual_demand = link.load.to_curve();
             // Replacement routes may fill the ledger's reserved share, which a setup must leave free.
-            let mut demand = link.load.to_curve();
-            let mut usual_demand = demand;
+            let failure_demand =
+                combine_curves(&usual_demand, &link.replacement_curve, |own, added| {
+                    (own + added) * (1.0 + reserved_ratio)
+                });
             link.add_headroom(&mut usual_demand);
-            demand = combine_curves(&demand, &link.replacement_curve, |own, added| {
-                (own + added) * (1.0 + reserved_ratio)
-            });
-            let reserved_rate = match placed_rate > 0.0 {
-                true => link.compute_max_rate(&demand) - link.compute_max_rate(&usual_demand),
-                false => 0.0,
+            let usual_rate = compute_setup_rate(&usual_demand);
+            let reserved_rate = if placed_rate > 0.0 {
+                compute_setup_rate(&failure_demand) - usual_rate
+            } else {
+                0.0
             };
             let spread_rate = DEVIATION_COUNT * crossings.square_sum.sqrt();
-            link.margin_rate =
-                (peak_rate - placed_rate + spread_rate + RESERVE_FACTOR * reserved_rate).max(0.0);
+            let setup_rate =
+                usual_rate + peak_rate - placed_rate + spread_rate + RESERVE_FACTOR * reserved_rate;
+            // Flows with shorter budgets set the rate of many links, and leave their longer windows free.
+            link.margin_rate = (setup_rate - link.compute_max_rate(&usual_demand)).max(0.0);
         });
     }
 }

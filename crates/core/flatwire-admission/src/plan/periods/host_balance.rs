@@ -6,26 +6,16 @@
 
 use flatwire_model::{AdminState, DirectedLinkId, RelayId};
 
-use super::{BASE_PERIOD_US, COVER_HARM, PeriodChooser, PeriodPath};
+use super::{BASE_PERIOD_US, PeriodChooser, PeriodPath};
 use crate::host_cost::{
-    BYTE_TIME_S, HostPool, SMALL_HOST_CORE_COUNT, compute_host_capacity, estimate_fixed_loads,
-    estimate_schedule_load, estimate_window_load,
+    HostPool, SMALL_HOST_CORE_COUNT, estimate_fixed_loads, estimate_schedule_load,
+    estimate_window_load,
 };
+use crate::plan::host_prices::compute_host_harm;
 use crate::plan::problem::joins_gateways;
 use crate::plan::slots::compute_guaranteed_rate;
 use crate::topology::is_leased;
 
-/// The part of its capacity at which a host has [`HOST_HARM`].
-const TARGET_UTILIZATION: f64 = 0.89;
-/// A host's harm is this power of its utilization, up to [`MAX_CURVED_RATIO`] times the target.
-const HARM_EXPONENT: i32 = 16;
-const MAX_CURVED_RATIO: f64 = 1.25;
-/// The harm of a host at the target, in the unit of [`PeriodChooser::compute_harm`].
-const HOST_HARM: f64 = 1_000.0;
-/// The harm of one core on any host, since hosts share their hypervisors.
-const CORE_HARM: f64 = 50.0;
-/// The most that a host's bytes cost, relative to leased cover.
-const MAX_BYTE_PRICE: f64 = 3.0;
 /// The parts of the hosts' harm that count in each stage.
 const STAGE_FACTORS: [f64; 5] = [0.01, 0.04, 0.15, 0.4, 1.0];
 const MAX_PASS_COUNT: usize = 4;
@@ -37,9 +27,9 @@ const MAX_ACCESS_PERIOD_US: u32 = 8_000;
 const RATE_HEADROOM_FACTOR: f64 = 1.25;
 
 /// The state of the hosts in one search.
-pub(super) struct Hosts {
+struct Hosts {
     /// By relay, as are the next two fields.
-    pub core_counts: Vec<u32>,
+    core_counts: Vec<u32>,
     fixed_loads: Vec<f64>,
     /// The directions that it sends on.
     ports: Vec<Vec<DirectedLinkId>>,
@@ -51,18 +41,13 @@ pub(super) struct Hosts {
 
 impl Hosts {
     fn compute_harm(&self, relay: RelayId, load: f64) -> f64 {
-        let capacity = compute_host_capacity(self.core_counts[relay.to_index()]);
-        let ratio = load / (TARGET_UTILIZATION * capacity);
-        let curved = ratio.min(MAX_CURVED_RATIO);
-        let extension = 1.0 + f64::from(HARM_EXPONENT) * (ratio - curved) / MAX_CURVED_RATIO;
-        let power = (0..HARM_EXPONENT.ilog2()).fold(curved, |value, _| value * value);
-        self.factor * (HOST_HARM * power * extension + CORE_HARM * load)
+        self.factor * compute_host_harm(load, self.core_counts[relay.to_index()])
     }
 }
 
 impl PeriodChooser<'_> {
-    /// Changes periods until no move lowers the summed harm, and assigns the hosts of `pool`.
-    pub(super) fn balance_hosts(&mut self, pool: &HostPool) -> Hosts {
+    /// Changes periods until no move lowers the summed harm, and returns the cores that `pool` gives each relay.
+    pub(super) fn balance_hosts(&mut self, pool: &HostPool) -> Vec<u32> {
         let network = self.network;
         let is_present =
             |port: &DirectedLinkId| network.get_link(*port).state != AdminState::Removed;
@@ -83,20 +68,7 @@ impl PeriodChooser<'_> {
         let loads = self.iter_relays().map(|relay| self.estimate_load(&hosts, relay));
         hosts.core_counts = pool.assign_core_counts(&Vec::from_iter(loads));
         self.run_stages(&mut hosts, &STAGE_FACTORS);
-        hosts
-    }
-
-    /// Returns what one more byte a second costs the two hosts of each direction, relative to leased cover.
-    pub(super) fn list_byte_prices(&self, hosts: &Hosts) -> Vec<f64> {
-        const LOAD_STEP: f64 = 0.01;
-        let prices = Vec::from_iter(self.iter_relays().map(|relay| {
-            let load = self.estimate_load(hosts, relay);
-            let added_harm =
-                hosts.compute_harm(relay, load + LOAD_STEP) - hosts.compute_harm(relay, load);
-            (added_harm / LOAD_STEP * BYTE_TIME_S * 1e9 / COVER_HARM).min(MAX_BYTE_PRICE)
-        }));
-        let links = self.network.iter_directions().map(|id| self.network.get_link(id));
-        links.map(|link| link.relays.iter().map(|relay| prices[relay.to_index()]).sum()).collect()
+        hosts.core_counts
     }
 
     fn iter_relays(&self) -> impl Iterator<Item = RelayId> + use<> {

@@ -44,7 +44,7 @@ const LIMIT_STEPS: [(u32, f64); 4] =
 /// Under a host's limit, a trip's path counts as this many other paths.
 const TRIP_WEIGHT: f64 = 100.0;
 /// The harm of one byte a nanosecond of further cover.
-const COVER_HARM: f64 = 30_000.0;
+pub(super) const COVER_HARM: f64 = 30_000.0;
 /// The harm of each millisecond of a period to each trip whose copies can cross the link.
 const COPY_HARM_PER_MS: f64 = 0.3;
 /// The harm of a period that leaves a trip no slack, which exceeds that to any number of other paths.
@@ -135,13 +135,6 @@ impl Direction {
     fn get_format(&self) -> Format {
         self.formats[self.format_index]
     }
-}
-
-/// The result of a [`PeriodChooser`], by direction.
-pub(super) struct Periods {
-    pub periods_us: Vec<u32>,
-    /// What one more byte a second costs the two hosts, relative to leased cover. Empty if they are unknown.
-    pub byte_prices: Vec<f64>,
 }
 
 pub(super) struct PeriodChooser<'a> {
@@ -271,16 +264,16 @@ impl<'a> PeriodChooser<'a> {
 
     /// Returns the period of each direction. Unless `saves_slots`, only the limits of the hosts
     /// lengthen one.
-    pub(crate) fn choose_periods(mut self, saves_slots: bool) -> Result<Periods, PlanError> {
+    pub(crate) fn choose_periods_us(mut self, saves_slots: bool) -> Result<Vec<u32>, PlanError> {
         let problem = self.problem;
         (0..self.paths.len()).for_each(|path_index| self.shorten_path(path_index));
         while saves_slots && self.lengthen_periods() {}
         let pool = &problem.options.host_pool;
-        let hosts = (saves_slots && *pool != HostPool::Unknown).then(|| self.balance_hosts(pool));
+        let core_counts =
+            (saves_slots && *pool != HostPool::Unknown).then(|| self.balance_hosts(pool));
         for limit in &problem.host_limits {
-            let is_small = hosts.as_ref().is_some_and(|hosts| {
-                hosts.core_counts[limit.relay.to_index()] <= SMALL_HOST_CORE_COUNT
-            });
+            let is_small = (core_counts.as_ref())
+                .is_some_and(|counts| counts[limit.relay.to_index()] <= SMALL_HOST_CORE_COUNT);
             if problem.options.may_raise_host_limits && limit.resource.is_slots() && !is_small {
                 let get_format_index =
                     |id: &DirectedLinkId| self.directions[id.to_index()].format_index;
@@ -298,10 +291,7 @@ impl<'a> PeriodChooser<'a> {
             }
         }
         let formats = self.directions.iter().map(Direction::get_format);
-        Ok(Periods {
-            periods_us: formats.map(|format| format.schedule.period_us).collect(),
-            byte_prices: hosts.map(|hosts| self.list_byte_prices(&hosts)).unwrap_or_default(),
-        })
+        Ok(formats.map(|format| format.schedule.period_us).collect())
     }
 
     fn set_format(&mut self, index: usize, format_index: usize) {

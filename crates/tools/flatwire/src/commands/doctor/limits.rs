@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use flatwire_admission::compute_host_capacity;
+use flatwire_admission::MAX_UTILIZATION;
 use flatwire_model::{HostLimits, PortIndex, RelayId, Schedule};
 use flatwire_pacer::{Activity, PacerOptions, PortAddress, RelayClock, start_pacer};
 use flatwire_proto::Forwarder;
@@ -162,7 +162,7 @@ fn compute_rates([base, slots, bytes]: [Usage; 3], available_cores: f64) -> [u64
 /// Returns the guest's CPU time, in cores, that a host with `core_count` cores has for its links.
 fn compute_available_cores(core_count: usize, is_virtual: bool) -> f64 {
     let factor = if is_virtual { HYPERVISOR_FACTOR } else { 1.0 };
-    compute_host_capacity(core_count as u32) / factor - EVENT_LOOP_CORES
+    MAX_UTILIZATION * core_count as f64 / factor - EVENT_LOOP_CORES
 }
 
 /// Runs the pacer on `cores`, receiving as much as it sends. `ends` are this host's address and a peer's.

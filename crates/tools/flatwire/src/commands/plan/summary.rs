@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use flatwire_admission::{
-    Bottleneck, HostPool, HostResource, Plan, SMALL_HOST_CORE_COUNT, Upgrades,
-    compute_host_capacity, count_bottlenecks, estimate_host_loads, is_leased,
+    Bottleneck, HostPool, HostResource, MAX_HOST_BYTE_RATE, Plan, SMALL_HOST_CORE_COUNT, Upgrades,
+    compute_host_capacity, compute_mean_byte_rate, count_bottlenecks, estimate_host_loads,
+    is_leased,
 };
 use flatwire_inventory::table::write_table;
 use flatwire_inventory::{FileError, Flow};
@@ -64,6 +65,24 @@ fn print_large_hosts(Plan { network, host_pool, .. }: &Plan) {
             "have more than two cores",
         );
         print_hosts(&is_overloaded, "have too few cores, and may stall");
+        let byte_rates = network
+            .relays
+            .iter()
+            .map(|relay| (compute_mean_byte_rate(network, relay), &relay.name));
+        let mut byte_rates =
+            Vec::from_iter(byte_rates.filter(|&(rate, _)| rate > MAX_HOST_BYTE_RATE));
+        byte_rates.sort_by_key(|&(rate, _)| Reverse(rate));
+        let names = Vec::from_iter(
+            byte_rates.iter().map(|(rate, name)| format!("{name} ({})", rate / 1_000_000)),
+        );
+        if !names.is_empty() {
+            println!(
+                "{} hosts carry over {} MB/s each way, which a virtual interface may delay: {}",
+                names.len(),
+                MAX_HOST_BYTE_RATE / 1_000_000,
+                format_first_items(names)
+            );
+        }
     }
 }
 
