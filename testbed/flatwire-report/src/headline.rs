@@ -4,6 +4,7 @@ use flatwire_audit::history::{ClassReport, ViolationKind};
 use flatwire_leak::{LeakReport, LeakVerdict, MIN_BLOCK_COUNT};
 
 use crate::report::Report;
+use crate::run::FAR_END_LEAK_CHECK;
 use crate::verdict::{LinkReport, Verdict};
 
 /// A sentence, and the verdict whose color it has.
@@ -131,6 +132,14 @@ impl Report {
         let irregular_count = captures
             .filter(|capture| !capture.has_only_cells() || !capture.has_constant_rate())
             .count();
+        let mut checks = self.run.checks.iter();
+        let far_end_check = checks.find(|check| check.name == FAR_END_LEAK_CHECK);
+        if let Some(check) = far_end_check.filter(|_| link_count == 0) {
+            return match check.has_passed {
+                true => (Verdict::Held, "No test could tell storm from calm at the far ends of the observed links.".to_owned()),
+                false => (Verdict::Violated, "The test at the far ends of the observed links saw the storm, or had too little data.".to_owned()),
+            };
+        }
         match &self.leak_test {
             _ if link_count == 0 => describe_untested("no link was captured"),
             Some(test) if test.has_leak() => (

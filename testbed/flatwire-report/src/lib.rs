@@ -15,6 +15,9 @@ mod tests;
 mod verdict;
 
 pub use report::{Report, write_report};
-pub use run::{Check, CoreProbe, ProbeResult, ProcessUsage, RelayTiming, RunInfo, RunQueueWait};
+pub use run::{
+    Check, CoreProbe, FAR_END_LEAK_CHECK, ProbeResult, ProcessUsage, RelayTiming, RunInfo,
+    RunQueueWait,
+};
 pub use stalls::StallAudit;
 pub use verdict::{LinkReport, Verdict, Verdicts};

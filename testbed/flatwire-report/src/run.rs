@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::captures::is_sender;
 
+/// The name of the [`Check`] that holds the verdict of the leak test at the far ends of links.
+pub const FAR_END_LEAK_CHECK: &str = "no leak at the far ends";
+
 /// The lateness of periodic wake-ups on one or several cores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeResult {

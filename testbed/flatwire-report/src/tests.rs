@@ -430,6 +430,18 @@ fn untested_leaks_are_reported_with_their_cause() {
     }
 }
 
+#[test]
+fn headline_states_the_leak_test_at_the_far_ends() {
+    for (has_passed, expected) in [(true, "No test could tell"), (false, "saw the storm")] {
+        let mut report = create_report(0, false);
+        report.captures.clear();
+        let name = crate::FAR_END_LEAK_CHECK.to_owned();
+        report.run.checks.push(crate::Check { name, has_passed, detail: String::new() });
+        let [_, (_, sentence)] = report.create_headline();
+        assert!(sentence.contains(expected) && sentence.contains("far ends"), "{sentence}");
+    }
+}
+
 /// Returns a raw-IP capture of 1 s of [`SCHEDULE`], from 10.0.0.2:7 to 10.0.0.1:7.
 fn create_pcap() -> Vec<u8> {
     create_pcap_with_port(7)

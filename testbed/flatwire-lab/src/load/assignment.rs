@@ -31,7 +31,8 @@ impl DriverThread {
 }
 
 /// Returns the threads for the endpoints of `local_relays`. Of those that share no core with one
-/// event loop, every third is for trips.
+/// event loop, every third is for trips. A host without relays has a thread for each core, every fourth
+/// for trips, since an alarm burst would take a single thread longer than the alarms' bound.
 pub(super) fn plan_threads(plan: &CorePlan, local_relays: &[RelayId]) -> Vec<DriverThread> {
     let create_thread = |has_trips, relay, cores: &[usize]| {
         let role = match (plan.allows_realtime, has_trips) {
@@ -50,13 +51,15 @@ pub(super) fn plan_threads(plan: &CorePlan, local_relays: &[RelayId]) -> Vec<Dri
     };
     let client_cores = plan.list_client_cores();
     let core_sets = if plan.event_loop_cores.is_empty() {
-        vec![&client_cores[..]; (client_cores.len() / 2).max(2)]
+        let cores_per_thread = if local_relays.is_empty() { 1 } else { 2 };
+        vec![&client_cores[..]; (client_cores.len() / cores_per_thread).max(2)]
     } else {
         client_cores.chunks(1).collect()
     };
     let mut threads = Vec::new();
+    let trip_interval = if local_relays.is_empty() { 4 } else { 3 };
     for (index, cores) in core_sets.into_iter().take(MAX_SEPARATE_THREAD_COUNT).enumerate() {
-        threads.push(create_thread(index % 3 == 0, None, cores));
+        threads.push(create_thread(index % trip_interval == 0, None, cores));
     }
     for (&relay, &core) in local_relays.iter().zip(&plan.event_loop_cores) {
         if plan.shared_cores.contains(&core) {
@@ -130,6 +133,13 @@ fn group_endpoints<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn host_without_relays_has_a_thread_for_each_core() {
+        let threads = plan_threads(&CorePlan::divide_cores((0..8).collect(), 0, 0), &[]);
+        let trip_thread_count = threads.iter().filter(|thread| thread.has_trips).count();
+        assert_eq!((threads.len(), trip_thread_count), (8, 2));
+    }
 
     #[test]
     fn every_core_layout_has_both_kinds_of_thread_on_shared_cores() {

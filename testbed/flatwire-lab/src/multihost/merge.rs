@@ -128,7 +128,7 @@ fn merge_run_info(bundle: &Bundle, incarnations: &[Incarnation], reference: usiz
         incarnations.iter().map(|incarnation| incarnation.clock_error_ns).collect();
     errors_ns.sort_unstable();
     let mut merged = RunInfo {
-        mode: format!("{} hosts", bundle.layout.hosts.len()),
+        mode: format!("{}-host", bundle.layout.hosts.len()),
         clock_error_ns: errors_ns.iter().rev().take(2).sum(),
         ..RunInfo::default()
     };

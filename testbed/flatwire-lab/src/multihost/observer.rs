@@ -9,9 +9,9 @@ use anyhow::Context;
 use flatwire_audit::capture::CaptureReport;
 use flatwire_leak::{Evidence, LeakVerdict, run_pooled_test};
 use flatwire_model::{DirectedLinkId, Network, RelayId};
-use flatwire_report::Check;
 use flatwire_report::captures::{list_captures, read_schedules, read_windows};
 use flatwire_report::evidence::{read_evidence, reduce_received_captures, write_evidence};
+use flatwire_report::{Check, FAR_END_LEAK_CHECK};
 use flatwire_scenario::output::{write_json, write_schedule, write_windows};
 use flatwire_scenario::{FaultAction, Scenario};
 use nix::libc;
@@ -158,7 +158,7 @@ pub(super) fn merge_observations<'a>(
     let has_blocks = !scenario.manifest.leak_blocks.is_empty();
     let leak_test = has_blocks.then(|| run_pooled_test(&pooled.unwrap_or_default()));
     checks.extend(leak_test.iter().map(|test| Check {
-        name: "no leak at the far ends".to_owned(),
+        name: FAR_END_LEAK_CHECK.to_owned(),
         has_passed: test.verdict == LeakVerdict::NoLeakFound,
         detail: Vec::from_iter(test.to_string().lines().rev()).join("; "),
     }));
