@@ -63,6 +63,8 @@ pub struct PacedConnection {
     wait_us: Option<u16>,
     /// Whether a burst has started, and trips or alarms are still waiting.
     is_in_burst: bool,
+    /// The further frames of both directions since [`Self::take_burst_frame_count`].
+    burst_frame_count: u64,
     phase_step_ns: i64,
     peer_tick_ns: u64,
     /// The `echo_ns` of the next frame.
@@ -101,6 +103,7 @@ impl PacedConnection {
             outgoing_frame: Vec::new(),
             wait_us: None,
             is_in_burst: false,
+            burst_frame_count: 0,
             phase_step_ns: 0,
             peer_tick_ns: MAX_TICK_NS,
             echo_ns: [0; 2],
@@ -157,6 +160,7 @@ impl PacedConnection {
                 wait_us.map_or(0, |wait_us| compute_phase_step_ns(wait_us, self.peer_tick_ns));
             self.echo_ns = [header.send_ns, read_ns];
             self.silent_ns = 0;
+            self.burst_frame_count += u64::from(header.is_burst);
             frame_count += 1;
         }
         self.plaintext.drain(..self.plaintext.len() - remaining.len());
@@ -188,15 +192,15 @@ impl PacedConnection {
         }
     }
 
-    /// Fills and encrypts the frames of `tick`, unless the socket has yet to take earlier ones. Returns
-    /// the number of further frames for a burst. Fails once the peer has sent nothing for `timeout`.
-    pub fn seal_frames(&mut self, tick: FrameTick, timeout: Duration) -> io::Result<u64> {
+    /// Fills and encrypts the frames of `tick`, unless the socket has yet to take earlier ones.
+    /// Fails once the peer has sent nothing for `timeout`.
+    pub fn seal_frames(&mut self, tick: FrameTick, timeout: Duration) -> io::Result<()> {
         self.silent_ns += tick.length_ns;
         if Duration::from_nanos(self.silent_ns) > timeout {
             return Err(io::Error::new(ErrorKind::TimedOut, format!("no frame for {timeout:?}")));
         }
         let Some(frame_bytes) = self.frame_bytes.filter(|_| !self.tls.wants_write()) else {
-            return Ok(0);
+            return Ok(());
         };
         let (tick_us, send_ns, echo_ns) =
             ((tick.length_ns / NS_PER_US) as u16, tick.send_ns, self.echo_ns);
@@ -204,7 +208,9 @@ impl PacedConnection {
         while frame_count < MAX_WRITE_FRAME_COUNT && (frame_count < tick.count || self.is_in_burst)
         {
             self.outgoing_frame.clear();
-            FrameHeader { frame_bytes, wait_us: self.wait_us.take(), tick_us, send_ns, echo_ns }
+            let (wait_us, is_burst) = (self.wait_us.take(), frame_count >= tick.count);
+            self.burst_frame_count += u64::from(is_burst);
+            FrameHeader { frame_bytes, wait_us, is_burst, tick_us, send_ns, echo_ns }
                 .encode(&mut self.outgoing_frame);
             let length = usize::from(frame_bytes);
             let backlog_bytes = self.multiplexer.fill_frame(&mut self.outgoing_frame, length);
@@ -213,7 +219,7 @@ impl PacedConnection {
             let max_bytes = if self.is_in_burst { 0 } else { MAX_BACKLOG_FRAME_COUNT * length };
             self.is_in_burst = backlog_bytes > max_bytes;
         }
-        Ok(frame_count.saturating_sub(tick.count))
+        Ok(())
     }
 
     /// Writes the sealed frames in one call, whose cost does not depend on their content.
@@ -227,6 +233,11 @@ impl PacedConnection {
     /// Returns what the proxy adds to its next send time, so that its frames arrive just before a tick.
     pub fn take_phase_step_ns(&mut self) -> i64 {
         std::mem::take(&mut self.phase_step_ns)
+    }
+
+    /// Returns the number of further frames for bursts, in both directions, since the previous call.
+    pub fn take_burst_frame_count(&mut self) -> u64 {
+        std::mem::take(&mut self.burst_frame_count)
     }
 
     /// Returns the interval between the peer's frames.

@@ -14,6 +14,8 @@ pub(crate) const FRAME_HEADER_BYTES: usize = 30;
 pub(crate) const CHUNK_HEADER_BYTES: usize = 7;
 
 const NO_WAIT: u16 = u16::MAX;
+/// In place of a wait, which only the first frame of a write has.
+const BURST_MARK: u16 = u16::MAX - 1;
 const URGENT_FLAG: u8 = 0x80;
 const LAST_FLAG: u8 = 0x40;
 
@@ -36,6 +38,8 @@ pub(crate) struct FrameHeader {
     pub frame_bytes: u16,
     /// For how long the latest frame of the other direction waited to be read.
     pub wait_us: Option<u16>,
+    /// Whether this is a further frame for a burst.
+    pub is_burst: bool,
     /// The interval between the sender's frames. The proxy follows the relay's.
     pub tick_us: u16,
     /// A time on the sender's clock that is no later than the frame's departure.
@@ -47,7 +51,7 @@ pub(crate) struct FrameHeader {
 impl FrameHeader {
     pub(crate) fn encode(self, frame: &mut Vec<u8>) {
         frame.put_u16(self.frame_bytes);
-        frame.put_u16(self.wait_us.unwrap_or(NO_WAIT));
+        frame.put_u16(self.wait_us.unwrap_or(if self.is_burst { BURST_MARK } else { NO_WAIT }));
         frame.put_u16(self.tick_us);
         frame.put_u64(self.send_ns);
         self.echo_ns.into_iter().for_each(|time_ns| frame.put_u64(time_ns));
@@ -59,8 +63,9 @@ impl FrameHeader {
         let tick_us = bytes.try_get_u16().ok()?;
         let mut read_time_ns = || bytes.try_get_u64().ok();
         let (send_ns, echo_ns) = (read_time_ns()?, [read_time_ns()?, read_time_ns()?]);
-        let wait_us = (wait_us != NO_WAIT).then_some(wait_us);
-        Some(Self { frame_bytes, wait_us, tick_us, send_ns, echo_ns })
+        let (is_burst, wait_us) =
+            (wait_us == BURST_MARK, (wait_us < BURST_MARK).then_some(wait_us));
+        Some(Self { frame_bytes, wait_us, is_burst, tick_us, send_ns, echo_ns })
     }
 }
 

@@ -314,9 +314,11 @@ async fn only_a_burst_of_alarms_gets_further_frames_in_each_direction() {
     send_burst(&direct, "scada", FlowClass::Telemetry, 4_000).await;
     // A stall can gather some pongs, but not the thousand frames of a burst.
     assert!(count_burst_frames().await < 50);
-    send_burst(&direct, "scada", FlowClass::Alarm, 800).await;
-    assert!(count_burst_frames().await > 500);
-    send_burst(&proxied, "breaker", FlowClass::Alarm, 800).await;
+    for (client, destination) in [(&direct, "scada"), (&proxied, "breaker")] {
+        let previous_count = count_burst_frames().await;
+        send_burst(client, destination, FlowClass::Alarm, 800).await;
+        assert!(count_burst_frames().await > previous_count + 100);
+    }
 }
 
 #[tokio::test]

@@ -95,7 +95,8 @@ impl PacedAttachments {
     pub(crate) fn seal_frames(&mut self, tick: FrameTick) -> u64 {
         let mut burst_frame_count = 0;
         self.retain_working(|attachment| {
-            burst_frame_count += attachment.connection.seal_frames(tick, SILENCE_TIMEOUT)?;
+            attachment.connection.seal_frames(tick, SILENCE_TIMEOUT)?;
+            burst_frame_count += attachment.connection.take_burst_frame_count();
             Ok(())
         });
         burst_frame_count

@@ -160,6 +160,13 @@ fn print_summary(
             input.paced_attachment_count, ticks.overrun_count, ticks.total_count
         )?;
     }
+    if ticks.burst_frame_count > 0 {
+        writeln!(
+            output,
+            "input that followed the load: {} further frames for bursts of trips and alarms; a larger --frame-bytes needs fewer",
+            ticks.burst_frame_count
+        )?;
+    }
     if input.local_client_count + input.unpaced_client_count + input.local_planner_count > 0 {
         writeln!(
             output,
