@@ -65,12 +65,15 @@ The tunnel waited for a core for 0.21 s in each second on the median small host,
 
 **Wrong guess: that the CPU quota decides.** It did on 100 hosts. Here the median small host lost 0.06 cores, and most hosts were idle for 40% of the time. The messages mostly waited.
 
-1. **The bytes of a host.** Echo exchanges outside the overlay are slow on every link of a host that carries many bytes, also on its thin links and without any stolen time. The nine gateways of the control centers carry 60 to 90 MB/s each way,
-   and each route of 8 hops crosses three of them.
+1. **A busy pacer starves the tunnel.** Echo exchanges outside the overlay are slow on every link of the nine gateways of the control centers, also without stolen time and with two idle cores. Each route of 8 hops crosses three of them.
 
-   | The busier host's MB/s, each way | Under 10 | 10 to 20 | 20 to 35 | 55 to 80 | Over 80 |
+   | The pacer thread's share of its core, on four cores | 0.60 | 0.70 | 0.76 | 0.81 to 0.84 | 0.87 to 0.89 |
    |---|---|---|---|---|---|
-   | Round trips over 5.4 ms, median of links | 3 to 5% | 7 to 13% | 8 to 21% | 49 to 58% | 65 to 76% |
+   | Median round trip, ms | 2.1 | 2.4 to 3.6 | 4.6 | 7 to 11 | 12 to 18 |
+   | The tunnel's wait for a core, s in each second | 0.2 | 0.2 to 0.3 | 0.5 | 0.5 to 0.6 | 0.6 to 0.7 |
+
+   I infer that a send wakes the tunnel on the pacer's own core, where it gets only the gaps.
+   **Wrong guess: the bytes.** Those gateways carry 57 to 94 MB/s each way, and the round trips followed that too. But a plain sender with four peers kept 1.4 to 2.7 ms from 5 to 120 MB/s, on two, four and eight cores alike.
 
 2. **The alarm burst does not fit the attachments.** Admission does not know the frame size. Of the 1,297 alarms of the largest substation, which has three relays, 13 arrived.
 3. **A hop costs 3.0 ms** at the median and 2.1 ms at best, with periods of 1 ms. Ages are overstated by 2.8 ms over one hop and 4.5 ms over eight, so nothing is delivered after 37 ms.
