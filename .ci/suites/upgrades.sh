@@ -3,8 +3,8 @@
 # programs, data and client. PREVIOUS_RELEASE selects another commit. Arguments go to main.py.
 source "$(dirname "$0")/../suite.sh"
 
-# Release 0.9.0.
-previous_release=${PREVIOUS_RELEASE:-b4376030}
+# Release 0.10.0.
+previous_release=${PREVIOUS_RELEASE:-af99e221}
 source_directory=$suite_directory/$previous_release
 
 if ! git cat-file -e "$previous_release^{commit}"; then
@@ -26,7 +26,7 @@ prepare_suite() {
 run_suite() {
     rm -rf "$suite_directory/output"
     export FLATWIRE_OLD_CLIENT=$source_directory/client
-    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans upgrade upgrade-restore downgrade \
+    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans rolling-upgrade upgrade-restore downgrade \
         --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
 }
 

@@ -62,7 +62,7 @@ def check_ledger_contents(events: list[Event]) -> Iterator[str]:
             format_flow_name(flow): flow["bound_ns"] / 1e6 for flow in ledger["flows"]
         }
         for name in bounds.keys() - operations.keys():
-            if "/probe-" not in name and "/circuit-" not in name:
+            if not any(f"/{kind}-" in name for kind in ["probe", "circuit", "gateway"]):
                 yield f"{name} is listed but was never requested"
         for name, history in operations.items():
             index = bisect_left(

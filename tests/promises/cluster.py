@@ -56,18 +56,22 @@ def run_command(*command: str | Path) -> str:
 
 class Cluster:
     def __init__(
-        self, directory: Path, planner_count: int, seed: int, initial_binary: str
+        self,
+        directory: Path,
+        planner_count: int,
+        seed: int,
+        initial_binary: str,
+        has_gateways: bool = False,
     ) -> None:
         self.directory, self.seed = directory, seed
         self.initial_binary = initial_binary
         self.record = Record(directory)
-        write_scenario(directory / "scenario", planner_count)
+        write_scenario(directory / "scenario", planner_count, has_gateways)
         options = [
             "--network=netns",
             "--capture=6",
             "--share-cores",
             f"--schedule={directory}/scenario/schedule.csv",
-            # The previous release, on which the upgrade plans start, has only this name.
             "--max-relay-cell-rate=4000",
         ]
         with (directory / "lab.log").open("w") as log:
@@ -121,12 +125,10 @@ class Cluster:
         is_old = self.binaries["a1"] != BINARY
         return [*(["env", f"PYTHONPATH={OLD_CLIENT}"] * is_old), sys.executable, "-B"]
 
-    def run_flow_tool(
-        self, endpoint: str, *arguments: str, python: list[str] | None = None
-    ) -> Any:
+    def run_flow_tool(self, endpoint: str, *arguments: str) -> Any:
         """Run a command of flow_tool.py as `endpoint`, and return its result."""
         output = run_command(
-            *(python or self.get_python_command()),
+            *self.get_python_command(),
             Path(__file__).with_name("flow_tool.py"),
             endpoint,
             json.dumps(self.summary["endpoints"][endpoint]),

@@ -20,6 +20,8 @@ EXTRA_SENDERS = {
     "one-shot-sender": "dual-sender",
     **STEADY_SENDERS,
 }
+# The endpoints of the rolling upgrade's gateways. Only its grid has them, and the first one's relays.
+GATEWAY_HOMES = {"west-gateway": ["g1", "g2"], "east-gateway": ["b1", "b2"]}
 SHARED_RISK_LINKS = [{"a1", "t1"}, {"a2", "t2"}]
 HOMES = {name: homes.split(";") for name, homes in (SENDERS | RECEIVERS).items()}
 
@@ -98,10 +100,12 @@ def format_schedules(links: list[tuple[str, str]], data_cell_count: int) -> list
     ]
 
 
-def write_scenario(directory: Path, planner_count: int) -> None:
+def write_scenario(directory: Path, planner_count: int, has_gateways: bool) -> None:
     centers = [f"c{index + 1}" for index in range(planner_count)]
-    relays = EDGE_RELAYS + TRANSIT_RELAYS + centers
-    links = [*product(EDGE_RELAYS, TRANSIT_RELAYS), *combinations(centers, 2)]
+    gateway_homes = GATEWAY_HOMES if has_gateways else {}
+    edge_relays = EDGE_RELAYS + gateway_homes.get("west-gateway", [])
+    relays = edge_relays + TRANSIT_RELAYS + centers
+    links = [*product(edge_relays, TRANSIT_RELAYS), *combinations(centers, 2)]
     for index, center in enumerate(centers):
         links += [(center, TRANSIT_RELAYS[(index + step) % 3]) for step in range(2)]
     tables = {
@@ -117,7 +121,10 @@ def write_scenario(directory: Path, planner_count: int) -> None:
             for a, b in links
         ],
         "endpoints": ["name,home_relays"]
-        + [f"{name},{homes}" for name, homes in (SENDERS | RECEIVERS).items()],
+        + [
+            f"{name},{';'.join(homes)}"
+            for name, homes in (HOMES | gateway_homes).items()
+        ],
         "flows": [
             "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing"
         ]

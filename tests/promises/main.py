@@ -16,9 +16,10 @@ import check_circuits
 import check_ledger
 import check_messages
 import check_states
+import rolling_upgrade
 from cluster import BINARY
 from core_sets import split_cores
-from plans import PLANS, UPGRADE_PLANS
+from plans import PLANS, ROLLING_PLAN, UPGRADE_PLANS
 from record import Record, select_events
 from recorder import record_reference_capacity, record_run
 from stalls import Stalls, probe_cores
@@ -50,6 +51,8 @@ SAFETY_CHECKS = [
     check_messages.check_silent_loss,
     check_messages.check_recovery,
     check_states.check_listed_health,
+    rolling_upgrade.check_admission_gaps,
+    rolling_upgrade.check_gateway_trips,
 ]
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
@@ -66,6 +69,8 @@ TIMING_CHECKS = [
     check_messages.check_rate_rejections,
     check_messages.check_flow_states,
 ]
+# The timing checks that state what a rolling upgrade promises. Both allow for measured stalls.
+ROLLING_CHECKS = [check_captures.check_cell_counts, check_messages.check_owed_delivery]
 
 
 def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
@@ -106,6 +111,7 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     for check in SAFETY_CHECKS + TIMING_CHECKS:
         if violations := list(check(events)):
             is_ignored = options.safety_only and check in TIMING_CHECKS
+            is_ignored &= plan_name != ROLLING_PLAN or check not in ROLLING_CHECKS
             has_passed &= is_ignored
             lines += [
                 f"{check.__name__}: {len(violations)} violations"

@@ -11,6 +11,7 @@ import network_updates
 import planner_faults
 import receiver_faults
 import relay_faults
+import rolling_upgrade
 import route_faults
 import state_faults
 import upgrades
@@ -21,9 +22,12 @@ PlanTable = dict[str, tuple[Callable[[Cluster], faults.Plan], int]]
 
 # Keeps the relays that the lab started.
 FIRST_BOOT_PLAN = "first-boot"
+# Has gateways, and must lose no protected message even with --safety-only.
+ROLLING_PLAN = "rolling-upgrade"
 
 # These start on the previous release.
 UPGRADE_PLANS: PlanTable = {
+    ROLLING_PLAN: (rolling_upgrade.plan_rolling_upgrade, 3),
     "upgrade": (upgrades.plan_upgrade, 3),
     "upgrade-storm": (upgrades.plan_upgrade_after_storm, 3),
     "upgrade-restore": (upgrades.plan_backup_restore, 3),

@@ -14,7 +14,7 @@ import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import Plan, apply_fault
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
-from plans import FIRST_BOOT_PLAN, PLANS
+from plans import FIRST_BOOT_PLAN, PLANS, ROLLING_PLAN
 from record import Record, get_flow_states, list_confirmed_flows, select_events
 
 
@@ -141,7 +141,13 @@ def record_capacity(cluster: Cluster) -> None:
 def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> None:
     """Record what a new grid of this release admits, which an upgraded grid must admit too."""
     (directory / "reference").mkdir()
-    cluster = Cluster(directory / "reference", PLANS[plan_name][1], seed, BINARY)
+    cluster = Cluster(
+        directory / "reference",
+        PLANS[plan_name][1],
+        seed,
+        BINARY,
+        plan_name == ROLLING_PLAN,
+    )
     try:
         record_capacity(cluster)
     finally:
@@ -173,7 +179,9 @@ def run_plan(cluster: Cluster, plan: Plan) -> None:
 
 def record_run(directory: Path, plan_name: str, seed: int, initial_binary: str) -> None:
     create_plan, planner_count = PLANS[plan_name]
-    cluster = Cluster(directory, planner_count, seed, initial_binary)
+    cluster = Cluster(
+        directory, planner_count, seed, initial_binary, plan_name == ROLLING_PLAN
+    )
     cluster.record.append_event("clock", unix_time=time.time())
     stop = threading.Event()
     pollers = [

@@ -60,15 +60,18 @@ def assert_files_are_intact(cluster: Cluster, old_logs: EventLogs) -> None:
         )
 
 
-def drain_relay(cluster: Cluster, *arguments: str) -> Plan:
-    """Publish a network version, and wait until every relay runs it."""
-    run_command(
-        cluster.binaries["c1"],
-        "drain",
-        *arguments,
+def list_edit_options(cluster: Cluster) -> list[str]:
+    return [
         f"--network-file={cluster.summary['network_file']}",
         f"--authority-key={cluster.summary['authority_key_file']}",
         f"--relay={cluster.nodes['c1']['socket']}",
+    ]
+
+
+def drain_relay(cluster: Cluster, *arguments: str) -> Plan:
+    """Publish a network version, and wait until every relay runs it."""
+    run_command(
+        cluster.binaries["c1"], "drain", *arguments, *list_edit_options(cluster)
     )
     yield from run_without_fault(f"drain {arguments}", 0.5)
 
@@ -97,36 +100,22 @@ def stop_grid(cluster: Cluster) -> Callable[[], None]:
     return start_grid
 
 
-def assert_client_is_refused(cluster: Cluster, python: list[str]) -> None:
-    message = "the previous release's client was attached"
-    try:
-        cluster.run_flow_tool("dual-sender", "close", "none", python=python)
-    except AssertionError as error:
-        message = str(error)
-    assert "Rebuild the program" in message, message
+def finalize_upgrade(cluster: Cluster, *arguments: str) -> None:
+    run_command(BINARY, "upgrade", "finalize", *arguments, *list_edit_options(cluster))
 
 
-def upgrade_grid(cluster: Cluster, stale_nodes: dict[str, tuple[str, str]]) -> Plan:
-    """Stop all nodes and start them on this release.
-
-    Each key of `stale_nodes` first starts on the previous release. Its value is the relay
-    and the resource whose fault must name the mismatch.
-    """
-    old_python = cluster.get_python_command()
+def upgrade_grid(cluster: Cluster) -> Plan:
+    """Stop all nodes, start them on this release, and finalize the upgrade."""
     start_nodes = stop_grid(cluster)
     old_logs = read_event_logs(cluster, cluster.initial_binary)
-    cluster.binaries |= dict.fromkeys(cluster.nodes.keys() - stale_nodes, BINARY)
+    cluster.binaries = dict.fromkeys(cluster.nodes, BINARY)
     yield Fault("stop the grid", has_quorum=False, duration_s=0)
     start_nodes()
-    for node, (relay, resource) in stale_nodes.items():
-        wait_for_mismatch(cluster, relay, resource)
-        cluster.binaries[node] = BINARY
-        apply_fault(cluster, "terminate", [node])()
     yield Fault("start the grid", has_quorum=False, duration_s=0)
     yield None
+    finalize_upgrade(cluster)
     yield from run_without_fault("new release")
     assert_files_are_intact(cluster, old_logs)
-    assert_client_is_refused(cluster, old_python)
 
 
 def kill_leader(cluster: Cluster) -> Plan:
@@ -137,11 +126,7 @@ def kill_leader(cluster: Cluster) -> Plan:
 def plan_upgrade(cluster: Cluster) -> Plan:
     """Upgrade a grid that has published a version, and publish the next one afterwards."""
     yield from drain_relay(cluster, "t3")
-    stale_nodes = {
-        "t3": ("a1", "handshake with t3"),
-        "planner-c2": ("c2", "planner socket"),
-    }
-    yield from upgrade_grid(cluster, stale_nodes)
+    yield from upgrade_grid(cluster)
     yield from drain_relay(cluster, "t3", "--undo")
     yield from kill_leader(cluster)
 
@@ -149,7 +134,7 @@ def plan_upgrade(cluster: Cluster) -> Plan:
 def plan_upgrade_after_storm(cluster: Cluster) -> Plan:
     """Upgrade ledgers that have a snapshot and a cut log, and copy one to an empty disk."""
     yield from start_setup_storm(cluster)
-    yield from upgrade_grid(cluster, {})
+    yield from upgrade_grid(cluster)
     # A client repeats its closes at the other home. one-shot-sender holds the `Flow` that it closes,
     # and setup-sender does not.
     for relay in ["a1", "a2"] * 2:
@@ -188,8 +173,31 @@ def plan_backup_restore(cluster: Cluster) -> Plan:
     yield from inject_fault(cluster, "kill", ["t3"], Fault("transit", ALL_ENDPOINTS))
 
 
+def finalize_without_nodes(cluster: Cluster, old_network: bytes) -> Plan:
+    """Finalize while t3 is stopped. It and a planner then return on the previous release, with its network file."""
+    run_command(BINARY, "upgrade", "plan", f"--relay={cluster.nodes['c1']['socket']}")
+    start_relay = apply_fault(cluster, "terminate", ["t3"])
+    finalize_upgrade(cluster, "--force")
+    start_planner = apply_fault(cluster, "wipe", ["planner-c2"])
+    network_file = Path(cluster.summary["network_file"])
+    finalized_network = network_file.read_bytes()
+    network_file.write_bytes(old_network)
+    stale_nodes = ["t3", "planner-c2"]
+    cluster.binaries |= dict.fromkeys(stale_nodes, cluster.initial_binary)
+    start_relay()
+    start_planner()
+    wait_for_mismatch(cluster, "a1", "handshake with t3")
+    wait_for_mismatch(cluster, "c2", "planner socket")
+    cluster.binaries |= dict.fromkeys(stale_nodes, BINARY)
+    apply_fault(cluster, "terminate", stale_nodes)()
+    run_command(BINARY, "upgrade", "plan", f"--relay={cluster.nodes['c1']['socket']}")
+    assert cluster.query_relay("t3", "status")["cluster_version"] == 2
+    network_file.write_bytes(finalized_network)
+    yield Fault("finalize without nodes", duration_s=0)
+
+
 def plan_downgrade(cluster: Cluster) -> Plan:
-    """Upgrade, publish a version, and return to the previous release as docs/operations.md describes."""
+    """Upgrade, finalize, publish a version, and return to the previous release as docs/operations.md describes."""
     # A restore undoes the opens and closes after its backup, so there must be none.
     start_senders = apply_fault(cluster, "terminate", list(SENDERS))
     for name in STEADY_SENDERS:
@@ -203,6 +211,7 @@ def plan_downgrade(cluster: Cluster) -> Plan:
     stop_grid(cluster)()
     yield Fault("upgrade", duration_s=0)
     list_permanent_flows(cluster)
+    yield from finalize_without_nodes(cluster, old_network)
     publish_version(cluster, Version(max_message_bytes=16000), may_be_refused=True)
     yield Fault("new release", duration_s=3)
     start_nodes = stop_grid(cluster)
