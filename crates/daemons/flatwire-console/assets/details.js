@@ -8,7 +8,7 @@ import { createReservation, formatLinkName } from "./lists.js";
 
 export async function renderRelay({ topology, overview }, parameters) {
   const id = Number(parameters.id);
-  const { report, error, age_s: ageSeconds } = await fetchJson(`relays/${id}`);
+  const { report, release, error, age_s: ageSeconds } = await fetchJson(`relays/${id}`);
   const { name, site } = topology.relays[id];
   const content = [
     createTitle(name, overview.relay_states[id]),
@@ -16,6 +16,7 @@ export async function renderRelay({ topology, overview }, parameters) {
     createProperties({
       Site: createLink({ view: "relays", site }, topology.sites[site].name),
       "Last report": ageSeconds == null ? "none yet" : `${formatDuration(ageSeconds)} ago`,
+      ...(release && { Release: release }),
       ...(report && describeReport(report)),
     }),
     createLink({ view: "flows", relay: id }, "Flows through this relay"),

@@ -88,11 +88,12 @@ export function renderLinks({ topology, overview }, parameters) {
 
 export function renderPlanners({ topology, overview }, parameters) {
   const items = overview.planners.map((planner) => ({ ...planner, names: [planner.name] }));
-  return renderPage(items, parameters, ["Planner", "Relay", "Term", "Log index", "State"], ({ name, relay, status, state }) => [
+  return renderPage(items, parameters, ["Planner", "Relay", "Term", "Log index", "Release", "State"], ({ name, relay, status, release, state }) => [
     name,
     createRelayLink(topology, relay),
     status ? formatCount(status.version.term) : "–",
     status ? formatCount(status.version.log_index) : "–",
+    release ?? "–",
     createBadge(state),
   ]);
 }

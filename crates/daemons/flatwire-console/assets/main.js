@@ -52,7 +52,7 @@ function invalidateOverview(overview) {
     relay_states: overview.relay_states.map(invalidateState),
     link_states: overview.link_states.map(invalidateState),
     reservations: [],
-    planners: overview.planners.map((planner) => ({ ...planner, state: invalidateState(planner.state), status: null })),
+    planners: overview.planners.map((planner) => ({ ...planner, state: invalidateState(planner.state), status: null, release: null })),
     flow_counts: null,
     failed_flows: [],
     unavailable_circuits: [],

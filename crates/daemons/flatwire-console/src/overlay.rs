@@ -6,7 +6,7 @@ use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_management::{
     EventPage, EventQuery, FlowLatency, ManagementClient, RelayReport, RelayStatus,
 };
-use flatwire_model::{FlowId, Network};
+use flatwire_model::{FlowId, Network, Release};
 
 /// The read-only queries that the console sends through its local relay. Each must time out.
 pub trait Overlay: Send + Sync + 'static {
@@ -21,6 +21,10 @@ pub trait Overlay: Send + Sync + 'static {
         &self,
         planner: &str,
     ) -> impl Future<Output = Result<PlannerStatus>> + Send;
+    /// Returns the release of `relay`.
+    fn fetch_relay_release(&self, relay: &str) -> impl Future<Output = Result<Release>> + Send;
+    /// Returns the release of `planner`.
+    fn fetch_planner_release(&self, planner: &str) -> impl Future<Output = Result<Release>> + Send;
     /// Returns the latency of `flow` at its egress `relay`.
     fn fetch_latency(
         &self,
@@ -55,6 +59,14 @@ impl Overlay for ManagementClient {
 
     async fn fetch_planner_status(&self, planner: &str) -> Result<PlannerStatus> {
         Ok(self.get_planner_status(planner).await?)
+    }
+
+    async fn fetch_relay_release(&self, relay: &str) -> Result<Release> {
+        Ok(self.get_relay_release(relay).await?)
+    }
+
+    async fn fetch_planner_release(&self, planner: &str) -> Result<Release> {
+        Ok(self.get_planner_release(planner).await?)
     }
 
     async fn fetch_latency(&self, relay: &str, flow: FlowId) -> Result<FlowLatency> {

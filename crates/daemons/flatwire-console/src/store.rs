@@ -8,7 +8,7 @@ use flatwire_control::activity::ActivityReport;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{Connectivity, FlowCounts, LinkReservation};
 use flatwire_management::RelayReport;
-use flatwire_model::{EndpointId, FlowClass, LinkId, Network, PlannerId, RelayId};
+use flatwire_model::{EndpointId, FlowClass, LinkId, Network, PlannerId, RelayId, Release};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
@@ -61,6 +61,8 @@ pub(crate) struct RelayEntry {
     pub query_time: Option<Instant>,
     /// The encoded size of the last report.
     pub report_bytes: Option<usize>,
+    /// Its release, and the time of that answer. It is dropped when a report shows a later start.
+    pub release: Option<(Release, Instant)>,
 }
 
 /// The vectors are indexed by the identifiers of `network`.
@@ -76,6 +78,8 @@ pub(crate) struct Store {
     pub reconnection_time: Option<Instant>,
     pub relays: Vec<RelayEntry>,
     pub planners: Vec<Sample<PlannerStatus>>,
+    /// Each with the time of its answer.
+    pub planner_releases: BTreeMap<PlannerId, (Release, Instant)>,
     pub flow_counts: Sample<FlowCounts>,
     /// Indexed by link direction. The leader's network may have more or fewer of them.
     pub leader_activities: Sample<(PlannerId, ActivityReport)>,
@@ -83,6 +87,18 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    /// Returns the release of `relay` while its report is fresh.
+    pub(crate) fn get_relay_release(&self, relay: RelayId) -> Option<&Release> {
+        let (release, _) = self.relays[relay.to_index()].release.as_ref()?;
+        self.get_report(relay).and(Some(release))
+    }
+
+    /// Returns the release of `planner` while its status is fresh.
+    pub(crate) fn get_planner_release(&self, planner: PlannerId) -> Option<&Release> {
+        let (release, _) = self.planner_releases.get(&planner)?;
+        self.get_planner_status(planner).and(Some(release))
+    }
+
     pub(crate) fn set_network(&mut self, network: Network) {
         self.relays.resize_with(network.relays.len(), RelayEntry::default);
         self.planners.resize_with(network.planners.len(), Sample::default);

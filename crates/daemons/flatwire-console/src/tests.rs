@@ -303,3 +303,23 @@ async fn restart_of_every_home_of_an_endpoint_is_a_gap() {
         assert_eq!(context.store.read().count_event_log_gaps(), expected_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn metrics_have_the_release_of_each_node_that_answers() {
+    let context = create_context(24, 100);
+    start_collector(&context);
+    let network = &context.overlay.network;
+    let count_series = || {
+        let suffix = format!("release=\"{}\"}} 2.0", env!("CARGO_PKG_VERSION"));
+        let metrics = format_metrics(context.store.clone());
+        let series =
+            metrics.lines().filter(|line| line.starts_with("flatwire_node_latest_cluster_version"));
+        series.filter(|line| line.ends_with(&suffix)).count()
+    };
+    advance_seconds(15).await;
+    assert_eq!(count_series(), 24 + network.planners.len());
+    let silent_nodes = [&network.relays[9].name, &network.planners[1].name];
+    context.overlay.state.lock().silent_nodes.extend(silent_nodes.map(Clone::clone));
+    advance_seconds(10).await;
+    assert_eq!(count_series(), 22 + network.planners.len());
+}

@@ -171,6 +171,14 @@ impl Overlay for SyntheticOverlay {
         )
     }
 
+    async fn fetch_relay_release(&self, relay: &str) -> Result<flatwire_model::Release> {
+        self.send_reply(relay, flatwire_model::Release::get_local())
+    }
+
+    async fn fetch_planner_release(&self, planner: &str) -> Result<flatwire_model::Release> {
+        self.send_reply(planner, flatwire_model::Release::get_local())
+    }
+
     async fn fetch_latency(&self, relay: &str, flow: FlowId) -> Result<FlowLatency> {
         let age_ns = self.grants[flow.to_index()].bound_ns / 4;
         let latency = FlowLatency {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use flatwire_control::monitor::FlowScan;
-use flatwire_model::AdminState;
+use flatwire_model::{AdminState, PlannerId};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,7 @@ use crate::store::{Sample, SharedStore, Store};
 const LINK_STATE_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_STATE_MAX_AGE: Duration = Duration::from_secs(5);
 const PLANNER_INTERVAL: Duration = Duration::from_secs(3);
+const PLANNER_RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 const RESERVATION_INTERVAL: Duration = Duration::from_secs(5);
 /// A sample expires after this many polling cycles.
 const MAX_AGE_CYCLE_COUNT: u32 = 3;
@@ -106,13 +107,46 @@ async fn poll_planners(context: &Context<impl Overlay>) {
         join_all(indices.map(|index| async move {
             let query = context.overlay.fetch_planner_status(&planners[index].name);
             let result = context.limits.planners.run_query(query).await;
+            let has_answered = result.is_ok();
             if let Some(sample) = context.store.write().planners.get_mut(index) {
                 sample.record_result(result, compute_max_age(start_time, PLANNER_INTERVAL));
             }
+            update_planner_release(
+                context,
+                PlannerId::from_index(index),
+                &planners[index].name,
+                has_answered,
+            )
+            .await;
         }))
         .await;
         sleep(PLANNER_INTERVAL).await;
     }
+}
+
+/// A planner's status has no uptime, so its release is queried again after a failure or a fixed time.
+async fn update_planner_release(
+    context: &Context<impl Overlay>,
+    id: PlannerId,
+    name: &str,
+    has_answered: bool,
+) {
+    let is_fresh = |(_, time): &(_, Instant)| time.elapsed() < PLANNER_RELEASE_INTERVAL;
+    let release = match has_answered {
+        true if context.store.read().planner_releases.get(&id).is_some_and(is_fresh) => return,
+        true => context
+            .limits
+            .planners
+            .run_query(context.overlay.fetch_planner_release(name))
+            .await
+            .ok(),
+        false => None,
+    };
+    let releases = &mut context.store.write().planner_releases;
+    match release {
+        Some(release) => releases.insert(id, (release, Instant::now())),
+        None => releases.remove(&id),
+    };
 }
 
 async fn poll_ledger<T, F: Future<Output = anyhow::Result<T>>>(

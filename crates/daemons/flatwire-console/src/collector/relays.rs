@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flatwire_control::messages::encode;
+use flatwire_management::RelayReport;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -68,11 +69,31 @@ async fn run_query(context: &Context<impl Overlay>, query: Query) {
     let actual_bytes = QUERY_OVERHEAD_BYTES + report_bytes.unwrap_or(0);
     limiter.charge_bytes(actual_bytes.saturating_sub(query.estimated_bytes));
 
-    let mut store = context.store.write();
+    // The first cycle only collects the reports.
+    if record_report(context, query.relay_index, result, report_bytes) {
+        let release =
+            limiter.run_query(context.overlay.fetch_relay_release(&query.relay_name)).await;
+        if let Some(entry) = context.store.write().relays.get_mut(query.relay_index) {
+            entry.release = release.ok().map(|release| (release, Instant::now()));
+        }
+    }
+}
+
+/// Returns whether the relay has answered for the second time or later, and its release is unknown.
+fn record_report(
+    context: &Context<impl Overlay>,
+    relay_index: usize,
+    result: anyhow::Result<RelayReport>,
+    report_bytes: Option<usize>,
+) -> bool {
+    let (mut store, limiter) = (context.store.write(), &context.limits.relays);
     let cycle_bytes = (0..store.relays.len()).map(|index| estimate_bytes(&store, index)).sum();
     let cycle_duration = limiter.compute_transfer_time(cycle_bytes).max(MIN_QUERY_INTERVAL);
-    if let Some(entry) = store.relays.get_mut(query.relay_index) {
-        entry.report_bytes = report_bytes.or(entry.report_bytes);
-        entry.report.record_result(result, cycle_duration * MAX_AGE_CYCLE_COUNT);
-    }
+    let Some(entry) = store.relays.get_mut(relay_index) else { return false };
+    let uptime = result.as_ref().ok().map(|report| Duration::from_nanos(report.status.uptime_ns));
+    entry.release.take_if(|(_, time)| uptime.is_some_and(|uptime| uptime < time.elapsed()));
+    let lacks_release = uptime.is_some() && entry.report_bytes.is_some() && entry.release.is_none();
+    entry.report_bytes = report_bytes.or(entry.report_bytes);
+    entry.report.record_result(result, cycle_duration * MAX_AGE_CYCLE_COUNT);
+    lacks_release
 }

@@ -54,6 +54,7 @@ pub(crate) async fn get_overview(State(store): State<SharedStore>) -> Json<Value
             "relay": planner.relay,
             "state": store.get_planner_health(id),
             "status": store.get_planner_status(id),
+            "release": store.get_planner_release(id).map(ToString::to_string),
         })
     });
     let flow_counts = store.get_flow_counts().map(|counts| {
@@ -102,5 +103,6 @@ pub(crate) async fn get_relay(
         "age_s": entry.report.get_age().map(|age| age.as_secs_f64()),
         "error": entry.report.error,
         "report": store.get_report(relay),
+        "release": store.get_relay_release(relay).map(ToString::to_string),
     })))
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use flatwire_control::activity::ActivityTotals;
-use flatwire_model::{DirectedLinkId, FlowState, HealthLabel, PlannerId, RelayId};
+use flatwire_model::{
+    ClusterVersion, DirectedLinkId, FlowState, HealthLabel, PlannerId, RelayId, Release,
+};
 
 use super::FamilyWriter;
 use crate::health::{FLOW_CLASSES, Health};
@@ -12,6 +14,7 @@ use crate::store::Store;
 
 type LinkMetric = (&'static str, &'static str, fn(&Store, DirectedLinkId) -> Option<f64>);
 type ActivityMetric = (&'static str, &'static str, fn(&ActivityTotals) -> f64);
+type ReleaseMetric = (&'static str, &'static str, fn(&Release) -> ClusterVersion);
 
 const ACTIVITY_METRICS: [ActivityMetric; 3] = [
     ("planner_activities_total", "Activities of the leader.", |totals| totals.count as f64),
@@ -55,6 +58,7 @@ pub(crate) fn write_states(writer: &mut FamilyWriter, store: &Store) -> fmt::Res
             "Network version of the local relay.",
             version as f64,
         )?;
+        write_releases(writer, store)?;
         write_relays(writer, store)?;
         write_links(writer, store)?;
         write_planners(writer, store)?;
@@ -62,6 +66,42 @@ pub(crate) fn write_states(writer: &mut FamilyWriter, store: &Store) -> fmt::Res
         write_flows(writer, store)?;
     }
     Ok(())
+}
+
+fn write_releases(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let network = &store.network;
+    writer.write_gauge(
+        "cluster_version",
+        "Cluster version in effect.",
+        network.cluster_version.0.into(),
+    )?;
+    let relays = network.relays.iter().enumerate().filter_map(|(index, relay)| {
+        Some(("relay", &*relay.name, store.get_relay_release(RelayId::from_index(index))?))
+    });
+    let planners = network.planners.iter().enumerate().filter_map(|(index, planner)| {
+        Some(("planner", &*planner.name, store.get_planner_release(PlannerId::from_index(index))?))
+    });
+    let bounds: [ReleaseMetric; 2] = [
+        (
+            "node_oldest_cluster_version",
+            "Earliest version that the node's release runs.",
+            |release| release.oldest_cluster_version,
+        ),
+        (
+            "node_latest_cluster_version",
+            "Latest version that the node's release runs.",
+            |release| release.latest_cluster_version,
+        ),
+    ];
+    bounds.into_iter().try_for_each(|(metric, help, get_version)| {
+        let series = relays.clone().chain(planners.clone()).map(|(kind, name, release)| {
+            (
+                vec![("kind", kind), ("node", name), ("release", &*release.name)],
+                get_version(release).0.into(),
+            )
+        });
+        writer.write_family(metric, help, series)
+    })
 }
 
 fn write_relays(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
