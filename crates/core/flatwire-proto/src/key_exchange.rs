@@ -45,6 +45,8 @@ pub(crate) enum KeyAction {
     },
     Install(KeyRole, Box<Session>),
     Send(OutgoingHandshake),
+    /// The new session has another suite than the required one, which either end may soon support.
+    AdvanceRekey,
 }
 
 /// A handshake message, and the parameters that seal it if it needs a cell of its own.
@@ -206,13 +208,8 @@ impl LinkKeyExchange {
             let (link_id, link) = (direction.to_link(), self.network.get_link(direction));
             let pre_shared_keys = self.pre_shared_keys.get(&link_id).map_or(&[][..], Vec::as_slice);
             let suites = HandshakeSuite::list_acceptable(link_id, required_suite, pre_shared_keys);
-            // The file of a listed key can arrive after the version, and the session then has another key.
-            let has_required_suite =
-                |suites: &[HandshakeSuite]| suites.iter().any(|suite| suite.id == required_suite);
-            let has_new_requirement = old.is_none_or(|old| {
-                (old.peer_key, old.required_suite) != (peer_key, required_suite)
-                    || has_required_suite(&suites) && !has_required_suite(&old.suites)
-            });
+            let has_new_requirement = old
+                .is_none_or(|old| (old.peer_key, old.required_suite) != (peer_key, required_suite));
             let periods_ns: u64 = link.schedules.iter().map(|schedule| schedule.period_ns()).sum();
             let state = PortState {
                 boot_id,
@@ -294,7 +291,12 @@ impl PortState {
             })?;
         (self.initiations, self.attempts) = Default::default();
         self.established_suite = Some(self.suites[suite_index].id);
-        Some(vec![create_install_action(KeyRole::Current, &keys, &payload)?])
+        let mut actions = vec![create_install_action(KeyRole::Current, &keys, &payload)?];
+        actions.extend(
+            (self.established_suite != Some(self.required_suite))
+                .then_some(KeyAction::AdvanceRekey),
+        );
+        Some(actions)
     }
 
     fn read_initiation(&mut self, message: &HandshakeMessage) -> Option<Vec<KeyAction>> {

@@ -10,6 +10,7 @@ use crate::wire::link_message::LinkMessage;
 use crate::{ForwarderEvent, KeyExchangeEvent};
 
 const REKEY_INTERVAL_NS: u64 = 120 * NS_PER_S;
+const ADVANCED_REKEY_INTERVAL_NS: u64 = 5 * NS_PER_S;
 const REKEY_RETRY_NS: u64 = NS_PER_S;
 const CONNECT_RETRY_NS: u64 = 40 * NS_PER_MS;
 /// Time that a new session gets, beyond three round trips, before another handshake starts.
@@ -49,6 +50,9 @@ impl Link {
                 self.handshake.retry_ns =
                     now_ns + 3 * self.config.compute_reply_time_ns() + CONFIRMATION_TIMEOUT_NS;
                 self.activate_session(session, events);
+            }
+            KeyAction::AdvanceRekey => {
+                self.handshake.rekey_ns = now_ns + ADVANCED_REKEY_INTERVAL_NS
             }
             KeyAction::Install(role, session) => self.set_session(role, Some(session), events),
             KeyAction::SetStaticKeys { handshake_keys, has_new_requirement } => {

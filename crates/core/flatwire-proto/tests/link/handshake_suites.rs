@@ -118,11 +118,16 @@ fn link_that_lists_a_key_never_runs_without_one() {
 }
 
 #[test]
-fn key_that_arrives_after_its_version_is_used_at_once() {
-    let mut harness = start_pair([KEY_1; 2], [&[1]; 2], MS);
-    (0..2).for_each(|relay| set_requirement(&mut harness, relay, KEY_2));
-    harness.run_for(2_000 * MS);
-    (0..2).for_each(|relay| set_keys(&mut harness, relay, &[1, 2]));
-    harness.run_for(2_000 * MS);
-    assert_suite(&harness, KEY_2);
+fn key_that_arrives_after_its_version_is_used_within_seconds() {
+    for (late_relay, delay_ms) in
+        [0, 1].into_iter().flat_map(|relay| [(relay, 500), (relay, 3_000)])
+    {
+        let mut harness = start_pair([KEY_1; 2], [&[1]; 2], MS);
+        set_keys(&mut harness, 1 - late_relay, &[1, 2]);
+        (0..2).for_each(|relay| set_requirement(&mut harness, relay, KEY_2));
+        harness.run_for(delay_ms * MS);
+        set_keys(&mut harness, late_relay, &[1, 2]);
+        harness.run_for(7_000 * MS);
+        assert_suite(&harness, KEY_2);
+    }
 }
