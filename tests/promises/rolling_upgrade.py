@@ -48,11 +48,12 @@ def replace_release(cluster: Cluster, gateways: Gateways, binary: str) -> Plan:
         yield Fault(f"restart {' '.join(nodes)}", unaffected, duration_s=0.5)
         start = time.monotonic()
         start_nodes()
-        gateways.restart_gateways(batch["relays"])
         batches = query_plan(cluster, *arguments)["batches"]
         cluster.record.append_event("recovery", start=start)
+        # A takeover is fastest while both homes run.
+        gateways.restart_gateways(batch["relays"])
         # Messages that are in flight belong to this batch's time.
-        time.sleep(0.2)
+        time.sleep(0.5)
         yield Fault("end of the batch", duration_s=0)
         # A relay of release 0.10.0 reports no releases, so the plan is complete once it runs that.
         if set(cluster.binaries.values()) == {binary}:

@@ -8,7 +8,7 @@ use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::compress_network;
 use flatwire_flow::api::FlowInfo;
-use flatwire_model::{FlowId, Network, Release, Service};
+use flatwire_model::{FlowId, Network, Release};
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
@@ -86,7 +86,7 @@ impl ManagementClient {
         self.send_request(ManagementRequest::RelayRelease { relay: relay.to_owned() }).await
     }
 
-    /// Like [`Self::get_relay_release`], for a planner. One of release 0.10.0 takes 2 s.
+    /// Like [`Self::get_relay_release`], for a planner.
     pub async fn get_planner_release(&self, planner: &str) -> Result<Release, ConnectError> {
         self.send_request(ManagementRequest::PlannerRelease { planner: planner.to_owned() }).await
     }
@@ -101,8 +101,8 @@ impl ManagementClient {
         Ok(self.get_service_page(endpoint, None).await?.version)
     }
 
-    /// Returns a network version, and its services in which `endpoint` takes part.
-    pub async fn list_services(&self, endpoint: &str) -> Result<(u64, Vec<Service>), ConnectError> {
+    /// Returns the services of one network version in which `endpoint` takes part, as one page.
+    pub async fn list_services(&self, endpoint: &str) -> Result<ServicePage, ConnectError> {
         let mut table = self.get_service_page(endpoint, Some(0)).await?;
         while table.next_index.is_some() {
             let page = self.get_service_page(endpoint, table.next_index).await?;
@@ -113,7 +113,7 @@ impl ManagementClient {
                 table = ServicePage { services: Vec::new(), next_index: Some(0), ..page };
             }
         }
-        Ok((table.version, table.services))
+        Ok(table)
     }
 
     async fn get_service_page(

@@ -1,6 +1,6 @@
 //! The rows of `services.csv` that concern one gateway.
 
-use flatwire_model::{Network, Service};
+use flatwire_model::{ClusterVersion, Network, Service};
 use serde::{Deserialize, Serialize};
 
 /// Keeps a page to about 50 kB, so that it delays no message on the same connection for long.
@@ -11,6 +11,9 @@ const MAX_PAGE_ROW_COUNT: usize = 128;
 pub struct ServicePage {
     /// The network version in effect.
     pub version: u64,
+    /// Selects the messages that the gateway may send. A relay of release 0.10.0 omits it.
+    #[serde(default = "ClusterVersion::get_implied")]
+    pub cluster_version: ClusterVersion,
     /// In the order of that version.
     pub services: Vec<Service>,
     /// The `start_index` of the next page, if there is one.
@@ -24,7 +27,12 @@ impl ServicePage {
         let mut rows = rows.filter(|(_, service)| service.has_endpoint(endpoint));
         let services = rows.by_ref().take(MAX_PAGE_ROW_COUNT).map(|(_, service)| service.clone());
         let services = services.collect();
-        Self { version: network.version, services, next_index: rows.next().map(|(index, _)| index) }
+        Self {
+            version: network.version,
+            cluster_version: network.cluster_version,
+            services,
+            next_index: rows.next().map(|(index, _)| index),
+        }
     }
 }
 

@@ -21,7 +21,7 @@
 //! | Attachment | A new ALPN name. Both ends keep the previous one for a release | |
 //! | Client API | A new protobuf field. Send a new kind of request or event only to a peer that has announced it in `Attach` or `Attached` | |
 //! | Management API, event log | JSON with a new command, or a new optional field. Write a new value of an enum only from the new version on | |
-//! | Gateway messages and heartbeats | A new kind of message, sent only once the relay reports the new version | |
+//! | Gateway messages and heartbeats | A new kind of message, sent only once `ServicePage` has the new version | |
 //!
 //! The tests named `recorded_formats` fail on any change that is not gated. When a release raises
 //! [`ClusterVersion::OLDEST`], it deletes the code that writes earlier versions. The code that reads
@@ -51,9 +51,9 @@ impl ClusterVersion {
     /// The latest version that this release runs, and that of a new network.
     pub const LATEST: Self = Self::V2;
 
-    /// Returns whether this release runs the version.
-    pub fn is_supported(self) -> bool {
-        (Self::OLDEST..=Self::LATEST).contains(&self)
+    /// Returns the version of an encoding that states none.
+    pub fn get_implied() -> Self {
+        Self::V1
     }
 
     /// Iterates over this version and the later ones that this release runs.
@@ -127,17 +127,12 @@ pub mod since_2 {
     }
 }
 
-/// The version of a network whose encoding states none.
-pub(crate) fn get_implied_version() -> ClusterVersion {
-    ClusterVersion::V1
-}
-
-/// Like [`since_2::deserialize`], with [`get_implied_version`] as the default.
+/// Like [`since_2::deserialize`], with [`ClusterVersion::get_implied`] as the default.
 pub(crate) fn deserialize_version<'de, D: serde::Deserializer<'de>>(
     input: D,
 ) -> Result<ClusterVersion, D::Error> {
     match since_2::is_omitted(&()) {
-        true => Ok(get_implied_version()),
+        true => Ok(ClusterVersion::get_implied()),
         false => ClusterVersion::deserialize(input),
     }
 }

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
+use flatwire_model::ClusterVersion;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -115,6 +116,7 @@ pub(crate) struct Alarms {
     lan_states: Family<Labels<1>, Gauge>,
     health_states: Family<Labels<1>, Gauge>,
     table_version: Gauge,
+    cluster_version: Gauge,
     is_active: Gauge,
 }
 
@@ -139,6 +141,7 @@ impl Alarms {
             lan_states,
             health_states,
             table_version: Gauge::default(),
+            cluster_version: Gauge::default(),
             is_active,
         })
     }
@@ -219,8 +222,17 @@ impl Alarms {
         self.table_version.get() as u64
     }
 
-    pub(crate) fn set_table_version(&self, version: u64) {
+    pub(crate) fn set_table_version(&self, version: u64, cluster_version: ClusterVersion) {
         self.table_version.set(version as i64);
+        self.cluster_version.set(cluster_version.0.into());
+    }
+
+    /// Returns the cluster version in effect, once a relay has reported it.
+    pub(crate) fn get_cluster_version(&self) -> Option<ClusterVersion> {
+        u32::try_from(self.cluster_version.get())
+            .ok()
+            .filter(|&version| version > 0)
+            .map(ClusterVersion)
     }
 
     /// Removes the gauges of a flow whose services are gone.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_client::{ConnectError, RelayChannel};
-use flatwire_management::ManagementClient;
+use flatwire_management::{ManagementClient, ServicePage};
 use tokio::sync::watch;
 
 use crate::alarm::{AlarmKind, Alarms};
@@ -67,14 +67,15 @@ impl TableFollower {
 
     /// Returns the version whose rows are now in the catalog.
     async fn apply_version(&self, home: &ManagementClient) -> Result<u64, ConnectError> {
-        let (version, rows) = home.list_services(&self.config.endpoint).await?;
+        let ServicePage { version, cluster_version, services: rows, .. } =
+            home.list_services(&self.config.endpoint).await?;
         let groups = self.config.list_groups_with(&rows, |row, cause| {
             let detail = format_args!("the service of services.csv does not run: {cause}");
             self.alarms.raise_for_device(&row.name, AlarmKind::DeviceError, "", detail);
         });
         let previous = self.catalogs.borrow().clone();
         self.catalogs.send_replace(Arc::new(previous.create_successor(groups, &self.lan)));
-        self.alarms.set_table_version(version);
+        self.alarms.set_table_version(version, cluster_version);
         Ok(version)
     }
 }

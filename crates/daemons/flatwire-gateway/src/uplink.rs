@@ -59,6 +59,11 @@ impl Uplink {
         self.raise_device_alarm(kind, &self.device, detail);
     }
 
+    /// Returns whether a peer may run a release without `version`.
+    pub(crate) fn precedes_version(&self, version: flatwire_model::ClusterVersion) -> bool {
+        self.alarms.get_cluster_version().is_some_and(|current| current < version)
+    }
+
     pub(crate) fn raise_device_alarm(
         &self,
         kind: AlarmKind,

@@ -13,7 +13,7 @@ use self::names::NameIndex;
 pub use self::names::{MAX_NAME_BYTES, validate_name};
 pub use self::port_groups::LinkEnd;
 use crate::circuit_table::CircuitTable;
-use crate::cluster_version::{ClusterVersion, deserialize_version, get_implied_version, since_2};
+use crate::cluster_version::{ClusterVersion, deserialize_version, since_2};
 use crate::ids::{
     DirectedLinkId, EndpointId, LinkId, NodeId, PlannerId, PortIndex, RelayId, SiteId,
 };
@@ -91,7 +91,7 @@ pub struct Network {
     pub services: Vec<Service>,
     /// Selects the formats that nodes write, and the ledger's rules.
     #[serde(
-        default = "get_implied_version",
+        default = "ClusterVersion::get_implied",
         skip_serializing_if = "since_2::is_omitted",
         deserialize_with = "deserialize_version"
     )]

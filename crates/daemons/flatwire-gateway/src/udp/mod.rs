@@ -199,6 +199,7 @@ impl UdpAdapter {
         if state.restart_end.take().is_some_and(|end| now < end)
             && envelope.destination == (Destination::AllPeers { is_first: true })
             && self.connect.is_none()
+            && !self.uplink.precedes_version(flatwire_model::ClusterVersion::V2)
         {
             let has_several_peers = self.uplink.service.peers.len() > 1;
             envelope.destination = Destination::AfterRestart { has_several_peers };

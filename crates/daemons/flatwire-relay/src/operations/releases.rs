@@ -1,5 +1,7 @@
 //! The releases of other nodes, and the check that precedes a higher cluster version.
 
+use std::time::Duration;
+
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{AdminState, ClusterVersion, NS_PER_S, Network, PlannerId, RelayId, Release};
 use futures_util::{StreamExt, stream};
@@ -12,6 +14,8 @@ use crate::driver::SharedDriver;
 use crate::management::peer::{PeerRequest, send_peer_request};
 
 const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+/// How long a reply may arrive after that to a later request.
+const REORDER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Most nodes that a refusal names.
 const MAX_LISTED_NODE_COUNT: usize = 10;
 
@@ -41,15 +45,16 @@ pub(crate) async fn query_planner_release(
     planner: PlannerId,
 ) -> Result<Release, Status> {
     // Release 0.10.0 drops the first request, and answers the one behind it.
-    let replies = tokio::join!(
+    let detect_ungated = async {
+        call_planner(driver, Some(planner), &OperatorRequest::GetNetwork).await.ok()?;
+        tokio::time::sleep(REORDER_TIMEOUT).await;
+        Some(create_ungated_release())
+    };
+    tokio::select! {
         biased;
-        call_planner(driver, Some(planner), &OperatorRequest::GetRelease),
-        call_planner(driver, Some(planner), &OperatorRequest::GetNetwork)
-    );
-    match replies {
-        (Ok(OperatorReply::Release(release)), _) => Ok(release),
-        (_, Ok(_)) => Ok(create_ungated_release()),
-        _ => Err(create_refusal("the planner does not answer")),
+        Ok(OperatorReply::Release(release)) = call_planner(driver, Some(planner), &OperatorRequest::GetRelease) => Ok(release),
+        Some(release) = detect_ungated => Ok(release),
+        else => Err(create_refusal("the planner does not answer")),
     }
 }
 
