@@ -4,7 +4,7 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use flatwire_model::{Network, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::SecretKey;
+use crate::Signer;
 
 /// The `authority_keys` of the last version that `signer` has signed, with a signature of their own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,14 +24,17 @@ fn encode_message(version: u64, authority_keys: &[PublicKey]) -> Vec<u8> {
 
 impl Delegation {
     /// Returns `None` if no other key than `authority_key` may sign the successor of `network`.
-    pub(crate) fn sign(network: &Network, authority_key: &SecretKey) -> Option<Self> {
-        let (signer, version) = (authority_key.to_public_key(), network.version);
-        network.authority_keys.iter().any(|key| *key != signer).then(|| {
-            let authority_keys = network.authority_keys.clone();
-            let message = encode_message(version, &authority_keys);
-            let signature = authority_key.to_signing_key().sign(&message).as_ref().to_vec();
-            Self { signer, version, authority_keys, signature }
-        })
+    pub(crate) fn sign(
+        network: &Network,
+        authority_key: &dyn Signer,
+    ) -> Result<Option<Self>, String> {
+        let (signer, version) = (authority_key.get_public_key(), network.version);
+        if network.authority_keys.iter().all(|key| *key == signer) {
+            return Ok(None);
+        }
+        let authority_keys = network.authority_keys.clone();
+        let signature = authority_key.sign_message(&encode_message(version, &authority_keys))?;
+        Ok(Some(Self { signer, version, authority_keys, signature }))
     }
 
     fn has_valid_signature(&self) -> bool {

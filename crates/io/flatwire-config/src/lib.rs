@@ -1,5 +1,6 @@
 //! The signed network file, key files and per-node configuration files.
 
+mod authority;
 mod commit_proof;
 mod delegation;
 mod deployment;
@@ -14,6 +15,7 @@ mod relay;
 mod signed;
 mod version_1;
 
+pub use authority::{EncryptedKey, ExternalSigner, KeyFile, Signer};
 pub use commit_proof::{CommitOrder, CommitProof};
 pub use deployment::{Deployment, NodeFiles, write_deployment};
 pub use file::FormatVersion;

@@ -19,7 +19,7 @@ use crate::file::{parse_toml, read_text, write_toml};
 use crate::format::{LATEST_FORMAT, select_encoding, select_format, with_format};
 use crate::keys::SecretKey;
 use crate::version_1::DocumentVersion1;
-use crate::{CommitOrder, CommitProof, FileError};
+use crate::{CommitOrder, CommitProof, FileError, Signer};
 
 /// The reason why a signed network is not accepted.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,6 +47,9 @@ pub enum UpdateError {
     /// The cluster version is below the current one.
     #[error("cluster_version {offered} is below the current {current}, and is never lowered")]
     LoweredClusterVersion { offered: ClusterVersion, current: ClusterVersion },
+    /// The authority's signer has failed, for this reason.
+    #[error("{0}")]
+    Signer(String),
     /// The content was changed after it was signed.
     #[error("the signature does not match the content; edit the inventory and sign it again")]
     BadSignature,
@@ -143,18 +146,22 @@ pub struct SignedNetwork {
 
 impl SignedNetwork {
     /// Validates `network`, and signs it in the format of its cluster version.
-    pub fn sign(network: &Network, authority_key: &SecretKey) -> Result<Self, UpdateError> {
+    pub fn sign(network: &Network, authority_key: &dyn Signer) -> Result<Self, UpdateError> {
         let format_version = select_format(network.cluster_version);
         let signed = with_format!(format_version, |V| {
             let document = NetworkDocument::<V>::from_network(network);
-            let signature = authority_key.to_signing_key().sign(&document.encode_signed_bytes());
+            let signature = authority_key
+                .sign_message(&document.encode_signed_bytes())
+                .map_err(UpdateError::Signer)?;
             Self::verify_file(&NetworkFile {
                 format_version,
-                signer: authority_key.to_public_key(),
-                signature: signature.as_ref().to_vec(),
+                signer: authority_key.get_public_key(),
+                signature,
                 network: document,
                 commit_proof: None,
-                delegations: Vec::from_iter(Delegation::sign(network, authority_key)),
+                delegations: Vec::from_iter(
+                    Delegation::sign(network, authority_key).map_err(UpdateError::Signer)?,
+                ),
             })
         })??;
         // The encoding of an earlier format drops the fields that it lacks.
@@ -170,7 +177,7 @@ impl SignedNetwork {
     pub fn sign_successor(
         &self,
         network: &Network,
-        authority_key: &SecretKey,
+        authority_key: &dyn Signer,
     ) -> Result<Self, UpdateError> {
         let mut next = Self::sign(network, authority_key)?;
         let earlier = self.delegations.iter().filter(|delegation| delegation.signer != next.signer);

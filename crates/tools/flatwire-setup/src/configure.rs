@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use flatwire_admission::{PlanOptions, list_host_excesses};
-use flatwire_config::{SecretKey, SignedNetwork};
+use flatwire_config::{SecretKey, SignedNetwork, Signer};
 use flatwire_model::{Network, PublicKey, RelayId};
 
 use crate::DeploymentInventory;
@@ -18,9 +18,9 @@ use crate::refusal::{clear_refusal, read_accepted_version};
 use crate::schedules::keep_schedules;
 
 /// The parameters of [`configure_network`].
-pub struct ConfigureOptions {
+pub struct ConfigureOptions<K = SecretKey> {
     /// Signs this version.
-    pub authority_key: SecretKey,
+    pub authority_key: K,
     /// Keys that may sign later versions, besides those that already may.
     pub added_authorities: Vec<PublicKey>,
     /// Keys that may not sign later versions.
@@ -48,7 +48,7 @@ pub struct Configuration {
 pub fn configure_network(
     inventory_directory: &Path,
     output_directory: &Path,
-    options: &ConfigureOptions,
+    options: &ConfigureOptions<impl Signer>,
 ) -> anyhow::Result<Configuration> {
     let mut inventory = DeploymentInventory::read(inventory_directory)?;
     let network_file = output_directory.join(NETWORK_FILE_NAME);
@@ -91,7 +91,7 @@ pub fn configure_network(
             &directory,
             &inventory,
             RelayId::from_index(index),
-            &[options.authority_key.to_public_key()],
+            &[options.authority_key.get_public_key()],
         )?;
     }
     Ok(Configuration { network, network_file, is_changed, warnings, refused_trips })
@@ -108,16 +108,22 @@ fn link_network_file(network_file: &Path, host_directory: &Path) -> std::io::Res
 }
 
 /// The first version follows an empty version 0 that trusts `authority_key`.
-fn derive_previous_version(accepted: Option<&SignedNetwork>, authority_key: &SecretKey) -> Network {
+fn derive_previous_version(
+    accepted: Option<&SignedNetwork>,
+    authority_key: &dyn Signer,
+) -> Network {
     if let Some(accepted) = accepted {
         return Network::clone(accepted.get_network());
     }
     let mut network = Network::default();
-    network.authority_keys.push(authority_key.to_public_key());
+    network.authority_keys.push(authority_key.get_public_key());
     network
 }
 
-fn update_authorities(keys: &mut Vec<PublicKey>, options: &ConfigureOptions) -> anyhow::Result<()> {
+fn update_authorities(
+    keys: &mut Vec<PublicKey>,
+    options: &ConfigureOptions<impl Signer>,
+) -> anyhow::Result<()> {
     for key in &options.added_authorities {
         if !keys.contains(key) {
             keys.push(*key);

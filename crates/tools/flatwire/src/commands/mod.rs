@@ -7,6 +7,7 @@ mod demo;
 mod doctor;
 mod endpoint;
 mod import;
+mod key;
 mod lab;
 mod link;
 mod manual;

@@ -4,17 +4,15 @@ use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use flatwire_config::file::read_toml;
-use flatwire_config::{KeyKind, PRE_SHARED_KEY_EXTENSION, PreSharedKey, SecretKey, SignedNetwork};
+use flatwire_config::SignedNetwork;
 use flatwire_inventory::PlanArguments;
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{AdminState, Network, PublicKey};
-use flatwire_setup::{
-    ConfigureOptions, check_path, configure_network, create_certificate, read_fingerprint,
-};
+use flatwire_setup::{ConfigureOptions, check_path, configure_network};
 use serde::Serialize;
 
 use super::endpoint::connection::{RelayArguments, run_async};
+use super::key::{KeyCommand, PassphraseArguments, run_key_command};
 use crate::output::{print_json, print_table};
 
 #[derive(clap::Subcommand)]
@@ -44,39 +42,6 @@ pub(crate) enum Command {
     },
 }
 
-#[derive(clap::Subcommand)]
-pub(crate) enum KeyCommand {
-    /// Create the key of a relay or planner, and print its public key
-    Generate {
-        /// The new file; a node finds it if it is in key_directory and ends in .key
-        file: PathBuf,
-        /// Create a key that signs network files instead
-        #[arg(long)]
-        authority: bool,
-    },
-    /// Create the pre-shared key of a link, and print its identifier for links.csv
-    PreShared {
-        /// The new file, which ends in .psk; copy it into the key_directory of both relays
-        file: PathBuf,
-        /// The relay at one end
-        a: String,
-        /// The relay at the other end
-        b: String,
-    },
-    /// Print the public key of a key file, or the identifier of a pre-shared key
-    Show {
-        /// The key file
-        file: PathBuf,
-    },
-    /// Create a TLS certificate for a relay's API or for a client, and print its fingerprint
-    Certificate {
-        /// The new certificate, which is public
-        certificate_file: PathBuf,
-        /// The new private key
-        private_key_file: PathBuf,
-    },
-}
-
 #[derive(clap::Args)]
 pub(crate) struct ConfigureArguments {
     /// The directory of the CSV tables
@@ -87,6 +52,8 @@ pub(crate) struct ConfigureArguments {
     /// The key that signs this version
     #[arg(long, value_name = "FILE", env = "FLATWIRE_AUTHORITY_KEY")]
     authority_key: PathBuf,
+    #[command(flatten)]
+    passphrase: PassphraseArguments,
     /// Let this key sign later versions too
     #[arg(long = "add-authority", value_name = "PUBLIC_KEY")]
     added_authorities: Vec<PublicKey>,
@@ -127,35 +94,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn run_key_command(command: KeyCommand) -> anyhow::Result<String> {
-    let is_pre_shared = |file: &Path| file.extension() == Some(PRE_SHARED_KEY_EXTENSION.as_ref());
-    Ok(match command {
-        KeyCommand::Generate { file, authority } => {
-            let kind = if authority { KeyKind::Authority } else { KeyKind::Node };
-            SecretKey::create(&file, kind)?.to_public_key().to_string()
-        }
-        KeyCommand::PreShared { file, a, b } => {
-            anyhow::ensure!(
-                is_pre_shared(&file),
-                "{} does not end in .{PRE_SHARED_KEY_EXTENSION}",
-                file.display()
-            );
-            PreSharedKey::create(&file, [a, b])?.to_symmetric_key().to_pre_shared_id().to_string()
-        }
-        KeyCommand::Show { file } if is_pre_shared(&file) => {
-            PreSharedKey::read(&file)?.to_symmetric_key().to_pre_shared_id().to_string()
-        }
-        KeyCommand::Show { file } => read_toml::<SecretKey>(&file)?.to_public_key().to_string(),
-        KeyCommand::Certificate { certificate_file, private_key_file } => {
-            create_certificate(&certificate_file, &private_key_file)?;
-            hex::encode(read_fingerprint(&certificate_file)?)
-        }
-    })
-}
-
 fn write_configuration(arguments: ConfigureArguments) -> anyhow::Result<ExitCode> {
     let mut options = ConfigureOptions {
-        authority_key: SecretKey::read(&arguments.authority_key, KeyKind::Authority)?,
+        authority_key: arguments.passphrase.open_signer(&arguments.authority_key)?,
         added_authorities: arguments.added_authorities,
         removed_authorities: arguments.removed_authorities,
         plan: arguments.plan.to_options(),

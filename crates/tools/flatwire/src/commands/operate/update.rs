@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use flatwire_client::ConnectError;
-use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_config::SignedNetwork;
 use flatwire_model::{AdminState, Network};
 use flatwire_relay::{ManagementClient, UpdateProgress};
 use flatwire_setup::{clear_refusal, read_accepted_version, record_refusal};
@@ -18,6 +18,7 @@ use super::changes::{
 };
 use super::link_check::LinkCheck;
 use crate::commands::endpoint::connection::RelayArguments;
+use crate::commands::key::PassphraseArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -63,6 +64,8 @@ pub(crate) struct EditArguments {
     /// The key that signs the next version
     #[arg(long, value_name = "FILE")]
     authority_key: PathBuf,
+    #[command(flatten)]
+    passphrase: PassphraseArguments,
     #[command(flatten)]
     update: UpdateArguments,
 }
@@ -189,11 +192,11 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
 
 /// Signs and publishes the version that `edit_network` makes of the one in effect, unless that changes nothing.
 pub(crate) async fn publish_edit(
-    EditArguments { network_file, authority_key, update }: EditArguments,
+    EditArguments { network_file, authority_key, passphrase, update }: EditArguments,
     is_forced: bool,
     edit_network: impl FnOnce(&mut Network) -> anyhow::Result<()>,
 ) -> anyhow::Result<ExitCode> {
-    let authority_key = SecretKey::read(&authority_key, KeyKind::Authority)?;
+    let authority_key = passphrase.open_signer(&authority_key)?;
     let stored = read_accepted_version(&network_file)?;
     let client = update.relay.to_management_client()?;
     let current = client.get_network().await?;
