@@ -44,6 +44,10 @@ pub struct HostInput {
     pub local_planner_count: usize,
     /// The work of the event loop.
     pub ticks: TickCounts,
+    /// The time for which the pacer's threads have busy-waited, without a spinner's.
+    #[serde(default, skip_serializing_if = "since_2::is_omitted")]
+    #[serde(deserialize_with = "since_2::deserialize")]
+    pub pacer_spin_ns: u64,
 }
 
 /// The ticks of a relay's event loop since its start.

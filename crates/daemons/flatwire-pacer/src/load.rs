@@ -2,7 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-/// A kind of useful work.
+use crate::RelayClock;
+
+/// A use of CPU time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {
     /// Reading commands and cells, opening the cells and queueing their records.
@@ -11,12 +13,14 @@ pub enum Activity {
     Fill,
     /// The send system call, with the kernel work that it triggers on this core.
     Send,
+    /// Busy-waiting, which pads the others.
+    Spin,
 }
 
 /// Time per [`Activity`] since the thread started, and the largest recent lateness.
 #[derive(Debug, Default)]
 pub struct PacerLoad {
-    times_ns: [AtomicU64; 3],
+    times_ns: [AtomicU64; 4],
     max_lateness_ns: AtomicU64,
     busy_fraction_bits: AtomicU64,
 }
@@ -43,6 +47,12 @@ impl PacerLoad {
 
     pub(crate) fn add_time(&self, activity: Activity, duration_ns: u64) {
         self.times_ns[activity as usize].fetch_add(duration_ns, Ordering::Relaxed);
+    }
+
+    /// Busy-waits until `time_ns`. The wait is counted first, so that nothing follows its end.
+    pub(crate) fn spin_until(&self, clock: &RelayClock, time_ns: u64) {
+        self.add_time(Activity::Spin, time_ns.saturating_sub(clock.now_ns()));
+        clock.spin_until(time_ns);
     }
 
     pub(crate) fn record_lateness(&self, lateness_ns: u64) {

@@ -86,6 +86,17 @@ impl MaskingDelay {
         ((MEAN_SHARE * mean + (1.0 - MEAN_SHARE) * dither + tail) * range_ns as f64) as u64
     }
 
+    /// Like [`Self::sample_delay_ns`], but folds a tail above `max_ns` back into the range.
+    pub(crate) fn sample_limited_delay_ns(
+        &mut self,
+        time_ns: u64,
+        range_ns: u64,
+        max_ns: u64,
+    ) -> u64 {
+        let delay_ns = self.sample_delay_ns(time_ns, range_ns);
+        if delay_ns > max_ns { delay_ns % range_ns } else { delay_ns }
+    }
+
     /// Returns a delay of at most `range_ns` whose triangular distribution does not wander.
     pub(crate) fn sample_dither_ns(&mut self, range_ns: u64) -> u64 {
         u64::midpoint(self.rng.random_range(0..=range_ns), self.rng.random_range(0..=range_ns))

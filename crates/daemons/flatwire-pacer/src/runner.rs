@@ -18,16 +18,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use flatwire_model::NS_PER_US;
 use flatwire_sys::udp::ReceiveBatch;
 
-use crate::RelayClock;
 use crate::masking::MaskingDelay;
 use crate::port::SendCall;
 use crate::worker::{Wait, Worker};
+use crate::{Activity, PacerLoad, RelayClock};
 
 /// A step is overdue this long after it was due. That exceeds the usual oversleep.
 const TAKEOVER_DELAY_NS: u64 = 100 * NS_PER_US;
 /// The standby checks this long after each slot time, plus a secret delay. An earlier check would
 /// precede the primary's wake-up, and a later one leaves less time for the standby's own oversleep.
-const CHECK_OFFSET_NS: u64 = 100 * NS_PER_US;
+const CHECK_OFFSET_NS: u64 = 200 * NS_PER_US;
 /// The range of that delay, which hides the standby's wake-up latency in the slots that it sends.
 const CHECK_RANGE_NS: u64 = 100 * NS_PER_US;
 /// Limits the wake-ups of a standby whose primary keeps time.
@@ -43,6 +43,7 @@ pub(crate) struct SharedWorker {
     next_window_ns: AtomicU64,
     /// Set after each push to the command ring.
     has_commands: Arc<AtomicBool>,
+    load: Arc<PacerLoad>,
 }
 
 impl SharedWorker {
@@ -51,6 +52,7 @@ impl SharedWorker {
             is_standby_leading: false.into(),
             due_ns: worker.get_due_ns().into(),
             next_window_ns: worker.get_next_window_ns().into(),
+            load: Arc::clone(worker.get_load()),
             worker: worker.into(),
             has_commands,
         })
@@ -91,9 +93,11 @@ impl Runner {
     pub(crate) fn run_step(&mut self) {
         match self.advance_worker() {
             Wait::Sleep(time_ns) => self.clock.sleep_until(time_ns),
-            Wait::Spin(time_ns) => _ = self.clock.spin_until(time_ns),
+            Wait::Spin(time_ns) => self.shared.load.spin_until(&self.clock, time_ns),
             Wait::SpinOrRead(time_ns) => {
+                let start_ns = self.clock.now_ns();
                 while self.clock.now_ns() < time_ns && !self.shared.has_commands.load(Relaxed) {}
+                self.shared.load.add_time(Activity::Spin, self.clock.now_ns() - start_ns);
             }
         }
     }
@@ -112,6 +116,7 @@ impl Runner {
             shared.is_standby_leading.store(self.is_standby(), Relaxed);
             shared.has_commands.swap(false, Acquire);
             let has_slept = worker.get_due_ns() == self.wake_ns;
+            shared.due_ns.store(worker.estimate_step_end_ns(self.clock.now_ns()), Relaxed);
             self.call = worker.advance_stage(has_slept);
         }
         shared.due_ns.store(worker.get_due_ns(), Relaxed);

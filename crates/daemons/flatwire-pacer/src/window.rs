@@ -1,9 +1,14 @@
 //! The lengths of the phases of a window, which depend on the published schedules alone.
 //!
 //! ```text
-//! wake-up        cut-off              release      release
-//!    | lead: read   | guard: fill  | gap | call | gap | call | sleep
+//! wake-up   slot time + shift     release
+//!    | lead    | guard               | call | gap | call | sleep
+//!     read, fill, then spin
 //! ```
+//!
+//! The lead and the guard are one padded interval, so time that the read leaves also covers a slow fill.
+//! If the read began before the slot time, the guard starts with a second one. `journal/short-window.md`
+//! has the measurements behind the constants.
 
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{NS_PER_US, Schedule};
@@ -14,10 +19,13 @@ use flatwire_proto::slot_offsets::{
 use crate::masking::MAX_DELAY_FACTOR;
 
 /// The usual time for which a halted virtual CPU oversleeps.
-const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
+const WAKE_LATENCY_NS: u64 = 40 * NS_PER_US;
 /// The range of the secret part of the lead. A core that the load keeps awake oversleeps less, so
 /// the share of oversleeps that outlast the lead must not be constant.
-const LEAD_RANGE_NS: u64 = 200 * NS_PER_US;
+const LEAD_RANGE_NS: u64 = 40 * NS_PER_US;
+/// The guard of small slots. A halted virtual CPU loses its caches, so a few records take far longer than
+/// their estimate. A guard of 30 µs was overrun often enough to show a storm.
+const MIN_GUARD_NS: u64 = 130 * NS_PER_US;
 /// An upper estimate for the read of each KiB of full cells.
 const READ_KIB_COST_NS: u64 = 2_500;
 /// [`LINK_COST_NS`] covers this many bytes of local records, however small a link's slots are.
@@ -27,28 +35,29 @@ const EXTRA_SLOT_COST_NS: u64 = 2 * NS_PER_US;
 /// The further slots of a late window delay its first ones by at most this much.
 const MAX_EXTRA_WORK_NS: u64 = 300 * NS_PER_US;
 const MAX_EXTRA_SLOT_COUNT: u64 = 15;
-/// Exceeds the time for which a send call is longer if it wakes another CPU, which depends on the load.
-const CALL_PADDING_NS: u64 = 30 * NS_PER_US;
+/// What a window's first send call is given beyond its estimate. It runs cold code and wakes another
+/// CPU, and the time for both depends on the load.
+const FIRST_CALL_PADDING_NS: u64 = 25 * NS_PER_US;
 /// The kernel prepares each further cell of a call for about this long before the first reaches the device.
 const SEGMENTATION_COST_NS: u64 = 500;
 /// A window of large slots is behind if its reads end this long after its planned cut-off.
 const MAX_READ_OVERRUN_NS: u64 = 150 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
-const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
+const GAP_RANGE_NS: u64 = 8 * NS_PER_US;
+/// The range of the gaps in a shortened window. Less did not hide full cells at 200,000 a second.
+const BUSY_GAP_RANGE_NS: u64 = 24 * NS_PER_US;
 /// The range of the white noise in the shared part. It hides a change in the spread of the wake-ups.
 const DITHER_RANGE_NS: u64 = 96 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
 const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
 /// Windows take at most this fraction of the time. The rest is for catching up after a stall.
 const MAX_BUSY_FRACTION: f64 = 0.7;
-/// A window that is on time may take this fraction for [`MIN_GAP_RANGE_NS`] and its read.
+/// A window that is on time may take this fraction for its gaps and its read.
 const MAX_WORK_FRACTION: f64 = 0.9;
 /// An early read leaves this much for sleep, so that other real-time threads cause no throttling.
 const MIN_SLEEP_FRACTION: f64 = 0.2;
-/// The gaps shrink to this range before the common delay has shrunk. Less did not hide full cells.
-const MIN_GAP_RANGE_NS: u64 = 24 * NS_PER_US;
-/// The part of the delay before the last call that those gaps may take.
+/// The part of the delay before the last call that the gaps may take.
 const MAX_GAP_SHARE: f64 = 0.7;
 /// The part of the time between the send calls that the guard may take.
 const MAX_GUARD_SHARE: f64 = 0.6;
@@ -65,7 +74,7 @@ fn to_usual_cost_ns(estimate_ns: u64) -> u64 {
 /// The timing of a relay's windows.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Window {
-    /// The least time from the wake-up to the cut-off.
+    /// The least time from the planned wake-up to the guard.
     pub lead_ns: u64,
     /// What a shortened lead lacks. A pacer with a whole core reads this long before it, too.
     pub early_read_ns: u64,
@@ -73,18 +82,22 @@ pub struct Window {
     pub lead_range_ns: u64,
     /// The part of the lead that a late wake-up does not shorten.
     pub read_ns: u64,
-    /// The bytes of local records that one read takes. The rest of a lead takes further ones.
+    /// The bytes of local records that one read takes. Spare time before the fill takes further ones.
     pub command_bytes: u64,
-    /// From the cut-off to the earliest release.
+    /// From the end of the lead to the first release.
     pub guard_ns: u64,
-    /// The range of the secret delay from the slot time to the cut-off.
+    /// The part of the guard in which a burst of local records is still read.
+    pub command_ns: u64,
+    /// The range of the secret delay that all links share.
     pub shift_range_ns: u64,
+    /// The limit of that delay's tail.
+    pub max_shift_ns: u64,
     /// The range of the white noise that is added to that delay.
     pub dither_range_ns: u64,
-    /// The range of the secret delay before each send call.
+    /// The range of the secret delay between two send calls.
     pub gap_range_ns: u64,
-    /// What each send call is given beyond its estimate.
-    call_padding_ns: u64,
+    /// What the first send call is given beyond its estimate.
+    pub first_call_padding_ns: u64,
     /// Whether the period is too short for the whole window.
     pub is_shortened: bool,
     /// How many slots of a link the window serves beyond the first.
@@ -114,10 +127,10 @@ impl Window {
         let mean_send_ns = sum_links(&|[outbound, _]| {
             estimate_send_ns(outbound) * period_ns / outbound.period_ns()
         });
-        let call_paddings_ns = (schedules.len() as u64 - 1) * CALL_PADDING_NS;
-        let mean_wait_ns = GAP_RANGE_NS * 3 / 5 + CALL_PADDING_NS;
-        let mean_waits_ns =
-            sum_links(&|[outbound, _]| mean_wait_ns * period_ns / outbound.period_ns());
+        let mean_gap_ns = GAP_RANGE_NS * 3 / 5;
+        let mean_gaps_ns =
+            sum_links(&|[outbound, _]| mean_gap_ns * period_ns / outbound.period_ns())
+                - mean_gap_ns;
         let read_ns = sum_links(&|[_, inbound]| {
             estimate_read_ns(inbound) * period_ns.div_ceil(inbound.period_ns()).min(4)
         });
@@ -134,7 +147,9 @@ impl Window {
             .min((MAX_GUARD_SHARE * free_ns) as u64)
             .max(least_guard_ns)
             .min(MAX_RELEASE_DELAY_NS.saturating_sub(send_ns));
-        let padding_ns = WAKE_LATENCY_NS + LEAD_RANGE_NS * 3 / 5 + read_ns + mean_waits_ns;
+        let cold_ns = MIN_GUARD_NS.saturating_sub(guard_ns);
+        let padding_ns = (WAKE_LATENCY_NS + LEAD_RANGE_NS * 3 / 5 + read_ns)
+            + (cold_ns + FIRST_CALL_PADDING_NS + mean_gaps_ns);
         let work_scale = ((free_ns - guard_ns as f64) / padding_ns as f64).clamp(0.0, 1.0);
         let scale_work = |time_ns: u64| (time_ns as f64 * work_scale) as u64;
         let shift_range_ns = SHIFT_RANGE_NS.min(period_ns / 4);
@@ -143,18 +158,17 @@ impl Window {
         let least_lead_ns = to_usual_cost_ns(read_ns).min(spare_ns);
         let lead_ns = scale_work(WAKE_LATENCY_NS + read_ns).max(least_lead_ns);
         // The gaps of one window are rarely all in the tail, so one tail is allowed for.
-        let gap_count = schedules.len() as u64 + MAX_DELAY_FACTOR - 1;
+        let gap_count = schedules.len() as u64 + MAX_DELAY_FACTOR - 2;
         let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns * 5 / 4);
-        let least_gap_range_ns = MIN_GAP_RANGE_NS
+        let is_shortened = work_scale < 1.0;
+        let gap_range_ns = if is_shortened { BUSY_GAP_RANGE_NS } else { GAP_RANGE_NS }
             .min(spare_ns.saturating_sub(lead_ns) / gap_count)
             .min((MAX_GAP_SHARE * slack_ns as f64) as u64 / gap_count);
-        let gap_excess_ns = scale_work(GAP_RANGE_NS).saturating_sub(least_gap_range_ns);
-        let max_delay_ns = MAX_DELAY_FACTOR * shift_range_ns
-            + dither_range_ns
-            + gap_count * gap_excess_ns
-            + scale_work(call_paddings_ns);
-        let slack_ns = slack_ns - gap_count * least_gap_range_ns;
-        let delay_scale = (slack_ns as f64 / max_delay_ns as f64).min(1.0);
+        let slack_ns = slack_ns - gap_count * gap_range_ns;
+        // The tail of the shift gets only the time that remains.
+        let delay_ns =
+            scale_work(cold_ns + FIRST_CALL_PADDING_NS) + shift_range_ns + dither_range_ns;
+        let delay_scale = (slack_ns as f64 / delay_ns as f64).min(1.0);
         let scale_delay = |time_ns: u64| (time_ns as f64 * delay_scale) as u64;
         let to_extra_ns = |time_ns: u64, link_cost_ns: u64| {
             time_ns - schedules.len() as u64 * (link_cost_ns - EXTRA_SLOT_COST_NS)
@@ -175,15 +189,17 @@ impl Window {
             period_ns,
             lead_ns,
             early_read_ns: (WAKE_LATENCY_NS + read_ns).saturating_sub(lead_ns),
-            is_shortened: work_scale < 1.0,
+            is_shortened,
             lead_range_ns: scale_work(LEAD_RANGE_NS),
             read_ns: scale_work(read_ns),
             command_bytes: sum_links(&|[outbound, _]| outbound.slot_bytes().max(MIN_COMMAND_BYTES)),
-            guard_ns,
+            guard_ns: guard_ns + scale_delay(scale_work(cold_ns)),
+            command_ns: scale_delay(scale_work(cold_ns)) / 2,
             shift_range_ns: scale_delay(shift_range_ns),
+            max_shift_ns: scale_delay(shift_range_ns) + slack_ns.saturating_sub(delay_ns),
             dither_range_ns: scale_delay(dither_range_ns),
-            gap_range_ns: least_gap_range_ns + scale_delay(gap_excess_ns),
-            call_padding_ns: scale_delay(scale_work(CALL_PADDING_NS)),
+            gap_range_ns,
+            first_call_padding_ns: scale_delay(scale_work(FIRST_CALL_PADDING_NS)),
             busy_fraction: (scale_work(padding_ns) + guard_ns + mean_send_ns) as f64
                 / period_ns as f64,
         }
@@ -212,7 +228,7 @@ impl Window {
             // overloaded host would never catch up.
             Self { extra_slot_count, ..Self::default() }
         } else if self.is_shortened {
-            Self { gap_range_ns: 0, call_padding_ns: 0, ..window }
+            Self { gap_range_ns: 0, first_call_padding_ns: 0, ..window }
         } else {
             window
         }
@@ -222,7 +238,7 @@ impl Window {
     /// slots leave little of the period and of the send jitter, so they catch up without gaps.
     pub fn to_overrun_window(self, overrun_ns: u64) -> Self {
         if self.is_shortened && self.max_extra_slot_count == 0 && overrun_ns > MAX_READ_OVERRUN_NS {
-            Self { gap_range_ns: 0, call_padding_ns: 0, ..self }
+            Self { gap_range_ns: 0, first_call_padding_ns: 0, ..self }
         } else {
             self
         }
@@ -232,7 +248,7 @@ impl Window {
     /// start of the next gap.
     pub fn compute_call_ns(&self, schedule: Schedule, slot_count: u64) -> u64 {
         let extra_slot_ns = estimate_send_ns(schedule) - SEND_CALL_COST_NS + EXTRA_SLOT_COST_NS;
-        estimate_send_ns(schedule) + (slot_count - 1) * extra_slot_ns + self.call_padding_ns
+        estimate_send_ns(schedule) + (slot_count - 1) * extra_slot_ns
     }
 
     /// Returns the part of that time that precedes the transmit timestamp of an uninterrupted call.
@@ -246,11 +262,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_substation_sleeps_for_over_half_of_the_time() {
-        let window = Window::new(&[[Schedule::default(); 2]; 4]);
-        assert!((0.2..0.5).contains(&window.busy_fraction), "{window:?}");
-        assert_eq!((window.shift_range_ns, window.gap_range_ns), (SHIFT_RANGE_NS, GAP_RANGE_NS));
-        assert_eq!(window.dither_range_ns, DITHER_RANGE_NS);
+    fn a_quiet_relay_has_all_masking_and_sleeps_for_over_half_of_the_time() {
+        let schedule = Schedule { cell_bytes: 1_400, ..Schedule::default() };
+        for (link_count, max_fraction) in [(4, 0.32), (9, 0.44)] {
+            let window = Window::new(&vec![[schedule; 2]; link_count]);
+            assert!((0.2..max_fraction).contains(&window.busy_fraction), "{window:?}");
+            assert_eq!(
+                [window.shift_range_ns, window.dither_range_ns, window.gap_range_ns],
+                [SHIFT_RANGE_NS, DITHER_RANGE_NS, GAP_RANGE_NS]
+            );
+            assert_eq!(window.guard_ns, MIN_GUARD_NS);
+        }
     }
 
     #[test]
@@ -258,7 +280,7 @@ mod tests {
         let schedule = Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 25 };
         let window = Window::new(&[[schedule; 2]; 8]);
         assert_eq!(window.max_extra_slot_count, 0);
-        assert!(window.gap_range_ns >= MIN_GAP_RANGE_NS * 3 / 4, "{window:?}");
+        assert!(window.gap_range_ns >= BUSY_GAP_RANGE_NS * 3 / 4, "{window:?}");
         let early_reads_us = [150, 250, 900]
             .map(|idle_us| window.limit_early_read_ns(idle_us * NS_PER_US).div_ceil(NS_PER_US));
         assert!(matches!(early_reads_us, [0, 50, 100..=200]), "{early_reads_us:?}");

@@ -61,7 +61,7 @@ struct PendingSend {
     port_index: usize,
     /// How many of the link's slots are due. The call sends all that the link's capacity allows.
     slot_count: u64,
-    /// The secret delay from the planned end of the previous call, or of the guard.
+    /// The secret delay from the planned end of the previous call.
     gap_ns: u64,
     /// The planned length of the call.
     call_ns: u64,
@@ -125,9 +125,9 @@ pub(crate) struct Worker {
     lead: MaskingDelay,
     shift: MaskingDelay,
     gap: MaskingDelay,
-    /// The secret time from the next wake-up to its cut-off.
+    /// The secret time from the next wake-up to its guard.
     lead_ns: u64,
-    /// The secret delay from the next slot time to its cut-off.
+    /// The secret delay from the next slot time to the end of its lead.
     shift_ns: u64,
     /// In sending order.
     pending_sends: Vec<PendingSend>,
@@ -180,8 +180,21 @@ impl Worker {
         worker
     }
 
+    pub(crate) fn get_load(&self) -> &Arc<PacerLoad> {
+        &self.channels.load
+    }
+
     pub(crate) fn get_due_ns(&self) -> u64 {
         self.due_ns
+    }
+
+    /// Returns until when a step that starts at `now_ns` is planned to hold the worker.
+    pub(crate) fn estimate_step_end_ns(&self, now_ns: u64) -> u64 {
+        match self.stage {
+            Stage::Lead { .. } => now_ns + self.lead_ns + self.planned_window.guard_ns,
+            Stage::Cutoff => now_ns.max(self.due_ns) + self.window.guard_ns,
+            _ => self.due_ns,
+        }
     }
 
     /// Returns the slot time of the first window that has not begun. During a window, it is an estimate.
@@ -295,23 +308,25 @@ impl Worker {
         self.read_input(wake_ns);
     }
 
-    /// Reads, and plans the cut-off. After a late wake-up, this read is the last, and the fill follows.
+    /// Reads, and fills the slots if their time has come. Otherwise plans a second read.
     fn start_lead(&mut self, wake_ns: u64) {
-        let planned_ns = self.window_ns + self.shift_ns;
         self.read_after_sleep(wake_ns);
         self.select_window(wake_ns);
-        // The lock is held equally long at any load, so the other thread covers as many stalls.
         let read_end_ns = wake_ns + self.window.read_ns;
-        (self.stage, self.due_ns) = (Stage::Cutoff, planned_ns.max(read_end_ns));
-        self.read_commands_until(self.due_ns - COMMAND_MARGIN_NS);
-        let now_ns = self.clock.spin_until(read_end_ns);
-        if wake_ns >= planned_ns {
-            if !self.has_priority {
-                // Such a window may have no lead, and a limit would starve the slots that it catches up.
-                (0..self.channels.commands.slots()).for_each(|_| _ = self.read_command(now_ns));
-            }
-            self.fill_slots(self.due_ns);
+        let lead_end_ns = read_end_ns.max(self.window_ns + self.shift_ns);
+        (self.stage, self.due_ns) = (Stage::Cutoff, lead_end_ns);
+        if wake_ns < self.window_ns {
+            self.read_commands_until(lead_end_ns - COMMAND_MARGIN_NS);
+            // The lock is held equally long at any load, so the other thread covers as many stalls.
+            return self.channels.load.spin_until(&self.clock, read_end_ns);
         }
+        self.read_commands_until(lead_end_ns + self.window.command_ns - COMMAND_MARGIN_NS);
+        if !self.has_priority && wake_ns >= self.window_ns + self.shift_ns {
+            // Such a window may have no lead, and a limit would starve the slots that it catches up.
+            let now_ns = self.clock.now_ns();
+            (0..self.channels.commands.slots()).for_each(|_| _ = self.read_command(now_ns));
+        }
+        self.fill_slots(wake_ns, lead_end_ns);
     }
 
     fn select_window(&mut self, now_ns: u64) {
@@ -328,7 +343,7 @@ impl Worker {
             return self.start_lead(now_ns);
         }
         self.read_input(now_ns);
-        self.fill_slots(self.due_ns);
+        self.fill_slots(self.due_ns, self.due_ns);
     }
 
     /// Routes spare copies around blocked links in the first part of a sleep of `sleep_ns` from
@@ -344,15 +359,16 @@ impl Worker {
     }
 
     /// Fills the slots that are due at `cutoff_ns`, gives them a secret order and gaps, and waits for
-    /// the end of the guard.
-    fn fill_slots(&mut self, cutoff_ns: u64) {
+    /// the end of the guard that starts at `lead_end_ns`.
+    fn fill_slots(&mut self, cutoff_ns: u64, lead_end_ns: u64) {
         let start_ns = self.clock.now_ns();
-        let overrun_ns = start_ns.saturating_sub(self.window_ns + self.shift_ns);
+        let overrun_ns = start_ns.max(lead_end_ns).saturating_sub(self.window_ns + self.shift_ns);
         self.window = self.window.to_overrun_window(overrun_ns);
-        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns)
+        let Window { shift_range_ns, max_shift_ns, lead_range_ns, .. } = self.planned_window;
+        self.shift_ns = self.shift.sample_limited_delay_ns(cutoff_ns, shift_range_ns, max_shift_ns)
             + self.shift.sample_dither_ns(self.planned_window.dither_range_ns);
-        self.lead_ns = self.planned_window.lead_ns
-            + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
+        self.lead_ns =
+            self.planned_window.lead_ns + self.lead.sample_delay_ns(cutoff_ns, lead_range_ns);
         self.pending_sends.clear();
         for (port_index, port) in self.ports.iter_mut().enumerate() {
             let slot = port.get_next_slot(&self.forwarder);
@@ -378,12 +394,17 @@ impl Worker {
                 );
             }
         }
+        if let Some(first) = self.pending_sends.first_mut() {
+            first.gap_ns = 0;
+            first.call_ns += self.window.first_call_padding_ns;
+        }
         for index in (1..self.pending_sends.len()).rev() {
             let next = self.pending_sends[index];
             let call_ns = if index + 1 < self.pending_sends.len() { next.call_ns } else { 0 };
             self.pending_sends[index - 1].remaining_ns = next.gap_ns + call_ns + next.remaining_ns;
         }
-        let mut release_ns = cutoff_ns + self.window.guard_ns;
+        let ready_ns = lead_end_ns + self.window.guard_ns;
+        let mut release_ns = ready_ns;
         for send in &self.pending_sends {
             release_ns += send.gap_ns;
             self.ports[send.port_index].fill_slots(
@@ -394,10 +415,9 @@ impl Worker {
             release_ns += send.call_ns;
         }
         self.record_activity(Activity::Fill, start_ns);
-        let ready_ns = cutoff_ns + self.window.guard_ns;
         self.plan_release(0, ready_ns);
         if !self.pending_sends.is_empty() {
-            self.clock.spin_until(ready_ns);
+            self.channels.load.spin_until(&self.clock, ready_ns);
         }
     }
 

@@ -139,6 +139,29 @@ fn send_times_after_stalls_are_the_same_for_empty_and_full_cells() {
 }
 
 #[test]
+fn send_times_are_the_same_for_a_fill_that_takes_100_us_with_cold_caches() {
+    let [warm, cold] = [EMPTY_CELL_NS, 25 * NS_PER_US]
+        .map(|cell_ns| simulate_links(Schedule::default(), 4, cell_ns, &[200, 700]));
+    assert!(warm.len() > 500 && warm == cold);
+}
+
+#[test]
+fn each_fill_follows_a_read_that_began_after_the_slot_time() {
+    for schedule in [Schedule::default(), LONG_SLOTS, SHORT_SLOTS, SLOW_SLOTS] {
+        advance_time(NS_PER_S);
+        let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut worker = create_worker(schedule, &sink);
+        for oversleep_us in (0..200).cycle().take(600) {
+            advance_time(worker.due_ns.saturating_sub(worker.clock.now_ns()));
+            advance_time(oversleep_us * NS_PER_US);
+            let mut calls = Vec::new();
+            simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
+            assert!(calls.iter().all(|call| call.slot.slot_time_ns <= worker.read_ns));
+        }
+    }
+}
+
+#[test]
 fn copies_are_rerouted_only_in_the_first_part_of_a_sleep() {
     advance_time(NS_PER_S);
     let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -409,7 +432,7 @@ fn masking_delays_are_bounded_and_differ_between_links() {
     let first_delays_ns = Vec::from_iter(slots().map(|slot| slot[0]));
     let spans_ns = Vec::from_iter(slots().map(|slot| slot[LINK_COUNT - 1] - slot[0]));
     let ranges_ns = [compute_range_ns(&first_delays_ns), compute_range_ns(&spans_ns)];
-    assert!(ranges_ns.iter().all(|&range_ns| range_ns > 100 * NS_PER_US), "{ranges_ns:?}");
+    assert!(ranges_ns[0] > 100 * NS_PER_US && ranges_ns[1] > 40 * NS_PER_US, "{ranges_ns:?}");
 }
 
 #[test]

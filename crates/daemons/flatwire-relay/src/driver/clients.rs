@@ -11,6 +11,7 @@ use flatwire_api::wire::{
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent};
 use flatwire_node::{ConnectionId, HostInput};
+use flatwire_pacer::Activity;
 use smallvec::{SmallVec, smallvec};
 use tonic::Status;
 
@@ -84,6 +85,7 @@ impl Driver {
             unpaced_client_count: unpaced.count() - local_client_count,
             local_planner_count: self.iter_local_planners().count(),
             ticks: self.tick_counts,
+            pacer_spin_ns: self.pacer.handle.load().get_time_ns(Activity::Spin),
         }
     }
 
