@@ -13,8 +13,9 @@ use flatwire_sys::thread::set_idle_priority;
 
 use crate::PacerStatus;
 
-/// A hypervisor stalls a smaller virtual machine more often if one of its CPUs never halts.
-const MIN_CPU_COUNT: usize = 4;
+/// The spinner cut the late windows of a busy relay to a third on 32 CPUs. On four, it delayed the cells
+/// behind the interface, and on two it provoked stalls (`journal/short-window.md`).
+const MIN_CPU_COUNT: usize = 16;
 
 /// When a pacer takes a whole core.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,18 +25,12 @@ pub enum WholeCorePolicy {
     Never,
     /// While its schedules are too dense for whole windows.
     WhenBusy,
-    /// For a control center, where a storm loads the rest of the host.
-    Always,
 }
 
 impl WholeCorePolicy {
     /// Returns the policy of a relay on a host with `cpu_count` CPUs.
-    pub fn new(cpu_count: usize, is_control_center: bool) -> Self {
-        match (cpu_count >= MIN_CPU_COUNT, is_control_center) {
-            (false, _) => Self::Never,
-            (true, false) => Self::WhenBusy,
-            (true, true) => Self::Always,
-        }
+    pub fn new(cpu_count: usize) -> Self {
+        if cpu_count >= MIN_CPU_COUNT { Self::WhenBusy } else { Self::Never }
     }
 }
 
@@ -48,7 +43,6 @@ struct Flags {
 /// The spinning thread of one pacer. It is parked unless this is active, and ends when this is dropped.
 #[derive(Debug)]
 pub(crate) struct WholeCore {
-    policy: WholeCorePolicy,
     flags: Arc<Flags>,
     spinner: Thread,
     /// The host's one right to a whole core, while the spinner is active.
@@ -63,12 +57,12 @@ pub(crate) fn start_whole_core(
     policy: WholeCorePolicy,
 ) -> io::Result<Option<WholeCore>> {
     let is_allowed = policy != WholeCorePolicy::Never && status.has_own_cpu && status.has_priority;
-    is_allowed.then(|| WholeCore::start(policy, WHOLE_CORE_INDEX)).transpose()
+    is_allowed.then(|| WholeCore::start(WHOLE_CORE_INDEX)).transpose()
 }
 
 impl WholeCore {
     /// The spinner inherits the calling thread's CPU.
-    fn start(policy: WholeCorePolicy, claim_index: usize) -> io::Result<Self> {
+    fn start(claim_index: usize) -> io::Result<Self> {
         let flags = Arc::<Flags>::default();
         let spinner_flags = Arc::clone(&flags);
         let (result_sender, result_receiver) = std::sync::mpsc::channel();
@@ -83,14 +77,14 @@ impl WholeCore {
             }
         })?;
         let spinner = spinner.thread().clone();
-        let whole_core = Self { policy, flags, spinner, claim: None, claim_index };
+        let whole_core = Self { flags, spinner, claim: None, claim_index };
         result_receiver.recv().map_err(io::Error::other)?.map(|()| whole_core)
     }
 
-    /// Starts or parks the spinner by the policy. Only one pacer of a host starts it: with several
+    /// Starts or parks the spinner. Only one pacer of a host starts it: with several
     /// cores that never halt, a hypervisor stalls all of them.
     pub(crate) fn set_busy(&mut self, is_busy: bool) {
-        if !is_busy && self.policy != WholeCorePolicy::Always {
+        if !is_busy {
             self.claim = None;
         } else if self.claim.is_none() {
             self.claim = CpuClaim::acquire(self.claim_index).ok().flatten();
@@ -118,18 +112,15 @@ mod tests {
 
     #[test]
     fn a_small_host_never_gives_a_whole_core() {
-        use WholeCorePolicy::{Always, Never, WhenBusy};
-        let hosts = [(2, true), (3, false), (4, false), (4, true)];
-        let policies = hosts.map(|(count, is_center)| WholeCorePolicy::new(count, is_center));
-        assert_eq!(policies, [Never, Never, WhenBusy, Always]);
+        use WholeCorePolicy::{Never, WhenBusy};
+        assert_eq!([2, 4, 15, 16].map(WholeCorePolicy::new), [Never, Never, Never, WhenBusy]);
     }
 
     #[test]
     fn only_a_busy_pacer_holds_the_claim() {
         // No pacer, other test or concurrent run has this claim.
         let claim_index = (1 << 30) + std::process::id() as usize;
-        let [mut first, mut second] =
-            [(); 2].map(|()| WholeCore::start(WholeCorePolicy::WhenBusy, claim_index).unwrap());
+        let [mut first, mut second] = [(); 2].map(|()| WholeCore::start(claim_index).unwrap());
         for (busy_states, expected) in [
             ([false, true], [false, true]),
             ([true, true], [false, true]),

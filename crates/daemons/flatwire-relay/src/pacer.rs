@@ -34,11 +34,7 @@ impl Pacer {
         relay: RelayId,
         clock: &RelayClock,
     ) -> anyhow::Result<Self> {
-        let is_control_center = network.sites[network.get_relay(relay).site.to_index()]
-            .is_control_center
-            || network.planners.iter().any(|planner| planner.relay == relay);
-        let cpu_count = std::thread::available_parallelism()?.get();
-        let whole_core = WholeCorePolicy::new(cpu_count, is_control_center);
+        let whole_core = WholeCorePolicy::new(std::thread::available_parallelism()?.get());
         let options = PacerOptions { cpu: config.pacer.core, whole_core };
         let links = list_local_links(config, network, relay)?;
         let monitor = InterfaceMonitor::new(config, relay, links.clone());

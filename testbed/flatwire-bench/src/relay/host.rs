@@ -28,7 +28,7 @@ impl CpuPlan {
     pub(crate) fn new() -> anyhow::Result<Self> {
         let mut cpus = get_affinity()?;
         ensure!(cpus.len() >= 2, "the benchmark needs 2 CPUs, but may use only {}", cpus.len());
-        let whole_core = WholeCorePolicy::new(std::thread::available_parallelism()?.get(), false);
+        let whole_core = WholeCorePolicy::new(std::thread::available_parallelism()?.get());
         // A relay chooses its pacer's CPU in the same way.
         sort_quietest_last(&mut cpus);
         let measured = cpus.remove(cpus.len() - 1);
