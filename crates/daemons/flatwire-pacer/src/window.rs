@@ -45,8 +45,9 @@ const MAX_READ_OVERRUN_NS: u64 = 150 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
 const GAP_RANGE_NS: u64 = 8 * NS_PER_US;
-/// The range of the gaps in a shortened window. Less did not hide full cells at 200,000 a second.
-const BUSY_GAP_RANGE_NS: u64 = 24 * NS_PER_US;
+/// A longer call varies more, so the range grows by this much for each cell of a mean slot.
+const GAP_CELL_RANGE_NS: u64 = NS_PER_US;
+const MAX_GAP_RANGE_NS: u64 = 24 * NS_PER_US;
 /// The range of the white noise in the shared part. It hides a change in the spread of the wake-ups.
 const DITHER_RANGE_NS: u64 = 96 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
@@ -127,7 +128,10 @@ impl Window {
         let mean_send_ns = sum_links(&|[outbound, _]| {
             estimate_send_ns(outbound) * period_ns / outbound.period_ns()
         });
-        let mean_gap_ns = GAP_RANGE_NS * 3 / 5;
+        let cell_count = sum_links(&|[outbound, _]| outbound.cells_per_slot.into());
+        let gap_range_ns = (cell_count * GAP_CELL_RANGE_NS / schedules.len() as u64)
+            .clamp(GAP_RANGE_NS, MAX_GAP_RANGE_NS);
+        let mean_gap_ns = gap_range_ns * 3 / 5;
         let mean_gaps_ns =
             sum_links(&|[outbound, _]| mean_gap_ns * period_ns / outbound.period_ns())
                 - mean_gap_ns;
@@ -160,8 +164,7 @@ impl Window {
         // The gaps of one window are rarely all in the tail, so one tail is allowed for.
         let gap_count = schedules.len() as u64 + MAX_DELAY_FACTOR - 2;
         let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns * 5 / 4);
-        let is_shortened = work_scale < 1.0;
-        let gap_range_ns = if is_shortened { BUSY_GAP_RANGE_NS } else { GAP_RANGE_NS }
+        let gap_range_ns = gap_range_ns
             .min(spare_ns.saturating_sub(lead_ns) / gap_count)
             .min((MAX_GAP_SHARE * slack_ns as f64) as u64 / gap_count);
         let slack_ns = slack_ns - gap_count * gap_range_ns;
@@ -189,7 +192,7 @@ impl Window {
             period_ns,
             lead_ns,
             early_read_ns: (WAKE_LATENCY_NS + read_ns).saturating_sub(lead_ns),
-            is_shortened,
+            is_shortened: work_scale < 1.0,
             lead_range_ns: scale_work(LEAD_RANGE_NS),
             read_ns: scale_work(read_ns),
             command_bytes: sum_links(&|[outbound, _]| outbound.slot_bytes().max(MIN_COMMAND_BYTES)),
@@ -280,7 +283,7 @@ mod tests {
         let schedule = Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 25 };
         let window = Window::new(&[[schedule; 2]; 8]);
         assert_eq!(window.max_extra_slot_count, 0);
-        assert!(window.gap_range_ns >= BUSY_GAP_RANGE_NS * 3 / 4, "{window:?}");
+        assert!(window.gap_range_ns >= MAX_GAP_RANGE_NS * 3 / 4, "{window:?}");
         let early_reads_us = [150, 250, 900]
             .map(|idle_us| window.limit_early_read_ns(idle_us * NS_PER_US).div_ceil(NS_PER_US));
         assert!(matches!(early_reads_us, [0, 50, 100..=200]), "{early_reads_us:?}");
