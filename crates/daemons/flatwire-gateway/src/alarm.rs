@@ -296,7 +296,9 @@ impl Alarms {
                     "{kind} service={service:?} total_count={total_count} device={device:?} detail={detail:?}"
                 );
                 let line = format!("<{priority}>flatwire-gateway[{}]: {text}", std::process::id());
-                let _ = socket.send_to(line.as_bytes(), &syslog_socket);
+                // A daemon that has stopped reading delays only the first of the alarms that it misses.
+                let _ = socket
+                    .set_nonblocking(socket.send_to(line.as_bytes(), &syslog_socket).is_err());
                 let _ = writeln!(std::io::stderr(), "{text}");
             }
         });

@@ -8,6 +8,8 @@ use anyhow::{Context, bail};
 use flatwire_client::{
     Client, ConnectError, ConnectOptions, Delivery, EndpointEvent, FlowId, Rejection,
 };
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::sys::resource::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -26,6 +28,8 @@ use crate::table::TableFollower;
 
 /// How long a gateway without services of its own waits for the published ones, before it takes messages.
 const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Twice what the largest table needs for its listeners. Each takes 8 bytes of the kernel's memory.
+const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 1 << 17;
 
 /// Runs the gateway until an error. It is meant for a single-threaded runtime, on which a message
 /// passes from a device to the relay without waking another thread.
@@ -35,6 +39,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         Socket::new(Domain::PACKET, Type::RAW, None)
             .context("a GOOSE service requires CAP_NET_RAW")?;
     }
+    reserve_descriptors();
     let (config, alarms) = (Arc::new(config), Alarms::new());
     alarms.start_logger(config.syslog_socket.clone())?;
     let lan =
@@ -82,6 +87,16 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
             () = services.serve(&client) => StandbyCause::Replaced,
             cause = partner.send_active_heartbeats(&client) => cause,
         };
+    }
+}
+
+/// Has the kernel enlarge the table of file descriptors now. Each later doubling would block the
+/// forwarding thread for an RCU grace period, which takes tens of milliseconds on a busy host.
+fn reserve_descriptors() {
+    let limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft_limit, _)| soft_limit);
+    let last_descriptor = limit.min(MAX_RESERVED_DESCRIPTOR_COUNT) as i32 - 1;
+    if let Ok(descriptor) = fcntl(std::io::stderr(), FcntlArg::F_DUPFD_CLOEXEC(last_descriptor)) {
+        let _ = nix::unistd::close(descriptor);
     }
 }
 
@@ -169,7 +184,8 @@ impl Services {
         let is_obsolete = |name: &String, handle: &mut GroupHandle| {
             catalog.0.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
         };
-        for (name, _) in self.groups.extract_if(is_obsolete) {
+        for (name, handle) in self.groups.extract_if(is_obsolete) {
+            handle.running.retire_services();
             self.alarms.remove_flow(&name);
         }
         for (name, entry) in &catalog.0 {

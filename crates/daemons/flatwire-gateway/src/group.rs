@@ -19,16 +19,47 @@ use crate::receipt::Injection;
 use crate::service::RunningService;
 use crate::supervision::Supervision;
 
-/// The published services without trips that start in one `START_INTERVAL`, in all groups together.
+/// The published services without trips that start or stop in one `BATCH_INTERVAL`, in all groups together.
 /// Thousands at once would delay the trips.
-const START_BATCH_SIZE: usize = 16;
-const START_INTERVAL: Duration = Duration::from_millis(1);
-static START_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+const BATCH_SIZE: usize = 16;
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Held for one batch. No service starts while one has yet to stop, since it may need that one's port.
+static BATCH_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+static RETIRED_MEMBERS: Mutex<Vec<Member>> = Mutex::new(Vec::new());
 
 struct Member {
     service: Arc<RunningService>,
     /// Dropping it closes the service's sockets.
     tasks: JoinSet<()>,
+}
+
+fn lock_retired_members() -> MutexGuard<'static, Vec<Member>> {
+    RETIRED_MEMBERS.lock().expect("no holder of the lock panics")
+}
+
+/// Stops the services with trips now, and the others in batches.
+fn retire_members(members: impl Iterator<Item = Member>) {
+    let mut retired = lock_retired_members();
+    let was_empty = retired.is_empty();
+    retired.extend(members.filter(|member| !member.service.uplink.service.carries_trips));
+    if was_empty && !retired.is_empty() {
+        tokio::spawn(run_batches(|| {
+            let mut retired = lock_retired_members();
+            let remaining_count = retired.len().saturating_sub(BATCH_SIZE);
+            retired.truncate(remaining_count);
+            remaining_count > 0
+        }));
+    }
+}
+
+/// Repeats `run_batch` while it returns true.
+async fn run_batches(run_batch: impl Fn() -> bool) {
+    let mut has_more = true;
+    while has_more {
+        let _turn = BATCH_LOCK.lock().await;
+        has_more = run_batch();
+        tokio::time::sleep(BATCH_INTERVAL).await;
+    }
 }
 
 #[derive(Default)]
@@ -81,7 +112,12 @@ impl RunningGroup {
         state.queue.clear();
         for (service, lan) in group.services.iter().zip(statuses) {
             let is_same = |member: &Member| Arc::ptr_eq(&member.service.uplink.service, service);
-            match previous.remove(&service.id).filter(is_same) {
+            match previous
+                .get(&service.id)
+                .is_some_and(is_same)
+                .then(|| previous.remove(&service.id))
+                .flatten()
+            {
                 Some(member) => drop(state.members.insert(service.id, member)),
                 None if service.carries_trips || !group.is_published => {
                     self.start_member(state, service.clone(), lan.clone())
@@ -89,6 +125,7 @@ impl RunningGroup {
                 None => state.queue.push_back((service.clone(), lan.clone())),
             }
         }
+        retire_members(previous.into_values());
         state.digests = group.compute_digests();
         self.restart_starter(state);
     }
@@ -116,18 +153,13 @@ impl RunningGroup {
         let start_batch = || {
             let group = group.upgrade()?;
             let state = &mut *group.lock_state();
-            for _ in 0..START_BATCH_SIZE {
+            for _ in 0..BATCH_SIZE {
                 let (service, lan) = state.queue.pop_front()?;
                 group.start_member(state, service, lan);
             }
             Some(())
         };
-        let mut has_more = true;
-        while has_more {
-            let _turn = START_LOCK.lock().await;
-            has_more = start_batch().is_some();
-            tokio::time::sleep(START_INTERVAL).await;
-        }
+        run_batches(|| !lock_retired_members().is_empty() || start_batch().is_some()).await;
     }
 
     /// Opens the other sockets. No gateway may have been active for `gap_duration`.
@@ -146,6 +178,11 @@ impl RunningGroup {
         if !service.uplink.service.selects_frames() {
             tasks.spawn(service.clone().maintain_adapter(self.endpoint.clone()));
         }
+    }
+
+    /// Stops the services of a group that the table no longer has.
+    pub(crate) fn retire_services(&self) {
+        retire_members(std::mem::take(&mut self.lock_state().members).into_values());
     }
 
     /// Closes the sockets, although a task or a reader of the samples may still hold the group.
