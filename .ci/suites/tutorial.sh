@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Runs the commands of docs/tutorial.md, and then checks the supervision and the history of its circuits
-# under faults, also in Chromium. Needs root. Screenshots go to target/console-screenshots.
+# Runs the commands of docs/tutorial.md, and then checks the history of its circuits under faults, and the
+# console's login, also in Chromium. Needs root. Screenshots go to target/console-screenshots.
 source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
-    install_packages iproute2 nftables chromium
+    install_packages iproute2 nftables chromium openssl
     create_environment pytest==9.2.0 playwright==1.66.1 pyiec61850-ng==1.6.3.1 c104==2.2.1
 }
 

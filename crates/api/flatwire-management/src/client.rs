@@ -159,6 +159,11 @@ impl ManagementClient {
         self.send_request(ManagementRequest::Events { relay, query }).await
     }
 
+    /// Enters a failed login at a console in the event log of the connected relay.
+    pub async fn record_failed_login(&self, cause: String) -> Result<(), ConnectError> {
+        self.send_request(ManagementRequest::RecordFailedLogin { cause }).await
+    }
+
     /// Has the leader commit `network`. `is_forced` permits the removal of elements that are in use.
     pub async fn publish_network(
         &self,

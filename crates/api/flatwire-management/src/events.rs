@@ -64,6 +64,8 @@ pub enum EventKind {
     Gap,
     /// A circuit has been in `state` for `age_us`.
     CircuitState,
+    /// The relay, or a console that uses it, refused a caller.
+    LoginFailed,
 }
 
 /// How the row of a trip's failure counts toward the console's failed trips.

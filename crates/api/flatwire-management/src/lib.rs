@@ -1,5 +1,6 @@
 //! The requests and replies of a relay's `Manage` call, and its typed client.
 
+mod changes;
 mod client;
 mod events;
 mod history;
@@ -10,6 +11,7 @@ mod request;
 mod services;
 mod update;
 
+pub use changes::describe_changes;
 pub use client::{ManagementClient, compute_upload_timeout};
 pub use events::{
     EventCursor, EventKind, EventPage, EventQuery, EventRow, EventStream, FailureKind,

@@ -39,6 +39,8 @@ pub enum ManagementRequest {
     FlowLatency { relay: String, flow: FlowId },
     /// Answered with the leader's [`MonitorReply`](flatwire_control::monitor::MonitorReply).
     Monitor { request: MonitorRequest },
+    /// Enters a failed login at a console in the event log.
+    RecordFailedLogin { cause: String },
     /// Answered with the committed version in effect, as a `NetworkArchive`.
     CommittedNetwork,
     /// Answered like `Publish`, without a change.
@@ -72,6 +74,7 @@ impl ManagementRequest {
             | Self::Report { .. }
             | Self::FlowLatency { .. }
             | Self::Monitor { .. }
+            | Self::RecordFailedLogin { .. }
             | Self::CommittedNetwork
             | Self::CheckNetwork { .. }
             | Self::UpdateProgress => Role::Observer,

@@ -8,7 +8,7 @@ use flatwire_management::{
 };
 use flatwire_model::{FlowId, Network, Release};
 
-/// The read-only queries that the console sends through its local relay. Each must time out.
+/// The queries that the console sends through its local relay. Each must time out.
 pub trait Overlay: Send + Sync + 'static {
     /// Returns the status of the local relay. This crosses no link.
     fn fetch_local_status(&self) -> impl Future<Output = Result<RelayStatus>> + Send;
@@ -37,6 +37,8 @@ pub trait Overlay: Send + Sync + 'static {
         relay: &str,
         query: EventQuery,
     ) -> impl Future<Output = Result<EventPage>> + Send;
+    /// Enters a failed login in the local relay's event log. This crosses no link.
+    fn record_failed_login(&self, cause: String) -> impl Future<Output = Result<()>> + Send;
     /// Sends `request` to the planner leader.
     fn query_leader(
         &self,
@@ -75,6 +77,10 @@ impl Overlay for ManagementClient {
 
     async fn fetch_events(&self, relay: &str, query: EventQuery) -> Result<EventPage> {
         Ok(self.get_event_page(Some(relay.to_owned()), query).await?)
+    }
+
+    async fn record_failed_login(&self, cause: String) -> Result<()> {
+        Ok(ManagementClient::record_failed_login(self, cause).await?)
     }
 
     async fn query_leader(&self, request: MonitorRequest) -> Result<MonitorReply> {

@@ -8,6 +8,7 @@ use anyhow::{Context, bail};
 use flatwire_client::{
     Client, ConnectError, ConnectOptions, Delivery, EndpointEvent, FlowId, Rejection,
 };
+use flatwire_flow::probe::is_probe;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
@@ -256,6 +257,12 @@ impl Services {
             Ok((handle, injection)) => {
                 let _ = handle.outcome_queue.as_ref()?.send((delivery.clone(), injection));
                 None
+            }
+            // The peer may have a new version first. If that lasts, it raises `peer_lost`.
+            Err(_)
+                if is_probe(true, &delivery.payload) && !self.groups.contains_key(&flow.name) =>
+            {
+                Some(false)
             }
             Err(error) => {
                 let detail = format_args!(

@@ -84,6 +84,7 @@ fn run_version(
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         };
+        driver.lock().recorder.record_failed_logins(u64::MAX);
         driver.update(|driver| driver.recorder.record_stop());
         // A TLS session may hold the driver through its certificate verifier.
         driver.lock().paced_attachments = Default::default();
@@ -173,6 +174,7 @@ async fn run_periodic_work(driver: SharedDriver) -> anyhow::Result<()> {
             rejected_links.check_links(driver.core.list_links());
             driver.pacer.send_command(ForwarderCommand::ReportStatistics);
             driver.pacer.check_sockets();
+            driver.recorder.record_failed_logins(driver.clock.now_ns());
             driver.recorder.expire_trips(driver.clock.now_ns(), driver.core.get_down_links());
         });
         sleep(STATISTICS_INTERVAL).await;

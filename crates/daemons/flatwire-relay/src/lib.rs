@@ -8,6 +8,7 @@ mod daemon;
 
 mod driver;
 pub mod event_log;
+mod failed_logins;
 mod faults;
 mod host_speed;
 pub mod interfaces;

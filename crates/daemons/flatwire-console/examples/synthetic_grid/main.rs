@@ -27,8 +27,10 @@ async fn main() -> anyhow::Result<()> {
     let options = ConsoleOptions {
         listen_address: ([127, 0, 0, 1], 0).into(),
         allowed_hosts: Vec::new(),
+        tls: None,
+        password_file: None,
         // Ten times the default, which shortens the first polling cycle to a few seconds.
         max_rate_kbps: 960.try_into()?,
     };
-    run_console(overlay, options, |address| println!("http://{address}/")).await
+    run_console(overlay, options, |url| println!("{url}")).await
 }

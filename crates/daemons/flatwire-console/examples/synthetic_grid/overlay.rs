@@ -195,6 +195,10 @@ impl Overlay for SyntheticOverlay {
         self.send_reply(relay, EventPage::default())
     }
 
+    async fn record_failed_login(&self, _cause: String) -> Result<()> {
+        anyhow::bail!("the mock has no event log")
+    }
+
     async fn query_leader(&self, request: MonitorRequest) -> Result<MonitorReply> {
         let connectivity = Connectivity::new(&self.network, RelayId(0), self.list_down_links());
         let reply = match request {

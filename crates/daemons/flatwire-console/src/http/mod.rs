@@ -1,6 +1,7 @@
 //! The HTTP interface. Every route is a `GET`.
 
 mod flows;
+mod login;
 mod views;
 
 use std::net::IpAddr;
@@ -17,6 +18,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 
+pub(crate) use self::login::Logins;
 use crate::collector::Context;
 use crate::store::SharedStore;
 use crate::{Overlay, metrics};
@@ -39,9 +41,10 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/summary.js", JAVASCRIPT, include_str!("../../assets/summary.js")),
 ];
 
-pub(crate) fn build_router(
-    context: Arc<Context<impl Overlay>>,
+pub(crate) fn build_router<O: Overlay>(
+    context: Arc<Context<O>>,
     allowed_hosts: Vec<String>,
+    logins: Option<Arc<Logins<O>>>,
 ) -> Router {
     let mut router = Router::new()
         .route("/metrics", get(get_metrics))
@@ -52,6 +55,9 @@ pub(crate) fn build_router(
         .merge(flows::build_router(context));
     for &(path, content_type, content) in ASSETS {
         router = router.route(path, get(([(CONTENT_TYPE, content_type)], content)));
+    }
+    if let Some(logins) = logins {
+        router = router.layer(from_fn_with_state(logins, login::require_login));
     }
     router.layer(from_fn_with_state(Arc::new(allowed_hosts), guard_request))
 }
@@ -68,6 +74,8 @@ async fn guard_request(
 ) -> Response {
     let header = request.headers().get(HOST);
     let authority = header.and_then(|value| Authority::try_from(value.as_bytes()).ok());
+    // HTTP/2 has the name in the URI instead.
+    let authority = authority.or_else(|| request.uri().authority().cloned());
     let host = authority.as_ref().map_or("", Authority::host);
     let mut names = allowed_hosts.iter().map(String::as_str).chain(["localhost"]);
     let is_allowed = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()

@@ -12,6 +12,7 @@ import urllib.parse
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 from playwright.sync_api import Page, expect, sync_playwright
 
@@ -124,14 +125,14 @@ class Prometheus:
 
 
 @contextlib.contextmanager
-def open_page(url: str) -> Iterator[Page]:
+def open_page(url: str, **options: Any) -> Iterator[Page]:
     """Opens `url`. On exit, asserts that no script failed and no other origin was requested."""
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(
             executable_path=shutil.which("chromium"),
             args=["--disable-gpu", "--disable-quic"],
         )
-        page = browser.new_page(viewport={"width": 1600, "height": 950})
+        page = browser.new_page(viewport={"width": 1600, "height": 950}, **options)
         expect.set_options(timeout=TIMEOUT_S * 1000)
         errors: list[str] = []
         requested_urls: set[str] = set()

@@ -12,6 +12,7 @@ use tonic::{Request, Status};
 
 use super::accounts::{list_accounts, resolve_user_ids};
 use super::read_gate::ConnectionInfo;
+use crate::failed_logins::lock_failed_logins;
 
 /// What the transport has proved about a caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -135,6 +136,7 @@ impl AccessTable {
                 ),
             };
             tracing::warn!("authentication failed: {message}");
+            lock_failed_logins().add_failure(&message);
             Status::unauthenticated(message)
         })
     }
@@ -150,7 +152,9 @@ impl AccessTable {
         flatwire_model::validate_name("endpoint", endpoint)
             .map_err(|_| "the endpoint name is not valid")?;
         if !principal.may_attach(endpoint) {
-            return Err(format!("{:?} may not attach as endpoint {endpoint:?}", principal.name));
+            let cause = format!("{:?} may not attach as endpoint {endpoint:?}", principal.name);
+            lock_failed_logins().add_failure(&cause);
+            return Err(cause);
         }
         Ok(())
     }

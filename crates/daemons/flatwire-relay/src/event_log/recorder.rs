@@ -30,6 +30,7 @@ use super::recorded_legs::{RecordedLegs, SentKey};
 use super::repeats::RepeatCounter;
 use super::trip::{FailureCause, Trip};
 use super::writer::EntryQueue;
+use crate::failed_logins::lock_failed_logins;
 
 /// How long after its bound a trip waits for its outcome.
 const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;
@@ -150,6 +151,17 @@ impl Recorder {
     pub(crate) fn record_change(&self, event: EventKind, detail: &str) {
         let detail = truncate_text(detail, MAX_DETAIL_BYTES);
         self.push_entry(EventStream::Changes, event, Fields { detail, ..Fields::default() });
+    }
+
+    /// Stores the failed logins that are due at `now_ns`.
+    pub(crate) fn record_failed_logins(&self, now_ns: u64) {
+        // Release 0.10.0 takes a row of another kind for damage.
+        let event = match self.network.cluster_version {
+            ClusterVersion::V1 => EventKind::OperatorCommand,
+            _ => EventKind::LoginFailed,
+        };
+        let rows = lock_failed_logins().take_rows(now_ns);
+        rows.iter().for_each(|detail| self.record_change(event, detail));
     }
 
     pub(crate) fn handle_instruction(&mut self, now_ns: u64, instruction: Instruction) {

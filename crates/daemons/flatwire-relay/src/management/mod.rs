@@ -18,6 +18,7 @@ use tonic::Status;
 use self::peer::{PeerRequest, query_peer};
 use crate::driver::SharedDriver;
 use crate::event_log::{EventKind, EventPage, EventQuery, read_event_page};
+use crate::failed_logins::lock_failed_logins;
 use crate::operations::{
     call_leader, check_network, get_update_progress, publish_network, query_planner_release,
     query_relay_release,
@@ -25,6 +26,7 @@ use crate::operations::{
 use crate::{FlowLatency, RelayReport};
 
 const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+const MAX_LOGIN_CAUSE_BYTES: usize = 256;
 const LOG_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
 /// Authorizes and executes the request in `json`, and returns the reply in JSON.
@@ -39,10 +41,9 @@ pub(crate) async fn serve_management_request(
     let role = request.get_required_role(principal);
     if principal.role < role {
         tracing::warn!(principal = principal.name, %role, "management request denied");
-        return Err(Status::permission_denied(format!(
-            "{:?} lacks the {role} role",
-            principal.name
-        )));
+        let cause = format!("{:?} lacks the {role} role", principal.name);
+        lock_failed_logins().add_failure(&format!("{}: {cause}", <&str>::from(&request)));
+        return Err(Status::permission_denied(cause));
     }
     if role < Role::Operator {
         return execute_request(driver, principal, request).await;
@@ -132,6 +133,11 @@ async fn execute_request(
                 Ok(OperatorReply::Monitor(reply)) => encode_reply(&reply),
                 _ => Err(Status::failed_precondition("no planner leader answered")),
             }
+        }
+        ManagementRequest::RecordFailedLogin { cause } => {
+            let cause = &cause[..cause.floor_char_boundary(MAX_LOGIN_CAUSE_BYTES)];
+            lock_failed_logins().add_failure(&format!("console of {:?}: {cause}", principal.name));
+            encode_reply(&())
         }
         ManagementRequest::UpdateProgress => encode_reply(&get_update_progress(driver).await?),
         ManagementRequest::CommittedNetwork => {

@@ -8,7 +8,7 @@ use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
     OperatorReply, OperatorRequest, compress_network, list_isolated_relays,
 };
-use flatwire_management::UpdateProgress;
+use flatwire_management::{UpdateProgress, describe_changes};
 use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -25,6 +25,7 @@ use crate::event_log::EventKind;
 use crate::management::peer::{PeerRequest, query_relay};
 use crate::management::run_blocking;
 
+const MAX_RECORDED_CHANGE_COUNT: usize = 256;
 const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 /// A link that the previous version has added may take this long to enter service.
 const LINK_START_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,6 +39,7 @@ pub(crate) async fn publish_network(
     is_forced: bool,
 ) -> Result<(), Status> {
     let (network, signed_network) = parse_archive(driver, compressed).await?;
+    record_changes(driver, operator, network.clone()).await?;
     let operator = format!("{operator} at {}", driver.lock().updates.config.node.name);
     let request =
         OperatorRequest::StageNetwork { signed_network, operator: operator.clone(), is_forced };
@@ -54,6 +56,27 @@ pub(crate) async fn publish_network(
     let outcome = result.as_ref().map_or_else(Status::message, |()| "committed");
     tracing::info!(operator, version = network.version, is_forced, outcome, "publish command");
     result
+}
+
+/// Records how `network` differs from the version in effect. The command's last row has its result.
+async fn record_changes(
+    driver: &SharedDriver,
+    operator: &str,
+    network: Arc<Network>,
+) -> Result<(), Status> {
+    let (current, version) = (driver.lock().core.get_network().clone(), network.version);
+    let mut changes = run_blocking(move || Ok(describe_changes(&current, &network))).await?;
+    if changes.is_empty() {
+        changes.push("no change".into());
+    } else if changes.len() > MAX_RECORDED_CHANGE_COUNT {
+        let other_count = changes.drain(MAX_RECORDED_CHANGE_COUNT..).count();
+        changes.push(format!("{other_count} more changes"));
+    }
+    for change in changes {
+        let detail = format!("publish by {operator:?}: version {version}: {change}");
+        driver.lock().recorder.record_change(EventKind::OperatorCommand, &detail);
+    }
+    Ok(())
 }
 
 /// Returns the answer that [`publish_network`] would, and changes nothing.

@@ -12,6 +12,7 @@ mod lab;
 mod link;
 mod manual;
 mod operate;
+mod password;
 mod plan;
 mod relay;
 mod report;
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     Gateway(gateway::Command),
     #[command(flatten)]
     Console(console::Command),
+    #[command(flatten)]
+    Password(password::Command),
     #[command(flatten)]
     Setup(setup::Command),
     #[command(flatten)]
@@ -83,6 +86,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Endpoint(command) => endpoint::run_command(command),
         Command::Gateway(command) => gateway::run_command(command),
         Command::Console(command) => console::run_command(command),
+        Command::Password(command) => password::run_command(command),
         Command::Setup(command) => setup::run_command(command),
         Command::Operate(command) => operate::run_command(command),
         Command::Upgrade(command) => upgrade::run_command(command),

@@ -1,68 +1,10 @@
-//! What differs between two network versions, in a form for an operator.
+//! What a network version does to the running flows and endpoints.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_client::FlowInfo;
 use flatwire_edge::describe_grant;
-use flatwire_model::{AdminState, CircuitEntry, Link, LinkId, Network, RelayId};
-
-/// Describes each element that `next` adds or changes.
-pub(crate) fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
-    let format_link = |link: &Link| link.relays.map(|relay| &*next.get_relay(relay).name).join(">");
-    let settings = [
-        ("policy", current.policy != next.policy),
-        ("Unix accounts", current.unix_accounts != next.unix_accounts),
-        ("services", current.services != next.services),
-        ("cluster version", current.cluster_version != next.cluster_version),
-        ("authority keys", current.authority_keys != next.authority_keys),
-    ];
-    compare_elements("relay", &current.relays, &next.relays, |relay| {
-        (relay.name.clone(), relay.state)
-    })
-    .chain(compare_elements("link", &current.links, &next.links, |link| {
-        (format_link(link), link.state)
-    }))
-    .chain(compare_elements("planner", &current.planners, &next.planners, |planner| {
-        (planner.name.clone(), planner.state)
-    }))
-    .chain(compare_elements("endpoint", &current.endpoints, &next.endpoints, |endpoint| {
-        (endpoint.name.clone(), endpoint.state)
-    }))
-    .chain(compare_circuits(current, next))
-    .chain(
-        settings
-            .iter()
-            .filter(|(_, is_changed)| *is_changed)
-            .map(|(name, _)| format!("change {name}")),
-    )
-    .collect()
-}
-
-fn compare_circuits(current: &Network, next: &Network) -> Vec<String> {
-    let format_circuit = |network: &Network, entry: &CircuitEntry| {
-        format!("{}/{}", network.get_endpoint(entry.source).name, entry.to_circuit().name)
-    };
-    let entries = current.circuits.get_entries().iter();
-    let removed = entries.filter(|entry| next.circuits.find_entry(entry.flow).is_none());
-    let mut removed =
-        BTreeMap::from_iter(removed.map(|entry| (format_circuit(current, entry), entry)));
-    let mut changes = Vec::new();
-    for entry in next.circuits.iter_changed_entries(&current.circuits) {
-        let name = format_circuit(next, entry);
-        changes.push(match (current.circuits.find_entry(entry.flow), removed.remove(&name)) {
-            (Some(_), _) => format!("reroute circuit {name}"),
-            (None, None) => format!("add circuit {name}"),
-            (None, Some(old)) if entry.to_circuit().spec.covers(&old.to_circuit().spec) => {
-                format!("replace circuit {name}")
-            }
-            (None, Some(_)) => {
-                format!("replace circuit {name}, which ends a sender of its old specification")
-            }
-        });
-    }
-    changes.extend(removed.keys().map(|name| format!("remove circuit {name}")));
-    changes
-}
+use flatwire_model::{AdminState, LinkId, Network, RelayId};
 
 /// Describes the circuits of `next` that take their names from whichever flows have them now.
 pub(crate) fn list_new_circuits(current: &Network, next: &Network) -> Vec<FlowInfo> {
@@ -80,27 +22,6 @@ pub(crate) fn list_uncovered_flows(circuits: &[FlowInfo], open_flows: &[FlowInfo
         circuits.get(&format_name(flow)).is_some_and(|circuit| !circuit.covers(flow))
     };
     open_flows.iter().filter(is_uncovered).map(format_name).collect()
-}
-
-fn compare_elements<T: PartialEq>(
-    kind: &str,
-    current: &[T],
-    next: &[T],
-    get_name_and_state: impl Fn(&T) -> (String, AdminState),
-) -> impl Iterator<Item = String> {
-    let changed =
-        next.iter().enumerate().filter(|&(index, element)| current.get(index) != Some(element));
-    changed.map(move |(index, element)| {
-        let (name, state) = get_name_and_state(element);
-        let verb = match (current.get(index).map(|old| get_name_and_state(old).1), state) {
-            (None, _) => "add",
-            (Some(old_state), _) if old_state == state => "change",
-            (_, AdminState::Active) => "activate",
-            (_, AdminState::Draining) => "drain",
-            (_, AdminState::Removed) => "remove",
-        };
-        format!("{verb} {kind} {name}")
-    })
 }
 
 /// Names the endpoints that have no home relay in the grid's largest connected part once all
@@ -174,7 +95,8 @@ fn find_reachable_relays(
 
 #[cfg(test)]
 mod tests {
-    use flatwire_model::SiteId;
+    use flatwire_management::describe_changes;
+    use flatwire_model::{Link, SiteId};
 
     use super::*;
 

@@ -8,14 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use flatwire_client::ConnectError;
 use flatwire_config::SignedNetwork;
+use flatwire_management::describe_changes;
 use flatwire_model::{AdminState, Network};
 use flatwire_relay::{ManagementClient, UpdateProgress};
 use flatwire_setup::{clear_refusal, read_accepted_version, record_refusal};
 use indicatif::ProgressBar;
 
-use super::changes::{
-    describe_changes, list_cut_off_endpoints, list_new_circuits, list_uncovered_flows,
-};
+use super::changes::{list_cut_off_endpoints, list_new_circuits, list_uncovered_flows};
 use super::link_check::LinkCheck;
 use crate::commands::endpoint::connection::RelayArguments;
 use crate::commands::key::PassphraseArguments;
