@@ -120,7 +120,8 @@ No rule can tell that from a slower path, so only its duration can be limited. T
 | Longest use, on the given recording | Missed | Overstated, p50 / p99, ms |
 |---|---|---|
 | Unlimited, as in 0.10.0 | 258 | 3.31 / 4.04 |
-| **1 s,** which a gateway's probes still bridge | 265 | 3.37 / 4.39 |
+| 1 s, which a gateway's probes still bridge | 265 | 3.37 / 4.39 |
+| **1 s, and then the best sample of its second half** (on a later commit) | 264 | 3.36 / 4.21 |
 | 0.5 s; 0.25 s | 266; 273 | 3.43 / 4.49; 3.51 / 4.62 |
 | No timestamp, as in 0.9.0 | 321 | 3.86 / 5.18 |
 

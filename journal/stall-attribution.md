@@ -99,3 +99,17 @@ That machine was too quiet to show the difference; the table of evidence does. M
 
 **Still open.** On contended machines the demo misses trips: 8 with 0.8.0 in one of three runs, and the figures above. There, before the event loop had a tick, the leak test also found a leak in 2 of 6 runs, with or without the fine probe.
 All relays share one virtual machine, which a storm may stall more often. A second sender on another core would address the late wake-ups, and was not built.
+
+## The demo on 0.10.0 and during 0.11.0
+
+Each run had a fresh 32-core virtual machine to itself. Half of the full runs had no root, and so had all on two cores.
+
+| Build | Steal time in a run, all cores | 32 cores: exit 0 | Two cores: exit 0 |
+|---|---|---|---|
+| 0.10.0, and the commit after it | Under 150 s for two or three runs | 6 of 6 | 2 of 2 |
+| The same | 500 to 1,300 s for two or three runs | **0 of 6** | **0 of 1** |
+| 101fd828 and 2267e821 | 0.3 to 18 s | 9 of 10 | 5 of 5 |
+
+The second row's host was not idle: cells were up to 61 ms late, and trips were missed. The verdict was `violated`, not `host_limited`; I did not trace which cells the probe left unexplained.
+The failure in the last row is an alarm of the leak test, with a corrected p of 0.007. One such run in 16 fits chance, and also a weak [leak](bugs/K19-send-times-show-a-storm.md).
+None of those 15 runs missed a trip: 0 of 89,000.

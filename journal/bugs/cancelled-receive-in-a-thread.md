@@ -31,3 +31,5 @@
 - **Cost.** Such a function that stores messages unread for longer than their bound plus 850 ms leaves them `unconfirmed`. A function that reads the payload and returns that has taken the message.
 - **Not built.** An explicit acknowledgement in place of all of `_executor.py`: the documented cancel safety of `to_thread(client.receive)` would be lost.
 - **Open.** A model tester cancelled `lambda: client.receive().payload`: 130 of 300 messages were read, so confirmed, and then discarded. Three styles that return the message lost none of 900.
+- **Considered for 0.11.0, not built.** A read could hold its confirmation until the task has the result, or for 50 ms if the function keeps running. That would fix the lambda, but not a slower function.
+  `lambda: operate(client.receive().payload)` looks the same to the library, and its executed command would become `unconfirmed`, which invites a second one.
