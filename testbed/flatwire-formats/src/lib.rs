@@ -38,12 +38,27 @@ pub fn assert_recorded<T: Serialize + DeserializeOwned>(name: &str) {
 
 /// Panics unless `bytes` is the recorded content of `name` in `version`.
 pub fn assert_recorded_bytes(version: ClusterVersion, name: &str, bytes: &[u8]) {
-    let (path, text) = (get_recorded_path(version, &format!("{name}.txt")), hex::encode(bytes));
+    let expected = read_recorded_bytes(version, name, || bytes.to_vec());
+    assert_eq!(
+        hex::encode(bytes),
+        hex::encode(expected),
+        "{name} of cluster version {version} has changed"
+    );
+}
+
+/// Returns the recorded content of `name` in `version`. `create_bytes` runs only to record it.
+pub fn read_recorded_bytes(
+    version: ClusterVersion,
+    name: &str,
+    create_bytes: impl FnOnce() -> Vec<u8>,
+) -> Vec<u8> {
+    let path = get_recorded_path(version, &format!("{name}.txt"));
     if is_recording(version) {
-        write_recording(&path, format!("{text}\n").as_bytes());
+        write_recording(&path, format!("{}\n", hex::encode(create_bytes())).as_bytes());
     }
-    let recorded = fs::read_to_string(&path).unwrap_or_default();
-    assert_eq!(text, recorded.trim_end(), "{} has other bytes", path.display());
+    let text =
+        fs::read_to_string(&path).unwrap_or_else(|error| panic!("{}: {error}", path.display()));
+    hex::decode(text.trim_end()).expect("the file is hexadecimal")
 }
 
 fn get_recorded_path(version: ClusterVersion, file_name: &str) -> PathBuf {
@@ -51,7 +66,8 @@ fn get_recorded_path(version: ClusterVersion, file_name: &str) -> PathBuf {
 }
 
 fn is_recording(version: ClusterVersion) -> bool {
-    std::env::var("RECORD_FORMATS") == Ok(version.to_string())
+    std::env::var("RECORD_FORMATS")
+        .is_ok_and(|list| list.split(',').any(|item| item == version.to_string()))
 }
 
 fn write_recording(path: &Path, content: &[u8]) {

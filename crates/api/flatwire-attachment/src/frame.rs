@@ -116,3 +116,33 @@ impl<'a> Chunk<'a> {
         decode_fields().map(Some).ok_or(FrameError::Malformed("chunk"))
     }
 }
+
+#[cfg(test)]
+mod recorded_formats {
+    use super::*;
+
+    #[test]
+    fn frame_keeps_its_bytes() {
+        let mut frame = Vec::new();
+        FrameHeader {
+            frame_bytes: 256,
+            wait_us: Some(1),
+            is_burst: false,
+            tick_us: 2,
+            send_ns: 3,
+            echo_ns: [4, 5],
+        }
+        .encode(&mut frame);
+        let kinds =
+            [ItemKind::Open, ItemKind::Message, ItemKind::End, ItemKind::Credit, ItemKind::Reset];
+        for (kind, stream_id) in kinds.into_iter().zip(0..) {
+            let (is_urgent, is_last) = (stream_id == 1, stream_id == 2);
+            Chunk { kind, is_urgent, is_last, stream_id, bytes: b"item" }.encode(&mut frame);
+        }
+        flatwire_formats::assert_recorded_bytes(
+            flatwire_model::ClusterVersion::V1,
+            "attachment-frame",
+            &frame,
+        );
+    }
+}

@@ -21,6 +21,8 @@ mod pause_backlog;
 mod prefault;
 mod queue;
 mod reassembly;
+#[cfg(test)]
+mod recorded_formats;
 mod route_source;
 mod session;
 mod slot_clock;
