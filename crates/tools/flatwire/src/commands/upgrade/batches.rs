@@ -136,8 +136,14 @@ impl<'a> Constraints<'a> {
             let hosts = self.planner_hosts.iter().filter(|host| is_reached[host.to_index()]);
             (hosts.count(), is_reached.iter().filter(|&&is_reached| is_reached).count())
         };
-        let best = roots.into_iter().map(|&root| search_from(root)).max_by_key(rank);
-        best.unwrap_or_else(|| vec![false; self.neighbors.len()])
+        let mut best = vec![false; self.neighbors.len()];
+        for &root in roots {
+            // A search from a transit relay that the best one has reached finds nothing more.
+            if !(best[root.to_index()] && self.network.get_relay(root).transit) {
+                best = std::cmp::max_by_key(best, search_from(root), rank);
+            }
+        }
+        best
     }
 
     /// Iterates over `stopped`, and the relays that reach the planners only through them.
