@@ -4,7 +4,7 @@
 The targets were 0.4 cores with nine links, a third of the late slots, and no leak in 1,500 blocks on 20 two-core hosts.
 
 **Result.** The leak was the guard: 28 µs, for a read and a fill that take 26 µs in calm and 32 in storm, with a long tail. The lead and the padded calls, which cost most, hid almost nothing.
-The window now has a guard of 130 µs, and little else. With three links the pacer takes 0.27 cores in place of 0.40, and its standby 0.04. **The late slots did not fall**; they are the host's.
+The window now has a guard of 130 µs, and little else. With three links the pacer takes 0.27 cores in place of about 0.38, and its standby 0.04. **The late slots did not fall**; they are the host's.
 
 ## What a small host charges
 
@@ -74,4 +74,4 @@ The grids that alternated variants had p = 0.73, 0.059, 0.019 and, on four cores
 - **The standby halves the late slots,** for 0.04 cores. I had expected to remove it.
 - **My first design was wrong about the phase.** It woke after the slot time, to need one read only. Its cells left 130 µs later and arrived 400 µs later, because the interface's process then waited behind the tick. Waking earlier has one read nearly as often.
 - **The spinner** on four-core hosts cut the late slots from 25 to 22 per 1,000, but raised the far end's p90 from 2.5 to 2.9 ms. It gained only on 32 cores, so it now needs 16, and a control center no longer gets it unless it is busy.
-- **Late slots are missed by far.** The release is 100 µs later than before and the wake-up 130 µs, so a stall that is that much shorter makes a slot late. A probe that only sleeps and sends was 0.7 ms late in 5 to 28 slots of 1,000 on such hosts.
+- **Late slots are missed by far.** The release is 80 µs later than before, so a stall that is that much shorter makes a slot late. A probe that only sleeps and sends was 0.7 ms late in 5 to 28 slots of 1,000 on such hosts.
