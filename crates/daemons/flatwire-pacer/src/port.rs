@@ -244,8 +244,8 @@ impl Port {
         self.reader.has_backlog
     }
 
-    /// Passes waiting cells to the forwarder.
-    pub(crate) fn receive_cells(&mut self, context: &mut ReadContext) {
-        self.reader.read_cells(self.index, &self.socket, context);
+    /// Passes waiting cells to the forwarder, and returns their bytes.
+    pub(crate) fn receive_cells(&mut self, context: &mut ReadContext) -> u64 {
+        self.reader.read_cells(self.index, &self.socket, context)
     }
 }

@@ -59,13 +59,14 @@ impl PortReader {
         self.cell_budget = self.cell_budget.min(self.slot_budget);
     }
 
-    /// Passes the cells that wait in `socket` to the forwarder.
+    /// Passes the cells that wait in `socket` to the forwarder, and returns their bytes.
     pub(crate) fn read_cells(
         &mut self,
         port: PortIndex,
         socket: &CellSocket,
         context: &mut ReadContext,
-    ) {
+    ) -> u64 {
+        let mut byte_count = 0;
         while self.cell_budget > 0 {
             let max_count = ReceiveBatch::CAPACITY
                 .min(self.cell_budget.div_ceil(self.cells_per_datagram.max(1)) as usize);
@@ -79,6 +80,7 @@ impl PortReader {
                 self.cells_per_datagram = 0;
                 for cell in datagram.iter_cells() {
                     self.cells_per_datagram += 1;
+                    byte_count += cell.len() as u64;
                     context.forwarder.handle_cell(arrival_ns, port, cell);
                 }
                 self.cell_budget = self.cell_budget.saturating_sub(self.cells_per_datagram);
@@ -92,6 +94,7 @@ impl PortReader {
                 context.forwarder.record_receive_limit(port);
             }
         }
+        byte_count
     }
 
     /// Returns `wall_time_ns` on the relay clock. If the wall clock was stepped or slewed since the

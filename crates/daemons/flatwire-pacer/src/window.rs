@@ -1,4 +1,5 @@
-//! The lengths of the phases of a window, which depend on the published schedules alone.
+//! The lengths of the phases of a window. They depend only on what an observer of the links knows: the
+//! schedules, and the cells that have arrived.
 //!
 //! ```text
 //! wake-up   slot time + shift     release
@@ -63,8 +64,9 @@ const MAX_GAP_SHARE: f64 = 0.7;
 /// The part of the time between the send calls that the guard may take.
 const MAX_GUARD_SHARE: f64 = 0.6;
 
-fn estimate_read_ns(schedule: Schedule) -> u64 {
-    LINK_COST_NS + schedule.slot_bytes() * READ_KIB_COST_NS / 1_024
+/// Returns an upper estimate of the time to read `byte_count` bytes of full cells from one link.
+pub(crate) fn estimate_read_ns(byte_count: u64) -> u64 {
+    LINK_COST_NS + byte_count * READ_KIB_COST_NS / 1_024
 }
 
 /// Returns the part of an upper estimate that covers full cells on a host at its usual speed.
@@ -81,11 +83,11 @@ pub struct Window {
     pub early_read_ns: u64,
     /// The range of the secret time that is added to `lead_ns`.
     pub lead_range_ns: u64,
-    /// The part of the lead that a late wake-up does not shorten.
+    /// The padded time of a read with a slot of every link. A late wake-up does not shorten it.
     pub read_ns: u64,
     /// The bytes of local records that one read takes. Spare time before the fill takes further ones.
     pub command_bytes: u64,
-    /// From the end of the lead to the first release.
+    /// From the end of the lead to the first release, if a slot of every link is due.
     pub guard_ns: u64,
     /// The part of the guard in which a burst of local records is still read.
     pub command_ns: u64,
@@ -110,7 +112,7 @@ pub struct Window {
     extra_guard_ns: u64,
     /// The shortest period of all links.
     pub period_ns: u64,
-    /// The expected fraction of the time for which the pacer runs.
+    /// The fraction of the time for which the pacer runs if every window has its full length.
     pub busy_fraction: f64,
 }
 
@@ -136,7 +138,10 @@ impl Window {
             sum_links(&|[outbound, _]| mean_gap_ns * period_ns / outbound.period_ns())
                 - mean_gap_ns;
         let read_ns = sum_links(&|[_, inbound]| {
-            estimate_read_ns(inbound) * period_ns.div_ceil(inbound.period_ns()).min(4)
+            estimate_read_ns(inbound.slot_bytes()) * period_ns.div_ceil(inbound.period_ns()).min(4)
+        });
+        let mean_read_ns = sum_links(&|[_, inbound]| {
+            estimate_read_ns(inbound.slot_bytes() * period_ns / inbound.period_ns())
         });
         // The guard also holds the read of the cells that arrive during the lead.
         let fill_ns = sum_links(&|[outbound, _]| estimate_fill_ns(outbound));
@@ -173,6 +178,9 @@ impl Window {
             scale_work(cold_ns + FIRST_CALL_PADDING_NS) + shift_range_ns + dither_range_ns;
         let delay_scale = (slack_ns as f64 / delay_ns as f64).min(1.0);
         let scale_delay = |time_ns: u64| (time_ns as f64 * delay_scale) as u64;
+        // A lead for the mean read lets the longest one delay the release.
+        let slack_ns = slack_ns.saturating_sub(delay_ns);
+        let lead_saving_ns = scale_work(read_ns.saturating_sub(mean_read_ns)).min(slack_ns);
         let to_extra_ns = |time_ns: u64, link_cost_ns: u64| {
             time_ns - schedules.len() as u64 * (link_cost_ns - EXTRA_SLOT_COST_NS)
         };
@@ -190,7 +198,7 @@ impl Window {
             extra_read_ns,
             extra_guard_ns,
             period_ns,
-            lead_ns,
+            lead_ns: lead_ns - lead_saving_ns,
             early_read_ns: (WAKE_LATENCY_NS + read_ns).saturating_sub(lead_ns),
             is_shortened: work_scale < 1.0,
             lead_range_ns: scale_work(LEAD_RANGE_NS),
@@ -199,13 +207,18 @@ impl Window {
             guard_ns: guard_ns + scale_delay(scale_work(cold_ns)),
             command_ns: scale_delay(scale_work(cold_ns)) / 2,
             shift_range_ns: scale_delay(shift_range_ns),
-            max_shift_ns: scale_delay(shift_range_ns) + slack_ns.saturating_sub(delay_ns),
+            max_shift_ns: scale_delay(shift_range_ns) + slack_ns - lead_saving_ns,
             dither_range_ns: scale_delay(dither_range_ns),
             gap_range_ns,
             first_call_padding_ns: scale_delay(scale_work(FIRST_CALL_PADDING_NS)),
             busy_fraction: (scale_work(padding_ns) + guard_ns + mean_send_ns) as f64
                 / period_ns as f64,
         }
+    }
+
+    /// Returns the guard of a window whose second read and fills have an upper estimate of `work_ns`.
+    pub fn compute_guard_ns(&self, work_ns: u64) -> u64 {
+        self.guard_ns.min(work_ns.max(MIN_GUARD_NS))
     }
 
     /// Returns how long before the lead a pacer that would idle for `idle_ns` makes its early read.

@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{MAX_PORT_COUNT, MIN_BOOKED_RECORD_BYTES, NS_PER_MS, PortIndex};
+use flatwire_proto::slot_offsets::estimate_fill_ns;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, estimate_record_bytes};
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
@@ -20,7 +21,7 @@ use crate::port::{CallResult, Port, SendCall};
 use crate::port_reader::ReadContext;
 use crate::sleep_debt::SleepDebt;
 use crate::whole_core::WholeCore;
-use crate::window::Window;
+use crate::window::{Window, estimate_read_ns};
 use crate::{Activity, PacerLoad, RelayClock};
 
 /// Reads between windows follow a slot time by multiples of this, as the event loop's ticks do.
@@ -296,7 +297,7 @@ impl Worker {
         self.due_ns = self.sleep_debt.plan_sleep(now_ns, wake_ns);
     }
 
-    fn read_after_sleep(&mut self, wake_ns: u64) {
+    fn read_after_sleep(&mut self, wake_ns: u64) -> u64 {
         if wake_ns > self.window_ns + self.shift_ns + SEND_JITTER_NS {
             // The backlog of a stall would overrun the read, by a time that depends on the load.
             if self.planned_window.max_extra_slot_count == 0 {
@@ -305,14 +306,14 @@ impl Worker {
                 self.ports.iter_mut().for_each(Port::discard_saved_budget);
             }
         }
-        self.read_input(wake_ns);
+        self.read_input(wake_ns)
     }
 
     /// Reads, and fills the slots if their time has come. Otherwise plans a second read.
     fn start_lead(&mut self, wake_ns: u64) {
-        self.read_after_sleep(wake_ns);
+        let read_estimate_ns = self.read_after_sleep(wake_ns);
         self.select_window(wake_ns);
-        let read_end_ns = wake_ns + self.window.read_ns;
+        let read_end_ns = wake_ns + self.window.read_ns.min(read_estimate_ns);
         let lead_end_ns = read_end_ns.max(self.window_ns + self.shift_ns);
         (self.stage, self.due_ns) = (Stage::Cutoff, lead_end_ns);
         if wake_ns < self.window_ns {
@@ -326,7 +327,7 @@ impl Worker {
             let now_ns = self.clock.now_ns();
             (0..self.channels.commands.slots()).for_each(|_| _ = self.read_command(now_ns));
         }
-        self.fill_slots(wake_ns, lead_end_ns);
+        self.fill_slots(wake_ns, lead_end_ns, 0);
     }
 
     fn select_window(&mut self, now_ns: u64) {
@@ -342,8 +343,8 @@ impl Worker {
             // After a stall in the lead, the guard would no longer cover the work.
             return self.start_lead(now_ns);
         }
-        self.read_input(now_ns);
-        self.fill_slots(self.due_ns, self.due_ns);
+        let read_estimate_ns = self.read_input(now_ns);
+        self.fill_slots(self.due_ns, self.due_ns, read_estimate_ns);
     }
 
     /// Routes spare copies around blocked links in the first part of a sleep of `sleep_ns` from
@@ -359,8 +360,8 @@ impl Worker {
     }
 
     /// Fills the slots that are due at `cutoff_ns`, gives them a secret order and gaps, and waits for
-    /// the end of the guard that starts at `lead_end_ns`.
-    fn fill_slots(&mut self, cutoff_ns: u64, lead_end_ns: u64) {
+    /// the end of the guard that starts at `lead_end_ns`. That guard has had `work_ns` of other work.
+    fn fill_slots(&mut self, cutoff_ns: u64, lead_end_ns: u64, mut work_ns: u64) {
         let start_ns = self.clock.now_ns();
         let overrun_ns = start_ns.max(lead_end_ns).saturating_sub(self.window_ns + self.shift_ns);
         self.window = self.window.to_overrun_window(overrun_ns);
@@ -377,6 +378,7 @@ impl Worker {
             {
                 let due_count = 1 + (cutoff_ns - slot.prepare_ns) / slot.schedule.period_ns();
                 let slot_count = due_count.min(1 + self.window.extra_slot_count);
+                work_ns += slot_count * estimate_fill_ns(slot.schedule);
                 let call_ns = self.window.compute_call_ns(slot.schedule, slot_count);
                 let segmentation_ns = Window::estimate_segmentation_ns(slot.schedule, slot_count);
                 let gap_ns = self.gap.sample_delay_ns(cutoff_ns, self.window.gap_range_ns);
@@ -403,7 +405,7 @@ impl Worker {
             let call_ns = if index + 1 < self.pending_sends.len() { next.call_ns } else { 0 };
             self.pending_sends[index - 1].remaining_ns = next.gap_ns + call_ns + next.remaining_ns;
         }
-        let ready_ns = lead_end_ns + self.window.guard_ns;
+        let ready_ns = lead_end_ns + self.window.compute_guard_ns(work_ns);
         let mut release_ns = ready_ns;
         for send in &self.pending_sends {
             release_ns += send.gap_ns;
@@ -443,8 +445,9 @@ impl Worker {
         call
     }
 
-    /// Passes commands and received cells to the forwarder, and its events to the ring.
-    fn read_input(&mut self, now_ns: u64) {
+    /// Passes commands and received cells to the forwarder, and its events to the ring. Returns an
+    /// upper estimate of the time for that which does not depend on what the cells carry.
+    fn read_input(&mut self, now_ns: u64) -> u64 {
         self.read_ns = now_ns;
         self.read_commands(now_ns);
         let mut context = ReadContext {
@@ -453,7 +456,8 @@ impl Worker {
             batch: &mut self.batch,
             forwarder: &mut self.forwarder,
         };
-        self.ports.iter_mut().for_each(|port| port.receive_cells(&mut context));
+        let byte_counts = self.ports.iter_mut().map(|port| port.receive_cells(&mut context));
+        let estimate_ns = byte_counts.map(estimate_read_ns).sum();
         let backlog_ports = self.ports.iter().filter(|port| port.has_backlog());
         self.forwarder.finish_read(self.clock.now_ns(), backlog_ports.map(|port| port.index));
         while !self.channels.events.is_full()
@@ -463,6 +467,7 @@ impl Worker {
             self.channels.event_callback.get().inspect(|callback| (callback.0)());
         }
         self.record_activity(Activity::Receive, now_ns);
+        estimate_ns
     }
 
     fn record_activity(&self, activity: Activity, start_ns: u64) {

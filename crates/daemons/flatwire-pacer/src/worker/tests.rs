@@ -1,5 +1,6 @@
 //! The worker in virtual time, on a host whose speed and stalls the test sets.
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
 
 use flatwire_model::timing::SEND_JITTER_NS;
@@ -419,6 +420,30 @@ fn link_with_a_coprime_period_leaves_each_window_its_guard() {
         let full_fill_ns = 6 * 64 * FULL_CELL_NS;
         assert!(worker.planned_window.guard_ns >= full_fill_ns, "{:?}", worker.planned_window);
     }
+}
+
+#[test]
+fn window_is_padded_only_for_the_slots_that_are_due_and_the_cells_that_have_arrived() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let large = Schedule { cell_bytes: 1_472, period_us: 4_000, cells_per_slot: 16 };
+    let mut network = create_network(large, 4);
+    network.links[0].schedules = [Schedule::default(); 2];
+    let mut worker = create_worker_with_links(large, 4, &sink);
+    worker.forwarder = Forwarder::new(worker.clock.now_ns(), &network, RelayId(0));
+    worker.handle_link_change();
+    let mut lengths_ns = BTreeMap::<usize, Vec<u64>>::new();
+    for _ in 0..400 {
+        let (wake_ns, mut calls) = (worker.due_ns, Vec::new());
+        simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
+        if let Some(call) = calls.first() {
+            lengths_ns.entry(calls.len()).or_default().push(call.start_ns - wake_ns);
+        }
+    }
+    let [short_ns, long_ns] = [1, 4]
+        .map(|count| lengths_ns[&count].iter().sum::<u64>() / lengths_ns[&count].len() as u64);
+    // The longest read alone has an estimate of 194 µs.
+    assert!(short_ns < 290 * NS_PER_US && short_ns < long_ns, "{short_ns}, {long_ns}");
 }
 
 #[test]
