@@ -1,9 +1,7 @@
 //! An estimate of the CPU time that a relay takes on a small virtual machine, with what the kernel and
 //! the hypervisor spend on its packets. `journal/plans-for-hosts.md` has the measurements.
 
-use flatwire_model::{AdminState, Network, Relay, RelayId, Schedule};
-
-use crate::host_load::HostResource;
+use flatwire_model::{AdminState, DirectedLinkId, Network, RelayId, Schedule};
 
 /// The cores of a host that nine relays in ten should have.
 pub const SMALL_HOST_CORE_COUNT: u32 = 2;
@@ -12,20 +10,32 @@ const LARGE_HOST_CORE_COUNT: u32 = 4;
 const RELAYS_PER_LARGE_HOST: usize = 10;
 
 /// The cores that a relay takes without links and attachments.
-const BASE_CORES: f64 = 0.9;
+const BASE_CORES: f64 = 0.85;
 /// The cores that one paced attachment takes.
 const ATTACHMENT_CORES: f64 = 0.15;
-/// The CPU time of one window of the pacer, in seconds.
-const WINDOW_TIME_S: f64 = 300e-6;
-/// The CPU time of a slot with one cell at each of its two hosts, in seconds.
-const SLOT_TIME_S: f64 = 50e-6;
+/// The CPU time that the kernel takes for a slot with one cell at each of its two hosts, in seconds.
+const SLOT_TIME_S: f64 = 45e-6;
 /// The same for each further cell of a slot.
 const CELL_TIME_S: f64 = 8e-6;
 /// The same for each byte.
-pub(crate) const BYTE_TIME_S: f64 = 3e-9;
+const BYTE_TIME_S: f64 = 1e-9;
 
-/// The bytes a second, as the mean of both directions, above which a virtual interface delays all its packets.
-pub const MAX_HOST_BYTE_RATE: u64 = 40_000_000;
+// The phases of the pacer's window, in seconds, after `flatwire_pacer::Window`.
+/// The wake-up, the standby and the padding.
+const WINDOW_TIME_S: f64 = 170e-6;
+const MIN_GUARD_TIME_S: f64 = 130e-6;
+/// The read or the fill of one link, without its bytes.
+const LINK_TIME_S: f64 = 5e-6;
+const READ_BYTE_TIME_S: f64 = 2.5e-9;
+const FILL_BYTE_TIME_S: f64 = 1.6e-9;
+/// A send call with its gap, and each of its cells of standard size.
+const SEND_TIME_S: f64 = 15e-6;
+const SEND_CELL_TIME_S: f64 = 1e-6;
+/// The read in each millisecond without a window.
+const INTERIM_READ_TIME_S: f64 = 50e-6;
+
+/// A pacer that is awake for more of the time keeps the kernel's threads from its core, which delays all of the host's packets.
+pub(crate) const MAX_PACER_SHARE: f64 = 0.65;
 /// A host that is busier than this is throttled in its peaks.
 pub const MAX_UTILIZATION: f64 = 0.9;
 
@@ -43,7 +53,7 @@ pub enum HostPool {
 
 impl HostPool {
     /// Returns the core count of each relay, given their `loads`: the busiest get the most cores.
-    pub fn assign_core_counts(&self, loads: &[f64]) -> Vec<u32> {
+    pub fn assign_core_counts(&self, loads: &[HostLoad]) -> Vec<u32> {
         let mut pool = match self {
             Self::Unknown => Vec::new(),
             Self::Reference => {
@@ -53,7 +63,7 @@ impl HostPool {
         };
         pool.sort_unstable_by(|left, right| right.cmp(left));
         let mut indices = Vec::from_iter(0..loads.len());
-        indices.sort_by(|&left, &right| loads[right].total_cmp(&loads[left]));
+        indices.sort_by(|&left, &right| loads[right].busy_cores.total_cmp(&loads[left].busy_cores));
         let mut core_counts = vec![SMALL_HOST_CORE_COUNT; loads.len()];
         indices.into_iter().zip(pool).for_each(|(index, count)| core_counts[index] = count);
         core_counts
@@ -67,17 +77,62 @@ pub fn compute_host_capacity(core_count: u32) -> f64 {
         * f64::from(core_count).min(1.0 + f64::from(core_count.min(LARGE_HOST_CORE_COUNT)) / 2.0)
 }
 
-/// Returns the cores that `schedule` takes of its sender's host, and as many of its receiver's.
-pub(crate) fn estimate_schedule_load(schedule: Schedule) -> f64 {
+/// Returns the cores that the kernel takes for `schedule` at its sender, and as many at its receiver.
+pub fn estimate_kernel_load(schedule: Schedule) -> f64 {
     let slot_time_s = SLOT_TIME_S
         + CELL_TIME_S * f64::from(schedule.cells_per_slot - 1)
         + BYTE_TIME_S * schedule.slot_bytes() as f64;
     slot_time_s * 1e6 / f64::from(schedule.period_us)
 }
 
-/// Returns the cores that the pacer's windows take at a relay that sends with `periods_us`.
-pub(crate) fn estimate_window_load(periods_us: impl Iterator<Item = u32>) -> f64 {
-    periods_us.min().map_or(0.0, |period_us| WINDOW_TIME_S * 1e6 / f64::from(period_us))
+/// Returns the part of the time for which a pacer with the outbound and inbound schedules of `links` is awake. It
+/// has a window in each shortest period, and each has the time for a slot of every link.
+fn estimate_pacer_share(links: impl Iterator<Item = [Schedule; 2]> + Clone) -> f64 {
+    let Some(period_us) = links.clone().map(|[outbound, _]| outbound.period_us).min() else {
+        return 0.0;
+    };
+    let (mut read_s, mut fill_s, mut send_share) = (0.0, 0.0, 0.0);
+    for [outbound, inbound] in links {
+        read_s += (LINK_TIME_S + READ_BYTE_TIME_S * inbound.slot_bytes() as f64)
+            * f64::from(period_us.div_ceil(inbound.period_us));
+        fill_s += LINK_TIME_S + FILL_BYTE_TIME_S * outbound.slot_bytes() as f64;
+        let send_s = SEND_TIME_S + SEND_CELL_TIME_S * outbound.count_standard_cells() as f64;
+        send_share += send_s * 1e6 / f64::from(outbound.period_us);
+    }
+    let window_s = WINDOW_TIME_S + read_s + (fill_s + read_s / 4.0).max(MIN_GUARD_TIME_S);
+    let window_rate = 1e6 / f64::from(period_us);
+    window_s * window_rate + send_share + INTERIM_READ_TIME_S * (1e3 - window_rate).max(0.0)
+}
+
+/// The CPU time of a relay's host.
+#[derive(Clone, Copy, Debug)]
+pub struct HostLoad {
+    /// The cores that are busy on average.
+    pub busy_cores: f64,
+    /// The part of those that the pacer's one thread takes.
+    pub pacer_share: f64,
+}
+
+impl HostLoad {
+    /// Estimates the load of `relay`, given its entry of [`estimate_fixed_loads`] and the schedule of each direction.
+    pub(crate) fn estimate(
+        network: &Network,
+        relay: RelayId,
+        fixed_load: f64,
+        get_schedule: impl Fn(DirectedLinkId) -> Schedule,
+    ) -> Self {
+        let ports = network.get_relay(relay).ports.iter();
+        let ports = ports.filter(|&&port| network.get_link(port).state != AdminState::Removed);
+        let links = ports.map(|&port| [port, port.to_reverse()].map(&get_schedule));
+        let pacer_share = estimate_pacer_share(links.clone());
+        let kernel_load: f64 = links.flatten().map(estimate_kernel_load).sum();
+        Self { busy_cores: fixed_load + pacer_share + kernel_load, pacer_share }
+    }
+
+    /// Returns whether a host with `core_count` cores rarely stalls under this load.
+    pub fn is_within(self, core_count: u32) -> bool {
+        self.busy_cores <= compute_host_capacity(core_count) && self.pacer_share <= MAX_PACER_SHARE
+    }
 }
 
 /// Returns the cores that each relay takes whatever its schedules, with one attachment for its endpoints
@@ -91,22 +146,11 @@ pub(crate) fn estimate_fixed_loads(network: &Network) -> Vec<f64> {
     attachment_counts.into_iter().map(to_load).collect()
 }
 
-/// Returns the cores that each relay takes with the schedules of `network`.
-pub fn estimate_host_loads(network: &Network) -> Vec<f64> {
-    let add_links = |(index, fixed_load): (usize, f64)| {
-        let ports = network.get_relay(RelayId::from_index(index)).ports.iter();
-        let ports = ports.filter(|&&port| network.get_link(port).state != AdminState::Removed);
-        let schedules = ports.clone().flat_map(|&port| network.get_link(port).schedules);
-        fixed_load
-            + estimate_window_load(ports.map(|&port| network.get_schedule(port).period_us))
-            + schedules.map(estimate_schedule_load).sum::<f64>()
+/// Returns the load of each relay with the schedules of `network`.
+pub fn estimate_host_loads(network: &Network) -> Vec<HostLoad> {
+    let estimate_load = |(index, fixed_load)| {
+        let get_schedule = |id| network.get_schedule(id);
+        HostLoad::estimate(network, RelayId::from_index(index), fixed_load, get_schedule)
     };
-    estimate_fixed_loads(network).into_iter().enumerate().map(add_links).collect()
-}
-
-/// Returns the mean of the bytes a second that `relay` receives and sends.
-pub fn compute_mean_byte_rate(network: &Network, relay: &Relay) -> u64 {
-    let resources = [HostResource::BytesIn, HostResource::BytesOut];
-    let [in_rate, out_rate] = resources.map(|resource| resource.compute_load(network, relay));
-    in_rate.midpoint(out_rate)
+    estimate_fixed_loads(network).into_iter().enumerate().map(estimate_load).collect()
 }

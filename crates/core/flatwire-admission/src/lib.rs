@@ -34,8 +34,8 @@ pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;
 pub use host_cost::{
-    HostPool, MAX_HOST_BYTE_RATE, MAX_UTILIZATION, SMALL_HOST_CORE_COUNT, compute_host_capacity,
-    compute_mean_byte_rate, estimate_host_loads,
+    HostLoad, HostPool, MAX_UTILIZATION, SMALL_HOST_CORE_COUNT, compute_host_capacity,
+    estimate_host_loads, estimate_kernel_load,
 };
 pub use host_load::{HostResource, list_host_excesses};
 pub use ledger::{Ledger, Purpose};

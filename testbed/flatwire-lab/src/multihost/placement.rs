@@ -50,7 +50,7 @@ pub(super) fn match_hosts_to_schedules(
 ) {
     let mut loads = vec![0.0; hosts.len()];
     for (&host, load) in relay_hosts.iter().zip(estimate_host_loads(network)) {
-        loads[host] += load;
+        loads[host] += load.busy_cores;
     }
     let mut by_cores = list_host_indices(hosts, HostRole::Relays);
     let mut by_load = by_cores.clone();

@@ -2,14 +2,16 @@
 //!
 //! Harm is in the unit of the [periods](super::periods): about a hundredth of the risk to a trip without slack.
 
+use flatwire_model::{DirectedLinkId, RelayId, Schedule};
+
 use super::optimizer::Optimizer;
 use super::periods::COVER_HARM;
 use crate::host_cost::{
-    BYTE_TIME_S, HostPool, MAX_HOST_BYTE_RATE, compute_host_capacity, compute_mean_byte_rate,
+    HostLoad, HostPool, MAX_PACER_SHARE, compute_host_capacity, estimate_fixed_loads,
     estimate_host_loads,
 };
 
-/// The part of its capacity at which a host's CPU time has [`HOST_HARM`].
+/// The part of its capacity at which a host, and also its pacer, has [`HOST_HARM`].
 const TARGET_UTILIZATION: f64 = 0.89;
 const HOST_HARM: f64 = 1_000.0;
 /// That harm is this power of the utilization, up to [`MAX_CURVED_RATIO`] times the target.
@@ -17,31 +19,24 @@ const HARM_EXPONENT: u32 = 16;
 const MAX_CURVED_RATIO: f64 = 1.25;
 /// The harm of one core on any host, since hosts share their hypervisors.
 const CORE_HARM: f64 = 50.0;
-/// The most that the CPU time of a byte costs, relative to leased cover.
-const MAX_CPU_PRICE: f64 = 3.0;
-/// What a byte costs an interface at [`MAX_HOST_BYTE_RATE`]. The price is the cube of the rate, since the loads
-/// would oscillate under a steeper one.
-const INTERFACE_PRICE: f64 = 2.0;
-const MAX_INTERFACE_PRICE: f64 = 20.0;
+/// The most that a byte costs one host, relative to leased cover. The loads would oscillate under a higher price.
+const MAX_BYTE_PRICE: f64 = 4.0;
+/// The growth of a slot from which the price of a byte is taken. It is one standard cell, since some costs count those.
+const PRICE_STEP_BYTES: u16 = flatwire_model::STANDARD_CELL_BYTES;
 
-/// Returns the harm of `load`, in cores, on a host with `core_count` cores.
-pub(super) fn compute_host_harm(load: f64, core_count: u32) -> f64 {
-    let ratio = load / (TARGET_UTILIZATION * compute_host_capacity(core_count));
+fn compute_utilization_harm(utilization: f64) -> f64 {
+    let ratio = utilization / TARGET_UTILIZATION;
     let curved = ratio.min(MAX_CURVED_RATIO);
     let extension = 1.0 + f64::from(HARM_EXPONENT) * (ratio - curved) / MAX_CURVED_RATIO;
     let power = (0..HARM_EXPONENT.ilog2()).fold(curved, |value, _| value * value);
-    HOST_HARM * power * extension + CORE_HARM * load
+    HOST_HARM * power * extension
 }
 
-/// Returns what one more byte a second costs a host, relative to leased cover.
-fn compute_byte_price(load: f64, core_count: u32, byte_rate: u64) -> f64 {
-    const LOAD_STEP: f64 = 0.01;
-    let added_harm =
-        compute_host_harm(load + LOAD_STEP, core_count) - compute_host_harm(load, core_count);
-    let cpu_price = added_harm / LOAD_STEP * BYTE_TIME_S * 1e9 / COVER_HARM;
-    let ratio = byte_rate as f64 / MAX_HOST_BYTE_RATE as f64;
-    cpu_price.min(MAX_CPU_PRICE)
-        + (INTERFACE_PRICE * ratio * ratio * ratio).min(MAX_INTERFACE_PRICE)
+/// Returns the harm of `load` on a host with `core_count` cores.
+pub(super) fn compute_host_harm(load: HostLoad, core_count: u32) -> f64 {
+    compute_utilization_harm(load.busy_cores / compute_host_capacity(core_count))
+        + compute_utilization_harm(load.pacer_share / MAX_PACER_SHARE)
+        + CORE_HARM * load.busy_cores
 }
 
 impl Optimizer<'_> {
@@ -52,16 +47,22 @@ impl Optimizer<'_> {
     /// Moves the weight of each direction toward the price that the present schedules give its two hosts, so that
     /// routes avoid the busiest hosts and budgets go to their links.
     pub(crate) fn update_host_prices(&mut self) {
-        let loads = estimate_host_loads(&self.network);
+        let network = &self.network;
+        let (loads, fixed_loads) = (estimate_host_loads(network), estimate_fixed_loads(network));
         let core_counts = self.problem.options.host_pool.assign_core_counts(&loads);
-        let prices =
-            Vec::from_iter(self.network.relays.iter().enumerate().map(|(index, relay)| {
-                let byte_rate = compute_mean_byte_rate(&self.network, relay);
-                compute_byte_price(loads[index], core_counts[index], byte_rate)
-            }));
-        for (id, link) in self.network.iter_directions().zip(&mut self.links) {
-            let relays = self.network.get_link(id).relays.iter();
-            let price: f64 = relays.map(|relay| prices[relay.to_index()]).sum();
+        let compute_price = |direction: DirectedLinkId, relay: RelayId| {
+            let (old, index) = (network.get_schedule(direction), relay.to_index());
+            let new = Schedule { cell_bytes: old.cell_bytes + PRICE_STEP_BYTES, ..old };
+            let get_schedule = |id| if id == direction { new } else { network.get_schedule(id) };
+            let load = HostLoad::estimate(network, relay, fixed_loads[index], get_schedule);
+            let [new_harm, old_harm] =
+                [load, loads[index]].map(|load| compute_host_harm(load, core_counts[index]));
+            let added_rate = (new.slot_bytes() - old.slot_bytes()) as f64 / old.period_ns() as f64;
+            ((new_harm - old_harm) / added_rate / COVER_HARM).min(MAX_BYTE_PRICE)
+        };
+        for (id, link) in network.iter_directions().zip(&mut self.links) {
+            let relays = network.get_link(id).relays.iter();
+            let price: f64 = relays.map(|&relay| compute_price(id, relay)).sum();
             // A step to the geometric mean damps the oscillation of loads and prices.
             link.weight = (link.weight * (self.problem.weights[id.to_index()] + price)).sqrt();
         }

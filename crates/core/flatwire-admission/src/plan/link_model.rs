@@ -2,9 +2,9 @@
 //! cost of that rate. It only guides the choices; the ledger decides what fits.
 
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
-use flatwire_model::{NS_PER_S, Schedule};
+use flatwire_model::{NS_PER_S, RelayId, Schedule};
 
-use super::load::{COLUMN_COUNT, Curve, Load, RATE_COLUMN};
+use super::load::{COLUMN_COUNT, Curve, RATE_COLUMN};
 use super::slots::CellLimit;
 use crate::demand::{TAIL_INDEX, find_interval};
 use crate::link::MAX_RATE_PERCENT;
@@ -46,9 +46,11 @@ pub(super) struct LinkModel {
     /// The most by which a record in progress delays one with an earlier deadline.
     pub blocking_bytes: f64,
     /// The demand of the working routes.
-    pub load: Load,
+    pub load: Curve,
     /// The most that the replacement routes of one failure add to each column.
     pub replacement_curve: Curve,
+    /// For each column, the relay whose failure that is, and the most that any other failure adds.
+    pub runners_up: Box<[(RelayId, f64); COLUMN_COUNT]>,
     /// For each run of grid intervals with one supply, its last interval, which has the most demand,
     /// and the rate that one byte needs there.
     pub windows: Vec<(usize, f64)>,
@@ -74,8 +76,9 @@ impl LinkModel {
             weight,
             reserve_ratio: 0.0,
             blocking_bytes: 0.0,
-            load: Load::default(),
+            load: [0.0; COLUMN_COUNT],
             replacement_curve: [0.0; COLUMN_COUNT],
+            runners_up: Box::new([(RelayId(0), 0.0); COLUMN_COUNT]),
             windows: Vec::new(),
             window_indices: [0; BUDGET_COUNT],
             budget_indices: Vec::new(),
@@ -98,6 +101,33 @@ impl LinkModel {
             self.window_indices[index] = self.windows.len().saturating_sub(1) as u8;
             previous_count = slot_count;
         }
+    }
+
+    pub(crate) fn clear_replacements(&mut self) {
+        self.replacement_curve.fill(0.0);
+        self.runners_up.fill((RelayId(0), 0.0));
+    }
+
+    /// Makes room for the replacement routes that add `demand` while `failed_relay` is down.
+    pub(crate) fn insert_replacements(&mut self, failed_relay: RelayId, demand: &Curve) {
+        let columns = self.replacement_curve.iter_mut().zip(self.runners_up.iter_mut());
+        for ((max_bytes, runner_up), &bytes) in columns.zip(demand) {
+            if bytes > *max_bytes {
+                *runner_up = (failed_relay, std::mem::replace(max_bytes, bytes));
+            } else {
+                runner_up.1 = select_larger(runner_up.1, bytes);
+            }
+        }
+    }
+
+    /// Returns what the direction must supply anyway, without the replacement routes for `failed_relay`.
+    pub(crate) fn compute_demand_without(&self, failed_relay: RelayId) -> Curve {
+        std::array::from_fn(|column| {
+            let (bytes, (relay, other_bytes)) = (self.load[column], self.runners_up[column]);
+            let replacement_bytes =
+                if relay == failed_relay { other_bytes } else { self.replacement_curve[column] };
+            bytes + select_larger(replacement_bytes, bytes * self.reserve_ratio)
+        })
     }
 
     /// Raises `demand`, which is that of the working routes, to what the direction must supply.
@@ -129,7 +159,7 @@ impl LinkModel {
 
     /// Returns the rate that the present load needs.
     pub(crate) fn compute_needed_rate(&self) -> f64 {
-        let mut demand = self.load.to_curve();
+        let mut demand = self.load;
         self.add_headroom(&mut demand);
         self.compute_max_rate(&demand) + self.margin_rate
     }

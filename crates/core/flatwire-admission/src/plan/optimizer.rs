@@ -109,7 +109,7 @@ impl<'a> Optimizer<'a> {
                 .map(|(&weight, limit)| LinkModel::new(weight, limit)),
         );
         for hop in flows.iter().flat_map(|flow| &flow.legs).flat_map(|leg| &leg.loads) {
-            links[hop.direction.to_index()].load.add_hop(hop);
+            hop.add_to(&mut links[hop.direction.to_index()].load);
         }
         for (link, rule) in links.iter_mut().zip(&rules) {
             link.schedule = rule.get_least_schedule().unwrap_or_default();
@@ -228,10 +228,9 @@ impl<'a> Optimizer<'a> {
     ) -> Option<(usize, Vec<Route>)> {
         let get_background = |direction: DirectedLinkId| {
             let link = &self.links[direction.to_index()];
-            let mut load = link.load.clone();
+            let mut shared = link.load;
             let own_hops = leg.loads.iter().filter(|hop| hop.direction == direction);
-            own_hops.for_each(|hop| load.subtract_hop(hop));
-            let mut shared = load.to_curve();
+            own_hops.for_each(|hop| hop.subtract_from(&mut shared));
             link.add_headroom(&mut shared);
             Background { shared, worst: None }
         };
@@ -379,6 +378,6 @@ impl<'a> Optimizer<'a> {
 }
 
 fn exchange_loads(links: &mut [LinkModel], old_loads: &[HopLoad], new_loads: &[HopLoad]) {
-    old_loads.iter().for_each(|hop| links[hop.direction.to_index()].load.subtract_hop(hop));
-    new_loads.iter().for_each(|hop| links[hop.direction.to_index()].load.add_hop(hop));
+    old_loads.iter().for_each(|hop| hop.subtract_from(&mut links[hop.direction.to_index()].load));
+    new_loads.iter().for_each(|hop| hop.add_to(&mut links[hop.direction.to_index()].load));
 }

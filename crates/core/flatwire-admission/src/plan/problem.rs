@@ -26,7 +26,7 @@ use crate::repair::is_route_draining;
 use crate::topology::is_leased;
 
 /// The cost of cover inside a site, relative to leased cover. It takes only processing time.
-const SITE_WEIGHT: f64 = 0.15;
+const SITE_WEIGHT: f64 = 0.1;
 /// The same between two gateways, in the search for working routes. One that changes planes there blocks both for its replacements.
 const GATEWAY_WEIGHT: f64 = 1.0;
 

@@ -11,7 +11,7 @@ use super::candidates::compute_hop_cost_ns;
 use super::flows::FlowState;
 use super::hop_cost::{Background, Norm};
 use super::link_model::{LinkModel, select_larger};
-use super::load::{COLUMN_COUNT, Curve, Load, combine_curves, list_hop_loads};
+use super::load::{COLUMN_COUNT, Curve, HopLoad, combine_curves, list_hop_loads};
 use super::optimizer::{FINAL_NORM_P, Optimizer, Sweep};
 use super::path_fit::{PathFitter, Precision};
 use super::problem::Problem;
@@ -25,11 +25,39 @@ use crate::search::paths::Candidate;
 
 /// The cost of capacity that another failure needs anyway, relative to that of more cover.
 const SHARED_CAPACITY_WEIGHT: f64 = 0.05;
+/// A failure that needs less than this part of a direction's rate does not count toward its cover.
+const MIN_BINDING_FILL: f64 = 0.97;
 /// A direction is full if its load needs this part of its largest schedule.
 const FULL_UTILIZATION: f64 = 0.8;
 
-/// The demand of the replacement routes of one failure.
-type Loads = BTreeMap<DirectedLinkId, Box<Load>>;
+/// Stands for a failure that has no replacement routes.
+const NO_RELAY: RelayId = RelayId(u16::MAX);
+
+/// The replacement routes of one failure.
+struct Loads {
+    failed_relay: RelayId,
+    /// For each direction that they cross, their demand, and what it must supply without them.
+    curves: BTreeMap<DirectedLinkId, Box<[Curve; 2]>>,
+}
+
+impl Loads {
+    fn new(failed_relay: RelayId) -> Self {
+        Self { failed_relay, curves: BTreeMap::new() }
+    }
+
+    fn get_demand(&mut self, links: &[LinkModel], direction: DirectedLinkId) -> &mut Curve {
+        let create_curves = || {
+            let other_demand =
+                links[direction.to_index()].compute_demand_without(self.failed_relay);
+            Box::new([[0.0; COLUMN_COUNT], other_demand])
+        };
+        &mut self.curves.entry(direction).or_insert_with(create_curves)[0]
+    }
+
+    fn add_hops(&mut self, links: &[LinkModel], hops: &[HopLoad]) {
+        hops.iter().for_each(|hop| hop.add_to(self.get_demand(links, hop.direction)));
+    }
+}
 
 /// The links as the replacement routes of any failure see them.
 struct Context<'a> {
@@ -37,48 +65,34 @@ struct Context<'a> {
     network: &'a Network,
     links: &'a [LinkModel],
     flow_count: usize,
-    /// For each direction, the demand of the working routes, and that with all its headroom.
-    curves: Vec<[Curve; 2]>,
 }
 
-impl<'a> Context<'a> {
-    fn new(
-        problem: &'a Problem,
-        network: &'a Network,
-        links: &'a [LinkModel],
-        flow_count: usize,
-    ) -> Self {
-        let to_curves = |link: &LinkModel| {
-            let mut curves = [link.load.to_curve(); 2];
-            link.add_headroom(&mut curves[1]);
-            curves
-        };
-        Self {
-            problem,
-            network,
-            links,
-            flow_count,
-            curves: links.par_iter().map(to_curves).collect(),
-        }
-    }
-
+impl Context<'_> {
     /// Returns the demand on `direction` in a failure whose replacement routes add `loads`.
     fn compute_background(&self, direction: DirectedLinkId, loads: &Loads) -> Background {
-        let [working, worst] = &self.curves[direction.to_index()];
-        let shared = loads.get(&direction).map_or(*working, |load| {
-            combine_curves(working, &load.to_curve(), |left, right| left + right)
-        });
-        Background { worst: Some(combine_curves(&shared, worst, select_larger)), shared }
+        let link = &self.links[direction.to_index()];
+        let Some([own, others]) = loads.curves.get(&direction).map(Box::as_ref) else {
+            let worst = link.compute_demand_without(loads.failed_relay);
+            return Background { shared: link.load, worst: Some(worst) };
+        };
+        let shared = combine_curves(&link.load, own, |left, right| left + right);
+        Background { worst: Some(combine_curves(&shared, others, select_larger)), shared }
+    }
+
+    /// Returns the rate that `direction` needs in a failure that adds `loads`, and its ratio to the rate in the worst one.
+    fn compute_fill(&self, direction: DirectedLinkId, loads: &Loads) -> (f64, f64) {
+        let link = &self.links[direction.to_index()];
+        let Background { shared, worst } = self.compute_background(direction, loads);
+        let [own_rate, rate] =
+            [shared, worst.unwrap_or(shared)].map(|curve| link.compute_max_rate(&curve));
+        (own_rate, own_rate / rate.max(link.min_rate).max(1.0))
     }
 
     /// Returns the cost of more demand on `direction` in a failure that adds `loads`. It is low
     /// where another failure needs more, and high on a line that is nearly full.
     fn compute_cost_ns(&self, direction: DirectedLinkId, loads: &Loads) -> u64 {
-        let link = &self.links[direction.to_index()];
-        let Background { shared, worst } = self.compute_background(direction, loads);
-        let [own_rate, rate] =
-            [shared, worst.unwrap_or(shared)].map(|curve| link.compute_max_rate(&curve));
-        let fill = own_rate / rate.max(link.min_rate).max(1.0);
+        let (link, (own_rate, fill)) =
+            (&self.links[direction.to_index()], self.compute_fill(direction, loads));
         let steep_fill = (0..4).fold(fill, |value, _| value * value);
         let factor = SHARED_CAPACITY_WEIGHT + (1.0 - SHARED_CAPACITY_WEIGHT) * steep_fill;
         compute_hop_cost_ns(link.compute_cost_slope(own_rate) * factor) as u64
@@ -117,30 +131,36 @@ impl<'a> Context<'a> {
     /// `idle_costs_ns`, which are those of a failure without replacements, each also tries a detour.
     fn refit_failure(
         &self,
+        failed_relay: RelayId,
         cases: &mut [Case],
         norm: Norm,
         idle_costs_ns: Option<&[u64]>,
     ) -> Loads {
-        let mut loads = Loads::new();
+        let mut loads = Loads::new(failed_relay);
         let list_loads = |case: &Case| list_hop_loads(case.spec, case.state.route.as_slice());
         let mut cases = Vec::from_iter(cases.iter_mut().filter(|case| case.state.is_reserved));
         let old_loads = Vec::from_iter(cases.iter().map(|case| list_loads(case)));
-        for hop in old_loads.iter().flatten() {
-            loads.entry(hop.direction).or_default().add_hop(hop);
-        }
-        let costs = idle_costs_ns.filter(|_| !loads.is_empty()).map(|idle_costs_ns| {
+        old_loads.iter().for_each(|hops| loads.add_hops(self.links, hops));
+        let costs = idle_costs_ns.filter(|_| !loads.curves.is_empty()).map(|idle_costs_ns| {
             let mut costs_ns = idle_costs_ns.to_vec();
-            loads.keys().for_each(|&id| costs_ns[id.to_index()] = self.compute_cost_ns(id, &loads));
+            loads
+                .curves
+                .keys()
+                .for_each(|&id| costs_ns[id.to_index()] = self.compute_cost_ns(id, &loads));
             (costs_ns.iter().copied().fold(u64::MAX, u64::min), costs_ns)
         });
+        let is_binding = |&id: &DirectedLinkId| self.compute_fill(id, &loads).1 > MIN_BINDING_FILL;
+        let binding = BTreeSet::from_iter(loads.curves.keys().copied().filter(is_binding));
         for (case, old_loads) in cases.iter_mut().zip(old_loads) {
-            let route = case.state.route.as_ref().filter(|_| case.state.is_pinned);
+            // A route saves nothing unless its failure sets the rate of one of its links.
+            let may_save = old_loads.iter().any(|hop| binding.contains(&hop.direction));
+            let route = case.state.route.as_ref().filter(|_| case.state.is_pinned || !may_save);
             if route.is_some_and(|route| case.keeps_bound(self.network, route)) {
                 continue;
             }
             old_loads
                 .iter()
-                .for_each(|hop| loads.entry(hop.direction).or_default().subtract_hop(hop));
+                .for_each(|hop| hop.subtract_from(loads.get_demand(self.links, hop.direction)));
             let mut fitted = self.fit_route(case, &case.state.paths, &loads, norm, None);
             if let Some(detour) = costs.as_ref().and_then(|(least_ns, costs_ns)| {
                 case.find_detour(self.problem, costs_ns, *least_ns)
@@ -151,18 +171,22 @@ impl<'a> Context<'a> {
                 case.state.paths.insert(0, detour);
                 fitted = Some(other);
             }
-            case.state.route = fitted.map(|(_, route)| route);
-            list_loads(case)
-                .iter()
-                .for_each(|hop| loads.entry(hop.direction).or_default().add_hop(hop));
+            let route = fitted.map(|(_, route)| route);
+            let is_same = route == std::mem::replace(&mut case.state.route, route.clone());
+            loads.add_hops(self.links, &if is_same { old_loads } else { list_loads(case) });
         }
         loads
     }
 
     /// Books the replacements of one failure on top of the working routes in `ledger`, and clears
     /// the routes of those that do not fit. Returns the slot payloads that they need.
-    fn book_failure(&self, cases: &mut [Case], mut ledger: Ledger) -> Vec<(DirectedLinkId, u64)> {
-        let mut loads = Loads::new();
+    fn book_failure(
+        &self,
+        failed_relay: RelayId,
+        cases: &mut [Case],
+        mut ledger: Ledger,
+    ) -> Vec<(DirectedLinkId, u64)> {
+        let mut loads = Loads::new(failed_relay);
         cases.sort_by_key(|case| {
             (!case.state.is_pinned, !case.state.is_reserved, case.spec.class != FlowClass::Trip)
         });
@@ -178,15 +202,13 @@ impl<'a> Context<'a> {
                 let fitted = self.fit_route(case, &case.state.paths, &loads, norm, Some(&ledger));
                 book(&mut ledger, fitted.map(|(_, route)| route))
             });
-            for hop in list_hop_loads(case.spec, case.state.route.as_slice()) {
-                loads.entry(hop.direction).or_default().add_hop(&hop);
-            }
+            loads.add_hops(self.links, &list_hop_loads(case.spec, case.state.route.as_slice()));
         }
         let size_slot = |id: DirectedLinkId| {
             let cell_limit = CellLimit::from_link(ledger.topology.network.get_link(id));
             (id, Optimizer::find_needed_bytes(&ledger.links[id.to_index()], cell_limit, false))
         };
-        loads.into_keys().map(size_slot).collect()
+        loads.curves.into_keys().map(size_slot).collect()
     }
 }
 
@@ -195,28 +217,34 @@ impl Optimizer<'_> {
     pub(crate) fn clear_full_links(&mut self) {
         for link in self.links.iter_mut().filter(|_| self.spares_full_links) {
             if link.compute_needed_rate() > FULL_UTILIZATION * link.max_rate {
-                link.replacement_curve = [0.0; COLUMN_COUNT];
+                link.clear_replacements();
             }
         }
     }
 
     /// Refits all reserved replacement routes, and gives each direction the room for them.
     pub(crate) fn fit_replacements(&mut self, sweep: &Sweep) {
-        let context = Context::new(self.problem, &self.network, &self.links, self.flows.len());
+        let context = Context {
+            problem: self.problem,
+            network: &self.network,
+            links: &self.links,
+            flow_count: self.flows.len(),
+        };
         let idle_costs_ns = sweep.chooses_detours.then(|| {
             let ids = self.network.iter_directions();
-            Vec::from_iter(ids.map(|id| context.compute_cost_ns(id, &Loads::new())))
+            Vec::from_iter(ids.map(|id| context.compute_cost_ns(id, &Loads::new(NO_RELAY))))
         });
         let loads: Vec<_> =
             (collect_cases(self.problem, &mut self.flows).into_par_iter().with_max_len(1))
-                .map(|(_, mut cases)| {
-                    context.refit_failure(&mut cases, sweep.norm, idle_costs_ns.as_deref())
+                .map(|(relay, mut cases)| {
+                    context.refit_failure(relay, &mut cases, sweep.norm, idle_costs_ns.as_deref())
                 })
                 .collect();
-        self.links.iter_mut().for_each(|link| link.replacement_curve = [0.0; COLUMN_COUNT]);
-        for (direction, load) in loads.into_iter().flatten() {
-            let curve = &mut self.links[direction.to_index()].replacement_curve;
-            *curve = combine_curves(curve, &load.to_curve(), select_larger);
+        self.links.iter_mut().for_each(LinkModel::clear_replacements);
+        for Loads { failed_relay, curves } in loads {
+            for (id, curves) in curves {
+                self.links[id.to_index()].insert_replacements(failed_relay, &curves[0]);
+            }
         }
         self.clear_full_links();
     }
@@ -224,9 +252,14 @@ impl Optimizer<'_> {
     /// Keeps the replacement routes that pass the test of `ledger`, which holds the working routes.
     /// Returns the slot payload that each direction needs for them, and the failures without one.
     pub(crate) fn book_replacements(&mut self, ledger: &Ledger) -> (Vec<u64>, Vec<RestorationGap>) {
-        let context = Context::new(self.problem, &self.network, &self.links, self.flows.len());
+        let context = Context {
+            problem: self.problem,
+            network: &self.network,
+            links: &self.links,
+            flow_count: self.flows.len(),
+        };
         let book = |(relay, mut cases): (RelayId, Vec<Case>)| {
-            let slot_bytes = context.book_failure(&mut cases, ledger.clone());
+            let slot_bytes = context.book_failure(relay, &mut cases, ledger.clone());
             let count_flows = |is_counted: fn(&ReplacementState) -> bool| {
                 let cases = cases
                     .iter()

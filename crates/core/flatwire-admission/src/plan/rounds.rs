@@ -104,16 +104,19 @@ impl<'a> Problem<'a> {
             !attempt.has_only_trips && flows.iter().any(|flow| flow.is_trip() && !flow.is_active);
         let flows = sort_by_priority(self.network, flows);
         let mut optimizer = Optimizer::new(self, flows, rules.clone(), attempt, baseline)?;
-        // The prices of the hosts follow from the loads, so the routes are chosen again under them.
-        let mut sweeps = match optimizer.has_host_prices() {
-            true => create_sweeps(
-                &[8, 8, 8, 16, 16, 32, 64, 128],
-                [0b1111_0000, 0b0101_1000, 0b0111_1111, 0b0001_1100],
-            ),
-            false => create_sweeps(
-                &[8, 8, 16, 16, 32, 64, 128],
-                [0b110_0000, 0b011_1000, 0b011_1111, 0b001_1100],
-            ),
+        let mut sweeps = if attempt.has_only_trips {
+            create_sweeps(&[8, 8, 16, 16, 32, 64, 128], [0b110_0000, 0b011_1000, 0, 0])
+        } else if optimizer.has_host_prices() {
+            // The prices of the hosts follow from the loads, so the routes are chosen once more under them.
+            create_sweeps(
+                &[4, 8, 8, 8, 16, 32, 64, 128],
+                [0b1111_0000, 0b0101_1000, 0b0111_1111, 0b0011_1110],
+            )
+        } else {
+            create_sweeps(
+                &[4, 8, 8, 16, 32, 64, 128],
+                [0b111_0000, 0b011_0100, 0b011_1111, 0b011_1110],
+            )
         };
         let mut best: Option<Solution> = None;
         for round in 0.. {

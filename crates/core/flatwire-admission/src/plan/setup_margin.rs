@@ -210,7 +210,7 @@ impl Optimizer<'_> {
                 false => least_budget_ns,
             };
             let compute_setup_rate = |demand: &Curve| link.compute_rate_from(demand, budget_ns);
-            let mut usual_demand = link.load.to_curve();
+            let mut usual_demand = link.load;
             // Replacement routes may fill the ledger's reserved share, which a setup must leave free.
             let failure_demand =
                 combine_curves(&usual_demand, &link.replacement_curve, |own, added| {

@@ -121,7 +121,7 @@ impl Optimizer<'_> {
         for (link, rate) in self.links.iter_mut().zip(rates) {
             link.receipt_rate = match compute_excess_rate(link.schedule, rate) {
                 0 => 0.0,
-                _ => (link.load.to_curve()[RATE_COLUMN] + rate as f64) * RECEIPT_RATE_FACTOR,
+                _ => (link.load[RATE_COLUMN] + rate as f64) * RECEIPT_RATE_FACTOR,
             };
         }
     }

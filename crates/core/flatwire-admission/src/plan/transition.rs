@@ -162,7 +162,7 @@ impl Optimizer<'_> {
             if self.retired_indices.insert(index) {
                 let routes: Vec<Route> = circuit.iter_routes().cloned().collect();
                 for hop in list_hop_loads(&circuit.spec, &routes) {
-                    self.links[hop.direction.to_index()].load.add_hop(&hop);
+                    hop.add_to(&mut self.links[hop.direction.to_index()].load);
                 }
             }
         }

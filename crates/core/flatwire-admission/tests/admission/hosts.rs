@@ -111,7 +111,7 @@ fn plan_for_pool(options: PlanOptions) -> Plan {
 fn periods_keep_the_hosts_of_a_pool_within_their_capacity() {
     let estimate_max_load = |host_pool| {
         let plan = plan_for_pool(PlanOptions { host_pool, ..Default::default() });
-        estimate_host_loads(&plan.network).into_iter().fold(0.0, f64::max)
+        estimate_host_loads(&plan.network).iter().map(|load| load.busy_cores).fold(0.0, f64::max)
     };
     let [small_load, large_load, free_load] =
         [HostPool::Given(vec![2; 14]), HostPool::Reference, HostPool::Unknown]

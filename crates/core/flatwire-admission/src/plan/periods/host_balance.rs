@@ -7,10 +7,7 @@
 use flatwire_model::{AdminState, DirectedLinkId, RelayId};
 
 use super::{BASE_PERIOD_US, PeriodChooser, PeriodPath};
-use crate::host_cost::{
-    HostPool, SMALL_HOST_CORE_COUNT, estimate_fixed_loads, estimate_schedule_load,
-    estimate_window_load,
-};
+use crate::host_cost::{HostLoad, HostPool, SMALL_HOST_CORE_COUNT, estimate_fixed_loads};
 use crate::plan::host_prices::compute_host_harm;
 use crate::plan::problem::joins_gateways;
 use crate::plan::slots::compute_guaranteed_rate;
@@ -40,7 +37,7 @@ struct Hosts {
 }
 
 impl Hosts {
-    fn compute_harm(&self, relay: RelayId, load: f64) -> f64 {
+    fn compute_harm(&self, relay: RelayId, load: HostLoad) -> f64 {
         self.factor * compute_host_harm(load, self.core_counts[relay.to_index()])
     }
 }
@@ -75,14 +72,10 @@ impl PeriodChooser<'_> {
         (0..self.network.relays.len()).map(RelayId::from_index)
     }
 
-    fn estimate_load(&self, hosts: &Hosts, relay: RelayId) -> f64 {
+    fn estimate_load(&self, hosts: &Hosts, relay: RelayId) -> HostLoad {
         let get_schedule =
             |id: DirectedLinkId| self.directions[id.to_index()].get_format().schedule;
-        let ports = hosts.ports[relay.to_index()].iter();
-        let directions = ports.clone().flat_map(|&port| [port, port.to_reverse()]);
-        hosts.fixed_loads[relay.to_index()]
-            + estimate_window_load(ports.map(|&port| get_schedule(port).period_us))
-            + directions.map(|id| estimate_schedule_load(get_schedule(id))).sum::<f64>()
+        HostLoad::estimate(self.network, relay, hosts.fixed_loads[relay.to_index()], get_schedule)
     }
 
     fn run_stages(&mut self, hosts: &mut Hosts, factors: &[f64]) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use flatwire_admission::MAX_UTILIZATION;
+use flatwire_admission::{MAX_UTILIZATION, estimate_kernel_load};
 use flatwire_model::{HostLimits, PortIndex, RelayId, Schedule};
 use flatwire_pacer::{Activity, PacerOptions, PortAddress, RelayClock, start_pacer};
 use flatwire_proto::Forwarder;
@@ -94,13 +94,29 @@ fn create_addresses(
     (0..link_count as u8).map(create_address).collect()
 }
 
+fn create_schedule((_, cells_per_slot, cell_bytes): (usize, u16, u16)) -> Schedule {
+    Schedule { period_us: 1_000, cells_per_slot, cell_bytes }
+}
+
+/// Raises the usage of the loaded phases to what their further packets cost a small virtual machine. A virtual
+/// interface batches more as it gets busier, so the guest sees little of that.
+fn add_hidden_usage(mut usages: [Usage; 3]) -> [Usage; 3] {
+    let loads =
+        PHASES.map(|phase| 2.0 * phase.0 as f64 * estimate_kernel_load(create_schedule(phase)));
+    let base_cores = usages[0].host_cores;
+    for (usage, load) in usages.iter_mut().zip(loads) {
+        usage.host_cores = usage.host_cores.max(base_cores + (load - loads[0]) / HYPERVISOR_FACTOR);
+    }
+    usages
+}
+
 fn measure_usage(
-    (link_count, cells_per_slot, cell_bytes): (usize, u16, u16),
+    phase @ (link_count, ..): (usize, u16, u16),
     ends: Option<[SocketAddr; 2]>,
     cores: &[usize],
     background_cores: f64,
 ) -> anyhow::Result<Usage> {
-    let schedule = Schedule { period_us: 1_000, cells_per_slot, cell_bytes };
+    let schedule = create_schedule(phase);
     let (clock, network) =
         (RelayClock::new(), Arc::new(create_star_network(link_count, schedule)?));
     let forwarder = Forwarder::new(clock.now_ns(), &network, RelayId(0));
@@ -174,9 +190,10 @@ pub(crate) fn measure_limits(
     let background_cores = measure_busy_cores(cores, IDLE_DURATION)?;
     let [base, slots, bytes] =
         PHASES.map(|phase| measure_usage(phase, ends, cores, background_cores));
-    let available_cores = compute_available_cores(cores.len(), is_virtual_machine()?);
+    let (usages, is_virtual) = ([base?, slots?, bytes?], is_virtual_machine()?);
+    let usages = if is_virtual { add_hidden_usage(usages) } else { usages };
     let [slot_limit, byte_limit] =
-        compute_rates([base?, slots?, bytes?], available_cores).map(Some);
+        compute_rates(usages, compute_available_cores(cores.len(), is_virtual)).map(Some);
     Ok(HostLimits {
         slots_in_per_second: slot_limit,
         slots_out_per_second: slot_limit,
@@ -197,5 +214,13 @@ mod tests {
             compute_rates(usages, compute_available_cores(core_count, is_virtual))
         });
         assert_eq!(rates, [[3_300, 18_000_000], [8_000, 30_000_000], [18_000, 96_000_000]]);
+    }
+
+    #[test]
+    fn a_virtual_machine_that_shows_no_added_usage_gets_low_limits() {
+        let usages = add_hidden_usage([Usage { host_cores: 0.8, pacer_cores: 0.1 }; 3]);
+        let [slot_rate, byte_rate] = compute_rates(usages, compute_available_cores(2, true));
+        assert!((4_000..5_000).contains(&slot_rate), "{slot_rate}");
+        assert!((15_000_000..30_000_000).contains(&byte_rate), "{byte_rate}");
     }
 }

@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use flatwire_admission::{
-    Bottleneck, HostPool, HostResource, MAX_HOST_BYTE_RATE, Plan, SMALL_HOST_CORE_COUNT, Upgrades,
-    compute_host_capacity, compute_mean_byte_rate, count_bottlenecks, estimate_host_loads,
-    is_leased,
+    Bottleneck, HostLoad, HostPool, HostResource, Plan, SMALL_HOST_CORE_COUNT, Upgrades,
+    count_bottlenecks, estimate_host_loads, is_leased,
 };
 use flatwire_inventory::table::write_table;
 use flatwire_inventory::{FileError, Flow};
@@ -44,45 +43,31 @@ fn print_large_hosts(Plan { network, host_pool, .. }: &Plan) {
     let loads = estimate_host_loads(network);
     let core_counts = host_pool.assign_core_counts(&loads);
     let mut indices = Vec::from_iter(0..loads.len());
-    indices.sort_by(|&left, &right| loads[right].total_cmp(&loads[left]));
+    indices.sort_by(|&left, &right| loads[right].busy_cores.total_cmp(&loads[left].busy_cores));
     let print_hosts = |is_listed: &dyn Fn(usize) -> bool, text: &str| {
-        let listed = indices.iter().filter(|&&index| is_listed(index));
-        let names = Vec::from_iter(
-            listed.map(|&index| format!("{} ({:.1})", network.relays[index].name, loads[index])),
-        );
+        let names =
+            Vec::from_iter(indices.iter().filter(|&&index| is_listed(index)).map(|&index| {
+                let HostLoad { busy_cores, pacer_share } = loads[index];
+                format!("{} ({busy_cores:.1}, {pacer_share:.2})", network.relays[index].name)
+            }));
         if !names.is_empty() {
             let (count, relay_count) = (names.len(), loads.len());
             let names = format_first_items(names);
-            println!("{count} of {relay_count} hosts {text}; estimated load in cores: {names}");
-        }
-    };
-    let is_overloaded = |index: usize| loads[index] > compute_host_capacity(core_counts[index]);
-    if *host_pool == HostPool::Unknown {
-        print_hosts(&is_overloaded, "need more than two cores");
-    } else {
-        print_hosts(
-            &|index| core_counts[index] > SMALL_HOST_CORE_COUNT,
-            "have more than two cores",
-        );
-        print_hosts(&is_overloaded, "have too few cores, and may stall");
-        let byte_rates = network
-            .relays
-            .iter()
-            .map(|relay| (compute_mean_byte_rate(network, relay), &relay.name));
-        let mut byte_rates =
-            Vec::from_iter(byte_rates.filter(|&(rate, _)| rate > MAX_HOST_BYTE_RATE));
-        byte_rates.sort_by_key(|&(rate, _)| Reverse(rate));
-        let names = Vec::from_iter(
-            byte_rates.iter().map(|(rate, name)| format!("{name} ({})", rate / 1_000_000)),
-        );
-        if !names.is_empty() {
             println!(
-                "{} hosts carry over {} MB/s each way, which a virtual interface may delay: {}",
-                names.len(),
-                MAX_HOST_BYTE_RATE / 1_000_000,
-                format_first_items(names)
+                "{count} of {relay_count} hosts {text} (busy cores, the pacer's part): {names}"
             );
         }
+    };
+    let is_overloaded = |index: usize| !loads[index].is_within(core_counts[index]);
+    if *host_pool == HostPool::Unknown {
+        print_hosts(
+            &is_overloaded,
+            "would stall with two virtual cores, which --size-hosts plans for",
+        );
+    } else {
+        let is_large = |index| core_counts[index] > SMALL_HOST_CORE_COUNT;
+        print_hosts(&is_large, "have more than two cores");
+        print_hosts(&is_overloaded, "may stall");
     }
 }
 
@@ -100,10 +85,12 @@ pub(crate) fn report_hosts(output_directory: &Path, plan: &Plan) -> Result<(), F
     let core_counts = plan.host_pool.assign_core_counts(&loads);
     let rows = plan.network.relays.iter().enumerate().map(|(index, relay)| {
         let core_count = (plan.host_pool != HostPool::Unknown).then_some(core_counts[index]);
-        let load = format!("{:.2}", loads[index]);
+        let load =
+            [loads[index].busy_cores, loads[index].pacer_share].map(|cores| format!("{cores:.2}"));
         (&relay.name, compute_host_loads(&plan.network, relay), load, core_count)
     });
-    let header = [&["relay"][..], &HostLimits::NAMES, &["estimated_busy_cores", "cores"]].concat();
+    let header =
+        [&["relay"][..], &HostLimits::NAMES, &["busy_cores", "pacer_share", "cores"]].concat();
     write_table(&output_directory.join("host_loads.csv"), &header, rows)
 }
 
