@@ -33,11 +33,11 @@ const MAX_PARTIAL_BYTES: usize = 256 << 20;
 #[repr(u8)]
 pub enum Service {
     /// The batches of the gRPC method `Attach`.
-    Attach,
+    Attach = 0,
     /// One management request and its reply, in JSON.
-    Manage,
+    Manage = 1,
     /// The bytes of one connection to the planner socket.
-    Planner,
+    Planner = 2,
 }
 
 /// Returns the share of the window that `message` takes. A message of any size fits beside the
