@@ -7,10 +7,10 @@ pub(super) const MIN_PADDED_NS: u64 = 60 * NS_PER_US;
 /// Holds the mean work of 1,500 messages and 375 setups a second, also on online flows
 /// (`journal/tick-cost.md`).
 const BASE_PADDED_NS: u64 = 100 * NS_PER_US;
-/// For each message a second of the circuits' peak rates.
-const MESSAGE_RATE_NS: u64 = 5;
+/// For each message a second of the circuits' peak rates, so that few ticks of a storm overrun.
+const MESSAGE_RATE_NS: u64 = 25;
 /// Further messages of a tick find warm caches, and add little.
-const MAX_CIRCUIT_NS: u64 = 50 * NS_PER_US;
+const MAX_CIRCUIT_NS: u64 = 100 * NS_PER_US;
 /// For a planner's datagrams.
 const PLANNER_NS: u64 = 100 * NS_PER_US;
 
@@ -54,7 +54,7 @@ mod tests {
             protection: Protection::None,
         };
         for (circuit_count, expected_us) in
-            [(0, [100, 200, 100]), (50, [125, 225, 100]), (500, [150, 250, 100])]
+            [(0, [100, 200, 100]), (10, [125, 225, 100]), (500, [200, 300, 100])]
         {
             network.circuits.set_circuits((0..circuit_count).map(|index| Circuit {
                 name: format!("circuit{index}"),

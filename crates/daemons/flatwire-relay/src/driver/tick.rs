@@ -15,6 +15,7 @@ use flatwire_model::timing::MAX_TICK_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US, TimeGrid};
 use flatwire_pacer::{PacerStatus, RelayClock};
 use flatwire_sys::clock::sleep_for;
+use flatwire_sys::priority::read_cpu_time;
 use flatwire_sys::thread::has_realtime_priority;
 use flatwire_sys::vm_generation::VmGeneration;
 use tokio::time::timeout;
@@ -155,6 +156,10 @@ impl TickWork for RelayWork<'_> {
         self.clock.now_ns()
     }
 
+    fn read_cpu_time_ns(&mut self) -> u64 {
+        read_cpu_time().as_nanos() as u64
+    }
+
     fn read_frames(&mut self) {
         self.driver.lock().paced_attachments.read_frames(self.driver, self.clock, self.tasks);
         self.tasks.poll_tasks();
@@ -212,14 +217,9 @@ impl TickWork for RelayWork<'_> {
         self.driver.lock().recorder.format_row()
     }
 
-    fn spin_until(&mut self, time_ns: u64) -> u64 {
-        let start_ns = self.now_ns();
-        let mut now_ns = start_ns;
-        while now_ns < time_ns {
-            now_ns = self.now_ns();
-        }
-        self.spin_ns += time_ns.saturating_sub(start_ns);
-        now_ns
+    fn spin_until(&mut self, time_ns: u64) {
+        self.spin_ns += time_ns.saturating_sub(self.now_ns());
+        while self.now_ns() < time_ns {}
     }
 
     fn write_frames(&mut self) {

@@ -5,10 +5,10 @@
 //! | read, messages, deferred work, seal, log rows, spin | write | deferred work, log rows, spin | sleep
 //! ```
 //!
-//! Messages never wait, so a burst overruns the tick. The following ticks are shorter by as much, which
-//! keeps the CPU time constant (`journal/tick-cost.md`).
+//! Messages never wait, so a burst overruns the tick. A feedback loop on the thread's CPU clock shortens
+//! the following ticks by as much, which keeps the CPU time constant (`journal/tick-cost.md`).
 
-use flatwire_model::timing::{FRAME_WRITE_DELAY_NS, MAX_TICK_NS};
+use flatwire_model::timing::FRAME_WRITE_DELAY_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_US};
 
 /// What each attachment adds to the time before the write, and to the write.
@@ -20,14 +20,18 @@ const ROW_MARGIN_NS: u64 = 15 * NS_PER_US;
 /// A round of deferred work that lasts longer gets the whole core, so the window does not limit a
 /// relay's throughput.
 const MAX_DEFERRAL_NS: u64 = 10 * NS_PER_MS;
-/// Most overrun time that later ticks make up for.
-const MAX_DEBT_NS: u64 = 20 * NS_PER_MS;
-/// A tick loses at most this fraction of its padded time to that.
-const REPAYMENT_DIVISOR: u64 = 4;
+/// The CPU time of a wake-up and of each attachment's write on a small virtual machine, which lie outside
+/// the phases. On a faster host the phases get the rest.
+const WAKE_UP_NS: u64 = 20 * NS_PER_US;
+const WRITE_NS: u64 = 25 * NS_PER_US;
+/// The time constant of the feedback loop, in ticks.
+const FEEDBACK_TICK_COUNT: u64 = 64;
 
 /// The clock, the sockets and the work of a relay's event loop.
 pub(super) trait TickWork {
     fn now_ns(&self) -> u64;
+    /// Reads the thread's CPU clock, which omits the stalls that a hypervisor reports.
+    fn read_cpu_time_ns(&mut self) -> u64;
     /// Reads each attachment's socket once, and passes the requests to the driver.
     fn read_frames(&mut self);
     /// Polls the other sockets and the timers with one system call, and runs the runnable tasks.
@@ -44,8 +48,7 @@ pub(super) trait TickWork {
     fn seal_frames(&mut self, send_ns: u64);
     /// Formats one row of the event log. Returns whether there was one.
     fn format_row(&mut self) -> bool;
-    /// Returns the time at which the spinning ended.
-    fn spin_until(&mut self, time_ns: u64) -> u64;
+    fn spin_until(&mut self, time_ns: u64);
     /// Writes to each attachment's socket once.
     fn write_frames(&mut self);
 }
@@ -54,7 +57,7 @@ pub(super) trait TickWork {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct TickPlan {
     pub attachment_count: u64,
-    /// The length of both phases, if the tick is padded. The first has at most [`FRAME_WRITE_DELAY_NS`].
+    /// The nominal length of both phases, if the tick is padded. The first has at most [`FRAME_WRITE_DELAY_NS`].
     pub padded_ns: Option<u64>,
     /// Whether the tick calls [`TickWork::poll_sockets`].
     pub polls_sockets: bool,
@@ -81,11 +84,29 @@ impl TickPlan {
 pub(super) struct TickWindow {
     /// The start of the unfinished round of deferred work.
     round_start_ns: Option<u64>,
-    /// The overrun time that later ticks have yet to make up for.
+    /// The thread's CPU time at the start of the previous tick, if that was padded.
+    cpu_time_ns: Option<u64>,
+    /// The CPU time that the ticks have taken beyond their budgets.
     debt_ns: u64,
 }
 
 impl TickWindow {
+    /// Returns the length of both phases, so that the ticks take a constant CPU time on average.
+    fn adjust_padded_ns(
+        &mut self,
+        cpu_time_ns: u64,
+        attachment_count: u64,
+        nominal_ns: u64,
+    ) -> u64 {
+        let max_ns = nominal_ns + WAKE_UP_NS + attachment_count * WRITE_NS;
+        let budget_ns = max_ns + attachment_count * ATTACHMENT_NS;
+        let previous_ns = self.cpu_time_ns.replace(cpu_time_ns);
+        let used_ns = previous_ns.map_or(budget_ns, |previous_ns| cpu_time_ns - previous_ns);
+        let max_debt_ns = (max_ns - nominal_ns / 2) * FEEDBACK_TICK_COUNT;
+        self.debt_ns = (self.debt_ns + used_ns).saturating_sub(budget_ns).min(max_debt_ns);
+        max_ns - self.debt_ns / FEEDBACK_TICK_COUNT
+    }
+
     /// Does the work of the tick that started at `start_ns`. Returns whether it, or a stall, overran a phase.
     pub(super) async fn run_tick(
         &mut self,
@@ -93,11 +114,14 @@ impl TickWindow {
         start_ns: u64,
         plan: TickPlan,
     ) -> bool {
+        let padded_ns = plan.padded_ns.map(|nominal_ns| {
+            self.adjust_padded_ns(work.read_cpu_time_ns(), plan.attachment_count, nominal_ns)
+        });
         work.read_frames();
         if plan.polls_sockets {
             work.poll_sockets().await;
         }
-        let Some(padded_ns) = plan.padded_ns else {
+        let Some(padded_ns) = padded_ns else {
             *self = Self::default();
             repeat_step(work, plan, TickWork::step_core).await;
             let now_ns = work.now_ns();
@@ -105,9 +129,7 @@ impl TickWindow {
             work.write_frames();
             return now_ns > plan.compute_times_ns(start_ns, FRAME_WRITE_DELAY_NS)[0];
         };
-        let repaid_ns = self.debt_ns.min(padded_ns / REPAYMENT_DIVISOR);
-        let [write_ns, end_ns] = plan.compute_times_ns(start_ns, padded_ns - repaid_ns);
-        let [max_write_ns, max_end_ns] = plan.compute_times_ns(start_ns, padded_ns);
+        let [write_ns, end_ns] = plan.compute_times_ns(start_ns, padded_ns);
         if self.round_start_ns.is_some_and(|round_ns| round_ns + MAX_DEFERRAL_NS <= start_ns) {
             if !repeat_step(work, plan, TickWork::step_core).await {
                 self.round_start_ns = None;
@@ -116,19 +138,16 @@ impl TickWindow {
             self.run_phase(work, plan, write_ns).await;
         }
         work.seal_frames(write_ns);
-        let mut has_overrun = work.now_ns() > max_write_ns;
-        let mut finish_ns = pad_phase(work, write_ns);
+        let mut has_overrun = work.now_ns() > write_ns;
+        pad_phase(work, write_ns);
         work.write_frames();
         if end_ns > write_ns {
             if self.round_start_ns.is_some() && work.now_ns() + ITEM_MARGIN_NS < end_ns {
                 self.run_phase(work, plan, end_ns).await;
-                has_overrun |= work.now_ns() > max_end_ns;
+                has_overrun |= work.now_ns() > end_ns;
             }
-            finish_ns = pad_phase(work, end_ns);
+            pad_phase(work, end_ns);
         }
-        // A stall of the spinning counts too, or the load would decide how many stalls count.
-        let overrun_ns = (finish_ns - end_ns).min(MAX_TICK_NS);
-        self.debt_ns = (self.debt_ns - repaid_ns + overrun_ns).min(MAX_DEBT_NS);
         has_overrun
     }
 
@@ -142,10 +161,10 @@ impl TickWindow {
     }
 }
 
-/// Spends the time until `end_ns` on the event log, and then on spinning. Returns the time after that.
-fn pad_phase(work: &mut impl TickWork, end_ns: u64) -> u64 {
+/// Spends the time until `end_ns` on the event log, and then on spinning.
+fn pad_phase(work: &mut impl TickWork, end_ns: u64) {
     while work.now_ns() + ROW_MARGIN_NS < end_ns && work.format_row() {}
-    work.spin_until(end_ns)
+    work.spin_until(end_ns);
 }
 
 /// Alternates between `run_step` and the tasks until they are idle, or the next tick is due. Returns

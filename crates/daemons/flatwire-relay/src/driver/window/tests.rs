@@ -1,5 +1,6 @@
 //! Ticks in virtual time, with the system calls that a host would see.
 
+use flatwire_model::timing::MAX_TICK_NS;
 use futures_util::FutureExt;
 
 use super::super::step::SLICE_NS;
@@ -59,6 +60,10 @@ impl TickWork for VirtualRelay {
         self.now_ns
     }
 
+    fn read_cpu_time_ns(&mut self) -> u64 {
+        self.busy_ns
+    }
+
     fn read_frames(&mut self) {
         self.make_call("read");
     }
@@ -107,9 +112,8 @@ impl TickWork for VirtualRelay {
         has_row
     }
 
-    fn spin_until(&mut self, time_ns: u64) -> u64 {
+    fn spin_until(&mut self, time_ns: u64) {
         self.now_ns = self.now_ns.max(time_ns);
-        self.now_ns
     }
 
     fn write_frames(&mut self) {
@@ -167,7 +171,8 @@ fn ticks_after_an_overrun_make_up_for_its_cpu_time() {
         relay.run_ticks(true, |index| [if index % 50 == 7 { message_count } else { 0 }, 0]);
         relay.busy_ns
     });
-    assert_eq!(calm_ns, storm_ns);
+    // The bursts overrun their ticks by 8 ms in all.
+    assert!(calm_ns.abs_diff(storm_ns) < NS_PER_MS, "{calm_ns}, {storm_ns}");
 }
 
 #[test]
