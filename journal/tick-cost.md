@@ -3,7 +3,8 @@
 **Problem.** In release 0.10.0 a storm took the event loop about 240 µs in each millisecond, so [its tick was padded](tick-budget.md) to as much as 0.53 cores. Real-time spinning keeps a small host's tunnel waiting, and
 [100 hosts missed 10% of the trips](storm-on-small-hosts.md). On 400 hosts, half of the alarm burst was then lost in the attachments.
 
-**Result.** RESULT
+**Result.** A relay with one attachment takes 0.165 cores, and up to 0.265 if it has many circuits, in calm and in storm. **The aim of 0.15 for a busy gateway is missed:** its storm fits in that, but then a sixth of the ticks overrun.
+A relay without an attachment takes 0.03 cores on a small host, and took 0.04 to 0.07. The proxy is hardly cheaper.
 
 ## The limit
 
@@ -42,12 +43,12 @@ No function had over 4%. Clock reads, `memmove` and the allocator, which are spr
 | Change | Gain | Kept |
 |---|---|---|
 | **Deferred work in rounds.** Before, each kind got a slice of 15 µs in every step, which was one cold item. Now a round finishes one kind before the next, over as many ticks as it needs | A storm that takes 150 to 165 µs unpadded fits in ticks of 145 µs with time to spare. Its setups, receipts and timers take 28 µs | Yes |
-| **Later ticks repay an overrun,** with up to a quarter of their padding each. So the padding must hold the storm's mean, not its peaks, and the margin at its end falls from 60 to 25 µs | With 100 µs of padding, 16% of the ticks overran, and the loop took 147 ms a second in storm and 148 in calm | Yes |
+| **Later ticks repay an overrun,** at first with up to a quarter of their padding each ([below](#constant-cpu-time)). So the padding must hold the storm's mean, not its peaks, and the margin at its end falls from 60 to 25 µs | With 100 µs of padding, 16% of the ticks overran, and the loop took 147 ms a second in storm and 148 in calm | Yes |
 | **The tick polls the streams itself,** with plain queues for tokio's channels and semaphores. It polls the runtime every 4 ms, and skips the step if nothing is due | Idle: 61 to 54 µs. In the unpadded storm: none that could be told from noise | Yes |
 | **A proxy reads a frame in a task of its own,** with one system call | Idle reader: 37 to 31 µs, and 48 to 42 | Yes |
 | Hot functions linked together, from 709 pages into 380 ([script](tick-cost.patch)) | 148 to 140 µs at the ingress, 115 to 109 at the egress | No: the list of symbols is outdated by every build |
 | The heap on huge pages | 144 to 140 µs, and 114 to 114 | No |
-BUILDS
+| Link-time optimization of the whole program, in one unit | 143 to 128 µs, and 118 to 103 | No: the relay alone then takes over 6 minutes to build, mostly on one core |
 
 The rows from the fifth on ran both variants at once, on the two homes, and then swapped.
 
@@ -60,8 +61,21 @@ The rows from the fifth on ran both variants at once, on the two homes, and then
 | 100 | The same | 147 | 16% | 20 |
 | 140 | The same | 185 | 4.3% | 15 |
 
-So every relay with an attachment pads 100 µs, which holds this storm even on online flows, of which the signed network knows nothing. Circuits add up to 50 µs and a planner 100.
-A stall counts as an overrun even if it hits the spinning. Otherwise a storm, in which more stalls hit the work, would take less CPU time than calm.
+So every relay with an attachment pads 100 µs, which holds this storm's mean even on online flows, of which the signed network knows nothing. A planner adds 100 µs, and circuits at first added up to 50.
+
+## Constant CPU time
+
+The first version measured overruns by the wall clock. It counted a stall of the spinning too, or a storm, in which more stalls hit the work, would have taken less CPU time than calm.
+That held on this machine and **failed on small hosts**: their stalls used up the whole repayment. In three grids of 10 hosts and 300 blocks, a storm took 2.2 to 3.4 ms a second more on average, and up to 22 at one host.
+The summed detectors had z 2.1, 0.8 and 4.1, and 0.8 in a grid with 200 µs.
+
+Now each tick reads the thread's CPU clock, which omits reported stalls, and shortens its padding by a 64th of what earlier ticks took beyond their budgets. The mean is then constant by construction,
+including the wake-up and the write, while the work fits. The lengths of single ticks still differ if they overrun, so circuits now add up to 100 µs.
+
+| 120 µs; ms of CPU a second at the ingress, calm / storm | Undisturbed | Preempted for 20% of the time |
+|---|---|---|
+| Wall clock | 169.2 / 168.4 | 161.3 / 163.6 |
+| CPU clock | 184.9 / 185.0 | 185.0 / 185.1 |
 
 ## The alarm burst
 
