@@ -22,7 +22,7 @@ const BYTE_TIME_S: f64 = 1e-9;
 
 // The phases of the pacer's window, in seconds, after `flatwire_pacer::Window`.
 /// The wake-up, the standby and the padding.
-const WINDOW_TIME_S: f64 = 170e-6;
+const WINDOW_TIME_S: f64 = 110e-6;
 const MIN_GUARD_TIME_S: f64 = 130e-6;
 /// The read or the fill of one link, without its bytes.
 const LINK_TIME_S: f64 = 5e-6;
@@ -86,22 +86,25 @@ pub fn estimate_kernel_load(schedule: Schedule) -> f64 {
 }
 
 /// Returns the part of the time for which a pacer with the outbound and inbound schedules of `links` is awake. It
-/// has a window in each shortest period, and each has the time for a slot of every link.
+/// has a window in each shortest period.
 fn estimate_pacer_share(links: impl Iterator<Item = [Schedule; 2]> + Clone) -> f64 {
-    let Some(period_us) = links.clone().map(|[outbound, _]| outbound.period_us).min() else {
-        return 0.0;
-    };
-    let (mut read_s, mut fill_s, mut send_share) = (0.0, 0.0, 0.0);
+    let get_slot_rate = |schedule: Schedule| 1e6 / f64::from(schedule.period_us);
+    let window_rate =
+        links.clone().map(|[outbound, _]| get_slot_rate(outbound)).fold(0.0, f64::max);
+    let (mut fill_share, mut other_share) = (0.0, 0.0);
     for [outbound, inbound] in links {
-        read_s += (LINK_TIME_S + READ_BYTE_TIME_S * inbound.slot_bytes() as f64)
-            * f64::from(period_us.div_ceil(inbound.period_us));
-        fill_s += LINK_TIME_S + FILL_BYTE_TIME_S * outbound.slot_bytes() as f64;
+        let fill_s = LINK_TIME_S + FILL_BYTE_TIME_S * outbound.slot_bytes() as f64;
         let send_s = SEND_TIME_S + SEND_CELL_TIME_S * outbound.count_standard_cells() as f64;
-        send_share += send_s * 1e6 / f64::from(outbound.period_us);
+        let read_s = READ_BYTE_TIME_S * inbound.slot_bytes() as f64;
+        fill_share += fill_s * get_slot_rate(outbound);
+        other_share += send_s * get_slot_rate(outbound)
+            + read_s * get_slot_rate(inbound)
+            + LINK_TIME_S * window_rate;
     }
-    let window_s = WINDOW_TIME_S + read_s + (fill_s + read_s / 4.0).max(MIN_GUARD_TIME_S);
-    let window_rate = 1e6 / f64::from(period_us);
-    window_s * window_rate + send_share + INTERIM_READ_TIME_S * (1e3 - window_rate).max(0.0)
+    WINDOW_TIME_S * window_rate
+        + fill_share.max(MIN_GUARD_TIME_S * window_rate)
+        + other_share
+        + INTERIM_READ_TIME_S * (1e3 - window_rate).max(0.0)
 }
 
 /// The CPU time of a relay's host.

@@ -1,6 +1,7 @@
 //! Replacement routes. Those for different failed relays share capacity, so a direction needs only
 //! the room for its worst failure, and each failure is fitted on its own.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::{DirectedLinkId, Failure, FlowClass, Network, RelayId, Replacement, Route};
@@ -106,7 +107,7 @@ impl Context<'_> {
         paths: &[Candidate],
         loads: &Loads,
         norm: Norm,
-        ledger: Option<&Ledger>,
+        ledger: Option<(&Ledger, Share)>,
     ) -> Option<(f64, Route)> {
         let get_background = |direction| self.compute_background(direction, loads);
         let traffic = Traffic::new(case.spec, 1);
@@ -116,7 +117,7 @@ impl Context<'_> {
             norm,
             precision: Precision::new(self.flow_count, traffic.bound_ns),
             get_background: &get_background,
-            ledger: ledger.map(|ledger| (ledger, Share::Whole)),
+            ledger,
         };
         let partners = case.leg.routes.iter();
         let partner_ns =
@@ -185,10 +186,13 @@ impl Context<'_> {
         failed_relay: RelayId,
         cases: &mut [Case],
         mut ledger: Ledger,
+        is_overloaded: &[bool],
     ) -> Vec<(DirectedLinkId, u64)> {
         let mut loads = Loads::new(failed_relay);
-        cases.sort_by_key(|case| {
-            (!case.state.is_pinned, !case.state.is_reserved, case.spec.class != FlowClass::Trip)
+        // A line that is too slow for all of them holds the most if those of low rates go first.
+        cases.sort_by_key(|Case { spec, state, .. }| {
+            let rank = (!state.is_pinned, !state.is_reserved, spec.class != FlowClass::Trip);
+            (rank, Reverse(spec.message_interval_ns))
         });
         for case in cases {
             let book = |ledger: &mut Ledger, route: Option<Route>| {
@@ -197,11 +201,19 @@ impl Context<'_> {
                         && ledger.book_routes(case.spec, [route], Purpose::Restoration).is_ok()
                 })
             };
-            case.state.route = book(&mut ledger, case.state.route.clone()).or_else(|| {
-                let norm = Norm::new(FINAL_NORM_P);
-                let fitted = self.fit_route(case, &case.state.paths, &loads, norm, Some(&ledger));
-                book(&mut ledger, fitted.map(|(_, route)| route))
-            });
+            let refit = |ledger: &mut Ledger, share| {
+                let (norm, within) = (Norm::new(FINAL_NORM_P), Some((&*ledger, share)));
+                let fitted = self.fit_route(case, &case.state.paths, &loads, norm, within);
+                book(ledger, fitted.map(|(_, route)| route))
+            };
+            // No budget has a price on an overloaded line, so a proposed one can shut out all later routes.
+            let is_crowded = !case.state.is_pinned
+                && (case.state.route.iter().flat_map(Route::iter_hops))
+                    .any(|hop| is_overloaded[hop.direction.to_index()]);
+            case.state.route =
+                (is_crowded.then(|| refit(&mut ledger, Share::Extensible)).flatten())
+                    .or_else(|| book(&mut ledger, case.state.route.clone()))
+                    .or_else(|| refit(&mut ledger, Share::Whole));
             loads.add_hops(self.links, &list_hop_loads(case.spec, case.state.route.as_slice()));
         }
         let size_slot = |id: DirectedLinkId| {
@@ -258,8 +270,12 @@ impl Optimizer<'_> {
             links: &self.links,
             flow_count: self.flows.len(),
         };
+        let links = self.links.iter();
+        let is_overloaded =
+            Vec::from_iter(links.map(|link| link.compute_needed_rate() > link.max_rate));
         let book = |(relay, mut cases): (RelayId, Vec<Case>)| {
-            let slot_bytes = context.book_failure(relay, &mut cases, ledger.clone());
+            let slot_bytes =
+                context.book_failure(relay, &mut cases, ledger.clone(), &is_overloaded);
             let count_flows = |is_counted: fn(&ReplacementState) -> bool| {
                 let cases = cases
                     .iter()
