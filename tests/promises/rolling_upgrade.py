@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from check_messages import TOLERANCE_S
 from cluster import BINARY, Cluster, run_command, wait_until_empty
-from faults import ALL_ENDPOINTS, Fault, Plan, apply_fault, run_without_fault
+from faults import ALL_ENDPOINTS, Fault, Plan, apply_fault
 from gateways import Gateways
 from record import Event, select_events
 from stalls import Stalls
@@ -116,7 +116,7 @@ def plan_rolling_upgrade(cluster: Cluster) -> Plan:
     yield Fault("finalize", ALL_ENDPOINTS, duration_s=0.5)
     yield from drain_relay(cluster, "c3")
     yield from kill_leader(cluster)
-    yield from run_without_fault("new cluster version", 0.5)
+    yield from drain_relay(cluster, "c3", "--undo")
     cluster.record.append_event("rolling_upgrade", start=start)
     gateways.close()
     assert run_command(BINARY, *schedule_command) == schedules
