@@ -77,6 +77,17 @@ including the wake-up and the write, while the work fits. The lengths of single 
 | Wall clock | 169.2 / 168.4 | 161.3 / 163.6 |
 | CPU clock | 184.9 / 185.0 | 185.0 / 185.1 |
 
+Release 0.10.0 and commit bc80fb46 then ran alternately on a quiet 32-core AMD host, three times each, with `benchmarks/tick_cost.py` on 16 blocks of the new seed 901. No run missed a trip or an alarm.
+
+| Event loop, ms of CPU a second | 0.10.0: calm; added by a storm | Now |
+|---|---|---|
+| The busiest ingress | 493; 0.6 to 1.5 | 265; 0.0 to 0.4 |
+| A lighter one | 265; 3.1 to 4.2 | 198; −0.1 to 0.4 |
+| A busy egress with a planner | 493; −0.3 to 0.5 | 342; −0.5 to 0.4 |
+| No attachment | 26 to 28; 0.8 to 2.4 | 19 to 23; 0.7 to 1.0 |
+| Trips, p50, ms | 4.64 to 4.65 | 4.68 to 4.69 |
+| Setups, p50, ms, with the planner's other changes | 31 to 38 | 26 to 32 |
+
 ## The alarm burst
 
 On 400 hosts, a control center's relay got 1,100 alarms at once. With their encoding that is 150 KB, or 54 frames, and admission does not know the frames. A queue model of that scenario (seed 5) gives:
