@@ -22,6 +22,14 @@ class Host:
     labels: list[str] = field(default_factory=list)
     times_ns: list[int] = field(default_factory=list)
     samples: list[dict[str, int]] = field(default_factory=list)
+    seconds: dict[int, Counter[str]] = field(default_factory=dict)
+
+    def get_second(self, second: int) -> Counter[str]:
+        """Returns the rates in that second of Unix time."""
+        if second not in self.seconds:
+            middle_ns = second * SECOND_NS + SECOND_NS // 2
+            self.seconds[second] = self.compute_rates(middle_ns, middle_ns)
+        return self.seconds[second]
 
     def get_name(self) -> str:
         return "+".join(self.labels) or self.address

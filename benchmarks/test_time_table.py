@@ -88,6 +88,7 @@ class TimeTableTest(unittest.TestCase):
             "| Leader failover, by setup | 1 | 130.0 |",
             "by trip flow | 1 | 250.0 |",
             "| pacer, work | 0.15 / 0.30 | 0.00 / 0.00 |",
+            "| Up to 5% | 1 of 1 | 0 of 1 | 0 of 0 |",
             "| proxies | 0.00 / 0.00 | 0.10 / 0.10 |",
         ]:
             self.assertIn(expected, output.getvalue())

@@ -12,16 +12,15 @@ import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from functools import cache
 from pathlib import Path
 from statistics import fmean
 
 from host_delays import MS
 from run_history import History, Message, read_history
 from run_hosts import SECOND_NS, Host, read_hosts, split_cores
-from tables import write_rows
+from tables import Row, write_rows
 from trace_trips import read_storm_interval
 
 # The setups that are requested within this time after the leader's crash wait for the next leader.
@@ -31,6 +30,8 @@ BURST_WINDOW_NS = 20 * MS
 # A flow that loses a route within this time after a relay's crash has lost it to the crash.
 CRASH_WINDOW_NS = SECOND_NS
 LISTED_COUNT = 6
+# The upper ends of the ranges of a host's stolen share
+STEAL_LIMITS = (0.05, 0.15, 0.3, math.inf)
 
 
 @dataclass
@@ -52,6 +53,11 @@ def get_quantile(ordered: Sequence[int], fraction: float) -> int:
 def format_quantiles(durations_ns: Iterable[int], *fractions: float) -> list[str]:
     ordered = sorted(durations_ns)
     return [f"{get_quantile(ordered, share) / MS:,.1f}" for share in fractions]
+
+
+def is_long_trip(flow: Row) -> bool:
+    hop_counts = (path.count(">") for path in flow["paths"].split("|"))
+    return flow["class"] == "trip" and min(hop_counts) >= 8
 
 
 def format_counts(counts: Counter[str]) -> str:
@@ -217,8 +223,7 @@ class Run:
                 if message.delivered_ns is not None:
                     latency_ns = message.delivered_ns - message.offered_ns
                     groups[f"Delivered {name}s"].append(latency_ns)
-                    paths = self.history.flows[message.flow]["paths"].split("|")
-                    if name == "trip" and min(path.count(">") for path in paths) >= 8:
+                    if is_long_trip(self.history.flows[message.flow]):
                         groups["Delivered trips over 8 hops"].append(latency_ns)
         for requested_ns, decided_ns, flow in self.requests:
             if decided_ns:
@@ -270,9 +275,7 @@ class Run:
         ]
         write_rows(self.result / "host_load.csv", rows)
 
-    def describe_miss(
-        self, message: Message, get_rates: Callable[[str, int], Counter[str]]
-    ) -> dict[str, object]:
+    def describe_miss(self, message: Message) -> dict[str, object]:
         """Returns a row of `misses.csv`. Its hosts are the most stolen from in that second, one for each route."""
         flow, second = self.history.flows[message.flow], message.offered_ns // SECOND_NS
         crash_ns, crashed = self.history.faults.get("crash_relay", (0, ""))
@@ -285,7 +288,12 @@ class Run:
         ]
         ends = [flow["source"], *flow["destinations"].split(";")]
         worst = [
-            max(ends + route, key=lambda node: get_rates(node, second)["host.steal_ns"])
+            max(
+                ends + route,
+                key=lambda node: self.node_hosts[node].get_second(second)[
+                    "host.steal_ns"
+                ],
+            )
             for route in intact
         ]
         return {
@@ -298,24 +306,50 @@ class Run:
             "destination": self.node_hosts[ends[1]].get_name(),
             "hosts": ";".join(self.node_hosts[node].get_name() for node in worst),
             "stolen_cores": ";".join(
-                f"{get_rates(node, second)['host.steal_ns']:.2f}" for node in worst
+                f"{self.node_hosts[node].get_second(second)['host.steal_ns']:.2f}"
+                for node in worst
             ),
             "late_slots": ";".join(
-                format_late_slots(get_rates(node, second)) for node in worst
+                format_late_slots(self.node_hosts[node].get_second(second))
+                for node in worst
             ),
             "paths": flow["paths"],
         }
 
-    def print_misses(self) -> None:
-        @cache
-        def get_rates(node: str, second: int) -> Counter[str]:
-            middle_ns = second * SECOND_NS + SECOND_NS // 2
-            return self.node_hosts[node].compute_rates(middle_ns, middle_ns)
+    def print_misses_by_steal(self) -> None:
+        """An endpoint's host is on all routes, so no protection covers its stalls."""
+        groups = [*self.history.messages, "trips over 8 hops"]
+        totals: Counter[tuple[float, str]] = Counter()
+        missed: Counter[tuple[float, str]] = Counter()
+        for name, messages in self.history.messages.items():
+            for message in messages:
+                flow = self.history.flows[message.flow]
+                ends = (
+                    self.node_hosts[flow[key].split(";")[0]]
+                    for key in ("source", "destinations")
+                )
+                share = max(
+                    host.get_second(message.offered_ns // SECOND_NS)["host.steal_ns"]
+                    / host.core_count
+                    for host in ends
+                )
+                limit = next(limit for limit in STEAL_LIMITS if share <= limit)
+                keys = [(limit, name)] + [(limit, groups[-1])] * is_long_trip(flow)
+                totals.update(keys)
+                missed.update(keys if self.history.get_miss_cause(message) else [])
+        rows = (
+            [f"Up to {min(limit, 1):.0%}"]
+            + [f"{missed[limit, name]:,} of {totals[limit, name]:,}" for name in groups]
+            for limit in STEAL_LIMITS
+        )
+        title = "Misses by the stolen share of the worse endpoint's host in that second"
+        print_table(title, ["Stolen", *groups], rows)
 
+    def print_misses(self) -> None:
         misses, rows = [], []
         for name, messages in self.history.messages.items():
             missed = [
-                self.describe_miss(message, get_rates)
+                self.describe_miss(message)
                 for message in messages
                 if self.history.get_miss_cause(message)
             ]
@@ -344,6 +378,7 @@ def main(bundle: Path, result: Path) -> None:
             f"{phase.name}, in the seconds until 90%", phase.start_ns, end_ns
         )
     run.print_misses()
+    run.print_misses_by_steal()
     run.write_host_load()
 
 
