@@ -23,6 +23,7 @@ for unit in packaging/systemd/*.service; do
 done
 install_file usr/lib/sysusers.d/flatwire.conf <packaging/systemd/sysusers.conf
 install_file usr/lib/sysctl.d/30-flatwire.conf <packaging/systemd/sysctl.conf
+install -D -m 644 -t "$root/usr/share/snmp/mibs" packaging/snmp/FLATWIRE-MIB.txt
 install -D -m 644 -t "$root/usr/share/flatwire/prometheus" packaging/prometheus/{alerts,prometheus}.yml
 $binary completions bash | install_file usr/share/bash-completion/completions/flatwire
 $binary completions zsh | install_file usr/share/zsh/vendor-completions/_flatwire

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Runs the commands of docs/tutorial.md, and then checks the history of its circuits under faults, and the
-# console's login, also in Chromium. Needs root. Screenshots go to target/console-screenshots.
+# console's login and alarms, in Chromium, rsyslog, snmptrapd and Prometheus.
+# Needs root. Screenshots go to target/console-screenshots.
 source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
-    install_packages iproute2 nftables chromium openssl
+    install_packages iproute2 nftables chromium openssl prometheus rsyslog snmptrapd
     create_environment pytest==9.2.0 playwright==1.66.1 pyiec61850-ng==1.6.3.1 c104==2.2.1
 }
 

@@ -185,16 +185,15 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'flatwire_link_reserved_ratio{relay="a",neighbor="b"}', values: 0.85x15}
-      - {series: 'flatwire_link_reserved_ratio{relay="b",neighbor="a"}', values: 0.7x15}
+      - {series: 'flatwire_relay_refused_flows_total{relay="a"}', values: 0x5 1x9}
     alert_rule_test:
-      - {alertname: FlatwireLinkNearlyFull, eval_time: 5m}
-      - alertname: FlatwireLinkNearlyFull
-        eval_time: 10m
+      - {alertname: FlatwireFlowRefused, eval_time: 5m}
+      - alertname: FlatwireFlowRefused
+        eval_time: 9m
         exp_alerts:
-          - exp_labels: {severity: warning, relay: a, neighbor: b}
+          - exp_labels: {severity: warning, relay: a}
             exp_annotations:
-              summary: "Over 80% of the cover from a to b is reserved."
+              summary: "A flow was refused at relay a; `flatwire events admissions` has the cause."
 
   - interval: 1m
     input_series:

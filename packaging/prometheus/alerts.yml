@@ -149,12 +149,12 @@ groups:
         annotations:
           summary: "Relay {{ $labels.relay }} misses over 0.5% of the cells from {{ $labels.neighbor }}."
 
-      - alert: FlatwireLinkNearlyFull
-        expr: flatwire_link_reserved_ratio > 0.8
-        for: 10m
+      # A plan fills its links on purpose, so the reserved share is no sign of a shortage.
+      - alert: FlatwireFlowRefused
+        expr: increase(flatwire_relay_refused_flows_total[5m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Over 80% of the cover from {{ $labels.relay }} to {{ $labels.neighbor }} is reserved."
+          summary: "A flow was refused at relay {{ $labels.relay }}; `flatwire events admissions` has the cause."
 
       - alert: FlatwireCellsRejected
         expr: increase(flatwire_link_rejected_cells_total[5m]) > 0

@@ -16,11 +16,13 @@ END_MARKER = "--- the commands have ended"
 
 
 class Tutorial:
-    """A shell that has run the commands of docs/tutorial.md."""
+    """A shell that has run the commands of docs/tutorial.md, or its first `block_count` blocks."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(
+        self, directory: Path, *prefix: str, block_count: int | None = None
+    ) -> None:
         self.shell = subprocess.Popen(
-            ["bash", "-e"],
+            [*prefix, "bash", "-e"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -29,7 +31,7 @@ class Tutorial:
         )
         text = (REPOSITORY / "docs/tutorial.md").read_text()
         blocks = re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
-        self.output = "".join(map(self.run_commands, blocks))
+        self.output = "".join(map(self.run_commands, blocks[:block_count]))
         self.directory = Path(self.run_commands("pwd").strip())
 
     def run_commands(self, commands: str) -> str:

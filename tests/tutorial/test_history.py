@@ -131,6 +131,12 @@ def test_circuit_with_working_routes_is_not_shown_as_healthy(
                 in page.request.get(CONSOLE_URL + "metrics").text()
             )
             save_screenshot(page, f"circuit-list-{job.split('.')[0]}")
+            page.get_by_role("link", name="Alarms").click()
+            expect(page.locator("#panel")).to_contain_text(
+                f"circuit outage · north-gateway · {FLOW}"
+            )
+            save_screenshot(page, "alarms")
+            page.go_back()
             row.get_by_role("link").first.click()
             expect(page.locator("#state-since")).to_contain_text(f"{state} since")
         finally:

@@ -13,8 +13,8 @@ use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    EventPage, EventQuery, FlowLatency, FlowPage, LogCursor, LogPage, ManagementRequest,
-    NetworkArchive, RelayReport, ServicePage, UpdateProgress,
+    EventPage, EventQuery, FlowLatency, FlowPage, GatewayAlarms, LogCursor, LogPage,
+    ManagementRequest, NetworkArchive, RelayReport, ServicePage, UpdateProgress,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -157,6 +157,16 @@ impl ManagementClient {
         query: EventQuery,
     ) -> Result<EventPage, ConnectError> {
         self.send_request(ManagementRequest::Events { relay, query }).await
+    }
+
+    /// Leaves the alarms of a gateway at the connected relay.
+    pub async fn store_alarms(&self, list: GatewayAlarms) -> Result<(), ConnectError> {
+        self.send_request(ManagementRequest::StoreAlarms { list }).await
+    }
+
+    /// Returns the alarms that the gateways have left at any relay.
+    pub async fn list_alarms(&self, relay: &str) -> Result<Vec<GatewayAlarms>, ConnectError> {
+        self.send_request(ManagementRequest::Alarms { relay: relay.to_owned() }).await
     }
 
     /// Enters a failed login at a console in the event log of the connected relay.

@@ -1,5 +1,6 @@
 //! The requests and replies of a relay's `Manage` call, and its typed client.
 
+mod alarms;
 mod changes;
 mod client;
 mod events;
@@ -11,6 +12,7 @@ mod request;
 mod services;
 mod update;
 
+pub use alarms::{GatewayAlarm, GatewayAlarms, MAX_ALARM_TEXT_BYTES, MAX_GATEWAY_ALARM_COUNT};
 pub use changes::describe_changes;
 pub use client::{ManagementClient, compute_upload_timeout};
 pub use events::{

@@ -47,6 +47,20 @@ pub struct RelayReport {
         deserialize_with = "since_2::deserialize"
     )]
     pub omits_circuits: bool,
+    /// Changes with the alarms of the relay's gateways. 0 if there are none.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub alarm_digest: u64,
+    /// The requests for a flow that were refused since boot.
+    #[serde(
+        default,
+        skip_serializing_if = "since_2::is_omitted",
+        deserialize_with = "since_2::deserialize"
+    )]
+    pub refused_flow_count: u64,
 }
 
 /// The present state of a circuit at one home relay of its source.

@@ -5,7 +5,7 @@ use flatwire_flow::api::FlowInfo;
 use flatwire_model::{FlowId, Principal, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::{EventQuery, LogCursor};
+use crate::{EventQuery, GatewayAlarms, LogCursor};
 
 /// The JSON document of the `Manage` call.
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -39,6 +39,10 @@ pub enum ManagementRequest {
     FlowLatency { relay: String, flow: FlowId },
     /// Answered with the leader's [`MonitorReply`](flatwire_control::monitor::MonitorReply).
     Monitor { request: MonitorRequest },
+    /// Replaces the alarms of a gateway for some seconds. Only whoever may attach as its endpoint may.
+    StoreAlarms { list: GatewayAlarms },
+    /// Answered with the [`GatewayAlarms`] of each gateway at `relay`.
+    Alarms { relay: String },
     /// Enters a failed login at a console in the event log.
     RecordFailedLogin { cause: String },
     /// Answered with the committed version in effect, as a `NetworkArchive`.
@@ -62,7 +66,9 @@ impl ManagementRequest {
     pub fn get_required_role(&self, principal: &Principal) -> Role {
         match self {
             Self::Services { endpoint, .. } if principal.may_attach(endpoint) => Role::Endpoint,
+            Self::StoreAlarms { .. } => Role::Endpoint,
             Self::Status { .. }
+            | Self::Alarms { .. }
             | Self::PlannerStatus { .. }
             | Self::RelayRelease { .. }
             | Self::PlannerRelease { .. }

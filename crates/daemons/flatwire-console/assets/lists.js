@@ -1,8 +1,8 @@
-// The tables of relays, links, planners and failed trips. Each renderer returns `{content, selection}`.
+// The tables of relays, links, planners, failed trips and alarms. Each renderer returns `{content, selection}`.
 
 import {
   createBadge, createBar, createCaption, createFlowLink, createLink, createNote, createRelayLink, createTable, createValue,
-  formatCount, formatDuration, formatPercent, formatRate, normalizeText,
+  fetchJson, formatCount, formatDuration, formatPercent, formatRate, formatState, normalizeText,
 } from "./elements.js";
 
 const PAGE_ROW_COUNT = 100;
@@ -110,4 +110,14 @@ export function renderFailures({ topology, overview }, parameters) {
     flow.relays.map((relay) => createCaption(createRelayLink(topology, relay))),
   ]);
   return { content: [content, createNote("For the cause, age and route of each: flatwire events trips RELAY --flow NAME")] };
+}
+
+export async function renderAlarms(_, parameters) {
+  const alarms = await fetchJson("alarms");
+  const items = alarms.map((alarm) => ({ ...alarm, names: [alarm.kind, alarm.source, alarm.subject] }));
+  return renderPage(items, parameters, ["Alarm", "Severity", "Since (UTC)"], (alarm) => [
+    [[formatState(alarm.kind), alarm.source, alarm.subject].filter(Boolean).join(" · "), createCaption(alarm.detail)],
+    createBadge(alarm.severity),
+    createValue(alarm.time.slice(0, 19).replace("T", " ")),
+  ]);
 }

@@ -4,7 +4,7 @@ import { renderAlerts } from "./alerts.js";
 import { renderLink, renderRelay } from "./details.js";
 import { createElement, createError, createLink, createNote, fetchJson, formatQuery, updateChildren } from "./elements.js";
 import { renderFlow, renderFlows } from "./flows.js";
-import { formatLinkName, renderFailures, renderLinks, renderPlanners, renderRelays } from "./lists.js";
+import { formatLinkName, renderAlarms, renderFailures, renderLinks, renderPlanners, renderRelays } from "./lists.js";
 import { NetworkMap } from "./map.js";
 import { renderSummary } from "./summary.js";
 
@@ -15,6 +15,7 @@ const PANEL_EXPIRY_MS = 2000;
 const INPUT_DEBOUNCE_MS = 300;
 const VIEWS = new Map([
   ["flows", { renderList: renderFlows, renderDetail: renderFlow, detailKey: "name" }],
+  ["alarms", { renderList: renderAlarms }],
   ["failures", { renderList: renderFailures }],
   ["relays", { renderList: renderRelays, renderDetail: renderRelay, detailKey: "id" }],
   ["links", { renderList: renderLinks, renderDetail: renderLink, detailKey: "id" }],

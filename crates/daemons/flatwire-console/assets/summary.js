@@ -140,6 +140,7 @@ function summarizeCover(topology, overview) {
   return {
     value: formatPercent(reservedBps / coverBps),
     detail: `of ${formatRate(coverBps)}${fullLinkCount ? `, ${formatCount(fullLinkCount)} links over 80%` : ""}`,
-    tone: fullLinkCount ? "degraded" : "up",
+    // A plan buys no more cover than its flows need, so full links are no fault.
+    tone: "up",
   };
 }

@@ -1,8 +1,9 @@
-//! Prometheus metrics and the read-only web console.
+//! Prometheus metrics, the read-only web console, and the forwarding of alarms.
 //!
 //! The collector polls the overlay at a bounded rate and fills a store. Scrapes and the overview
 //! read only that store. A browser's flow queries go to the overlay, under a rate limit of their own.
 
+mod alarms;
 mod circuits;
 mod collector;
 mod failures;
@@ -42,6 +43,8 @@ pub struct ConsoleOptions {
     pub tls: Option<TlsFiles>,
     /// The users who may log in. It is required in the same case.
     pub password_file: Option<PathBuf>,
+    /// Lists the syslog and SNMP receivers of the alarms.
+    pub alarm_file: Option<PathBuf>,
     /// Limit on the mean traffic that the console causes inside cells, in kbit/s.
     pub max_rate_kbps: NonZeroU32,
 }
@@ -62,6 +65,7 @@ pub async fn run_console(
     let context = Arc::new(collector::Context::new(overlay, limits));
     let logins =
         options.password_file.map(|path| http::Logins::load(context.clone(), path)).transpose()?;
+    let alarms = alarms::AlarmService::start(options.alarm_file.as_deref())?;
     let router = http::build_router(context.clone(), options.allowed_hosts, logins.clone());
     let serve_http = listener::serve_http(
         options.listen_address,
@@ -73,6 +77,7 @@ pub async fn run_console(
     let follow_passwords = OptionFuture::from(logins.as_ref().map(|logins| logins.follow_file()));
     tokio::select! {
         result = serve_http => result,
+        never = alarms.follow_store(&context.store) => match never {},
         Some(never) = follow_passwords => match never {},
         error = listener::wait_for_conflict(options.listen_address, &context.store) => Err(error),
         () = collector::run_collector(&context) => Ok(()),

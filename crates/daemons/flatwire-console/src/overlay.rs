@@ -4,7 +4,7 @@ use anyhow::Result;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_management::{
-    EventPage, EventQuery, FlowLatency, ManagementClient, RelayReport, RelayStatus,
+    EventPage, EventQuery, FlowLatency, GatewayAlarms, ManagementClient, RelayReport, RelayStatus,
 };
 use flatwire_model::{FlowId, Network, Release};
 
@@ -39,6 +39,8 @@ pub trait Overlay: Send + Sync + 'static {
     ) -> impl Future<Output = Result<EventPage>> + Send;
     /// Enters a failed login in the local relay's event log. This crosses no link.
     fn record_failed_login(&self, cause: String) -> impl Future<Output = Result<()>> + Send;
+    /// Returns the alarms of the gateways at `relay`.
+    fn fetch_alarms(&self, relay: &str) -> impl Future<Output = Result<Vec<GatewayAlarms>>> + Send;
     /// Sends `request` to the planner leader.
     fn query_leader(
         &self,
@@ -81,6 +83,10 @@ impl Overlay for ManagementClient {
 
     async fn record_failed_login(&self, cause: String) -> Result<()> {
         Ok(ManagementClient::record_failed_login(self, cause).await?)
+    }
+
+    async fn fetch_alarms(&self, relay: &str) -> Result<Vec<GatewayAlarms>> {
+        Ok(self.list_alarms(relay).await?)
     }
 
     async fn query_leader(&self, request: MonitorRequest) -> Result<MonitorReply> {

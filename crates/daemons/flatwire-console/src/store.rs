@@ -7,10 +7,12 @@ use std::time::Duration;
 use flatwire_control::activity::ActivityReport;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{Connectivity, FlowCounts, LinkReservation};
-use flatwire_management::RelayReport;
+use flatwire_management::{GatewayAlarms, RelayReport};
 use flatwire_model::{EndpointId, FlowClass, LinkId, Network, PlannerId, RelayId, Release};
 use parking_lot::RwLock;
 use tokio::time::Instant;
+
+use crate::alarms::Alarm;
 
 pub(crate) type SharedStore = Arc<RwLock<Store>>;
 
@@ -61,6 +63,10 @@ pub(crate) struct RelayEntry {
     pub query_time: Option<Instant>,
     /// The encoded size of the last report.
     pub report_bytes: Option<usize>,
+    /// The `alarm_digest` of the report after which `alarms` were fetched.
+    pub alarm_digest: u64,
+    /// Those of its gateways, with the time to which their ages refer.
+    pub alarms: Option<(Instant, Vec<GatewayAlarms>)>,
     /// Its release, and the time of that answer. It is dropped when a report shows a later start.
     pub release: Option<(Release, Instant)>,
 }
@@ -71,6 +77,10 @@ pub(crate) struct Store {
     pub network: Arc<Network>,
     /// The class and the services of each flow of `services.csv`, by source and name.
     pub service_flows: BTreeMap<(EndpointId, String), (FlowClass, Vec<String>)>,
+    /// The circuits of trips and of services: the source, the name, the class and the destinations.
+    pub supervised_circuits: Vec<(EndpointId, String, FlowClass, Vec<EndpointId>)>,
+    /// Those that hold.
+    pub alarms: Vec<Alarm>,
     pub local_relay: Option<RelayId>,
     /// The flooded link state, as the local relay has it.
     pub down_links: Sample<BTreeSet<LinkId>>,
@@ -109,6 +119,15 @@ impl Store {
                 entry.or_insert((service.contract.class, Vec::new())).1.push(service.name.clone());
             }
         }
+        let circuits = network.circuits.iter_circuits().filter(|circuit| {
+            circuit.spec.class == FlowClass::Trip
+                || self.service_flows.contains_key(&(circuit.spec.source, circuit.name.clone()))
+        });
+        self.supervised_circuits = circuits
+            .map(|circuit| {
+                (circuit.spec.source, circuit.name, circuit.spec.class, circuit.spec.destinations)
+            })
+            .collect();
         self.network = Arc::new(network);
     }
 

@@ -1,7 +1,7 @@
 //! The collector in virtual time, against a mock overlay.
 
 #[path = "../examples/synthetic_grid/overlay.rs"]
-mod overlay;
+pub(crate) mod overlay;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,14 +21,14 @@ use crate::listener::check_address;
 use crate::metrics::format_metrics;
 use crate::rate_limit::RateLimits;
 
-type TestContext = Arc<Context<SyntheticOverlay>>;
+pub(crate) type TestContext = Arc<Context<SyntheticOverlay>>;
 
-fn create_context(relay_count: usize, flow_count: u64) -> TestContext {
+pub(crate) fn create_context(relay_count: usize, flow_count: u64) -> TestContext {
     let overlay = SyntheticOverlay::generate(relay_count, flow_count).unwrap();
     Arc::new(Context::new(overlay, RateLimits::new(DEFAULT_MAX_RATE_KBPS)))
 }
 
-fn start_collector(context: &TestContext) -> tokio::task::JoinHandle<()> {
+pub(crate) fn start_collector(context: &TestContext) -> tokio::task::JoinHandle<()> {
     let context = context.clone();
     tokio::spawn(async move { run_collector(&context).await })
 }

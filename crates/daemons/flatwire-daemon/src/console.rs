@@ -44,6 +44,9 @@ pub enum Command {
         /// The users who may log in, as `flatwire console-password` prints them
         #[arg(long, value_name = "FILE", env = "FLATWIRE_CONSOLE_PASSWORD_FILE")]
         password_file: Option<PathBuf>,
+        /// A TOML file with the syslog and SNMP receivers of the alarms
+        #[arg(long, value_name = "FILE", env = "FLATWIRE_CONSOLE_ALARM_FILE")]
+        alarm_file: Option<PathBuf>,
         /// Limit on the traffic that the console causes inside cells, in kbit/s
         #[arg(long, value_name = "N", env = "FLATWIRE_CONSOLE_MAX_RATE_KBPS")]
         #[arg(default_value_t = DEFAULT_MAX_RATE_KBPS)]
@@ -61,6 +64,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         tls_certificate,
         tls_private_key,
         password_file,
+        alarm_file,
         max_rate_kbps,
         relay,
     } = command;
@@ -72,6 +76,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         allowed_hosts: allowed_host,
         tls,
         password_file,
+        alarm_file,
         max_rate_kbps,
     };
     let _log_guard = flatwire_relay::start_logging();

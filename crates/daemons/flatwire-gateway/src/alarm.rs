@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
+use flatwire_management::GatewayAlarm;
 use flatwire_model::ClusterVersion;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -15,6 +16,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tokio::sync::broadcast;
+
+use crate::alarm_list::AlarmList;
 
 /// Alarms that a new reader of the event stream gets first.
 const HISTORY_CAPACITY: usize = 1_024;
@@ -102,6 +105,7 @@ type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
 #[derive(Default)]
 struct History {
     alarms: VecDeque<Alarm>,
+    list: AlarmList,
     /// The devices and times of the recent events, by service and kind.
     recent_events: BTreeMap<(String, AlarmKind), Vec<(String, Instant)>>,
 }
@@ -191,11 +195,22 @@ impl Alarms {
             detail: format!("{detail:#}"),
             total_count,
         };
+        history.list.add_alarm(Instant::now(), service, kind, &alarm.device, &alarm.detail);
         if history.alarms.len() == HISTORY_CAPACITY {
             history.alarms.pop_front();
         }
         history.alarms.push_back(alarm.clone());
         let _ = self.channel.send(alarm);
+    }
+
+    pub(crate) fn list_alarms(&self) -> Vec<GatewayAlarm> {
+        self.history.lock().expect("no holder of the lock panics").list.list_alarms(Instant::now())
+    }
+
+    /// Ends the alarms of `kind` for `service`, whose state the gateway no longer watches.
+    pub(crate) fn clear_alarms(&self, service: &str, kind: AlarmKind) {
+        let mut history = self.history.lock().expect("no holder of the lock panics");
+        history.list.clear_alarms(Instant::now(), service, kind, None);
     }
 
     /// Returns the recent alarms and a receiver for the later ones.
@@ -211,7 +226,12 @@ impl Alarms {
     }
 
     pub(crate) fn set_lan_state(&self, service: &str, is_up: bool) {
-        self.lan_states.get_or_create(&[("service", service.into())]).set(is_up.into());
+        let previous =
+            self.lan_states.get_or_create(&[("service", service.into())]).set(is_up.into());
+        // A changed service has a new port, which raises no `lan_up`.
+        if is_up && previous == 0 {
+            self.clear_alarms(service, AlarmKind::LanDown);
+        }
     }
 
     pub(crate) fn set_health(&self, flow: &str, is_healthy: bool) {
@@ -237,11 +257,14 @@ impl Alarms {
 
     /// Removes the gauges of a flow whose services are gone.
     pub(crate) fn remove_flow(&self, flow: &str) {
+        self.clear_alarms(flow, AlarmKind::FlowDown);
+        self.clear_alarms(flow, AlarmKind::PeerLost);
         self.flow_states.remove(&[("service", flow.into())]);
         self.health_states.remove(&[("service", flow.into())]);
     }
 
     pub(crate) fn remove_lan_state(&self, service: &str) {
+        self.clear_alarms(service, AlarmKind::LanDown);
         self.lan_states.remove(&[("service", service.into())]);
     }
 

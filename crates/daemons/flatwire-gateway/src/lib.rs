@@ -4,6 +4,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod alarm;
+mod alarm_list;
 mod arrival;
 mod authentication;
 mod catalog;

@@ -149,6 +149,7 @@ impl RunningService {
                         lan.wait_for_change(adapter.get_check_interval()).await;
                     }
                     self.adapter.send_replace(None);
+                    self.uplink.clear_alarms(AlarmKind::DeviceSilent);
                     tasks.shutdown().await;
                     // Closing a raw socket blocks for an RCU grace period.
                     tokio::task::spawn_blocking(|| drop(adapter));
@@ -166,6 +167,12 @@ impl RunningService {
                 }
             }
         }
+    }
+}
+
+impl Drop for RunningService {
+    fn drop(&mut self) {
+        self.uplink.clear_alarms(AlarmKind::DeviceSilent);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Follows the gateway's rows of `services.csv` through the network versions of its home relays.
 //!
 //! A thread of its own fetches and compares the rows, since thousands would delay the forwarding thread.
+//! It also leaves the gateway's alarms at those relays.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use flatwire_management::{ManagementClient, ServicePage};
 use tokio::sync::watch;
 
 use crate::alarm::{AlarmKind, Alarms};
+use crate::alarm_list::store_alarms;
 use crate::catalog::Catalog;
 use crate::config::GatewayConfig;
 use crate::lan::LanMonitor;
@@ -40,7 +42,16 @@ impl TableFollower {
         let connect = |address| Ok(ManagementClient::new(RelayChannel::new(address)?));
         let homes: Vec<_> =
             self.config.relays.iter().cloned().map(connect).collect::<Result<_, ConnectError>>()?;
-        let mut applied_version = None;
+        let (mut applied_version, run_id) = (None, rand::random());
+        for home in &homes {
+            let home = home.clone().with_timeout(REQUEST_TIMEOUT);
+            tokio::spawn(store_alarms(
+                home,
+                self.config.endpoint.clone(),
+                run_id,
+                self.alarms.clone(),
+            ));
+        }
         loop {
             let mut versions = Vec::new();
             for home in &homes {

@@ -73,6 +73,10 @@ impl Uplink {
         self.alarms.raise_for_device(&self.service.name, kind, device, detail);
     }
 
+    pub(crate) fn clear_alarms(&self, kind: AlarmKind) {
+        self.alarms.clear_alarms(&self.service.name, kind);
+    }
+
     pub(crate) fn raise_counted_alarm(&self, kind: AlarmKind, count: u64, detail: impl Display) {
         self.alarms.raise_with_count(&self.service.name, kind, count, &self.device, detail);
     }

@@ -29,6 +29,7 @@ async fn main() -> anyhow::Result<()> {
         allowed_hosts: Vec::new(),
         tls: None,
         password_file: None,
+        alarm_file: None,
         // Ten times the default, which shortens the first polling cycle to a few seconds.
         max_rate_kbps: 960.try_into()?,
     };

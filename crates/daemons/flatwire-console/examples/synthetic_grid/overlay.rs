@@ -2,6 +2,7 @@
 //! counters, reservations and latencies are made up. The first relay is the local one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -12,8 +13,8 @@ use flatwire_control::monitor::{
     Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
 use flatwire_management::{
-    CircuitStatus, EventPage, EventQuery, FailedFlow, FlowLatency, HostFault, LinkStatus,
-    RelayReport, RelayStatus,
+    CircuitStatus, EventPage, EventQuery, FailedFlow, FlowLatency, GatewayAlarms, HostFault,
+    LinkStatus, RelayReport, RelayStatus,
 };
 use flatwire_model::{
     DirectedLinkId, FlowId, Grant, LinkId, NS_PER_S, Network, PlannerId, RelayId,
@@ -35,6 +36,7 @@ pub(crate) struct OverlayState {
     /// What each relay, by name, reports as failed.
     pub failed_flows: BTreeMap<String, Vec<FailedFlow>>,
     pub unavailable_circuits: BTreeMap<String, Vec<CircuitStatus>>,
+    pub gateway_alarms: BTreeMap<String, Vec<GatewayAlarms>>,
     pub host_faults: BTreeMap<RelayId, Vec<HostFault>>,
     /// The encoded size of all replies that would cross a link.
     pub reply_bytes: usize,
@@ -136,6 +138,10 @@ impl Overlay for SyntheticOverlay {
     async fn fetch_report(&self, relay: &str) -> Result<RelayReport> {
         let id = self.network.find_relay(relay).expect("a known relay");
         let status = self.create_status(id)?;
+        let alarm_digest =
+            self.state.lock().gateway_alarms.get(relay).map_or(0, |lists| {
+                BuildHasherDefault::<DefaultHasher>::new().hash_one(encode(lists))
+            });
         let has_restarted = self.state.lock().restarted_relays.contains(&id);
         let failed_flows = self.state.lock().failed_flows.get(relay).cloned().unwrap_or_default();
         let unavailable_circuits =
@@ -151,6 +157,8 @@ impl Overlay for SyntheticOverlay {
                 has_restarted,
                 unavailable_circuits,
                 omits_circuits: false,
+                alarm_digest,
+                refused_flow_count: 0,
             },
         )
     }
@@ -197,6 +205,11 @@ impl Overlay for SyntheticOverlay {
 
     async fn record_failed_login(&self, _cause: String) -> Result<()> {
         anyhow::bail!("the mock has no event log")
+    }
+
+    async fn fetch_alarms(&self, relay: &str) -> Result<Vec<GatewayAlarms>> {
+        let lists = self.state.lock().gateway_alarms.get(relay).cloned().unwrap_or_default();
+        self.send_reply(relay, lists)
     }
 
     async fn query_leader(&self, request: MonitorRequest) -> Result<MonitorReply> {

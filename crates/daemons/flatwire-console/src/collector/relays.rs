@@ -63,6 +63,26 @@ fn estimate_bytes(store: &Store, relay_index: usize) -> usize {
 }
 
 async fn run_query(context: &Context<impl Overlay>, query: Query) {
+    update_report(context, &query).await;
+    update_alarms(context, &query).await;
+}
+
+/// Fetches the alarms of the relay's gateways if its report shows a change. After a failure, the next report does again.
+async fn update_alarms(context: &Context<impl Overlay>, query: &Query) {
+    let digest = context.store.read().relays.get(query.relay_index).and_then(|entry| {
+        Some(entry.report.get_fresh()?.alarm_digest).filter(|&digest| digest != entry.alarm_digest)
+    });
+    let Some(digest) = digest else { return };
+    let result =
+        context.limits.relays.run_query(context.overlay.fetch_alarms(&query.relay_name)).await;
+    if let (Ok(lists), Some(entry)) =
+        (result, context.store.write().relays.get_mut(query.relay_index))
+    {
+        (entry.alarm_digest, entry.alarms) = (digest, Some((Instant::now(), lists)));
+    }
+}
+
+async fn update_report(context: &Context<impl Overlay>, query: &Query) {
     let limiter = &context.limits.relays;
     let result = context.overlay.fetch_report(&query.relay_name).await;
     let report_bytes = result.as_ref().ok().map(|report| encode(report).len());

@@ -48,6 +48,7 @@ pub(crate) fn build_router<O: Overlay>(
 ) -> Router {
     let mut router = Router::new()
         .route("/metrics", get(get_metrics))
+        .route("/api/alarms", get(views::get_alarms))
         .route("/api/topology", get(views::get_topology))
         .route("/api/overview", get(views::get_overview))
         .route("/api/relays/{relay}", get(views::get_relay))

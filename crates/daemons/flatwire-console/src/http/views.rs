@@ -91,6 +91,11 @@ pub(crate) async fn get_overview(State(store): State<SharedStore>) -> Json<Value
     }))
 }
 
+/// Returns the alarms that hold.
+pub(crate) async fn get_alarms(State(store): State<SharedStore>) -> Json<Value> {
+    Json(json!(store.read().alarms))
+}
+
 /// Returns the relay's report, if it is fresh.
 pub(crate) async fn get_relay(
     State(store): State<SharedStore>,

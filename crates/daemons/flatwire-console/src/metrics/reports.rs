@@ -72,6 +72,7 @@ const LINK_METRICS: &[Metric<LinkStatistics>] = &[
 ];
 
 pub(crate) fn write_reports(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let mut refusals = Vec::new();
     let (mut relays, mut trips, mut links) = (Vec::new(), Vec::new(), Vec::new());
     for report in
         (0..store.relays.len()).filter_map(|index| store.get_report(RelayId::from_index(index)))
@@ -79,11 +80,17 @@ pub(crate) fn write_reports(writer: &mut FamilyWriter, store: &Store) -> fmt::Re
         let label = ("relay", &*report.status.name);
         relays.push((vec![label], &report.status));
         trips.push((vec![label], &report.trips));
+        refusals.push((vec![label], report.refused_flow_count as f64));
         for link in &report.status.links {
             links.push((vec![label, ("neighbor", &link.neighbor)], &link.statistics));
         }
     }
     write_metrics(writer, "relay", RELAY_METRICS, &relays)?;
+    writer.write_family(
+        "relay_refused_flows_total",
+        "Requests for a flow that were refused.",
+        refusals,
+    )?;
     write_metrics(writer, "trips", TRIP_METRICS, &trips)?;
     write_metrics(writer, "link", LINK_METRICS, &links)
 }

@@ -40,6 +40,7 @@ use crate::api::paced::PacedAttachments;
 use crate::api::read_gate::ReadScheduler;
 use crate::event_log::Recorder;
 use crate::faults::list_faults;
+use crate::management::alarms::AlarmTable;
 use crate::management::peer::{VersionedRequest, decode_request};
 use crate::operations::UpdateState;
 use crate::pacer::Pacer;
@@ -93,6 +94,7 @@ pub(crate) struct Driver {
     pub clock: RelayClock,
     pub access: AccessTable,
     pub recorder: Recorder,
+    pub gateway_alarms: AlarmTable,
     pub updates: Arc<UpdateState>,
     pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<VersionedRequest>)>>,
     pub planners: HashMap<NodeId, (mpsc::Sender<ControlDatagram>, Identity)>,
@@ -137,6 +139,7 @@ impl Driver {
             clock,
             access,
             recorder,
+            gateway_alarms: AlarmTable::default(),
             updates: Arc::new(updates),
             peer_requests: None,
             planners: HashMap::new(),

@@ -60,6 +60,7 @@ struct Client {
 
 pub(crate) struct Recorder {
     pub(crate) trip_counters: TripCounters,
+    pub(crate) refused_flow_count: u64,
     queue: EntryQueue,
     relay: RelayId,
     network: Arc<Network>,
@@ -104,6 +105,7 @@ impl Recorder {
     ) -> Self {
         let mut recorder = Self {
             trip_counters: TripCounters::default(),
+            refused_flow_count: 0,
             queue,
             relay,
             network,
@@ -408,6 +410,7 @@ impl Recorder {
         let request =
             client.and_then(|client| Some((client.endpoint, client.opens.remove(&request)?)));
         if let (Some(_), OperationReply::Refused(refusal)) = (&request, reply) {
+            self.refused_flow_count += 1;
             let detail = truncate_text(&refusal.to_string(), MAX_DETAIL_BYTES);
             self.push_entry(
                 EventStream::Admissions,

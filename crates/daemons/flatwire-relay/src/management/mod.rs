@@ -1,5 +1,6 @@
 //! Status queries and operator commands. They reach other nodes inside cells.
 
+pub(crate) mod alarms;
 pub(crate) mod peer;
 #[cfg(test)]
 mod recorded_formats;
@@ -9,7 +10,7 @@ use flatwire_control::messages::{
 };
 use flatwire_control::monitor::Connectivity;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_management::{FlowPage, LogPage, ManagementRequest, ServicePage};
+use flatwire_management::{FlowPage, GatewayAlarms, LogPage, ManagementRequest, ServicePage};
 use flatwire_model::{FlowId, NS_PER_S, PlannerId, Principal, RelayId, Role};
 use flatwire_node::{Query, QueryReply, RelayStatus};
 use serde::Serialize;
@@ -133,6 +134,24 @@ async fn execute_request(
                 Ok(OperatorReply::Monitor(reply)) => encode_reply(&reply),
                 _ => Err(Status::failed_precondition("no planner leader answered")),
             }
+        }
+        ManagementRequest::StoreAlarms { list } => {
+            let driver = &mut *driver.lock();
+            let endpoint = driver.core.get_network().find_endpoint(&list.endpoint);
+            let endpoint =
+                endpoint.filter(|_| principal.may_attach(&list.endpoint)).ok_or_else(|| {
+                    Status::permission_denied(format!(
+                        "{:?} may not attach as that endpoint",
+                        principal.name
+                    ))
+                })?;
+            driver.gateway_alarms.store_list(driver.clock.now_ns(), endpoint, list);
+            encode_reply(&())
+        }
+        ManagementRequest::Alarms { relay } => {
+            let lists: Vec<GatewayAlarms> =
+                query_peer(driver, &relay, &PeerRequest::Alarms, LOG_TIMEOUT_NS).await?;
+            encode_reply(&lists)
         }
         ManagementRequest::RecordFailedLogin { cause } => {
             let cause = &cause[..cause.floor_char_boundary(MAX_LOGIN_CAUSE_BYTES)];

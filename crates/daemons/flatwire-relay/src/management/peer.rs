@@ -48,6 +48,8 @@ pub(crate) enum PeerRequest {
     Release,
     /// Queries whether the key directory holds this pre-shared key for the link between these relays.
     HasPreSharedKey(PreSharedKeyId, [String; 2]),
+    /// Answered with the alarms of the relay's gateways.
+    Alarms,
 }
 
 /// A request, and the version whose encoding its reply must have.
@@ -168,6 +170,8 @@ async fn answer_peer_request(
                 &RelayReport {
                     unavailable_circuits,
                     omits_circuits,
+                    alarm_digest: driver.gateway_alarms.compute_digest(driver.clock.now_ns()),
+                    refused_flow_count: driver.recorder.refused_flow_count,
                     status: driver.get_status(),
                     trips: driver.recorder.trip_counters,
                     failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),
@@ -189,6 +193,10 @@ async fn answer_peer_request(
                 }))
             });
             encode_reply(version, &has_key.await.unwrap_or(false))
+        }
+        PeerRequest::Alarms => {
+            let driver = driver.lock();
+            encode_reply(version, &driver.gateway_alarms.list_alarms(driver.clock.now_ns()))
         }
         PeerRequest::Release => encode_reply(version, &Release::get_local()),
     }
