@@ -81,3 +81,25 @@ The tunnel waited for a core for 0.21 s in each second on the median small host,
 5. **Some hosts have busy neighbors.** They lose about as much time as they ask for, whatever their load. The probe finds few of them: the ninth of the small hosts that it ranked best lost 0.07 cores on average and up to 0.68, and the worst ninth 0.23.
 
 The rehearsal on 32 hosts took its hosts as they came. It missed 3,284 of 11,560 trips, and its floor had 7.3% late slots. One load host lost 2.5 cores there, and was the most stolen host on a route of 73% of those trips.
+
+## After the first changes, on 100 hosts
+
+Commit b943a306 has the shorter window and tick, further frames for bursts, plans for the hosts and a larger control window. Seed 11100, 40 s, with 16 load hosts. The five runs had the same 130 hosts, in this order.
+Their three floors had 0%, 2.9% and 46% of the messages over 40 ms, so the hosts had busier neighbors than before.
+
+| Run | Missed trips | Those with an endpoint's host over 30% stolen | Missed with both hosts under 15% | 8 hops, p50, ms | Missed alarms | Setups p50 / p99, ms | Cold start, s |
+|---|---|---|---|---|---|---|---|
+| Declared 1.7 ms | 7,779 of 47,802 | 7,752 | 15 of 20,999 | 21.4 | 27% | 150 / 3,353 | 5.6 |
+| Declared 1.2 ms | 7,299 | 7,148 | 22 of 15,011 | 24.1 | 27% | 131 / 2,263 | 2.2 |
+| 1.2 ms, four times the flows and setups. Partly void: my script started one host 29 s late | 16,428 of 191,050 | 15,231 | 355 of 84,342 | 25.5 | 11% | 277 / 1,956 | 22.8 |
+| 1.7 ms, with the clients of half of the load hosts confined to half of their cores | 1,152 | 1,127 | 4 of 30,653 | 21.7 | 7.1% | 110 / 330 | 1.5 |
+| The same for the other half | 2,719 | 2,378 | 203 of 22,188 | 21.9 | 23% | 118 / 2,200 | 2.4 |
+
+The backbone's round trip fell to 2.6 ms, and to 3.3 ms at four times the load. In the fourth run, 97% of the alarm burst arrived, the failover took 235 ms, and protection returned within 353 ms of the crash.
+
+**The endpoints' hosts now decide.** Such a host is on both routes and on every spare copy's path. In 11 to 19% of their seconds, the four-core load hosts lost over 30% to their hypervisor, and the eight-core ones in 30 to 49%.
+One lost 2.8 of its four cores while it ran 1.2. These episodes last from seconds to minutes, and also hit hosts that the probe had ranked best. Relays' hosts had them as often, and cost few trips.
+
+- **Confining the clients** was meant to save hand-overs between virtual cores that must first be scheduled. Of 16 hosts, each measured both ways, 9 had more echoes over 10 ms when confined. No gain.
+- **A lower declared latency** lets the plan choose longer periods and 15% fewer bytes. That made the trips over 8 hops 3 ms slower, and left more flows down. The later runs keep 1.7 ms.
+- In four runs, one of the 24 observed directions had another rate than its schedule in calm or in storm. Its cells arrived up to 100 to 560 ms late.
