@@ -43,3 +43,10 @@ The rest is the last step, which the journal shows to be undecidable. `pause_tha
 The neighbor's status now states its pause, so a local pause that ends as the neighbor's shows is measured in full, and that expected failure passes.
 [The seeded search](../clock-pauses.md#the-round-trip-rule) has the counts. Two cases remain. One is the last step. In the other, both ends of a relay's only link are paused at the same time: their clocks lose the
 common part together, so no cell shows it. `simultaneous_pauses_at_both_ends_of_the_only_link_are_measured` is its expected failure.
+
+## Seen on real processes
+
+The plan `clock-pauses` failed once on commit 688cc731, while four clusters filled a virtual machine of 32 cores. Its real-time probes stalled for 2 to 9 ms, dozens of times in the 0.3 s around a pause of 2 ms.
+The relay reported that pause 0.24 s late. Within 0.9 s, 34 of the run's 42,209 ages were too low, by at most 1.3 ms, and no message was stale. I infer that this is the part of a pause that jitter hides, since the
+tolerance grows with the measured jitter. Adding every fall within the tolerance to the ages would close it, but each end of a stall is such a fall, and [overstated ages](../missed-trips.md) cost most of the missed trips. I did not try it.
+The plan is unchanged, and CI now runs three clusters at a time in place of four. That lowers the chance of the failure, and is no fix.
