@@ -3,7 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, product
 
 from check_messages import TOLERANCE_S
 from cluster import BINARY, Cluster, run_command, wait_until_empty
@@ -21,8 +21,11 @@ from upgrades import (
 
 # A standby takes over after 120 ms, and then attaches to the flows.
 MAX_TAKEOVER_S = 1
-# An election, and the time between two requests of the senders.
-MAX_ELECTION_S = 1
+# The longest time without each kind of answer. A list or refusal also needs a commit, so only an
+# election delays all four. The senders' opens may all be waiting for a relay that has just stopped.
+MAX_ANSWER_GAPS_S = {("grant", "close", "refusal", "ledger"): 1, ("grant", "close"): 3}
+# A relay reports a gateway for 3 s after its last poll, and a relay's restart takes 2 s of those.
+GATEWAY_EXPIRY_S = 1
 
 
 def query_plan(cluster: Cluster, *arguments: str) -> Event:
@@ -79,20 +82,30 @@ def read_ledger_format(cluster: Cluster) -> int:
     return int.from_bytes(content[:4])
 
 
-def assert_finalization_is_refused(cluster: Cluster, node: str) -> None:
-    """Return `node` to the previous release for one attempt."""
-    cluster.binaries[node] = cluster.initial_binary
-    apply_fault(cluster, "terminate", [node])()
-    query_plan(cluster)
+def assert_finalization_is_refused(cluster: Cluster, gateways: Gateways) -> None:
+    """Return a relay, a planner and a gateway to the previous release for one attempt."""
+    nodes = ["c2", "planner-c3"]
+
+    def restart_nodes(binary: str) -> None:
+        cluster.binaries |= dict.fromkeys([*nodes, "g1"], binary)
+        gateways.restart_gateways(["g1"])
+        for node in nodes:
+            apply_fault(cluster, "terminate", [node])()
+            query_plan(cluster)
+
+    restart_nodes(cluster.initial_binary)
     message = "the upgrade was finalized"
     try:
         finalize_upgrade(cluster, "--force")
     except AssertionError as error:
         message = str(error)
-    assert f'"{node.removeprefix("planner-")}" runs 0.10.0' in message, message
-    cluster.binaries[node] = BINARY
-    apply_fault(cluster, "terminate", [node])()
-    query_plan(cluster)
+    expected = [
+        'relay "c2" runs 0.10.0',
+        'planner "c3" runs 0.10.0',
+        '"west-gateway" runs an earlier',
+    ]
+    assert all(part in message for part in [*expected, "3 nodes"]), message
+    restart_nodes(BINARY)
 
 
 def plan_rolling_upgrade(cluster: Cluster) -> Plan:
@@ -106,8 +119,8 @@ def plan_rolling_upgrade(cluster: Cluster) -> Plan:
     yield from drain_relay(cluster, "c3", "--undo")
     yield from replace_release(cluster, gateways, cluster.initial_binary)
     yield from replace_release(cluster, gateways, BINARY)
-    for node in ["c2", "planner-c2"]:
-        assert_finalization_is_refused(cluster, node)
+    assert_finalization_is_refused(cluster, gateways)
+    time.sleep(GATEWAY_EXPIRY_S)
     assert list_outdated_links(cluster, 2), "no link has the previous protocol"
     assert read_ledger_format(cluster) == 8, "the ledger has left the previous format"
     finalize_upgrade(cluster)
@@ -124,16 +137,15 @@ def plan_rolling_upgrade(cluster: Cluster) -> Plan:
 
 
 def check_admission_gaps(events: list[Event]) -> Iterator[str]:
-    """Throughout the upgrade, the planners commit a request at least every MAX_ELECTION_S."""
-    stalls = Stalls(events)
-    times = [event["time"] for event in events if event["kind"] in ["grant", "close"]]
-    for upgrade in select_events(events, "rolling_upgrade"):
+    """Throughout the upgrade, admission pauses for no longer than an election."""
+    stalls, upgrades = Stalls(events), select_events(events, "rolling_upgrade")
+    for upgrade, (kinds, limit_s) in product(upgrades, MAX_ANSWER_GAPS_S.items()):
         start, end = upgrade["start"], upgrade["time"]
+        times = (event["time"] for event in events if event["kind"] in kinds)
         inner_times = sorted(time for time in times if start < time < end)
         for earlier, later in pairwise([start, *inner_times, end]):
-            gap_s = later - earlier - stalls.sum_stalled_time(earlier, later)
-            if gap_s > MAX_ELECTION_S + TOLERANCE_S:
-                yield f"no grant or close from {earlier:.3f} to {later:.3f}"
+            if later - earlier - stalls.sum_stalled_time(earlier, later) > limit_s:
+                yield f"no answer of {kinds} from {earlier:.3f} to {later:.3f}"
 
 
 def check_gateway_trips(events: list[Event]) -> Iterator[str]:

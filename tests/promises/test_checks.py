@@ -94,6 +94,13 @@ def create_record() -> dict[str, Event]:
         "close": {"time": 30, "flow": FLOW},
         "ledger:empty": {"start": 31, "time": 32, "flows": []},
         "capture": {**link, "sizes": {512}, "counts": CELL_COUNTS},
+        "rolling_upgrade": {"start": 4, "time": 5},
+        "gateway_restart": {"time": 4},
+        "gateway_trips": {
+            "start": 2,
+            "send_times": [1, 3, 4.1, 6],
+            "received_indices": [1, 3],
+        },
     }
     for a, b in [("a1", "t1"), ("t1", "b1"), ("a2", "t3"), ("t3", "b2")]:
         record[f"schedule:{a}"] = link | {"a": a, "b": b}
@@ -138,6 +145,11 @@ def list_events(record: dict[str, Event]) -> list[Event]:
 
 # The check, the event's key, and the fields to set. None deletes the event.
 PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
+    ("admission_gaps", "rolling_upgrade", {"time": 6.2}),
+    ("admission_gaps", "rolling_upgrade", {"start": 2.5, "time": 5.9}),
+    ("gateway_trips", "gateway_restart", None),
+    ("gateway_trips", "gateway_trips", {"received_indices": [1]}),
+    ("gateway_trips", "gateway_trips", {"received_indices": [1, 3, 3]}),
     ("cell_size", "capture", {"sizes": {512, 511}}),
     ("cell_size", "capture", None),
     ("cell_rate", "capture", {"counts": {3: 1020, 4: 1000}}),

@@ -8,7 +8,7 @@ use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::compress_network;
 use flatwire_flow::api::FlowInfo;
-use flatwire_model::{FlowId, Network, Release};
+use flatwire_model::{ClusterVersion, FlowId, Network, Release};
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
@@ -98,7 +98,19 @@ impl ManagementClient {
 
     /// Returns the network version from which the connected relay takes the services of `endpoint`.
     pub async fn get_service_version(&self, endpoint: &str) -> Result<u64, ConnectError> {
-        Ok(self.get_service_page(endpoint, None).await?.version)
+        let (endpoint_name, latest_cluster_version) =
+            (endpoint.to_owned(), Some(ClusterVersion::LATEST));
+        let request = ManagementRequest::Services {
+            endpoint: endpoint_name,
+            start_index: None,
+            latest_cluster_version,
+        };
+        let page: ServicePage = match self.send_request(request).await {
+            // A relay of release 0.10.0 does not know `latest_cluster_version`.
+            Err(ConnectError::Refused { .. }) => self.get_service_page(endpoint, None).await?,
+            result => result?,
+        };
+        Ok(page.version)
     }
 
     /// Returns the services of one network version in which `endpoint` takes part, as one page.
@@ -124,6 +136,7 @@ impl ManagementClient {
         self.send_request(ManagementRequest::Services {
             endpoint: endpoint.to_owned(),
             start_index,
+            latest_cluster_version: None,
         })
         .await
     }

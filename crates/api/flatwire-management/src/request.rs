@@ -2,7 +2,7 @@
 
 use flatwire_control::monitor::MonitorRequest;
 use flatwire_flow::api::FlowInfo;
-use flatwire_model::{FlowId, Principal, Role};
+use flatwire_model::{ClusterVersion, FlowId, Principal, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::{EventQuery, GatewayAlarms, LogCursor};
@@ -24,7 +24,13 @@ pub enum ManagementRequest {
     /// Answered with the [`Network`](flatwire_model::Network) in effect.
     Network,
     /// Answered with a [`ServicePage`](crate::ServicePage). Whoever may attach as `endpoint` needs no role.
-    Services { endpoint: String, start_index: Option<usize> },
+    /// A gateway polls without `start_index`, and states the `latest_cluster_version` that it supports.
+    Services {
+        endpoint: String,
+        start_index: Option<usize>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        latest_cluster_version: Option<ClusterVersion>,
+    },
     /// Answered with a [`FlowPage`].
     ListFlows { after: Option<FlowId> },
     /// Answered with a [`LogPage`](crate::LogPage) of `relay`.

@@ -47,8 +47,11 @@ mod tests {
         let endpoints = vec![NamePattern::new("north-*")];
         let principal = Principal { name: "gateway".into(), endpoints, role: Role::Endpoint };
         for (endpoint, expected) in [("north-gateway", Role::Endpoint), ("east", Role::Observer)] {
-            let request =
-                ManagementRequest::Services { endpoint: endpoint.into(), start_index: Some(0) };
+            let request = ManagementRequest::Services {
+                endpoint: endpoint.into(),
+                start_index: Some(0),
+                latest_cluster_version: None,
+            };
             assert_eq!(request.get_required_role(&principal), expected);
         }
     }

@@ -3,7 +3,7 @@
 //! [`Network::cluster_version`](crate::Network::cluster_version) selects every format that crosses
 //! processes or is stored, and every rule by which a planner applies a log entry. A release supports the
 //! latest version of its predecessor, and at most one more. It **reads** all that it supports, and
-//! **writes and applies** the one in effect. The version is raised only once every relay and planner
+//! **writes and applies** the one in effect. The version is raised only once every relay, planner and gateway
 //! supports the next, and is never lowered. Nodes learn of that at different times, so each message and
 //! each stored value must identify its own format: a reader never consults the version in effect.
 //!

@@ -94,8 +94,15 @@ async fn execute_request(
             run_blocking(move || network.cluster_version.with_encoding(|| encode_reply(&network)))
                 .await
         }
-        ManagementRequest::Services { endpoint, start_index } => {
+        ManagementRequest::Services { endpoint, start_index, latest_cluster_version } => {
             let network = driver.lock().core.get_network().clone();
+            if let Some(id) = network.find_endpoint(&endpoint).filter(|_| start_index.is_none()) {
+                driver.lock().gateway_versions.record_poll(
+                    std::time::Instant::now(),
+                    id,
+                    latest_cluster_version,
+                );
+            }
             let encode_page = move || {
                 let page = ServicePage::new(&network, &endpoint, start_index);
                 network.cluster_version.with_encoding(|| encode_reply(&page))

@@ -50,6 +50,8 @@ pub(crate) enum PeerRequest {
     HasPreSharedKey(PreSharedKeyId, [String; 2]),
     /// Answered with the alarms of the relay's gateways.
     Alarms,
+    /// Answered with the endpoints whose gateways at this relay lack this version.
+    OutdatedGateways(ClusterVersion),
 }
 
 /// A request, and the version whose encoding its reply must have.
@@ -198,6 +200,10 @@ async fn answer_peer_request(
             let driver = driver.lock();
             encode_reply(version, &driver.gateway_alarms.list_alarms(driver.clock.now_ns()))
         }
+        PeerRequest::OutdatedGateways(required) => encode_reply(
+            version,
+            &driver.lock().gateway_versions.list_outdated(std::time::Instant::now(), required),
+        ),
         PeerRequest::Release => encode_reply(version, &Release::get_local()),
     }
 }

@@ -3,6 +3,7 @@
 
 mod alternate_keys;
 mod distribution;
+mod gateway_versions;
 mod install;
 mod planner;
 mod publish;
@@ -20,6 +21,7 @@ use flatwire_model::NodeId;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
+pub(crate) use self::gateway_versions::GatewayVersions;
 pub(crate) use self::planner::call_leader;
 pub(crate) use self::publish::{check_network, get_update_progress, publish_network};
 pub(crate) use self::releases::{query_planner_release, query_relay_release};

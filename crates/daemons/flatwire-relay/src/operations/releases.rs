@@ -1,9 +1,12 @@
 //! The releases of other nodes, and the check that precedes a higher cluster version.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_model::{AdminState, ClusterVersion, NS_PER_S, Network, PlannerId, RelayId, Release};
+use flatwire_model::{
+    AdminState, ClusterVersion, EndpointId, NS_PER_S, Network, PlannerId, RelayId, Release,
+};
 use futures_util::{StreamExt, stream};
 use tonic::Status;
 
@@ -11,7 +14,7 @@ use super::create_refusal;
 use super::planner::call_planner;
 use super::rollout::MAX_CONCURRENT_QUERY_COUNT;
 use crate::driver::SharedDriver;
-use crate::management::peer::{PeerRequest, send_peer_request};
+use crate::management::peer::{PeerRequest, query_relay, send_peer_request};
 
 const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 /// How long a reply may arrive after that to a later request.
@@ -58,7 +61,7 @@ pub(crate) async fn query_planner_release(
     }
 }
 
-/// Refuses a version that raises the cluster version, unless every node that stays in the network supports
+/// Refuses a version that raises the cluster version, unless every node and gateway that stays in the network supports
 /// that. With `is_forced`, a relay need not answer: if it lacks support, no neighbor links to it afterwards.
 pub(crate) async fn check_cluster_version(
     driver: &SharedDriver,
@@ -86,11 +89,31 @@ pub(crate) async fn check_cluster_version(
     let relays =
         relays.filter(|(_, (old, new))| ![old.state, new.state].contains(&AdminState::Removed));
     let queries = relays.map(|(index, (relay, _))| async move {
-        let release = query_relay_release(driver, RelayId::from_index(index)).await;
-        describe_obstacle(release, is_forced).map(|cause| format!("relay {:?} {cause}", relay.name))
+        let (id, request) = (RelayId::from_index(index), PeerRequest::OutdatedGateways(version));
+        let release = query_relay_release(driver, id).await;
+        let gateways = match release {
+            Ok(_) => {
+                query_relay::<Vec<EndpointId>>(driver, id, &request, QUERY_TIMEOUT_NS).await.ok()
+            }
+            Err(_) => None,
+        };
+        let cause = describe_obstacle(release, is_forced).or_else(|| {
+            (gateways.is_none() && !is_forced).then(|| "does not report its gateways".to_owned())
+        });
+        let gateways =
+            gateways.into_iter().flatten().filter_map(|id| next.endpoints.get(id.to_index()));
+        let gateways = gateways
+            .map(|endpoint| format!("a gateway of {:?} runs an earlier release", endpoint.name));
+        Vec::from_iter(
+            cause
+                .map(|cause| format!("relay {:?} {cause}", relay.name))
+                .into_iter()
+                .chain(gateways),
+        )
     });
     let results = stream::iter(Vec::from_iter(queries)).buffered(MAX_CONCURRENT_QUERY_COUNT);
-    obstacles.extend(results.collect::<Vec<_>>().await.into_iter().flatten());
+    // Both homes report a gateway.
+    obstacles.extend(results.concat().await.into_iter().collect::<BTreeSet<_>>());
     let obstacle_count = obstacles.len();
     if obstacle_count == 0 {
         return Ok(());
