@@ -65,7 +65,13 @@ async fn finalization_needs_every_node_and_reaches_those_that_missed_it() {
     fs::copy(&ring.deployment.network_file, ring.directory.path().join("next.toml")).unwrap();
     let traffic = Traffic::start(&ring).await;
     wait_for_status(&ring, 0, &["(cluster versions 1 to 2); cluster version 1 is in effect"]).await;
-    wait_for_handshakes(&ring, 1, [(ClusterVersion::V1, None); 2]).await;
+    let status =
+        retry_until_ok(async || ring.create_management_client(0).get_relay_status("r1").await)
+            .await;
+    assert!(
+        status.links[0].handshake.is_some(),
+        "a field of version 2 is missing between two relays that have it"
+    );
 
     let key = SecretKey::read(&ring.deployment.authority_key_file, KeyKind::Authority).unwrap();
     let mut gated = ring.create_management_client(0).get_network().await.unwrap();

@@ -104,12 +104,23 @@ pub(crate) async fn send_peer_request(
     request: &PeerRequest,
     timeout_ns: u64,
 ) -> Result<(Vec<u8>, ClusterVersion), Status> {
+    let exchange_in = async |version| {
+        let body = encode_request(request, version);
+        match driver.run_query(Query::Relay { relay, body, timeout_ns }).await? {
+            QueryReply::Relay(body) => Ok((body, version)),
+            _ => Err(create_reply_error()),
+        }
+    };
     let version = driver.lock().core.get_network().cluster_version;
-    let body = encode_request(request, version);
-    match driver.run_query(Query::Relay { relay, body, timeout_ns }).await? {
-        QueryReply::Relay(body) => Ok((body, version)),
-        _ => Err(create_reply_error()),
+    // These replies lack fields in an earlier encoding. A relay without the latest one sends no bytes.
+    if version < ClusterVersion::LATEST
+        && matches!(request, PeerRequest::Status | PeerRequest::Report | PeerRequest::Events(_))
+        && let reply = exchange_in(ClusterVersion::LATEST).await?
+        && !reply.0.is_empty()
+    {
+        return Ok(reply);
     }
+    exchange_in(version).await
 }
 
 fn create_reply_error() -> Status {
