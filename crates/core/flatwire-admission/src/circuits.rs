@@ -105,6 +105,19 @@ pub(crate) fn is_failure_present(network: &Network, outages: &Outages, failure: 
     }
 }
 
+/// Iterates over the pairs of a `standing` route and one that an earlier repair added to `leg`. Both
+/// are booked, and the ingress may already use them together.
+fn iter_mixed_legs(leg: &Leg, standing: &Leg) -> impl Iterator<Item = Leg> {
+    let added = leg.routes.iter().filter(|route| !standing.routes.contains(route));
+    added.filter(|_| standing.routes.len() == 2).flat_map(move |route| {
+        (0..2).map(move |index| {
+            let mut candidate = standing.clone();
+            candidate.routes[index].clone_from(route);
+            candidate
+        })
+    })
+}
+
 /// Repairs legs of `grant` without a search: with the routes of `circuit`, which are always booked,
 /// or with a replacement that was planned for a present failure and passes the admission test.
 /// `is_allowed` takes a present leg and its candidate.
@@ -126,6 +139,17 @@ pub fn find_planned_repair(
             leg.clone_from(standing);
             continue;
         }
+        let is_valid = |candidate: &Leg| {
+            is_leg_complete(network, outages, grant, candidate)
+                && is_allowed([leg, candidate])
+                && check_bound(network, &Grant { legs: vec![candidate.clone()], ..grant.clone() })
+                    .is_ok()
+        };
+        let mixed = iter_mixed_legs(leg, standing).find(is_valid);
+        if let Some(candidate) = mixed {
+            *leg = candidate;
+            continue;
+        }
         let mut replacements: Vec<_> = (circuit.replacements.iter())
             .filter(|replacement| usize::from(replacement.leg_index) == leg_index)
             .collect();
@@ -135,11 +159,8 @@ pub fn find_planned_repair(
             let mut candidate = standing.clone();
             candidate.routes[usize::from(replacement.route_index)].clone_from(&replacement.route);
             let routes = repair.added.iter().chain([&replacement.route]);
-            if is_leg_complete(network, outages, grant, &candidate)
-                && is_allowed([leg, &candidate])
+            if is_valid(&candidate)
                 && ledger.clone().book_routes(&grant.spec, routes, Purpose::Restoration).is_ok()
-                && check_bound(network, &Grant { legs: vec![candidate.clone()], ..grant.clone() })
-                    .is_ok()
             {
                 repair.added.push(replacement.route.clone());
                 repair.removed.push(standing.routes[usize::from(replacement.route_index)].clone());

@@ -428,6 +428,25 @@ fn online_flows_leave_room_for_the_planned_replacements_of_trips() {
 }
 
 #[test]
+fn second_repair_of_a_circuit_reuses_its_booked_routes() {
+    let links = [(0, 2, 0), (2, 1, 0), (0, 3, 0), (3, 1, 0), (0, 4, 0), (4, 1, 0)];
+    let forecast = create_forecast(FlowClass::Trip, 1);
+    let network = create_network(&links);
+    let network = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap().network;
+    let (ledger, circuit) =
+        (create_ledger(&network), network.circuits.iter_circuits().next().unwrap());
+    let mut grant = circuit.clone().into_grant(FlowId(0));
+    for (route, expected_added_count) in circuit.iter_routes().zip([1, 0]) {
+        let transit = network.get_receiver(route.paths[0].hops[0].direction);
+        let outages = Outages { relays: [transit].into(), ..Outages::default() };
+        let repair = find_planned_repair(&ledger, &outages, &grant, &circuit, |_| true).unwrap();
+        assert_eq!(repair.added.len(), expected_added_count);
+        grant.legs = repair.legs;
+        assert!(!needs_repair(&network, &outages, &grant));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue K24")]
 fn every_circuit_can_leave_a_draining_transit_relay() {
     let forecast = create_forecast(FlowClass::Alarm, 200);
