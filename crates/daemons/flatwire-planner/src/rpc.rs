@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flatwire_control::{ReplyHandle, RequestError, RequestId, Transport, TransportEvent};
 use flatwire_crypto::PrivateKey;
-use flatwire_model::{ControlDatagram, ControlPriority, Network, NodeId};
+use flatwire_model::{ControlDatagram, ControlPriority, LinkId, Network, NodeId};
 use flatwire_sys::vm_generation::{VmGeneration, VmRestored};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -34,6 +34,7 @@ enum Action {
     },
     Reply(ReplyHandle, Vec<u8>),
     SetNetwork(Arc<Network>, Option<PrivateKey>),
+    SetDownLinks(Vec<LinkId>),
     ReadRoundTripLimit(NodeId, oneshot::Sender<Option<u64>>),
 }
 
@@ -89,6 +90,10 @@ impl RpcClient {
 
     pub(crate) fn send_reply(&self, handle: ReplyHandle, body: Vec<u8>) {
         let _ = self.actions.send(Action::Reply(handle, body));
+    }
+
+    pub(crate) fn set_down_links(&self, down_links: Vec<LinkId>) {
+        let _ = self.actions.send(Action::SetDownLinks(down_links));
     }
 
     pub(crate) fn set_network(&self, network: Arc<Network>, private_key: Option<PrivateKey>) {
@@ -219,6 +224,7 @@ impl RpcDriver {
                 self.transport.handle_network(now_ns, network);
             }
             Action::SetNetwork(..) => {}
+            Action::SetDownLinks(down_links) => self.transport.set_down_links(&down_links),
             Action::ReadRoundTripLimit(peer, sender) => {
                 let _ = sender
                     .send(self.transport.get_round_trip_limit_ns(peer, ControlPriority::Consensus));

@@ -256,6 +256,9 @@ impl RelayControl {
         if previous_links.as_ref().is_some_and(|links| links.iter().any(is_restored)) {
             self.agent.transport.retry_handshakes(now_ns);
         }
+        if previous_links.is_some() {
+            self.agent.transport.set_down_links(down_links);
+        }
         self.link_reporter.send_reports(now_ns, down_links, &mut self.agent.transport);
         self.local_planners.send_due_hints(now_ns, &self.network, &mut self.agent.transport);
         self.agent.flush_outputs(now_ns);

@@ -2,7 +2,7 @@
 
 mod adjacency;
 mod flood;
-mod routes;
+pub(crate) mod routes;
 mod wire;
 
 use std::collections::VecDeque;

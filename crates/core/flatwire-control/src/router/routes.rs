@@ -54,10 +54,6 @@ impl Routes {
         destination: RelayId,
         route_index: usize,
     ) -> Option<ControlPath> {
-        if self.link_costs_ns.is_empty() {
-            let directions = network.iter_directions();
-            self.link_costs_ns = directions.map(|id| self.compute_cost_ns(network, id)).collect();
-        }
         let route = self.find_route(network, destination, route_index);
         (1..=MAX_CONTROL_HOP_COUNT)
             .contains(&route.len())
@@ -65,12 +61,16 @@ impl Routes {
     }
 
     /// Returns the links of a route from last to first, or none if `destination` is unreachable.
-    fn find_route(
+    pub(crate) fn find_route(
         &mut self,
         network: &Network,
         destination: RelayId,
         route_index: usize,
     ) -> Vec<DirectedLinkId> {
+        if self.link_costs_ns.is_empty() {
+            let directions = network.iter_directions();
+            self.link_costs_ns = directions.map(|id| self.compute_cost_ns(network, id)).collect();
+        }
         if route_index == 0 {
             let tree =
                 self.primary_tree.take().unwrap_or_else(|| self.build_tree(network, None, &[]));

@@ -2,7 +2,7 @@
 //! estimate and window, because links queue each priority separately.
 
 use super::RequestId;
-use super::congestion::{ACK_DELAY_NS, Congestion, MIN_WINDOW_PACKETS};
+use super::congestion::{ACK_DELAY_NS, Congestion, MIN_WINDOW_PACKETS, WindowLimits};
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::range_set::DuplicateFilter;
@@ -24,17 +24,25 @@ pub(crate) struct Channel {
     pub received_packets: DuplicateFilter<64>,
     /// The route variant of the latest packet with chunks.
     pub route_variant: u8,
-    initial_window_packets: usize,
     next_packet_number: u64,
     unacknowledged_chunk_count: usize,
     ack_deadline_ns: Option<u64>,
 }
 
 impl Channel {
-    pub(crate) fn new(initial_window_packets: usize) -> Self {
-        let mut channel = Self { initial_window_packets, ..Self::default() };
-        channel.recovery.congestion = Congestion::new(initial_window_packets);
+    pub(crate) fn new(limits: WindowLimits) -> Self {
+        let mut channel = Self::default();
+        channel.recovery.congestion = Congestion::new(limits);
         channel
+    }
+
+    /// Sends the packets in flight again, with an acknowledgement in case the latest is lost too.
+    pub(crate) fn repeat_packets(&mut self) {
+        if self.recovery.has_packets_in_flight() {
+            self.recovery.requeue_packets(&mut self.outbox);
+            self.unacknowledged_chunk_count = self.unacknowledged_chunk_count.max(1);
+            self.ack_deadline_ns = None;
+        }
     }
 
     /// Processes `frame`, and returns the message that it completes.
@@ -118,7 +126,7 @@ impl Channel {
         *self = Self {
             outbox: std::mem::take(&mut self.outbox),
             next_packet_number: self.next_packet_number,
-            ..Self::new(self.initial_window_packets)
+            ..Self::new(self.recovery.congestion.limits)
         };
     }
 }

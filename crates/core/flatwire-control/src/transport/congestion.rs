@@ -4,17 +4,12 @@
 //! that it holds, and a smaller window would not help them. Loss alone shrinks the window only past 20%,
 //! because eight links that each lose 1% at random must not throttle it.
 
-use flatwire_model::{NS_PER_MS, NS_PER_S};
+use flatwire_model::{ControlPriority, NS_PER_MS, NS_PER_S};
 
 /// Longest time for which a receiver delays an acknowledgement.
 pub(crate) const ACK_DELAY_NS: u64 = 5 * NS_PER_MS;
 /// Smallest window, and the packet count at which a receiver acknowledges without delay.
 pub(crate) const MIN_WINDOW_PACKETS: usize = 4;
-pub(crate) const INITIAL_WINDOW_PACKETS: usize = 12;
-/// A relay resubmits its operations to a new leader, which answers them all at once.
-pub(crate) const INITIAL_SETUP_WINDOW_PACKETS: usize = 64;
-/// A new leader's first entries hold the operations that relays queued during the election.
-pub(crate) const INITIAL_REPLICATION_WINDOW_PACKETS: usize = 256;
 const MAX_WINDOW_PACKETS: usize = 768;
 /// The window is stored in these fractions of a packet.
 const PACKET_UNITS: isize = 8;
@@ -32,12 +27,36 @@ const REORDER_ALLOWANCE_NS: u64 = 5 * NS_PER_MS;
 /// A sample that exceeds the probe timeout by this much may span a pause of either node.
 const OUTLIER_MARGIN_NS: u64 = NS_PER_S / 2;
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WindowLimits {
+    initial_packets: usize,
+    /// A standing queue shrinks the window no further, since other traffic or a slow host is then its cause.
+    floor_packets: usize,
+}
+
+impl WindowLimits {
+    /// The floor is the channel's share of `capacity_packets`, which its route sends without a standing queue.
+    pub(crate) fn new(
+        is_between_planners: bool,
+        priority: ControlPriority,
+        capacity_packets: usize,
+    ) -> Self {
+        let (initial_packets, floor_packets) = match (is_between_planners, priority) {
+            // A new leader's first entries hold the operations that relays queued during the election.
+            (true, ControlPriority::Restoration) => (256, capacity_packets.min(512)),
+            // A relay resubmits its operations to a new leader, which answers them all at once.
+            (false, ControlPriority::Setup) => (64, (capacity_packets / 4).min(64)),
+            _ => (12, (capacity_packets / 8).min(24)),
+        };
+        Self { initial_packets: floor_packets.max(initial_packets), floor_packets }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Congestion {
+    pub limits: WindowLimits,
     /// In [`PACKET_UNITS`].
     window_units: isize,
-    /// A standing queue shrinks the window no further. Other traffic or a slow host may be its cause.
-    delay_floor_units: isize,
     /// The time of the first of the latest consecutive delayed samples.
     first_delayed_ns: Option<u64>,
     has_standing_queue: bool,
@@ -53,15 +72,15 @@ pub(crate) struct Congestion {
 
 impl Default for Congestion {
     fn default() -> Self {
-        Self::new(INITIAL_WINDOW_PACKETS)
+        Self::new(WindowLimits::new(false, ControlPriority::Telemetry, 0))
     }
 }
 
 impl Congestion {
-    pub(crate) fn new(window_packets: usize) -> Self {
+    pub(crate) fn new(limits: WindowLimits) -> Self {
         Self {
-            window_units: PACKET_UNITS * window_packets as isize,
-            delay_floor_units: PACKET_UNITS * (window_packets / 2) as isize,
+            limits,
+            window_units: PACKET_UNITS * limits.initial_packets as isize,
             first_delayed_ns: None,
             has_standing_queue: false,
             slow_growth_end_ns: 0,
@@ -137,8 +156,9 @@ impl Congestion {
 
     /// Adjusts the window for one acknowledged packet. A window that was not in use does not grow.
     pub(crate) fn handle_ack(&mut self, now_ns: u64, was_window_limited: bool) {
-        let is_below_floor = self.window_units < self.delay_floor_units;
-        if self.has_standing_queue && self.window_units > self.delay_floor_units {
+        let floor_units = PACKET_UNITS * self.limits.floor_packets as isize;
+        let is_below_floor = self.window_units < floor_units;
+        if self.has_standing_queue && self.window_units > floor_units {
             self.resize_window(-PACKET_UNITS / 2);
         } else if was_window_limited && (self.first_delayed_ns.is_none() || is_below_floor) {
             self.resize_window(if now_ns < self.slow_growth_end_ns { 1 } else { PACKET_UNITS });
@@ -163,7 +183,8 @@ mod tests {
     /// Returns the window after 2 s in which a packet is sent every millisecond, and is acknowledged at
     /// the time that `compute_ack_ms` returns.
     fn compute_final_window(compute_ack_ms: impl Fn(u64) -> u64) -> usize {
-        let mut congestion = Congestion::new(100);
+        let mut congestion =
+            Congestion::new(WindowLimits { initial_packets: 100, floor_packets: 50 });
         congestion.handle_rtt_sample(NS_PER_S, 20 * NS_PER_MS);
         for sent_ms in 1_000..3_000 {
             let now_ns = compute_ack_ms(sent_ms) * NS_PER_MS;

@@ -1,6 +1,7 @@
 //! Reliable, authenticated messages between nodes, over unreliable control datagrams.
 
 mod channel;
+mod cheapest_routes;
 mod congestion;
 mod event;
 mod handshake_timer;
@@ -22,14 +23,15 @@ use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    AdminState, ControlDatagram, ControlPriority, NS_PER_MS, NS_PER_US, Network, NodeId, PublicKey,
-    TokenBucket,
+    AdminState, ControlDatagram, ControlPriority, LinkId, NS_PER_MS, NS_PER_US, Network, NodeId,
+    PublicKey, TokenBucket,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 #[cfg(any(test, fuzzing))]
 pub use self::channel::fuzz_frames;
+use self::cheapest_routes::CheapestRoutes;
 pub use self::event::*;
 use self::peer::Peer;
 pub use self::send::SHORT_REPLY_LIFETIME_NS;
@@ -46,6 +48,7 @@ const MAX_RECONNECT_JITTER_NS: u64 = 30 * NS_PER_MS;
 struct Context {
     local: NodeId,
     network: Arc<Network>,
+    routes: CheapestRoutes,
     private_key: PrivateKey,
     /// Earlier or later static keys, for peers that run another network version.
     alternate_keys: Vec<PrivateKey>,
@@ -106,6 +109,7 @@ impl Transport {
             context: Context {
                 local,
                 network,
+                routes: CheapestRoutes::default(),
                 private_key,
                 alternate_keys: Vec::new(),
                 boot_id: rng.random(),
@@ -211,6 +215,27 @@ impl Transport {
         }
     }
 
+    /// Takes the links that are out of service. Packets in flight to or from a planner are sent again at
+    /// once if their route has lost a link, since probes take several round trips to recover them all.
+    pub fn set_down_links(&mut self, down_links: &[LinkId]) {
+        let Context { local, network, routes, .. } = &mut self.context;
+        if routes.down_links == down_links {
+            return;
+        }
+        let mut previous = std::mem::replace(routes, CheapestRoutes::new(down_links.to_vec()));
+        let is_new = |link: &LinkId| !previous.down_links.contains(link);
+        let failed_links = Vec::from_iter(down_links.iter().copied().filter(is_new));
+        for (&id, peer) in self.peers.iter_mut().filter(|_| !failed_links.is_empty()) {
+            if peer.has_packets_in_flight()
+                && (previous.find_route(network, [*local, id]).iter())
+                    .any(|direction| failed_links.contains(&direction.to_link()))
+            {
+                peer.handle_route_failure();
+                self.dirty_peers.insert(id);
+            }
+        }
+    }
+
     /// Processes a datagram addressed to this node. An invalid one is counted and dropped.
     pub fn handle_datagram(&mut self, now_ns: u64, datagram: ControlDatagram) {
         let peer = self.get_peer_mut(datagram.source);
@@ -244,6 +269,7 @@ impl Transport {
     /// with a replaced static key serve until a new one is established, and with a peer's for at most 30 s.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         let previous = std::mem::replace(&mut self.context.network, network.clone());
+        self.context.routes = CheapestRoutes::new(self.context.routes.down_links.clone());
         let is_key_replaced =
             |node| find_public_key(&previous, node) != find_public_key(&network, node);
         for (&id, peer) in &mut self.peers {
@@ -252,6 +278,7 @@ impl Transport {
             } else if is_key_replaced(id) || is_key_replaced(self.context.local) {
                 peer.sessions.rotate_keys(now_ns, is_key_replaced(id));
             }
+            peer.update_capacity(&mut self.context);
             self.dirty_peers.insert(id);
         }
     }

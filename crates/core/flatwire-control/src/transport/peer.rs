@@ -3,9 +3,7 @@
 use flatwire_model::{ControlDatagram, ControlPriority, MAX_DATAGRAM_BYTES, NS_PER_S, NodeId};
 
 use super::channel::Channel;
-use super::congestion::{
-    INITIAL_REPLICATION_WINDOW_PACKETS, INITIAL_SETUP_WINDOW_PACKETS, INITIAL_WINDOW_PACKETS,
-};
+use super::congestion::WindowLimits;
 use super::outbox::OutgoingMessage;
 use super::route_selector::RouteSelector;
 use super::sessions::Sessions;
@@ -21,6 +19,8 @@ pub(crate) struct Peer {
     pub boot_id: Option<u64>,
     pub channels: [Option<Box<Channel>>; ControlPriority::ALL.len()],
     route: RouteSelector,
+    /// The argument of [`WindowLimits::new`].
+    capacity_packets: usize,
     /// This peer's entry in the transport's timer queue.
     pub timer_ns: Option<u64>,
 }
@@ -37,18 +37,40 @@ impl Peer {
             boot_id: None,
             channels: Default::default(),
             route: RouteSelector::default(),
+            capacity_packets: (context.routes)
+                .compute_capacity_packets(&context.network, [context.local, id]),
             timer_ns: None,
         }
     }
 
     fn get_channel(&mut self, priority: ControlPriority) -> &mut Channel {
-        let window_packets = match (self.is_between_planners, priority) {
-            (true, ControlPriority::Restoration) => INITIAL_REPLICATION_WINDOW_PACKETS,
-            (false, ControlPriority::Setup) => INITIAL_SETUP_WINDOW_PACKETS,
-            _ => INITIAL_WINDOW_PACKETS,
-        };
-        self.channels[priority as usize]
-            .get_or_insert_with(|| Box::new(Channel::new(window_packets)))
+        self.channels[priority as usize].get_or_insert_with(|| {
+            let limits =
+                WindowLimits::new(self.is_between_planners, priority, self.capacity_packets);
+            Box::new(Channel::new(limits))
+        })
+    }
+
+    /// Adapts the windows to the schedules of a new network version.
+    pub(crate) fn update_capacity(&mut self, context: &mut Context) {
+        self.capacity_packets =
+            context.routes.compute_capacity_packets(&context.network, [context.local, self.id]);
+        for (priority, channel) in ControlPriority::ALL.into_iter().zip(&mut self.channels) {
+            if let Some(channel) = channel {
+                channel.recovery.congestion.limits =
+                    WindowLimits::new(self.is_between_planners, priority, self.capacity_packets);
+            }
+        }
+    }
+
+    pub(crate) fn has_packets_in_flight(&self) -> bool {
+        self.channels.iter().flatten().any(|channel| channel.recovery.has_packets_in_flight())
+    }
+
+    /// Repeats every packet in flight on the cheapest route, which the link state has just changed.
+    pub(crate) fn handle_route_failure(&mut self) {
+        self.route.select_cheapest();
+        self.channels.iter_mut().flatten().for_each(|channel| channel.repeat_packets());
     }
 
     fn get_handshake_priority(&self) -> ControlPriority {

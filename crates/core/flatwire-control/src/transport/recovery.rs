@@ -116,6 +116,18 @@ impl Recovery {
         lost_count
     }
 
+    pub(crate) fn has_packets_in_flight(&self) -> bool {
+        !self.in_flight.is_empty()
+    }
+
+    /// Requeues the segments of all packets in flight, and keeps the window.
+    pub(crate) fn requeue_packets(&mut self, outbox: &mut Outbox) {
+        while let Some((_, packet)) = self.in_flight.pop_last() {
+            packet.segments.into_iter().rev().for_each(|segment| outbox.requeue_segment(segment));
+        }
+        self.probe_count = 0;
+    }
+
     /// Returns the route variant of the packet.
     fn requeue_oldest_packet(&mut self, outbox: &mut Outbox) -> Option<u8> {
         let (_, packet) = self.in_flight.pop_first()?;

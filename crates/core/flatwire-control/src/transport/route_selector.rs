@@ -31,11 +31,15 @@ impl RouteSelector {
         *self = Self { variant, expiry_ns: now_ns + UNANSWERED_LIFETIME_NS };
     }
 
+    pub(crate) fn select_cheapest(&mut self) {
+        self.expiry_ns = 0;
+    }
+
     /// Takes the `variant` of a packet that acknowledges new data. If that is the cheapest route, the
     /// peer has not seen an alternative, so the cheapest route works both ways and was only slow.
     pub(crate) fn handle_acknowledgement(&mut self, variant: u8) {
         if usize::from(variant).is_multiple_of(ROUTE_INDICES.len()) {
-            self.expiry_ns = 0;
+            self.select_cheapest();
         }
     }
 

@@ -81,6 +81,31 @@ fn a_message_bypasses_any_crashed_transit_relay_without_link_state() {
 }
 
 #[test]
+fn packets_in_flight_are_repeated_as_soon_as_their_route_loses_a_link() {
+    let mut grid = Grid::new(2, 3, 100_000_000);
+    send_request(&mut grid, PLANNERS[2], vec![]);
+    grid.run_for_ms(200);
+    grid.planner_events[2].clear();
+    grid.relays[1] = None;
+    let (priority, timeout_ns) = (ControlPriority::Restoration, 5 * NS_PER_S);
+    grid.planners[0].send_request(
+        grid.now_ns,
+        PLANNERS[2],
+        priority,
+        create_body(9_000),
+        timeout_ns,
+    );
+    grid.run_for_ms(5);
+    grid.notify_neighbors(1, false);
+    grid.run_for_ms(30);
+    assert!(grid.planner_events[2].is_empty());
+    let down_links = grid.get_relay(0).get_status().down_links;
+    grid.planners[0].set_down_links(&down_links);
+    grid.run_for_ms(15);
+    assert!(matches!(grid.planner_events[2][..], [TransportEvent::Request { .. }]));
+}
+
+#[test]
 fn each_failed_request_reports_its_cause_once() {
     let mut grid = Grid::new(2, 3, 10_000_000);
     let unknown = NodeId::Planner(PlannerId(9));

@@ -290,6 +290,7 @@ impl Service {
         let reply = match request {
             PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
             PlannerRequest::LinkState { down_links } => {
+                self.resources.rpc.set_down_links(down_links.clone());
                 self.link_state.handle_report(now_ns, &self.network, relay, down_links);
                 self.report_failures(HintKind::Unreachable, |_, host| {
                     self.link_state.outages.relays.contains(&host)

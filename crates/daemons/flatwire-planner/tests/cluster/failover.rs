@@ -192,16 +192,16 @@ async fn follower_with_the_longer_log_replaces_a_stopped_leader_at_once() {
 #[tokio::test(start_paused = true)]
 async fn setups_keep_their_rate_when_round_trips_between_planners_get_longer() {
     let (mut cluster, _) = start_stable_cluster(3, 5).await;
-    let mut submitted_count = 0_usize;
-    for time_ms in 0..3_000 {
+    for time_ms in 0..1_800_usize {
         if time_ms == 200 {
             let followers = cluster.list_followers();
-            cluster.planner_delays_ms.extend(followers.into_iter().map(|id| (id, 50)));
+            cluster.planner_delays_ms.extend(followers.into_iter().map(|id| (id, 90)));
         }
-        cluster.submit_operation(INGRESS, create_open(&time_ms.to_string()));
-        submitted_count += 1;
+        for name in ["a", "b"] {
+            cluster.submit_operation(INGRESS, create_open(&format!("{name}{time_ms}")));
+        }
         cluster.advance_time(1).await;
-        assert!(submitted_count - cluster.results.len() < 150, "at {time_ms} ms");
+        assert!(2 * time_ms < cluster.results.len() + 400, "at {time_ms} ms");
     }
     cluster.results.values().cloned().map(expect_grant).for_each(drop);
 }
