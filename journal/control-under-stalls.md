@@ -1,0 +1,72 @@
+# The control plane on hosts that stall
+
+## Problem
+
+On 100 two-core hosts, release 0.10.0 had setups at a p99 of 1,702 ms, refused 319 for overload, and needed up to 40 s to protect a trip again. On 400
+hosts it collapsed: the median setup took 3.3 s, 24,722 were refused, and a failover took 3.6 s, while the leader used one of its eight cores. The targets are a p99 of
+200 ms through a leader crash, no such refusal, and trips protected within 1 s. The simulator showed none of this.
+
+## Reproduction
+
+The recorded traces lack the stalls of a host over its CPU quota. `lab simulate --throttled-relays N --throttle-ms MS` adds one in every 100 ms to the busiest relays
+and the planners'. The runs below use the grids and schedules of the real runs, `contended-a`, `--relay-input proxy` and `--disk-write-us 3000`. Each figure is one run.
+
+| Release 0.10.0, p50 / p99 of a setup in ms | No throttling | 15 ms | 25 ms |
+|---|---|---|---|
+| 100 relays, 20 throttled | 99 / 217 | 152 / 585 | 395 / 1,510, and 9 s to protect a trip |
+| 400 relays, 40 throttled | 117 / 386 | 229 / 1,082 | 12,828 / 14,193; 199 of 4,800 granted |
+
+## The limit
+
+Medians on 400 relays without throttling, in ms. A hop takes about 3 ms, and the leader is 4 to 12 hops from the ends of a flow.
+
+| Stage | 0.10.0 | Now | What remains |
+|---|---|---|---|
+| Client to leader | 16 | 19 | One way, with two proxies. The new leader was farther from the clients. |
+| Commit | 34 | 32 | One round trip between planners, and a disk write |
+| Wait for the egresses after it | 39 | 16 | What their round trip takes longer than the commit |
+| Reply, and the sender's session | 20 | 23 | One way, and the other home |
+
+So a setup costs about 100 ms, and the farthest 150. A failover adds two round trips between planners, which puts the setups that it catches at 200 to 260 ms.
+A crashed relay shows in the link state only after 100 to 135 ms, and a setup that was routed through it is then repeated.
+
+## Causes and changes
+
+| Cause | Change | Effect |
+|---|---|---|
+| Any packet that was delayed by 25 ms shrank the window. Log replication fell to 4 packets of 299 bytes a round trip; the real backbone carried 0.1 to 0.3 MB/s of its 5. | Only a queue that stands for 100 ms shrinks it, and never below what the route's narrowest link sends in 50 ms. | The collapse and the long failover. With the next three rows, 152 / 585 became 156 / 437. |
+| A failover probed the leader although its own relay had seen it exit | That relay probes for 5 ms and reports `Stopped`. One follower campaigns at once; a voter with a longer log supersedes it. | 200 to 100 ms; 410 to 80 ms with throttling; 75 and 147 ms on 100 real hosts |
+| After a crash, the first searches of 4,270 alarms preceded every open, and nearly all failed | Only trips hold back opens. Other repairs get a third of each job. | With searches of 300 µs: 1,093 refusals and a p99 of 2,951 ms became none and 692 ms |
+| A reply was dropped after 5 s, while the leader waited 20 s for it | Short replies live for 20 s | See [below](#suspected-wrong-answers) |
+| Egresses were instructed after the commit | They install the flow, disabled, during it | 23 ms at the median |
+| Each link that left service for a moment rerouted hundreds of flows: 800 a second in the simulation. Of 707 real outages, half ended within 0.2 s and four in five within 1 s. | A flow that is no trip, and still delivers, waits 1 s | Not timed alone |
+| After a transit relay's crash, probes on detours recovered one packet in a round trip | The link state makes both ends repeat all packets on the new route | The channel resumes after 137 ms, not 232; p99 from 361 to 315 ms |
+| A circuit's second repair ignored its own booked route | The leader tries that route beside the first replacement | It counted a protected flow as degraded |
+
+On 100 real hosts, without the last two rows and with a fixed least window, two runs had a p99 of 330 and 2,200 ms. No setup was refused for overload, and no flow was down at the end. Trips were
+protected within 353 and 670 ms, and the cold start took 1.5 and 2.4 s. In the second run most slow setups came from one control center, and I did not find out why.
+
+## Wrong guesses
+
+- I first halved the window at most, to 128 packets. That is 38 kB, or 1,300 setups a second at a round trip of 100 ms, and commits took 1 to 2.5 s in the
+  simulation with stalls of 25 ms. It is also too much for a slow link. The schedules are known, so the limit now follows them.
+- I wanted to delay repairs after a relay's outage too, since a stalled relay looks like a crashed one. That would slow every real crash, and a test forbids it.
+- `--planner-cores 1` overstates CPU time: a search then blocks the planner's heartbeats, which causes elections that threads would not.
+
+## Suspected wrong answers
+
+- **Flows that "accepted no further message".** The journals are lost, and neither the simulator nor four later real runs showed one. I found no path that drops a granted flow. The audit reported a flow
+  whose last message was rejected as expired sooner than its bound. An overstated age and one stall do that to an alarm that sends rarely. This is the likely cause, but it is not proven.
+- **Messages rejected because the flow was not open** were offered while its setup was still pending. They follow the setup latency.
+- **Capacity still booked after a machine stalled for 6 s.** A relay's reply expired during the stall, and the leader repeated its request only after 20 s. A few such waits exceed the test's 40 s. I found no
+  reservation that is never released, and a test with throttled relays now checks the final ledger.
+
+## Not built
+
+| Option | Assessment |
+|---|---|
+| A cost for links that have flapped lately, in control routes and new flows | The most promising next step: one throttled relay flaps 30 times a minute, and traffic returns to it each time. |
+| Each request on two disjoint routes | It doubles the control bytes on the hosts that are already the busiest, and the planner's own relay stays in common. |
+| Remembering failed repairs by their shape | Thousands of alarms without a repair cost the leader half a core, but no longer delay setups much. |
+| Granting a protected flow over a link that is out of service (K14) | The grant would be untrue. |
+| Less CPU time for a setup | The profile is flat: 42% admission and model, 10% allocator, 8% transport, and no function above 3%. |
