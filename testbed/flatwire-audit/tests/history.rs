@@ -405,6 +405,21 @@ fn only_a_verified_expiry_is_no_evidence_of_a_lost_grant() {
 }
 
 #[test]
+fn policing_is_no_evidence_of_a_lost_grant_if_the_sender_was_late() {
+    const POLICED: &str =
+        "the message exceeds the flow's burst_messages and peak_messages_per_second";
+    for (delay_ms, expected) in [(50, &[OwedRejection][..]), (0, &[OwedRejection, DroppedFlow])] {
+        assert_violations(expected, |run| {
+            run.add_event(5_000, Event::Fault, "crash_planner leader");
+            run.reject_message(3);
+            run.get_row(3, Event::Offered).time_ns += delay_ms * MS;
+            let row = run.get_row(3, Event::Rejected);
+            (row.detail, row.time_ns) = (POLICED, row.time_ns + delay_ms * MS);
+        });
+    }
+}
+
+#[test]
 fn measured_high_latency_excuses_no_miss_and_only_a_flow_without_another_route() {
     let cases: [(&[&'static str], &[ViolationKind]); 3] = [
         (&["crash_relay b", "high_latency_ms c>d 6500"], &[OwedMiss]),

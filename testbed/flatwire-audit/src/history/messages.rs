@@ -90,6 +90,9 @@ impl FlowAudit<'_> {
             // Such a rejection breaks P3, but is no evidence of a lost grant.
             let has_expired = record.is_reported_expired
                 && record.answer_ns.saturating_sub(offer.time_ns) >= self.get_bound_ns();
+            // So is that of a message which a stalled sender offered together with earlier ones.
+            let is_late_burst = record.is_reported_policed
+                && offer.time_ns >= self.replay_start_ns + message.time_ns + self.get_bound_ns();
             let (mut miss_cause, mut is_owed_everywhere) = (None, true);
             for (leg_index, last_delivery_row) in last_delivery_rows.iter_mut().enumerate() {
                 let is_owed = legs.get(leg_index).is_some_and(|leg| leg.is_owed(offer.time_ns));
@@ -105,7 +108,7 @@ impl FlowAudit<'_> {
                 for kind in self.iter_violations(&transfer, *last_delivery_row) {
                     violations
                         .add(kind, || self.describe_transfer(message_index, leg_index, &transfer));
-                    if kind == ViolationKind::OwedRejection && !has_expired {
+                    if kind == ViolationKind::OwedRejection && !has_expired && !is_late_burst {
                         rejecting_since_ns.get_or_insert(offer.time_ns);
                     }
                 }

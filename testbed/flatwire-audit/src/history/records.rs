@@ -14,6 +14,8 @@ use super::violation::{ViolationKind, Violations};
 const MAX_REASON_COUNT: usize = 32;
 /// Part of the reason with which an ingress that holds a flow's grant rejects a stale message.
 const EXPIRY_REASON: &str = "older than the flow's bound";
+/// The same for a message outside the flow's contract.
+const POLICING_REASON: &str = "exceeds the flow's burst_messages";
 
 pub(super) struct Grant {
     pub bound_ns: u64,
@@ -50,6 +52,8 @@ pub(super) struct MessageRecord {
     pub answer_ns: u64,
     /// Whether the message was rejected with [`EXPIRY_REASON`].
     pub is_reported_expired: bool,
+    /// Whether it was rejected with [`POLICING_REASON`].
+    pub is_reported_policed: bool,
     /// The index of the first destination's record in [`HistoryAuditor::destinations`].
     pub first_destination_index: usize,
 }
@@ -95,6 +99,7 @@ impl<'a> HistoryAuditor<'a> {
                 is_accepted: None,
                 answer_ns: u64::MAX,
                 is_reported_expired: false,
+                is_reported_policed: false,
                 first_destination_index,
             }
         }));
@@ -210,6 +215,7 @@ impl<'a> HistoryAuditor<'a> {
                 let previous = message.is_accepted.replace(row.event == Event::Accepted);
                 if row.event == Event::Rejected {
                     message.is_reported_expired = row.detail.as_ref().contains(EXPIRY_REASON);
+                    message.is_reported_policed = row.detail.as_ref().contains(POLICING_REASON);
                     self.count_rejection(row.detail.as_ref());
                 }
                 Ok(previous.map(|_| ViolationKind::ConflictingOutcome))
