@@ -39,24 +39,35 @@ A crashed relay shows in the link state only after 100 to 135 ms, and a setup th
 | After a crash, the first searches of 4,270 alarms preceded every open, and nearly all failed | Only trips hold back opens. Other repairs get a third of each job. | With searches of 300 µs: 1,093 refusals and a p99 of 2,951 ms became none and 692 ms |
 | A reply was dropped after 5 s, while the leader waited 20 s for it | Short replies live for 20 s | See [below](#suspected-wrong-answers) |
 | Egresses were instructed after the commit | They install the flow, disabled, during it | 23 ms at the median |
-| Each link that left service for a moment rerouted hundreds of flows: 800 a second in the simulation. Of 707 real outages, half ended within 0.2 s and four in five within 1 s. | A flow that is no trip, and still delivers, waits 1 s | Not timed alone |
+| Each link that left service for a moment rerouted hundreds of flows: 800 a second in the simulation. Of 707 real outages, half ended within 0.2 s and three in four within 0.5 s. | A flow that is no trip, and still delivers, waits 0.5 s | Not timed alone |
 | After a transit relay's crash, probes on detours recovered one packet in a round trip | The link state makes both ends repeat all packets on the new route | The channel resumes after 137 ms, not 232; p99 from 361 to 315 ms |
 | A circuit's second repair ignored its own booked route | The leader tries that route beside the first replacement | It counted a protected flow as degraded |
 
-On 100 real hosts, without the last two rows and with a fixed least window, two runs had a p99 of 330 and 2,200 ms. No setup was refused for overload, and no flow was down at the end. Trips were
-protected within 353 and 670 ms, and the cold start took 1.5 and 2.4 s. In the second run most slow setups came from one control center, and I did not find out why.
+These runs on 100 real hosts had a fixed least window, and lacked the last two rows. They differ in the declared latency and in how much their hosts were throttled.
+
+| | Target | Four runs | At 2,000 setups a second |
+|---|---|---|---|
+| Setups, p50 in ms | | 110; 118; 131; 150 | 277 |
+| Setups, p99 in ms | 200 | **330; 2,200; 2,263; 3,353** | **1,956** |
+| Refused for overload | 0 | 0; 0; **80**; 0 | **8,933** |
+| Last trip protected, in ms | 1,000 | 353; 670; **5,276; 1,063** | **4,727** |
+| Cold start, in s | 5 | 1.5; 2.4; 2.2; **5.6** | **22.8** |
+
+In the second run most slow setups came from one control center, and I did not find out why.
 
 ## Wrong guesses
 
 - I first halved the window at most, to 128 packets. That is 38 kB, or 1,300 setups a second at a round trip of 100 ms, and commits took 1 to 2.5 s in the
   simulation with stalls of 25 ms. It is also too much for a slow link. The schedules are known, so the limit now follows them.
 - I wanted to delay repairs after a relay's outage too, since a stalled relay looks like a crashed one. That would slow every real crash, and a test forbids it.
+- The delay after a link's outage was 1 s at first, also in the real runs. That broke the documented 1 s in which flows leave a failed link.
 - `--planner-cores 1` overstates CPU time: a search then blocks the planner's heartbeats, which causes elections that threads would not.
 
 ## Suspected wrong answers
 
-- **Flows that "accepted no further message".** The journals are lost, and neither the simulator nor four later real runs showed one. I found no path that drops a granted flow. The audit reported a flow
-  whose last message was rejected as expired sooner than its bound. An overstated age and one stall do that to an alarm that sends rarely. This is the likely cause, but it is not proven.
+- **Flows that "accepted no further message".** The first run's journals are lost. A later run at four times the load reported the same, and in the four flows that I traced, the audit was wrong. The sending host stalled, and then offered
+  several messages at once. The client library rejected one as outside the contract, and the flow's remaining messages expired on that host. The audit took the first rejection for a lost grant; it now counts it under P3 alone.
+  My earlier guess, an overstated age, was wrong for these. I found no path that drops a granted flow.
 - **Messages rejected because the flow was not open** were offered while its setup was still pending. They follow the setup latency.
 - **Capacity still booked after a machine stalled for 6 s.** A relay's reply expired during the stall, and the leader repeated its request only after 20 s. A few such waits exceed the test's 40 s. I found no
   reservation that is never released, and a test with throttled relays now checks the final ledger.

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_S, Route};
+use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS, Route};
 
 use super::Context;
 
-/// Four in five links returned to service within this time on 400 small hosts.
-const REPAIR_DELAY_NS: u64 = NS_PER_S;
+/// Three in four links returned to service within this time on 400 small hosts. The repair still ends within 1 s.
+const REPAIR_DELAY_NS: u64 = 500 * NS_PER_MS;
 
 #[derive(Default)]
 pub(super) struct RepairDelays {

@@ -284,7 +284,7 @@ async fn short_link_outage_reroutes_only_flows_that_are_trips_or_down() {
         |cluster: &Cluster| [0, 1, 2].map(|index| get_grant(cluster, index).version);
     for is_in_service in [false, true, false] {
         report_link(&mut cluster, is_in_service);
-        cluster.advance_time(800).await;
+        cluster.advance_time(400).await;
         assert_eq!(list_versions(&cluster), [2, 2, 1]);
     }
     cluster.wait_until(400, |cluster| list_versions(cluster) == [2, 2, 2]).await;
