@@ -24,6 +24,10 @@ use crate::topology::Outages;
 /// After this many failures, flows whose choices are full are not searched for any more.
 const MAX_FAILED_SEARCH_COUNT: usize = 50;
 
+/// Each restored trip can displace others. A round for the trips that is booked more often than this ends in its
+/// baseline anyway, so it restores all of them at once.
+const MAX_TRIP_BOOKING_COUNT: usize = 16;
+
 /// The bytes a second for online flows whose own capacity could not be booked.
 const ONLINE_SPARE_RATE: f64 = 1_200_000.0;
 
@@ -96,6 +100,7 @@ impl Optimizer<'_> {
         // Restrictions and trimming hardly move the control routes.
         let receipt_loads = ReceiptLoads::default().with_network(&self.network);
         receipt_loads.build_trees(&self.network);
+        let mut attempt_count = 0;
         let (mut ledger, order) = loop {
             let mut ledger = Ledger::new(Arc::new(self.network.clone()));
             ledger.receipt_loads = receipt_loads.clone();
@@ -107,7 +112,11 @@ impl Optimizer<'_> {
                 self.flows[index].is_guaranteed
                     && outcomes[index].as_ref().is_err_and(is_link_limit)
             };
-            let lost = order.into_iter().filter(is_lost).collect::<Vec<_>>();
+            let mut lost = order.iter().copied().filter(is_lost).collect::<Vec<_>>();
+            attempt_count += 1;
+            if self.attempt.has_only_trips && attempt_count > MAX_TRIP_BOOKING_COUNT && !lost.is_empty() {
+                lost = order.into_iter().filter(|&index| self.flows[index].is_guaranteed).collect();
+            }
             let lost_indices = Vec::from_iter(lost.iter().map(|&i| self.flows[i].forecast_index));
             lost.iter().for_each(|&index| self.flows[index].is_active = true);
             if lost.is_empty() || !self.restrict_lost_flows(&lost_indices)? {

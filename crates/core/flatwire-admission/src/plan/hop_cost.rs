@@ -23,13 +23,13 @@ type Lanes = [f64; LANE_COUNT];
 /// A value for each window of a link. The last lanes are padded with zeros.
 type Windows = ArrayVec<Lanes, { BUDGET_COUNT.div_ceil(LANE_COUNT) }>;
 
+#[inline]
 fn collect_windows(link: &LinkModel, get_value: impl Fn((usize, f64)) -> f64) -> Windows {
-    let to_lanes = |windows: &[(usize, f64)]| {
-        let mut lanes = [0.0; LANE_COUNT];
-        lanes.iter_mut().zip(windows).for_each(|(lane, &window)| *lane = get_value(window));
-        lanes
-    };
-    link.windows.chunks(LANE_COUNT).map(to_lanes).collect()
+    let mut windows = Windows::new();
+    (0..link.windows.len().div_ceil(LANE_COUNT)).for_each(|_| windows.push([0.0; LANE_COUNT]));
+    let values = windows.as_flattened_mut().iter_mut();
+    values.zip(&link.windows).for_each(|(value, &window)| *value = get_value(window));
+    windows
 }
 
 /// The p of a norm, which is a power of two. Squares and roots give the same bits on every platform.

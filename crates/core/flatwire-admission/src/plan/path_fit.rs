@@ -118,7 +118,7 @@ impl PathFitter<'_> {
         let levels = list_levels(&create_demand(0, 0), self.precision.level_count);
         let mut hop_costs = Hops::new();
         let mut best: Option<(f64, u64, Hops<u8>)> = None;
-        let mut options = Hops::from_iter(links.iter().map(|_| BudgetOptions::new()));
+        let mut options = vec![BudgetOptions::new(); links.len()];
         for spacing_ns in self.list_spacings_ns(&links, free_ns) {
             let budgets_ns = slack_ns - self.traffic.compute_spacing_delay_ns(spacing_ns);
             let demands = (0..links.len()).map(|hop_index| create_demand(spacing_ns, hop_index));

@@ -61,6 +61,8 @@ pub(super) struct Problem<'a> {
     pub setup_loads: Arc<SetupLoads>,
     /// Whether the trips are being planned alone, which is one stage of the progress.
     pub is_planning_trips: bool,
+    /// Whether only the admissions of the plan matter, since it tests advice.
+    pub is_trial: bool,
 }
 
 /// Returns whether `direction` is inside a site, between two relays that have leased links.
@@ -115,6 +117,7 @@ impl<'a> Problem<'a> {
             setup_groups: BTreeSet::new(),
             setup_loads: Arc::default(),
             is_planning_trips: false,
+            is_trial: false,
         };
         problem.report_progress("finding routes", 0, 1);
         let specs = Vec::from_iter(forecast.iter().map(|flow| &flow.spec));

@@ -98,6 +98,9 @@ impl<'a> Problem<'a> {
     ) -> Result<Solution, PlanError> {
         let rules = self.list_rules(SlotRule::Grow);
         let best = self.extend_previous(flows.clone(), &rules, attempt)?;
+        if self.is_trial && best.admits_all() {
+            return Ok(best);
+        }
         let mut min_periods_us =
             vec![self.get_first_min_period_us(attempt), self.options.min_period_us];
         min_periods_us.dedup();

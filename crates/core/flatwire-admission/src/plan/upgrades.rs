@@ -104,17 +104,23 @@ impl Search<'_> {
     /// Returns a plan for `rates_bps`. If it is enough, it is the one that the user would get, and
     /// the rates also admit as much in a running network.
     fn try_rates(&self, rates_bps: &[u64], has_headroom: bool) -> Result<Plan, PlanError> {
-        let mut plan = self.problem.plan_with_rates(rates_bps, false)?;
-        if self.is_enough(&plan, has_headroom) && self.problem.has_link_refusal(&plan) {
-            plan = self.problem.plan_with_rates(rates_bps, true)?;
-        }
-        if let Some(problem) = &self.running_problem
-            && self.is_enough(&plan, has_headroom)
-        {
-            let running = problem.plan_with_rates(rates_bps, true)?;
-            if !self.is_enough(&running, false) {
-                return Ok(running);
+        let plan_new = || {
+            let plan = self.problem.plan_with_rates(rates_bps, false)?;
+            match self.is_enough(&plan, has_headroom) && self.problem.has_link_refusal(&plan) {
+                true => self.problem.plan_with_rates(rates_bps, true),
+                false => Ok(plan),
             }
+        };
+        let plan_running = || Some(self.running_problem.as_ref()?.plan_with_rates(rates_bps, true));
+        // One plan leaves half of the cores idle, and most tries of a large forecast are enough.
+        let is_large = self.problem.forecast.len() >= LARGE_FLOW_COUNT;
+        let (plan, running) = rayon::join(plan_new, || is_large.then(plan_running));
+        let plan = plan?;
+        if self.is_enough(&plan, has_headroom)
+            && let Some(running) = running.unwrap_or_else(plan_running).transpose()?
+            && !self.is_enough(&running, false)
+        {
+            return Ok(running);
         }
         Ok(plan)
     }
@@ -300,7 +306,7 @@ pub fn find_upgrades(
     // With a previous plan, `problem` is the running network.
     let running_problem = (problem.previous.is_empty()
         && plan.network.circuits.iter_circuits().next().is_some())
-    .then(|| Problem::new(&running, forecast, &running_options));
+    .then(|| Problem { is_trial: true, ..Problem::new(&running, forecast, &running_options) });
     let search = Search { problem, running_problem, ideal, target_counts };
     let required = search.upgrade_plan(start, false)?;
     let upgrades = Upgrades {
