@@ -314,7 +314,7 @@ Every hunk from `9ccfe3c` to `964399d` that alters an existing test or checker w
 | `7795e4d`, `cb5adca`, `7b7c125` | The tests of relay load and of a tightened survivor follow new constants | Yes |
 | `19ab060` | The generator put at most 250 devices on a relay, because admission now refused the 770 of the largest grid | **No.** Reverted in `2ac8b4a`; such refusals now count in the run |
 
-The shorter [hold time](../docs/delay-bound.md#releasing-capacity) was derived independently, and its proof then read. It is sound
+The shorter [hold time](../crates/core/flatwire-admission/src/proof.md#releasing-capacity) was derived independently, and its proof then read. It is sound
 only because the planner computes the busy period again at the release. The independent derivation missed that the ingress can
 postpone a message by one more bound; the product's hold time covers that.
 

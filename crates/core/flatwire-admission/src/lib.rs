@@ -1,7 +1,7 @@
 //! Demand bounds, the link ledger, route search and dimensioning, without I/O.
 //!
 //! [`find_placement`] searches a [`Ledger`] snapshot, and [`Ledger::book_routes`] repeats the
-//! admission test on the current ledger. `docs/delay-bound.md` derives the test.
+//! admission test on the current ledger. `docs/delay-bound.md` states the test, and [`proof`] proves it.
 
 mod blocking;
 mod bound;
@@ -16,6 +16,8 @@ mod link;
 mod moves;
 mod plan;
 mod price;
+#[doc = include_str!("proof.md")]
+pub mod proof {}
 mod receipt_load;
 mod repair;
 mod reserve;

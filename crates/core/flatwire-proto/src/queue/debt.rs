@@ -1,7 +1,7 @@
 //! Guaranteed bytes that urgent spare records have used ahead of records that are not due soon.
 //!
 //! The control share repays them. A spare record takes such bytes only if no waiting guaranteed
-//! record is due before the repayment ends, so it makes none late. See `docs/delay-bound.md`.
+//! record is due before the repayment ends, so it makes none late. See `flatwire_admission::proof`.
 
 use flatwire_model::{NS_PER_S, Schedule};
 

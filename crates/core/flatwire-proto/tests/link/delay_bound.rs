@@ -1,4 +1,4 @@
-//! The per-hop guarantee, and the nearby designs that break it (`docs/delay-bound.md`).
+//! The per-hop guarantee, and the nearby designs that break it (`flatwire_admission::proof`).
 
 use flatwire_model::{ControlPriority, MAX_BLOCKING_BYTES, Schedule, compute_record_bytes};
 use flatwire_proto::LinkState;
