@@ -26,6 +26,20 @@ The estimate refuses no flow. Its constants come from one kind of virtual machin
 **What the slack costs.** On 100 relays with the recording `contended-a` and proxies, 4, 5 and 4 of 6,459 trips were missed with no limit, with the search and with the hard 4,000. The median latencies were 11.2, 12.7 and 12.3 ms.
 A recording's stalls do not grow with the load, so this shows only the cost.
 
+## Slack that the hosts did not need
+
+On 100 real hosts with 1.7 ms declared, the routes of 8 hops had 10 ms of periods, and the last alarm of the burst took 32 ms on quiet hosts. A real burst takes about its *largest* budget, and the cheapest plan gives one leased hop
+almost all the slack. The burst's time below is an estimate: that budget, plus 1.3 ms and 0.85 periods a hop, on the faster route.
+
+| 100 relays with the load of 400 | Periods of 8 hops, ms | Burst: last; 99%; median, ms | Cover |
+|---|---|---|---|
+| Before | 8.3 | 36.7; 36.7; 21.1 | 5.3 / 6.4 |
+| A trip's weight grows with the square of its hops beyond 3 | 8.0 | 36.7; 36.7; 21.1 | 5.2 / 6.5 |
+| The same, and no budget over 25% of the bound | 8.1 | 22.0; 21.1; 17.3 | 7.1 / 6.9 |
+| **Beyond 2 hops, and 30%** | 8.0 | 24.0; 22.3; 18.0 | 6.3 / 6.1 |
+
+On 400 relays, limits of 32% and 25% cost 2% and 4% of the cover between sites.
+
 ## The wrong lead: bytes
 
 In the first 400-host run, every host above 57 MB/s delayed all its packets, and none below 36 did. I added a price on an interface's bytes. The cause was in fact the pacer's share of its core, which grows with the bytes that it seals;

@@ -114,7 +114,10 @@ impl Optimizer<'_> {
             };
             let mut lost = order.iter().copied().filter(is_lost).collect::<Vec<_>>();
             attempt_count += 1;
-            if self.attempt.has_only_trips && attempt_count > MAX_TRIP_BOOKING_COUNT && !lost.is_empty() {
+            if self.attempt.has_only_trips
+                && attempt_count > MAX_TRIP_BOOKING_COUNT
+                && !lost.is_empty()
+            {
                 lost = order.into_iter().filter(|&index| self.flows[index].is_guaranteed).collect();
             }
             let lost_indices = Vec::from_iter(lost.iter().map(|&i| self.flows[i].forecast_index));

@@ -2,8 +2,9 @@
 //!
 //! Harm is in the unit of the [periods](super::periods): about a hundredth of the risk to a trip without slack.
 
-use flatwire_model::{DirectedLinkId, RelayId, Schedule};
+use flatwire_model::{DirectedLinkId, FlowClass, RelayId, Schedule};
 
+use super::flows::FlowState;
 use super::optimizer::Optimizer;
 use super::periods::COVER_HARM;
 use crate::host_cost::{
@@ -24,6 +25,9 @@ const MAX_BYTE_PRICE: f64 = 4.0;
 /// The growth of a slot from which the price of a byte is taken. It is one standard cell, since some costs count those.
 const PRICE_STEP_BYTES: u16 = flatwire_model::STANDARD_CELL_BYTES;
 
+/// The part of its bound that a trip or an alarm takes on one hop.
+const MAX_BUDGET_PERCENT: u64 = 30;
+
 fn compute_utilization_harm(utilization: f64) -> f64 {
     let ratio = utilization / TARGET_UTILIZATION;
     let curved = ratio.min(MAX_CURVED_RATIO);
@@ -42,6 +46,16 @@ pub(super) fn compute_host_harm(load: HostLoad, core_count: u32) -> f64 {
 impl Optimizer<'_> {
     pub(crate) fn has_host_prices(&self) -> bool {
         self.problem.options.host_pool != HostPool::Unknown && !self.attempt.has_only_trips
+    }
+
+    /// Returns the largest budget that `flow` should have on one hop. A real burst takes about its largest budget, not
+    /// their sum, and survives stalls with the rest of its bound.
+    pub(crate) fn compute_max_budget_ns(&self, flow: &FlowState) -> u64 {
+        let is_urgent = matches!(flow.spec.class, FlowClass::Trip | FlowClass::Alarm);
+        match is_urgent && self.has_host_prices() {
+            true => flow.traffic.bound_ns * MAX_BUDGET_PERCENT / 100,
+            false => u64::MAX,
+        }
     }
 
     /// Moves the weight of each direction toward the price that the present schedules give its two hosts, so that

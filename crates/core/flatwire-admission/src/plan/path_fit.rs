@@ -49,6 +49,8 @@ pub(super) struct PathFitter<'a> {
     pub traffic: Traffic,
     pub norm: Norm,
     pub precision: Precision,
+    /// A larger budget is chosen only if `ledger` requires it.
+    pub max_budget_ns: u64,
     pub get_background: &'a dyn Fn(DirectedLinkId) -> Background,
     /// If present, only budgets that pass this ledger's test are chosen.
     pub ledger: Option<(&'a Ledger, Share)>,
@@ -146,7 +148,7 @@ impl PathFitter<'_> {
                     while units_ns < added_ns && units_ns <= spare_ns {
                         (unit_count, units_ns) = (unit_count + 1, units_ns + unit_ns);
                     }
-                    if units_ns > spare_ns {
+                    if units_ns > spare_ns || BUDGET_GRID_NS[index] > self.max_budget_ns {
                         break;
                     }
                     // Of the budgets that take the same units, the last is the cheapest.

@@ -43,6 +43,8 @@ const LIMIT_STEPS: [(u32, f64); 4] =
     [(4_000, 0.5), (4_000, MAX_WAIT_SHARE), (8_000, 1.0), (MAX_PERIOD_US, f64::MAX)];
 /// Under a host's limit, a trip's path counts as this many other paths.
 const TRIP_WEIGHT: f64 = 100.0;
+/// A longer path meets more stalls with less slack, so its weight grows with the square of its hops.
+const SHORT_TRIP_HOP_COUNT: f64 = 2.0;
 /// The harm of one byte a nanosecond of further cover.
 pub(super) const COVER_HARM: f64 = 30_000.0;
 /// The harm of each millisecond of a period to each trip whose copies can cross the link.
@@ -83,7 +85,10 @@ impl PeriodPath<'_> {
             (true, _) => REPLACEMENT_WEIGHT * wait_share * wait_share * wait_share,
             (false, _) => wait_share * wait_share * wait_share,
         };
-        risk * f64::from(self.path_count) * if self.is_trip { TRIP_WEIGHT } else { 1.0 }
+        let hop_ratio = (self.directions.len() as f64 / SHORT_TRIP_HOP_COUNT).max(1.0);
+        let length_factor = if self.is_replacement { 1.0 } else { hop_ratio * hop_ratio };
+        risk * f64::from(self.path_count)
+            * if self.is_trip { TRIP_WEIGHT * length_factor } else { 1.0 }
     }
 }
 
