@@ -75,3 +75,18 @@ The grids that alternated variants had p = 0.73, 0.059, 0.019 and, on four cores
 - **My first design was wrong about the phase.** It woke after the slot time, to need one read only. Its cells left 130 µs later and arrived 400 µs later, because the interface's process then waited behind the tick. Waking earlier has one read nearly as often.
 - **The spinner** on four-core hosts cut the late slots from 25 to 22 per 1,000, but raised the far end's p90 from 2.5 to 2.9 ms. It gained only on 32 cores, so it now needs 16, and a control center no longer gets it unless it is busy.
 - **Late slots are missed by far.** The release is 80 µs later than before, so a stall that is that much shorter makes a slot late. A probe that only sleeps and sends was 0.7 ms late in 5 to 28 slots of 1,000 on such hosts.
+
+## Later changes
+
+**A window is padded for its own slots and arrivals.** Both are public. Before, a link with a period of 4 ms lengthened all four windows of a relay that also had one of 1 ms. The gaps now follow the cells of a slot:
+a gateway with 14 links of jumbo cells had spun for 0.2 cores in gaps that were sized for calls of 25 cells. Neither change was measured alone.
+
+**At 200,000 cells a second** little changed. Four alternating runs of `bench relay --duration-s 4` on a quiet 32-core host:
+
+| | Release 0.10.0 | Now |
+|---|---|---|
+| Highest rate, thousand cells a second | 289; 304; 289; 304 | 281; 289; 289; 289 |
+| Late cells per million | 539; 0; 67; 169 | 0; 236; 1,079; 67 |
+
+Each figure for late cells is one or two episodes, with empty cells as often as with full ones, and the latest cell left 0.1 to 0.6 ms past the limit. The work is 54% of the core, so filling on other cores would not help.
+The last call is planned up to 0.9 ms after the slot time, and any longer interruption than the rest makes it late. The highest rate may have fallen by 3%, which I did not trace.

@@ -1,7 +1,8 @@
-//! Measures the late slots and the CPU time of a quiet pacer, on each of five or more hosts.
+//! Measures the late slots and the CPU time of a quiet pacer, on each host of a ring.
 //!
-//! Run `late_slots INDEX START_UNIX_S DURATION_S HOST...` as root on every host, with its `INDEX` in the
-//! list. Each has four links of 1,400 bytes a millisecond, and a thread that imitates the event loop.
+//! Run `late_slots INDEX LINK_COUNT START_UNIX_S DURATION_S HOST...` as root on every host, with its
+//! `INDEX` in the list. Each has an even `LINK_COUNT` of links with 1,400 bytes a millisecond, and a
+//! thread that imitates the event loop.
 
 use std::error::Error;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -16,15 +17,16 @@ use flatwire_sys::thread::{avoid_cpu, set_realtime_priority};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-/// A link's peer is this many hosts further in the list. Links `2n` and `2n + 1` are opposite.
-const DISTANCES: [isize; 4] = [1, -1, 2, -2];
 const FIRST_UDP_PORT: u16 = 9_100;
 /// The event loop's tick follows each slot by this time, and runs for `TICK_WORK_NS`.
 const TICK_OFFSET_NS: u64 = 500 * NS_PER_US;
 const TICK_WORK_NS: u64 = 200 * NS_PER_US;
 
-fn list_addresses(host_index: usize, hosts: &[String]) -> Result<Vec<PortAddress>> {
-    let create_address = |(distance, link_index): (isize, u8)| {
+/// Links `2n` and `2n + 1` lead to the hosts `n + 1` after and before this one in `hosts`.
+fn list_addresses(host_index: usize, link_count: u8, hosts: &[String]) -> Result<Vec<PortAddress>> {
+    let create_address = |link_index: u8| {
+        let distance =
+            isize::from(link_index / 2 + 1) * if link_index.is_multiple_of(2) { 1 } else { -1 };
         let peer_index = (host_index as isize + distance).rem_euclid(hosts.len() as isize) as usize;
         let [local_port, peer_port] =
             [link_index, link_index ^ 1].map(|index| FIRST_UDP_PORT + u16::from(index));
@@ -33,16 +35,16 @@ fn list_addresses(host_index: usize, hosts: &[String]) -> Result<Vec<PortAddress
             (([0; 4], local_port).into(), peer.ok_or("a host has no IPv4 address")?);
         Ok(PortAddress { port: PortIndex(link_index), local, peer, dscp: 0 })
     };
-    DISTANCES.into_iter().zip(0..).map(create_address).collect()
+    (0..link_count).map(create_address).collect()
 }
 
 /// Returns the slots, the late or skipped slots and the pacer threads' CPU nanoseconds so far.
-fn read_counters(pacer: &mut PacerHandle) -> Result<[u64; 3]> {
+fn read_counters(pacer: &mut PacerHandle, link_count: usize) -> Result<[u64; 3]> {
     pacer.send_command(ForwarderCommand::ReportStatistics).map_err(|_| "the ring is full")?;
-    let ([mut slot_count, mut late_count, mut cpu_ns], mut link_count) = ([0; 3], 0);
-    while link_count < DISTANCES.len() {
+    let ([mut slot_count, mut late_count, mut cpu_ns], mut report_count) = ([0; 3], 0);
+    while report_count < link_count {
         if let Some(ForwarderEvent::Statistics { statistics, .. }) = pacer.poll_event() {
-            link_count += 1;
+            report_count += 1;
             slot_count += statistics.sent_cells + statistics.skipped_slots;
             late_count += statistics.late_slots + statistics.skipped_slots;
         }
@@ -59,15 +61,16 @@ fn read_counters(pacer: &mut PacerHandle) -> Result<[u64; 3]> {
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args());
-    let [_, host_index, start_s, duration_s, hosts @ ..] = &arguments[..] else {
-        return Err("usage: late_slots INDEX START_UNIX_S DURATION_S HOST...".into());
+    let [_, host_index, link_count, start_s, duration_s, hosts @ ..] = &arguments[..] else {
+        return Err("usage: late_slots INDEX LINK_COUNT START_UNIX_S DURATION_S HOST...".into());
     };
     let (host_index, start) =
         (host_index.parse()?, UNIX_EPOCH + Duration::from_secs(start_s.parse()?));
-    let (addresses, mut network) = (list_addresses(host_index, hosts)?, Network::default());
+    let (addresses, mut network) =
+        (list_addresses(host_index, link_count.parse()?, hosts)?, Network::default());
     // A relay's identifier determines its phase.
     let add_relay = |index| network.add_relay(&format!("r{index}"), SiteId(0));
-    let relays = (0..=host_index + DISTANCES.len()).map(add_relay);
+    let relays = (0..=host_index + addresses.len()).map(add_relay);
     let relays = relays.collect::<std::result::Result<Vec<_>, _>>()?;
     let schedules = [Schedule { cell_bytes: 1_400, ..Schedule::default() }; 2];
     for &neighbor in &relays[host_index + 1..] {
@@ -83,7 +86,7 @@ fn main() -> Result<()> {
     set_realtime_priority(10)?;
     sleep(Duration::from_millis(100));
 
-    let (initial, start_ns) = (read_counters(&mut pacer)?, clock.now_ns());
+    let (initial, start_ns) = (read_counters(&mut pacer, addresses.len())?, clock.now_ns());
     let end = start + Duration::from_secs_f64(duration_s.parse()?);
     while SystemTime::now() < end {
         sleep_for(NS_PER_MS - (clock.now_ns() - phase_ns) % NS_PER_MS);
@@ -92,7 +95,7 @@ fn main() -> Result<()> {
             pacer.poll_event();
         }
     }
-    let counters = read_counters(&mut pacer)?;
+    let counters = read_counters(&mut pacer, addresses.len())?;
     let [slot_count, late_count, cpu_ns] =
         std::array::from_fn(|index| counters[index] - initial[index]);
     let core_count = cpu_ns as f64 / (clock.now_ns() - start_ns) as f64;
