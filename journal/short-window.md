@@ -90,3 +90,25 @@ a gateway with 14 links of jumbo cells had spun for 0.2 cores in gaps that were 
 
 Each figure for late cells is one or two episodes, with empty cells as often as with full ones, and the latest cell left 0.1 to 0.6 ms past the limit. The work is 54% of the core, so filling on other cores would not help.
 The last call is planned up to 0.9 ms after the slot time, and any longer interruption than the rest makes it late. The highest rate may have fallen by 3%, which I did not trace.
+
+## The long pilot
+
+The question was whether the default padding of the tick suffices, with its CPU time [held constant](tick-budget.md). Each row has two grids, so 20 two-core hosts, and 1,000 blocks. Other tenants took 0.3 cores of the mean host.
+
+| Tick | z | p | Event loop, ms a second: calm / more in storm | Pacer | Overrun: more in storm, µs | Setups granted, % |
+|---|---|---|---|---|---|---|
+| Default | 2.3, 0.1, 3.2 | 0.044 | 212 / 0.4 | 266 / 0.3 | 0.15 | 99; 98 |
+| `work_us = 400` | −2.9, −0.1, 3.9 | 0.52 | 351 / 0.3 | 258 / 0.8 | 0.26 | 99; **59** |
+
+Both tests would have detected a shift of 1 µs. The first p-value is from the late cells of one sender (z 3.7), on a relay that serves a planner. With the default, hosts also received 0.7% fewer packets in storm,
+counting those that carry their tunnel (z −9). No capture showed that, and I did not trace it.
+
+## The final run
+
+Chosen before it ran. It uses one build of the release's code, with default settings, and hosts as they come.
+
+1. **The test:** two grids, so 20 two-core hosts, with seed 221 and 1,500 blocks. One pooled test at 1% over both ends of all links decides.
+2. **The positive control:** one further grid with `--no-proxies`, seed 222 and 300 blocks.
+3. On its hosts afterwards, the layout of a gateway: clients on their first home's host, and planners behind proxies. Seed 223, 600 blocks.
+4. On those hosts last, `late_slots` with 4 and 10 links, alternately with release 0.10.0.
+5. One grid of one-core relays, with seed 224 and 900 blocks.
