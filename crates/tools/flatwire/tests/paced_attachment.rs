@@ -18,7 +18,10 @@ use flatwire_model::{Credential, Principal, RelayId, Role};
 use flatwire_relay::ManagementClient;
 use flatwire_setup::read_fingerprint;
 use futures_util::future::join_all;
+use nix::sys::ptrace;
 use nix::sys::signal::Signal;
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
 use ring::certificates::{Certificates, create_principal, expect_connect_error};
 use ring::{
     Process, Ring, collect_deliveries, connect_client, create_command, create_flow_options,
@@ -377,6 +380,32 @@ async fn trip_takes_the_other_home_while_a_proxy_or_a_home_stalls() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn trip_is_delivered_while_the_frame_writer_stalls() {
+    let site = Site::start(Role::Endpoint).await;
+    let proxy = site.start_proxy("scada", site.get_relay_address(), &[]);
+    collect_deliveries(&site.ring.connect_receiver("breaker").await);
+    let client = site.connect_through_proxy().await;
+    let flow = open_flow(&client, "trip", create_flow_options(&["breaker"])).await;
+    retry_until_ok(async || {
+        send_until_confirmed(&flow).await;
+        let threads = std::fs::read_dir(format!("/proc/{}/task", proxy.0.id())).unwrap();
+        let writer = threads.flatten().find(|thread| {
+            std::fs::read(thread.path().join("comm")).is_ok_and(|name| name == b"frame-writer\n")
+        });
+        let writer_id =
+            Pid::from_raw(writer.unwrap().file_name().to_str().unwrap().parse().unwrap());
+        // This stops only that thread. It may hold the connection's lock, which fails the attempt.
+        ptrace::seize(writer_id, ptrace::Options::empty()).unwrap();
+        ptrace::interrupt(writer_id).unwrap();
+        waitpid(writer_id, Some(WaitPidFlag::__WALL)).unwrap();
+        let outcomes = flow.send_and_wait("OPEN").await;
+        ptrace::detach(writer_id, None).unwrap();
+        (outcomes == Ok(vec![Outcome::Confirmed])).then_some(()).ok_or(outcomes)
+    })
+    .await;
 }
 
 #[tokio::test]

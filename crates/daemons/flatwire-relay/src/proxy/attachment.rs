@@ -1,5 +1,5 @@
 //! The proxy's end of an attachment. A thread of its own writes the frames, so that no client's
-//! work moves them.
+//! work moves them. The reader writes them while that thread's virtual core is stalled.
 
 use std::convert::Infallible;
 use std::io;
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flatwire_api::{MAX_REPLY_BYTES, PacedConnector};
 use flatwire_attachment::{FrameTick, MAX_CONNECTION_COUNT, Multiplexer, PacedConnection};
+use flatwire_model::NS_PER_US;
 use flatwire_sys::clock::{read_unslewed_time_ns, sleep_for};
 use flatwire_sys::thread::{disable_timer_slack, set_realtime_priority};
 use tokio::io::Interest;
@@ -19,6 +20,8 @@ use tokio::task::JoinSet;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long an error of the writer waits for one of the reader.
 const READ_ERROR_TIMEOUT: Duration = Duration::from_millis(10);
+/// The reader writes a frame that is overdue by this much. An ordinary wake-up is less late.
+const MAX_WRITER_DELAY_NS: u64 = 300 * NS_PER_US;
 /// That of a pacer, and above a gateway's.
 const WRITER_PRIORITY: i32 = 50;
 
@@ -29,7 +32,27 @@ pub(super) struct ProxyAttachment {
     tasks: JoinSet<io::Error>,
 }
 
-fn lock_connection(connection: &Mutex<PacedConnection>) -> MutexGuard<'_, PacedConnection> {
+/// A connection with the time of its next frame.
+struct ScheduledConnection {
+    frames: PacedConnection,
+    send_ns: u64,
+}
+
+impl ScheduledConnection {
+    /// Writes the frame of `send_ns`, and those of any later ticks up to `now_ns`.
+    fn write_frames(&mut self, now_ns: u64) -> io::Result<()> {
+        let tick_ns = self.frames.get_peer_tick_ns();
+        let tick_count = 1 + now_ns.saturating_sub(self.send_ns) / tick_ns;
+        let tick = FrameTick { count: tick_count, length_ns: tick_ns, send_ns: now_ns };
+        self.frames.seal_frames(tick, SILENCE_TIMEOUT)?;
+        self.frames.write_frames()?;
+        self.send_ns = (self.send_ns + tick_count * tick_ns)
+            .saturating_add_signed(self.frames.take_phase_step_ns());
+        Ok(())
+    }
+}
+
+fn lock_connection(connection: &Mutex<ScheduledConnection>) -> MutexGuard<'_, ScheduledConnection> {
     connection.lock().expect("no thread panics while it holds the connection")
 }
 
@@ -54,7 +77,10 @@ impl ProxyAttachment {
             multiplexer.clone(),
             Some(frame_bytes),
         )?;
-        let connection = Arc::new(Mutex::new(connection));
+        let connection = Arc::new(Mutex::new(ScheduledConnection {
+            frames: connection,
+            send_ns: read_unslewed_time_ns(),
+        }));
         let (error_sender, writer_error) = oneshot::channel();
         let weak_connection = Arc::downgrade(&connection);
         let run_writer =
@@ -90,7 +116,7 @@ impl ProxyAttachment {
 /// duplicate of the connection's socket, for its readiness.
 async fn read_frames(
     socket: &TcpStream,
-    connection: &Mutex<PacedConnection>,
+    connection: &Mutex<ScheduledConnection>,
     start_sender: oneshot::Sender<()>,
 ) -> io::Result<Infallible> {
     let mut start_sender = Some(start_sender);
@@ -98,34 +124,39 @@ async fn read_frames(
         let read_once = || {
             let mut connection = lock_connection(connection);
             // The relay opens no stream.
-            if connection.read_frames(read_unslewed_time_ns, |_, _| {})? > 0 {
+            if connection.frames.read_frames(read_unslewed_time_ns, |_, _| {})? > 0 {
                 start_sender.take().map(|sender| sender.send(()));
             }
+            let now_ns = read_unslewed_time_ns();
+            if now_ns > connection.send_ns + MAX_WRITER_DELAY_NS {
+                connection.write_frames(now_ns)?;
+            }
             // This waits for the next frame without a further system call.
-            connection.has_unread_bytes().then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
+            connection
+                .frames
+                .has_unread_bytes()
+                .then_some(())
+                .ok_or(io::ErrorKind::WouldBlock.into())
         };
         socket.async_io(Interest::READABLE, read_once).await?;
     }
 }
 
 /// Writes a frame in every tick, until `connection` is dropped or fails.
-fn write_frames(connection: &Weak<Mutex<PacedConnection>>) -> io::Result<()> {
+fn write_frames(connection: &Weak<Mutex<ScheduledConnection>>) -> io::Result<()> {
     if let Err(error) = set_realtime_priority(WRITER_PRIORITY) {
         tracing::warn!(%error, "frames have normal priority, so the load can delay them; raise RLIMIT_RTPRIO");
         disable_timer_slack()?;
     }
-    let mut send_ns = read_unslewed_time_ns();
+    let mut send_ns = 0_u64;
     loop {
         sleep_for(send_ns.saturating_sub(read_unslewed_time_ns()));
         let Some(connection) = connection.upgrade() else { return Ok(()) };
         let mut connection = lock_connection(&connection);
-        let tick_ns = connection.get_peer_tick_ns();
-        let now_ns = read_unslewed_time_ns();
-        let tick_count = 1 + now_ns.saturating_sub(send_ns) / tick_ns;
-        let tick = FrameTick { count: tick_count, length_ns: tick_ns, send_ns: now_ns };
-        connection.seal_frames(tick, SILENCE_TIMEOUT)?;
-        connection.write_frames()?;
-        send_ns =
-            (send_ns + tick_count * tick_ns).saturating_add_signed(connection.take_phase_step_ns());
+        // Otherwise the reader has written that frame.
+        if connection.send_ns == send_ns {
+            connection.write_frames(read_unslewed_time_ns())?;
+        }
+        send_ns = connection.send_ns;
     }
 }
