@@ -13,7 +13,6 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, socko
 use nix::sys::time::TimeSpec;
 use socket2::SockRef;
 
-use crate::arrival::ReadTime;
 use crate::frame::{FRAME_BYTES_RANGE, FRAME_HEADER_BYTES, FrameError, FrameHeader};
 use crate::multiplexer::{Multiplexer, Service};
 use crate::phase::compute_phase_step_ns;
@@ -57,7 +56,6 @@ pub struct PacedConnection {
     has_unread_bytes: bool,
     /// Receives the kernel's timestamp of a read.
     control_buffer: Vec<u8>,
-    previous_read: Option<ReadTime>,
     /// The received start of a frame.
     plaintext: Vec<u8>,
     outgoing_frame: Vec<u8>,
@@ -101,7 +99,6 @@ impl PacedConnection {
             read_buffer: Vec::new(),
             has_unread_bytes: false,
             control_buffer: nix::cmsg_space!(TimeSpec),
-            previous_read: None,
             plaintext: Vec::new(),
             outgoing_frame: Vec::new(),
             wait_us: None,
@@ -122,17 +119,8 @@ impl PacedConnection {
         read_clock_ns: impl FnOnce() -> u64,
         mut accept_stream: impl FnMut(Service, MessageStream),
     ) -> io::Result<usize> {
-        let (byte_count, timestamp_ns) = self.receive_bytes()?;
-        let (wall_time_ns, read_ns) = (read_wall_time_ns(), read_clock_ns());
-        let read = ReadTime { wall_time_ns, local_ns: read_ns };
-        let arrival_ns = (self.previous_read.replace(read).zip(timestamp_ns))
-            .map_or(read_ns, |(previous, timestamp_ns)| {
-                read.compute_arrival_ns(previous, timestamp_ns)
-            });
-        self.wait_us = timestamp_ns
-            .and_then(|timestamp_ns| wall_time_ns.checked_sub(timestamp_ns))
-            .filter(|&wait_ns| wait_ns < self.peer_tick_ns)
-            .map(|wait_ns| (wait_ns / NS_PER_US) as u16);
+        let byte_count = self.receive_bytes()?;
+        let read_ns = read_clock_ns();
         self.has_unread_bytes = byte_count == self.read_buffer.len();
         let mut ciphertext = &self.read_buffer[..byte_count];
         loop {
@@ -154,12 +142,12 @@ impl PacedConnection {
             }
             let Some(frame) = remaining.split_off(..usize::from(frame_bytes)) else { break };
             // A pong in this frame must get limits that include it, or a pause could go unnoticed.
-            if let (Some(estimator), [sent_ns @ (1..), peer_arrival_ns]) =
+            if let (Some(estimator), [sent_ns @ (1..), peer_read_ns]) =
                 (&mut self.offset_estimator, header.echo_ns)
             {
                 estimator.add_sample(OffsetLimits::measure(
                     sent_ns,
-                    peer_arrival_ns,
+                    peer_read_ns,
                     header.send_ns,
                     read_ns,
                 ));
@@ -170,7 +158,7 @@ impl PacedConnection {
             self.peer_tick_ns = (u64::from(tick_us) * NS_PER_US).clamp(MIN_TICK_NS, MAX_TICK_NS);
             self.phase_step_ns =
                 wait_us.map_or(0, |wait_us| compute_phase_step_ns(wait_us, self.peer_tick_ns));
-            self.echo_ns = [header.send_ns, arrival_ns];
+            self.echo_ns = [header.send_ns, read_ns];
             self.silent_ns = 0;
             self.burst_frame_count += u64::from(header.is_burst);
             frame_count += 1;
@@ -184,23 +172,23 @@ impl PacedConnection {
         self.has_unread_bytes
     }
 
-    /// Returns the number of bytes, and the kernel's timestamp of the last of them.
-    fn receive_bytes(&mut self) -> io::Result<(usize, Option<u64>)> {
+    fn receive_bytes(&mut self) -> io::Result<usize> {
         let frame_bytes = usize::from(self.frame_bytes.unwrap_or(*FRAME_BYTES_RANGE.start()));
         self.read_buffer.resize(MAX_READ_FRAME_COUNT * frame_bytes, 0);
         let mut buffers = [IoSliceMut::new(&mut self.read_buffer)];
         let control = &mut self.control_buffer;
         let descriptor = self.socket.as_raw_fd();
         let message = recvmsg::<()>(descriptor, &mut buffers, Some(control), MsgFlags::empty())?;
-        let timestamp_ns = match message.cmsgs()?.next() {
-            Some(ControlMessageOwned::ScmTimestampns(time)) => {
-                Some(Duration::from(time).as_nanos() as u64)
-            }
-            _ => None,
-        };
+        if let Some(ControlMessageOwned::ScmTimestampns(arrival)) = message.cmsgs()?.next() {
+            let wait_ns =
+                read_wall_time_ns().checked_sub(Duration::from(arrival).as_nanos() as u64);
+            self.wait_us = wait_ns
+                .filter(|&wait_ns| wait_ns < self.peer_tick_ns)
+                .map(|wait_ns| (wait_ns / NS_PER_US) as u16);
+        }
         match message.bytes {
             0 => Err(io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the connection")),
-            byte_count => Ok((byte_count, timestamp_ns)),
+            byte_count => Ok(byte_count),
         }
     }
 

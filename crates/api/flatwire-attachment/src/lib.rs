@@ -9,7 +9,7 @@
 //! | Part | Fields, with their bytes |
 //! |---|---|
 //! | Header | The frame's size (2), which the relay copies from the first frame; the wait in µs of the other direction's last frame (2), or 65,535, or 65,534 in a further frame for a burst; the tick in µs (2), which the proxy copies |
-//! | Times, in ns | No later than this frame's departure (8); that field of the other direction's last frame (8), or 0; by when that frame had arrived (8). From these the proxy adds `proxy_limits` to each `pong` |
+//! | Times, in ns | No later than this frame's departure (8); that field of the other direction's last frame (8), or 0; when that frame had been read (8). From these the proxy adds `proxy_limits` to each `pong` |
 //! | Chunks | Kind (1), with 0x80 for urgent and 0x40 for an item's last chunk; stream (4); length (2); at most 512 bytes |
 //! | Padding | Zeros |
 //!
@@ -21,7 +21,6 @@
 //! | 4, credit | Bytes (4) that return to the sender's window of 4 MiB. A message counts its length plus 64, and at most half of the window |
 //! | 5, reset | The receiver is gone |
 
-mod arrival;
 mod connection;
 mod frame;
 mod lane;
