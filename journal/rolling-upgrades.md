@@ -63,8 +63,8 @@ Batches color a hypergraph, with a connectivity test on top. The figures are for
 
 | Grid | Batches | Lower bound (a clique) | Time |
 |---|---|---|---|
-| Mesh | 16 | MESH_CLIQUE | MESH_TIME |
-| Rings | 10 | RINGS_CLIQUE | RINGS_TIME |
+| Mesh | 16 | 15 | 1.8 s |
+| Rings | 10 | Not computed | 1.5 s |
 
 A plan is valid only until the first restart, since repairs move flows. The command is therefore made to be repeated, and waits for the grid to recover.
 In the mesh, 11,567 of the 12,000 endpoints have one home, so their relay's restart interrupts them in any order.
@@ -77,8 +77,11 @@ In the mesh, 11,567 of the 12,000 endpoints have one home, so their relay's rest
 |---|---|---|---|---|---|
 | 1 | 14 | 4,553; 0 | 0.62 s | 4; 9 or 10 | 112 s |
 | 2 | 16 | 5,495; 0 | 0.97 s | 6; 8 or 9 | 128 s |
-RESULT_ROWS
+| 1, on a host that stalled 5% of the time | 17 | 7,760; 0 | 3.9 s | 6; 8 to 10 | 176 s |
+
 - **Restarting an active gateway loses the trips of about 160 ms**, at 50 a second, with an alarm. The standby needs 120 ms of silence, and then a new session. A handover without a loss needs two receivers of one
   endpoint to overlap, which the session protocol forbids. My first procedure restarted gateways with their relays, and lost 0.5 to 1.2 s on a starved host.
 - The 0.97 s had no election: all of the test's ten threads were idle or waiting on opens toward a relay that had just stopped. The check now has one limit for any answer of the leader, and one for grants.
+- The third run failed the first form of that check. Stalls of 5 to 20 ms made the links of a home relay flap as `HighLatency`, from before its restart, so opens were refused or pending. The leader
+  answered at least every 0.46 s.
 - On 4 cores the grid starves, with stalls of 0.9 s, and loses messages with or without a restart. Those two runs are no evidence either way.

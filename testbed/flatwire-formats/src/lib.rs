@@ -2,7 +2,7 @@
 //!
 //! `recorded/VERSION/NAME.txt` has one value in each line: its bytes in hexadecimal, and its JSON. The values
 //! cover every field and variant. With `RECORD_FORMATS=VERSION`, the tests write the files of that version.
-//! Do that before the release that adds the version, and never afterwards.
+//! Do that whenever a version changes before its release, and never afterwards.
 
 mod sampler;
 
@@ -21,11 +21,7 @@ pub fn assert_recorded<T: Serialize + DeserializeOwned>(name: &str) {
         if is_recording(version) {
             write_recording(&path, version.with_encoding(format_samples::<T>).as_bytes());
         }
-        let Ok(text) = fs::read_to_string(&path) else {
-            assert!(version == ClusterVersion::LATEST, "{} is missing", path.display());
-            continue;
-        };
-        for (line, line_number) in text.lines().zip(1..) {
+        for (line, line_number) in read_recording(&path).lines().zip(1..) {
             if let Err(cause) = version.with_encoding(|| check_line::<T>(line)) {
                 panic!(
                     "{}:{line_number}: {cause}. The format of cluster version {version} has changed; gate the change as flatwire_model::cluster_version describes",
@@ -56,9 +52,7 @@ pub fn read_recorded_bytes(
     if is_recording(version) {
         write_recording(&path, format!("{}\n", hex::encode(create_bytes())).as_bytes());
     }
-    let text =
-        fs::read_to_string(&path).unwrap_or_else(|error| panic!("{}: {error}", path.display()));
-    hex::decode(text.trim_end()).expect("the file is hexadecimal")
+    hex::decode(read_recording(&path).trim_end()).expect("the file is hexadecimal")
 }
 
 fn get_recorded_path(version: ClusterVersion, file_name: &str) -> PathBuf {
@@ -68,6 +62,10 @@ fn get_recorded_path(version: ClusterVersion, file_name: &str) -> PathBuf {
 fn is_recording(version: ClusterVersion) -> bool {
     std::env::var("RECORD_FORMATS")
         .is_ok_and(|list| list.split(',').any(|item| item == version.to_string()))
+}
+
+fn read_recording(path: &Path) -> String {
+    fs::read_to_string(path).unwrap_or_else(|error| panic!("{}: {error}", path.display()))
 }
 
 fn write_recording(path: &Path, content: &[u8]) {

@@ -163,11 +163,12 @@ mod tests {
 
     /// The log of 0.4.0 has a refused version 2 that later releases would accept, and that of 0.5.0
     /// has a version 3 that 0.4.0 would refuse. That of 0.9.0 has a version 2 that closes a flow past its
-    /// `max_flows`, and ends in the transition to version 3. Each backup is that release's state after its log.
+    /// `max_flows`, and ends in the transition to version 3. That of 0.10.0 has two versions, services and
+    /// circuits, and needs no migration. Each backup is that release's state after its log.
     #[test]
     fn migrated_logs_give_the_state_that_their_release_derived() {
         for (release, network_version, flow_count) in
-            [("0.4.0", 1, 77), ("0.5.0", 3, 80), ("0.9.0", 3, 3)]
+            [("0.4.0", 1, 77), ("0.5.0", 3, 80), ("0.9.0", 3, 3), ("0.10.0", 3, 5)]
         {
             let read_fixture = |extension| {
                 let directory = env!("CARGO_MANIFEST_DIR");
@@ -189,7 +190,9 @@ mod tests {
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
             let mut state =
                 LedgerState::from_image(decode_image(&snapshot.snapshot).unwrap()).unwrap();
-            for entry in storage.read_entries::<raft::Entry>().unwrap() {
+            let mut entries = storage.read_entries::<raft::Entry>().unwrap();
+            resolve_publications(&mut entries);
+            for entry in entries {
                 if let EntryPayload::Normal(batch) = entry.payload {
                     state.apply_batch(batch, 0);
                 }

@@ -224,3 +224,9 @@ async fn ledger_keeps_format_8_until_it_applies_cluster_version_2() {
         assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
     }
 }
+
+#[test]
+fn backup_of_cluster_version_1_has_the_bytes_that_release_0_10_0_writes() {
+    let bytes = read_fixture("release-0.10.0.backup");
+    assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
+}
