@@ -13,9 +13,10 @@ const PRIORITY_LIMIT: usize = 4_096;
 const LINK_LIMIT: usize = 128;
 /// Setup and telemetry share the last group. Each other priority is a group of its own.
 const GROUP_COUNT: usize = 5;
+/// While both wait, setup sends this many bytes for one of telemetry, so status queries pass in a setup storm.
+const SETUP_WEIGHT: i64 = 7;
 
-/// Link messages go first. The groups then share the bytes equally, and within the last group
-/// priorities are strict.
+/// Link messages go first. The groups then share the bytes equally.
 #[derive(Debug, Default)]
 pub(crate) struct ControlQueue {
     link: VecDeque<RecordHandle>,
@@ -23,6 +24,8 @@ pub(crate) struct ControlQueue {
     /// Start tags of start-time fair queueing, in bytes.
     group_tags: [u64; GROUP_COUNT],
     virtual_time: u64,
+    /// Telemetry precedes setup while this is positive.
+    telemetry_credit_bytes: i64,
     record_count: usize,
 }
 
@@ -73,10 +76,22 @@ impl ControlQueue {
             return Some(handle);
         }
         let get_group = |priority: usize| priority.min(GROUP_COUNT - 1);
-        let (tag, priority) = (0..self.priorities.len())
+        let (tag, mut priority) = (0..self.priorities.len())
             .filter(|priority| !self.priorities[*priority].is_empty())
             .map(|priority| (self.group_tags[get_group(priority)].max(self.virtual_time), priority))
             .min()?;
+        let [setup, telemetry] =
+            [ControlPriority::Setup as usize, ControlPriority::Telemetry as usize];
+        if priority == setup && !self.priorities[telemetry].is_empty() {
+            let weight;
+            (priority, weight) = if self.telemetry_credit_bytes > 0 {
+                (telemetry, -SETUP_WEIGHT)
+            } else {
+                (setup, 1)
+            };
+            let handle = *self.priorities[priority].front()?;
+            self.telemetry_credit_bytes += weight * pool[handle].bytes.len() as i64;
+        }
         let handle = self.priorities[priority].pop_front()?;
         self.virtual_time = tag;
         self.group_tags[get_group(priority)] = tag + pool[handle].bytes.len() as u64;

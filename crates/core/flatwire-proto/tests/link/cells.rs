@@ -108,8 +108,9 @@ fn control_keeps_its_share_of_a_saturated_link_and_divides_it_by_priority() {
     let records = &harness.nodes[1].control_records;
     let counts = ControlPriority::ALL
         .map(|priority| records.iter().filter(|record| record.0 == priority).count());
-    assert!(counts[..5].iter().all(|count| (108..=112).contains(count)), "{counts:?}");
-    assert_eq!(counts[5], 0);
+    let group_counts = [counts[0], counts[1], counts[2], counts[3], counts[4] + counts[5]];
+    assert!(group_counts.iter().all(|count| (108..=112).contains(count)), "{counts:?}");
+    assert!((13..=15).contains(&counts[5]), "{counts:?}");
 }
 
 #[test]
