@@ -102,6 +102,27 @@ def test_time_without_any_record_is_a_gap(tutorial: Tutorial) -> None:
     assert "the relay stopped" in read_report(tutorial, since, "--outages")[0]["cause"]
 
 
+def test_spare_ied_with_another_address_trips_and_is_supervised(
+    tutorial: Tutorial,
+) -> None:
+    tutorial.stop_job("ied.py north")
+    tutorial.run_commands(
+        "ip link set north-ied address 02:00:00:00:00:99; : >center-ied.log\n"
+        "python3 ied.py north >north-ied.log &"
+    )
+    log_file = tutorial.directory / "center-ied.log"
+    wait_until(lambda: "Intertrip = False" in log_file.read_text())
+    tutorial.send_signal("ied.py north", signal.SIGUSR1)
+    wait_until(lambda: "Intertrip = True" in log_file.read_text())
+    # By then, a gateway that still expected the old address would have raised its alarm.
+    time.sleep(3)
+    wait_until(
+        lambda: tutorial.run_commands(
+            f"flatwire circuit test {SERVICE} --duration-s 2 && echo passed"
+        ).endswith("passed\n")
+    )
+
+
 @pytest.mark.parametrize(
     ("job", "state", "cause"),
     [

@@ -15,6 +15,7 @@ use flatwire_model::{
 use crate::DeploymentInventory;
 use crate::merge::find_same_direction;
 use crate::quota::apply_flow_quotas;
+use crate::services::get_table_name;
 
 /// The previous version's circuits, by source and name.
 type Circuits = HashMap<(EndpointId, String), Circuit>;
@@ -91,7 +92,8 @@ fn list_transition_warnings(network: &Network, previous: &Network) -> Vec<String
                 true => "refuses it; raise that deadline or delete the row",
                 false => "requires --force",
             };
-            warnings.push(format!("flows.csv: the running routes of flow {:?} exceed its bound on this version's links, so publish {effect}", circuit.name));
+            let table = get_table_name(network, &circuit.name);
+            warnings.push(format!("{table}: the running routes of flow {:?} exceed its bound on this version's links, so publish {effect}", circuit.name));
         }
         for (leg, next_leg) in
             circuit.legs.iter_mut().zip(next.map_or(Vec::new(), |next| next.to_circuit().legs))
@@ -151,7 +153,8 @@ fn plan_network(
         // The plan has left capacity for the previous routes, and removing them would stop the flow.
         let kept = find_circuit(&circuits, flow).filter(|circuit| is_permitted(network, circuit));
         let result = if kept.is_some() { "keeps its previous circuit" } else { "would be refused" };
-        warnings.push(format!("flows.csv: flow {:?} {result}: {refusal}", flow.name));
+        let table = get_table_name(network, &flow.name);
+        warnings.push(format!("{table}: flow {:?} {result}: {refusal}", flow.name));
         planned.extend(kept.cloned());
     }
     // A plan that admits no further row is no reason to change schedules or routes.
@@ -233,7 +236,8 @@ fn list_flows(
             && flow.spec.protection != Protection::Full
     });
     warnings.extend(weakened.map(|Flow { name, spec, .. }| {
-        format!("flows.csv: the links offer flow {name:?} only protection {}, which its sender must request", spec.protection)
+        let table = get_table_name(network, name);
+        format!("{table}: the links offer flow {name:?} only protection {}, which its sender must request", spec.protection)
     }));
     (flows, warnings)
 }

@@ -108,7 +108,7 @@ def measure_reloads(grid: Grid, device_count: int, flow_count: int) -> None:
     )
     publish_devices(0, 20_000)
     print(
-        "failed messages:",
+        "alarms about messages:",
         [gateway.count_alarms("message_") for gateway in grid.gateways],
     )
 

@@ -190,6 +190,35 @@ def test_one_trip_that_the_peer_cannot_deliver_faults_the_shared_circuit(
         assert grid.gateways[0].read_metric("healthy") == 0
 
 
+def test_simulated_frames_are_marked_and_do_not_hide_a_silent_publisher(
+    grid: Grid,
+) -> None:
+    grid.services_file.write_text(f"{HEADER},max_time_ms\n{format_trip('A')},,500")
+    grid.publish_rows(None)
+    raw, received = (
+        open_raw_socket(grid.lans["west"][1]),
+        collect_frames(grid.lans["east"][1]),
+    )
+    frame = bytearray(build_state(1, ord("A"), 1, 0))
+    frame[18] = 0x80
+    command = [
+        "events",
+        "trips",
+        "--json",
+        "--relay",
+        *grid.cluster.summary["endpoints"]["east"],
+    ]
+    wait_until(
+        lambda: (
+            raw.send(frame)
+            and grid.gateways[0].count_alarms("device_silent")
+            and frame in received
+        )
+    )
+    wait_until(lambda: '"is_simulated":true' in run_flatwire(*command))
+    assert not grid.gateways[0].count_alarms("device_found")
+
+
 def test_frames_past_the_size_limit_fault_the_circuit(grid: Grid) -> None:
     grid.services_file.write_text(f"{HEADER},max_time_ms\n{format_trip('A')},,60000")
     grid.publish_rows(None)

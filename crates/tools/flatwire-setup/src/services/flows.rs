@@ -34,6 +34,15 @@ pub(crate) fn count_service_circuits(network: &Network) -> usize {
     if groups.is_empty() { 0 } else { circuits.count() }
 }
 
+/// Returns the table that defines the flow `name`, for a message.
+pub(crate) fn get_table_name(network: &Network, name: &str) -> &'static str {
+    if network.services.iter().any(|service| service.flow == name) {
+        "services.csv"
+    } else {
+        "flows.csv"
+    }
+}
+
 impl DeploymentInventory {
     /// Adds the flows of the services to the forecast, and the rules that permit them to the policy. A flow
     /// covers its circuit in `previous`, since a smaller one would interrupt the services that remain.

@@ -11,7 +11,7 @@ use flatwire_inventory::table::read_table;
 use flatwire_model::{MAX_SERVICE_COUNT, Network, Service};
 
 use self::conflicts::ServiceIndex;
-pub(crate) use self::flows::count_service_circuits;
+pub(crate) use self::flows::{count_service_circuits, get_table_name};
 
 pub(crate) const REQUIRED_COLUMNS: [&str; 4] = ["name", "profile", "source", "destinations"];
 
