@@ -14,6 +14,8 @@ use crate::alarm::{AlarmKind, Alarms};
 const EVENT_HOLD_DURATION: Duration = Duration::from_secs(60);
 /// An ended alarm stays listed for longer than a console takes to poll the largest grid.
 const RETENTION_DURATION: Duration = Duration::from_secs(300);
+/// Limits the memory that frames with ever new source addresses take.
+const MAX_OCCURRENCE_COUNT: usize = 16_384;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -37,7 +39,7 @@ impl Occurrence {
 
 #[derive(Default)]
 pub(crate) struct AlarmList {
-    /// It has every active alarm, so that one past the limit of the list is reported once there is room.
+    /// More than the list, so that an alarm past its limit is reported once there is room.
     occurrences: BTreeMap<Key, Occurrence>,
     next_id: u64,
     /// The identifier and start of the alarm that stands for those past the limit.
@@ -102,8 +104,10 @@ impl AlarmList {
         detail: &str,
         end: Option<Instant>,
     ) {
+        let is_full = self.occurrences.len() >= MAX_OCCURRENCE_COUNT;
         match self.occurrences.get_mut(&key).filter(|occurrence| occurrence.is_active(now)) {
             Some(occurrence) => occurrence.end = end,
+            None if is_full => {}
             None => {
                 self.next_id += 1;
                 let detail = detail[..detail.floor_char_boundary(MAX_ALARM_TEXT_BYTES)].into();

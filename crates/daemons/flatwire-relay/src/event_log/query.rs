@@ -89,8 +89,10 @@ fn read_rows(
     let is_continued = segment_index == query.cursor.segment_index;
     let mut offset_bytes = if is_continued { query.cursor.offset_bytes } else { 0 };
     let (mut rows, mut previous, mut damage_start) = (Vec::new(), None, None);
-    // The segments before the first one were evicted.
-    if !is_continued && (query.cursor.segment_index, query.cursor.offset_bytes) != (0, 0) {
+    // The segments before the first one were evicted. That is no loss for an export, but makes a report's counts incomplete.
+    if !is_continued
+        && (is_report || (query.cursor.segment_index, query.cursor.offset_bytes) != (0, 0))
+    {
         let detail = format!("segments before {name} are missing");
         let latest = split_lines(&bytes).find_map(parse_row).map(|row| row.time);
         rows.extend(describe_loss(query, detail, None, latest));

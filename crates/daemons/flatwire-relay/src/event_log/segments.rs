@@ -194,6 +194,14 @@ mod tests {
         let mut writer = SegmentWriter { segment_bytes: 1, ..create_writer(&directory) };
         (0..70).for_each(|sequence| append_row(&mut writer, sequence));
         assert_eq!(read_sequences(&directory).unwrap(), (6..70).collect::<Vec<_>>());
+        for (since_s, expected) in [(0, &[EventKind::Gap][..]), (1, &[])] {
+            let since = jiff::Timestamp::from_second(since_s).ok();
+            let query =
+                EventQuery { since, is_failure_only: true, ..EventQuery::new(EventStream::Trips) };
+            let rows = read_event_page(directory.path(), &query, 1).unwrap().rows;
+            let evictions = rows.iter().filter(|row| row.detail.contains("are missing"));
+            assert_eq!(Vec::from_iter(evictions.map(|row| row.event)), expected);
+        }
     }
 
     #[test]
