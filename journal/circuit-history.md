@@ -22,9 +22,11 @@ A row states for how long its state has held, and overrides earlier rows. A faul
 
 | Fault, on the tutorial's grid | Lasted | Read |
 |---|---|---|
-| Both lines drop every cell | 10 s, plus the start of `nft` | 9.96 to 9.97 s in four readings; 9.98 s with a home killed and restarted meanwhile |
-| The far gateway is stopped | 6.41 s | 6.26 s |
+| Both lines drop every cell | 10 s, plus the start of `nft` | 9.96 to 9.97 s in five readings; 9.98 s with a home killed and restarted meanwhile |
+| The far gateway is stopped | 10 s, four times | 9.98 to 10.33 s on the trip flow, and 9.88 to 10.35 s on a TCP flow |
 | The gateway at the source is stopped | 4.34 s | 4.25 s |
+
+In six stops each, `peer_lost` followed a stopped gateway after 1.8 to 2.0 s, and `device_silent` a stopped publisher with a `timeAllowedToLive` of 2 s after 1.8 to 2.4 s.
 
 A cut is exact because the link's 100 ms of silence at its start and the 50 ms of hold-down at its end nearly cancel. The probes would prolong it by up to 0.5 s, so the tracker ignores
 those that had no route. For faults that only probes show, the start is the middle between two probes (±0.25 s). The gateway then probes at the booked 10 a second, so the end is within 0.1 s.

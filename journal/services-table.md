@@ -42,6 +42,17 @@ The last two rows have a flaw: their window began when `publish` returned, and a
 that also ran both relays and the planner took 2.2 to 4.5 s from the start of `publish`, and its slowest trips took 35 to 54 ms. None was lost, but the flow's bound was 4 s.
 The connecting gateway's remaining CPU time is probably one route lookup a second for each device, on the LAN monitor's thread.
 
+With a 40 ms bound and 60 flows, on four cores, the reload did lose trips. Stopping all services in one step blocked the forwarding thread; they now stop 16 a millisecond, as they start.
+The loss at the start ended when the gateway began to enlarge its descriptor table ahead of time: each doubling waits for an RCU grace period in a process with threads. That cause is inferred
+from the change, not traced. Each row has only one of the two changes in play. The runs were not alternated, and "before" is one run.
+
+| Trips missed, and the slowest | Before | After, in four runs |
+|---|---|---|
+| 12,000 RTUs are added | 1 of 726 | 0 of 2,416; 14, 15, 10 and 22 ms |
+| All are removed | 5 of 321 | 0 of 1,706; 21, 25, 15 and 7 ms |
+
+At first those losses seemed to raise no alarm. The test never read its syslog socket, and the logger waited 1 s for it before each line on standard error. It now waits once.
+
 The first runs also raised `peer_lost` for a whole flow when one gateway had a version 1.5 s before the other. Published services may now differ for 30 s.
 
 ## The trip profile for 2.048 Mbit/s

@@ -107,10 +107,6 @@ def measure_reloads(grid: Grid, device_count: int, flow_count: int) -> None:
         f"idle: {cores[0]} cores listening, {cores[1]} connecting; {describe_trips()}"
     )
     publish_devices(0, 20_000)
-    print(
-        "alarms about messages:",
-        [gateway.count_alarms("message_") for gateway in grid.gateways],
-    )
 
 
 def main() -> None:

@@ -24,6 +24,9 @@ pub(super) const SUMMARY_COLUMNS: [&str; 13] = [
 pub(super) const OUTAGE_COLUMNS: [&str; 7] =
     ["source", "circuit", "start", "end", "duration_s", "state", "cause"];
 
+/// A shorter interval would be printed as 0.
+const MIN_LISTED_DURATION_S: f64 = 0.005;
+
 pub(super) struct CircuitRecord {
     pub name: CircuitName,
     /// The present rows of `services.csv` that use it.
@@ -82,20 +85,23 @@ impl CircuitRecord {
         let intervals = self.intervals.iter().filter(|interval| {
             interval.state.is_outage() || interval.state == CircuitState::Unknown
         });
-        intervals.map(|interval| {
-            [
-                self.name.0.clone(),
-                self.name.1.clone(),
-                format!("{:.3}", interval.start),
-                format!("{:.3}", interval.end),
-                format!("{:.2}", compute_duration_s(interval)),
-                match interval.state {
-                    CircuitState::Unknown => "gap".into(),
-                    state => state.to_string(),
-                },
-                interval.cause.clone(),
-            ]
-        })
+        // Two homes date one change a little apart, which can leave an instant with the previous cause.
+        intervals.filter(|interval| compute_duration_s(interval) >= MIN_LISTED_DURATION_S).map(
+            |interval| {
+                [
+                    self.name.0.clone(),
+                    self.name.1.clone(),
+                    format!("{:.3}", interval.start),
+                    format!("{:.3}", interval.end),
+                    format!("{:.2}", compute_duration_s(interval)),
+                    match interval.state {
+                        CircuitState::Unknown => "gap".into(),
+                        state => state.to_string(),
+                    },
+                    interval.cause.clone(),
+                ]
+            },
+        )
     }
 }
 
