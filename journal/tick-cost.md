@@ -3,7 +3,7 @@
 **Problem.** In release 0.10.0 a storm took the event loop about 240 µs in each millisecond, so [its tick was padded](tick-budget.md) to as much as 0.53 cores. Real-time spinning keeps a small host's tunnel waiting, and
 [100 hosts missed 10% of the trips](storm-on-small-hosts.md). On 400 hosts, half of the alarm burst was then lost in the attachments.
 
-**Result.** A relay with one attachment takes 0.165 cores, and up to 0.265 if it has many circuits, in calm and in storm. **The aim of 0.15 for a busy gateway is missed:** its storm fits in that, but then a sixth of the ticks overrun.
+**Result.** A relay with one attachment takes 0.165 cores, up to 0.265 if it has many circuits, and 0.1 more with a planner, in calm and in storm. **The aim of 0.15 for a busy gateway is missed:** its storm fits in that, but then a sixth of the ticks overrun, and a pilot with 0.165 was suspect.
 A relay without an attachment takes 0.03 cores on a small host, and took 0.04 to 0.07. The proxy is hardly cheaper.
 
 ## The limit
@@ -50,7 +50,7 @@ No function had over 4%. Clock reads, `memmove` and the allocator, which are spr
 | The heap on huge pages | 144 to 140 µs, and 114 to 114 | No |
 | Link-time optimization of the whole program, in one unit | 143 to 128 µs, and 118 to 103 | No: the relay alone then takes over 6 minutes to build, mostly on one core |
 
-The rows from the fifth on ran both variants at once, on the two homes, and then swapped.
+The rows from the fifth on ran both variants at once, on the two homes, and then swapped. Profile-guided optimization was not measured. The first three changes were made together, so their rows are separate measurements of one build.
 
 | `work_us` | Load at the ingress | ms of CPU a second | Overrun ticks | Setup p50, ms |
 |---|---|---|---|---|
@@ -88,6 +88,8 @@ Release 0.10.0 and commit bc80fb46 then ran alternately on a quiet 32-core AMD h
 | Trips, p50, ms | 4.64 to 4.65 | 4.68 to 4.69 |
 | Setups, p50, ms, with the planner's other changes | 31 to 38 | 26 to 32 |
 
+On 20 two-core hosts, in 1,000 blocks, the event loops then took 212.4 ms a second and 0.4 more in storm. The leak test found nothing (p = 0.044; it would have detected 1 µs).
+
 ## The alarm burst
 
 On 400 hosts, a control center's relay got 1,100 alarms at once. With their encoding that is 150 KB, or 54 frames, and admission does not know the frames. A queue model of that scenario (seed 5) gives:
@@ -109,6 +111,15 @@ Other classes never get further frames, so that a fault record does not show.
 | Further frames | 0 | 12.2 / 16.9 | 4.3 |
 
 The next limit was the lab's one driver thread for all alarms of a host, at about 13 µs each.
+
+## The client's host
+
+On 100 hosts, nearly all remaining misses fell in seconds in which an endpoint's host lost over 30% of its time to the hypervisor. A trip needed two of the proxy's threads to wake in turn.
+Now the reader, which wakes in every tick anyway, writes a frame that is 0.3 ms overdue. A test stops the writer's thread and has a trip confirmed. The gain on real hosts was not measured alone.
+
+**Arrival times, not released.** The relay times a proxy's frame when its tick reads it, and the phase lock makes the fastest frames wait longest. So a receiver's ages include more than the uplink's least latency.
+A [patch](frame-arrival-times.patch) uses the kernel's timestamp instead. With a delay of 0.3 to 1.7 ms each way, the median overstatement of three runs fell from 0.90 to 0.95 ms to 0.74 to 0.76; I had expected a gain of 0.5 to 0.8 on the cluster.
+It can understate an age if the wall clock steps and steps back between two reads, and it had no independent review, so it was left out.
 
 ## Not built
 
