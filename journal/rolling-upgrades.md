@@ -77,6 +77,7 @@ In the mesh, 11,567 of the 12,000 endpoints have one home, so their relay's rest
 |---|---|---|---|---|---|
 | 1 | 14 | 4,553; 0 | 0.62 s | 4; 9 or 10 | 112 s |
 | 2 | 16 | 5,495; 0 | 0.97 s | 6; 8 or 9 | 128 s |
+| 3, with the final checks | 18 | 5,682; 0 | Under 0.6 s | 5; 8 to 11 | 134 s |
 | 1, on a host that stalled 5% of the time | 17 | 7,760; 0 | 3.9 s | 6; 8 to 10 | 176 s |
 
 - **Restarting an active gateway loses the trips of about 160 ms**, at 50 a second, with an alarm. The standby needs 120 ms of silence, and then a new session. A handover without a loss needs two receivers of one
