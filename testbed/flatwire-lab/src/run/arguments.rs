@@ -30,7 +30,7 @@ pub struct ClusterArguments {
     #[arg(long, value_name = "DIR")]
     pub host_traces: Option<PathBuf>,
     /// Connect the load and the planners through a proxy for each relay. On one host that hides
-    /// nothing and takes up to 0.7 cores for each relay, but it includes the attachment's waits in the latencies
+    /// nothing and takes up to 0.5 cores for each relay, but it includes the attachment's waits in the latencies
     #[arg(long)]
     pub proxies: bool,
     /// The options that affect schedules.
