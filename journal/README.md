@@ -8,6 +8,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [plans-for-hosts.md](plans-for-hosts.md) | Choosing periods and routes for the hosts' CPU time |
 | [admission-test.md](admission-test.md) | The test that decides whether a link has room for a flow |
 | [bound-without-double-counting.md](bound-without-double-counting.md) | Eight slow or jittery hops in 40 ms; clocks and link supervision |
 | [relay-processing-time.md](relay-processing-time.md) | Booking a relay's CPU time, and what a message costs |
@@ -23,6 +24,9 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [where-the-time-goes.md](where-the-time-goes.md) | The storm on 400 hosts: its phases, their limits, and what the hosts did |
+| [short-window.md](short-window.md) | What small hosts charge for, the pacer's shorter window, and its leak runs |
+| [tick-cost.md](tick-cost.md) | Why a tick is expensive, constant CPU time, and alarm bursts behind a proxy |
 | [link-protocol.md](link-protocol.md) | Cells, records, ages and rekeying |
 | [clock-pauses.md](clock-pauses.md) | Measuring the pause of a virtual machine, and what no protocol can detect |
 | [message-ages.md](message-ages.md) | Why ages are overstated on contended hosts, and what each change gains |
@@ -73,6 +77,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [control-under-stalls.md](control-under-stalls.md) | Why setups collapsed on small hosts, and the stages of one setup |
 | [control-transport.md](control-transport.md) | One transport for receipts, Raft and snapshots |
 | [setup-storm.md](setup-storm.md) | Admission throughput and latency |
 | [setup-pauses.md](setup-pauses.md) | Why grants paused without a crash |
@@ -92,6 +97,9 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [rolling-upgrades.md](rolling-upgrades.md) | The version gate, batches, and pre-shared keys |
+| [circuit-history.md](circuit-history.md) | Who decides a circuit's state, and how outages are dated |
+| [alarms-and-logins.md](alarms-and-logins.md) | How alarms reach the console and leave it, and its logins |
 | [deployment.md](deployment.md) | From spreadsheets to a signed network file |
 | [network-updates.md](network-updates.md) | Changing the network under traffic |
 | [commit-proofs.md](commit-proofs.md) | Which network version a node may trust |
