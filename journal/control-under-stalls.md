@@ -41,9 +41,13 @@ A crashed relay shows in the link state only after 100 to 135 ms, and a setup th
 | Egresses were instructed after the commit | They install the flow, disabled, during it | 23 ms at the median |
 | Each link that left service for a moment rerouted hundreds of flows: 800 a second in the simulation. Of 707 real outages, half ended within 0.2 s and three in four within 0.5 s. | A flow that is no trip, and still delivers, waits 0.5 s | Not timed alone |
 | After a transit relay's crash, probes on detours recovered one packet in a round trip | The link state makes both ends repeat all packets on the new route | The channel resumes after 137 ms, not 232; p99 from 361 to 315 ms |
+| Setups that saturated a link starved telemetry, so `status` showed the leader as unreachable for a whole storm | Telemetry gets an eighth of their common share | The fault plan `setup-storm` had failed on that, and then passed (one run each) |
 | A circuit's second repair ignored its own booked route | The leader tries that route beside the first replacement | It counted a protected flow as degraded |
 
-These runs on 100 real hosts had a fixed least window, and lacked the last two rows. They differ in the declared latency and in how much their hosts were throttled.
+With all changes, 400 simulated relays of which 40 stall for 20 ms had 250 / 729 ms and no refusal for overload. The runs with stalls of 20 or 25 ms on that grid also charged 100 or 200 µs
+for a search. Without stalls or recorded hosts, p99 through a leader crash fell from 187 to 153 ms; the schedules have changed too.
+
+These runs on 100 real hosts had a fixed least window, and lacked the last three rows. They differ in the declared latency and in how much their hosts were throttled.
 
 | | Target | Four runs | At 2,000 setups a second |
 |---|---|---|---|
@@ -71,6 +75,8 @@ In the second run most slow setups came from one control center, and I did not f
 - **Messages rejected because the flow was not open** were offered while its setup was still pending. They follow the setup latency.
 - **Capacity still booked after a machine stalled for 6 s.** A relay's reply expired during the stall, and the leader repeated its request only after 20 s. A few such waits exceed the test's 40 s. I found no
   reservation that is never released, and a test with throttled relays now checks the final ledger.
+- **An emptied grid that admits fewer flows than a new one.** The fault plans count the flows until the first refusal. On a stalling machine that count also varied before any fault (66, 53 and 44),
+  and two of those runs counted more afterwards. Links probably leave service during the count, so it is no evidence of a leak there.
 
 ## Not built
 
