@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use flatwire_attachment::DEFAULT_FRAME_BYTES;
+use flatwire_attachment::{DEFAULT_FRAME_BYTES, PLANNER_FRAME_BYTES};
 use flatwire_client::{RelayAddress, TlsAddress};
 use flatwire_config::TlsConfig;
 use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId, PlannerId, RelayId};
@@ -284,17 +284,22 @@ impl<'a> HostRun<'a> {
         let mut relays = BTreeSet::from_iter(
             endpoints.flat_map(|(endpoint, _)| endpoint.home_relays.iter().copied()),
         );
-        relays.extend(
+        let planner_relays = Vec::from_iter(
             self.list_local_planners()
                 .iter()
                 .map(|planner| network.planners[planner.to_index()].relay),
         );
+        relays.extend(&planner_relays);
         relays.retain(|&relay| layout.has_paced_attachments && !self.is_local(relay));
-        relays.into_iter().map(|relay| {
+        relays.into_iter().map(move |relay| {
             let api = &cluster.get_deployment().relays[relay.to_index()].config.api;
             ProxyOptions {
                 relay: self.get_tls_address(relay),
-                frame_bytes: DEFAULT_FRAME_BYTES,
+                frame_bytes: if planner_relays.contains(&relay) {
+                    PLANNER_FRAME_BYTES
+                } else {
+                    DEFAULT_FRAME_BYTES
+                },
                 socket: api.socket.clone(),
                 planner_socket: api.planner_socket.clone(),
                 users: Vec::new(),
