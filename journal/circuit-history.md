@@ -77,3 +77,10 @@ A client now states in `Attach` that it is a gateway. Its devices' messages neve
 - While both homes are down, the record has a gap although the circuit is down: a gateway reports only its present state.
 - `flatwire flow list` shows only the routes.
 - The report has read four relays, not 400.
+
+## Two wrong answers that a model tester found
+
+| Fault | Report | Cause and fix |
+|---|---|---|
+| A gateway and one of its homes paused together for 3.5 s, and 148 trips were lost | 100% available | The resumed gateway dated `healthy` back over that home's gap, which then overrode the other home's `no_gateway`. An available state is now dated back only while reports arrive |
+| A gateway was killed for 4.5 s, and 187 trips were lost | No failed trip, and `complete` | Nothing counts them then. Any time with `no_gateway` now makes `complete` false |

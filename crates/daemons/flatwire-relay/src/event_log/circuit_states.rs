@@ -229,11 +229,19 @@ impl CircuitStates {
                     .entry(grant.flow)
                     .or_insert(summarize_routes(grant, FlowState::Protected));
             }
-            // A gateway that has stalled may claim that its state has held throughout.
-            let was_lost = matches!(circuit.supervision, Supervision::Lost);
+            // A gateway that has stalled may claim that its state has held throughout. So a time
+            // without reports never becomes available, even if this relay was not running either.
+            let is_age_credible = match circuit.supervision {
+                Supervision::Reported { .. } => true,
+                Supervision::None | Supervision::Expected { .. } => !report.state.is_available(),
+                Supervision::Lost => false,
+            };
             circuit.supervision = Supervision::Reported { arrival_ns: now_ns };
-            let age_ns = if was_lost { 0 } else { report.age_ns };
-            let start_ns = (sent_ns.min(now_ns) as SignedNs).saturating_sub_unsigned(age_ns);
+            let start_ns = if is_age_credible {
+                (sent_ns.min(now_ns) as SignedNs).saturating_sub_unsigned(report.age_ns)
+            } else {
+                now_ns as SignedNs
+            };
             let cause = &report.cause[..report.cause.floor_char_boundary(MAX_CAUSE_BYTES)];
             let is_change = circuit.change_count < MAX_CHANGE_COUNT
                 && circuit.set_state(start_ns, report.state, cause);

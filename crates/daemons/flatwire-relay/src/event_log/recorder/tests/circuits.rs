@@ -79,3 +79,11 @@ fn stall_of_the_relay_is_a_gap_and_no_loss_of_the_gateway() {
     run_recorder(&mut recorder, 10_100..15_000, Some((Down, 8_000)));
     assert_eq!(take_states(&recorder), [(Some(Healthy), 0), (None, 9_100), (Some(Down), 2_500)]);
 }
+
+#[test]
+fn gateway_that_stalled_with_its_relay_cannot_fill_the_gap() {
+    let mut recorder = create_recorder();
+    run_recorder(&mut recorder, 0..1_100, Some((Healthy, 0)));
+    run_recorder(&mut recorder, 4_500..6_000, Some((Healthy, 0)));
+    assert_eq!(take_states(&recorder), [(Some(Healthy), 0), (None, 3_500), (Some(Healthy), 0)]);
+}
