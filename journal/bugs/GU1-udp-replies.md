@@ -47,3 +47,13 @@ Release 0.10.0 called three cases unknowable. Two were not: the gateway cannot a
 | Several peers that all have `connect` ask a device that does not show whom it answers | One master that polls several devices |
 
 `test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client` is the expected failure.
+
+## A repeated request
+
+The [independent check](../independent-check.md#check-of-0110) found that the device counted as idle after its first reply, however many requests it had. A client that repeated
+its request after a timeout gets two replies, and the second went to the first client or the next requester: 22 wrong replies in one run of `udp-polls`, and 0 of 2,257 once the gateway counts the requests.
+
+**Cost.** A repeated request that the device ignores now stays unanswered, like any other. The next client's poll then fails with an alarm, for up to 2 s.
+Expiring such a request 1 s after the last reply was rejected: the reply may wait that long in the socket of a stalled gateway.
+
+**Not fixed.** A `connect` device's reply to a fixed port is taken for an event if its gateway has restarted since the request. Refusing the first datagram would lose an event of every well-behaved device.

@@ -21,10 +21,23 @@ pub(super) const REMEDY: &str =
 enum State {
     #[default]
     Idle,
-    /// `is_mixed` is whether the `count` unanswered requests came from several clients.
-    Pending { first_time: Instant, last_time: Instant, count: u32, is_mixed: bool },
+    Pending(Pending),
     /// Until this time, further answers to the requests of several clients may follow.
     Draining(Instant),
+}
+
+/// The requests since the device last had answered all.
+#[derive(Clone, Copy, Debug)]
+struct Pending {
+    first_time: Instant,
+    /// No answer is expected from this time on.
+    end: Instant,
+    /// A client that repeats a request after its timeout may get an answer to each.
+    unanswered_count: u32,
+    /// Those since the device's latest datagram.
+    recent_count: u32,
+    /// Whether they came from several clients.
+    is_mixed: bool,
 }
 
 /// A datagram may answer the request of any of several clients.
@@ -44,24 +57,36 @@ pub(super) struct Requests {
 impl Requests {
     /// Returns false if the answer to another client is due.
     pub(super) fn admit_request(&mut self, now: Instant, id: ClientId) -> bool {
-        self.state = match self.get_state(now) {
-            State::Idle => {
-                State::Pending { first_time: now, last_time: now, count: 1, is_mixed: false }
-            }
-            State::Pending { first_time, count, is_mixed, .. } => {
+        let end = now + REPLY_TIMEOUT;
+        self.state = State::Pending(match self.get_state(now) {
+            State::Idle => Pending {
+                first_time: now,
+                end,
+                unanswered_count: 1,
+                recent_count: 1,
+                is_mixed: false,
+            },
+            State::Pending(Pending {
+                first_time,
+                unanswered_count,
+                recent_count,
+                is_mixed,
+                ..
+            }) => {
                 let is_mixed = is_mixed || self.requester != Some(id);
                 if is_mixed && self.is_answering && now < first_time + EXCLUSIVE_TIMEOUT {
                     return false;
                 }
-                State::Pending {
+                Pending {
                     first_time,
-                    last_time: now,
-                    count: count.saturating_add(1),
+                    end,
+                    unanswered_count: unanswered_count.saturating_add(1),
+                    recent_count: recent_count.saturating_add(1),
                     is_mixed,
                 }
             }
             State::Draining(_) => return false,
-        };
+        });
         self.requester = Some(id);
         true
     }
@@ -71,19 +96,24 @@ impl Requests {
         &mut self,
         now: Instant,
     ) -> Result<Option<ClientId>, AmbiguousReply> {
-        let state = self.get_state(now);
-        if let State::Pending { count, .. } = state {
-            self.is_answering = count <= MAX_OVERLAP_COUNT;
-        }
-        self.state = match state {
-            State::Idle | State::Pending { is_mixed: false, .. } => State::Idle,
-            State::Pending { .. } if self.is_answering => State::Draining(now + EXCLUSIVE_TIMEOUT),
-            State::Pending { first_time, last_time, .. } => {
-                State::Pending { first_time, last_time, count: 0, is_mixed: true }
-            }
-            State::Draining(_) => state,
+        let pending = match self.get_state(now) {
+            State::Idle => return Ok(self.requester),
+            State::Draining(_) => return Err(AmbiguousReply),
+            State::Pending(pending) => pending,
         };
-        matches!(self.state, State::Idle).then_some(self.requester).ok_or(AmbiguousReply)
+        self.is_answering = pending.recent_count <= MAX_OVERLAP_COUNT;
+        let pending = Pending { recent_count: 0, ..pending };
+        self.state = match pending {
+            Pending { is_mixed: true, .. } if self.is_answering => {
+                State::Draining(now + EXCLUSIVE_TIMEOUT)
+            }
+            Pending { is_mixed: true, .. } => State::Pending(pending),
+            Pending { unanswered_count: 1, .. } => State::Idle,
+            Pending { unanswered_count: count, .. } => {
+                State::Pending(Pending { unanswered_count: count - 1, ..pending })
+            }
+        };
+        if pending.is_mixed { Err(AmbiguousReply) } else { Ok(self.requester) }
     }
 
     /// Returns whether a datagram of the device would be taken for an answer.
@@ -93,8 +123,7 @@ impl Requests {
 
     fn get_state(&self, now: Instant) -> State {
         match self.state {
-            State::Pending { last_time, .. } if now >= last_time + REPLY_TIMEOUT => State::Idle,
-            State::Draining(end) if now >= end => State::Idle,
+            State::Pending(Pending { end, .. }) | State::Draining(end) if now >= end => State::Idle,
             state => state,
         }
     }
@@ -118,6 +147,36 @@ mod tests {
         // An answer that outlasts the timeout does not go to the next client.
         assert!(requests.admit_request(now + EXCLUSIVE_TIMEOUT, second));
         assert_eq!(requests.record_reply(now + EXCLUSIVE_TIMEOUT), Err(AmbiguousReply));
+    }
+
+    #[test]
+    fn client_that_repeats_a_request_gets_both_answers() {
+        let (mut requests, now, [first, second]) = (Requests::default(), Instant::now(), CLIENTS);
+        assert!(requests.admit_request(now, first) && requests.admit_request(now, first));
+        assert_eq!(requests.record_reply(now), Ok(Some(first)));
+        assert!(requests.is_reply_due(now) && !requests.admit_request(now, second));
+        assert_eq!(requests.record_reply(now), Ok(Some(first)));
+        assert!(requests.admit_request(now, second));
+    }
+
+    #[test]
+    fn request_that_the_device_ignores_excludes_other_clients_for_a_limited_time() {
+        for keeps_polling in [false, true] {
+            let (mut requests, start) = (Requests::default(), Instant::now());
+            let [first, second] = CLIENTS;
+            assert!(requests.admit_request(start, first));
+            let answer_ms = (0..5_000).step_by(100).find(|&elapsed_ms| {
+                let now = start + Duration::from_millis(elapsed_ms);
+                let mut poll_device = |id| {
+                    requests.admit_request(now, id) && requests.record_reply(now) == Ok(Some(id))
+                };
+                if keeps_polling || elapsed_ms == 0 {
+                    poll_device(first);
+                }
+                poll_device(second)
+            });
+            assert_eq!(answer_ms, Some(2_000));
+        }
     }
 
     #[test]

@@ -13,7 +13,7 @@ from test_datagrams import EAST_GROUP, WEST_GROUP, format_goose
 from test_lan_faults import format_udp, wait_for_lan
 from test_pairs import isolate_standby
 from test_silence import PACKET_QDISC_BYPASS
-from test_udp_clients import exchange_datagram, open_device, start_clients
+from test_udp_clients import open_device, poll_in_turn, start_clients
 
 from testbed import (
     FLATWIRE,
@@ -127,9 +127,7 @@ def test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client(
     table = format_udp("west", connect=connect, listen="{}:{}".format(*listen))
     start_gateway("east", table).wait_until_protected()
     clients = start_clients(start_gateway, ["west", "west"])
-    for master, address in clients:
-        exchange_datagram(master, address, device, b"poll")
-        exchange_datagram(device, listen, master, b"first part")
+    poll_in_turn(clients, device, listen)
     device.sendto(b"second part", listen)
     first_master = clients[0][0]
     while select.select([first_master], [], [], 5)[0]:

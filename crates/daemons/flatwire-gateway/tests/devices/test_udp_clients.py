@@ -215,6 +215,26 @@ def start_clients(
     return [(open_device()[0], addresses[endpoint]) for endpoint in endpoints]
 
 
+def poll_in_turn(
+    clients: list[tuple[socket.socket, Address]], device: socket.socket, listen: Address
+) -> None:
+    """Each client polls until it has a reply, which must be its own. `device` answers every request at `listen`."""
+    masters = list({master for master, _ in clients})
+    for master, address in clients:
+
+        def try_poll(
+            master: socket.socket = master, address: Address = address
+        ) -> bool:
+            master.sendto(b"%d" % master.fileno(), address)
+            while select.select([device], [], [], 0.1)[0]:
+                device.sendto(device.recv(16), listen)
+            readers = select.select(masters, [], [], 0.1)[0]
+            assert all(int(reader.recv(16)) == reader.fileno() for reader in readers)
+            return master in readers
+
+        wait_until(try_poll)
+
+
 def format_device_service(endpoints: list[str], **addresses: str) -> str:
     peers = str(sorted(set(endpoints)))
     return format_udp("west", **addresses).replace('["west"]', peers)
@@ -230,20 +250,7 @@ def test_reply_to_a_fixed_port_goes_only_to_the_client_that_asked(
     )
     start_gateway("east", table).wait_until_protected()
     clients = start_clients(start_gateway, endpoints)
-    for index in range(6):
-        master, address = clients[index % 2]
-
-        def try_poll(
-            master: socket.socket = master, address: Address = address
-        ) -> bool:
-            master.sendto(b"%d" % master.fileno(), address)
-            while select.select([device], [], [], 0.1)[0]:
-                device.sendto(device.recv(16), listen)
-            readers = select.select([client for client, _ in clients], [], [], 0.1)[0]
-            assert all(int(reader.recv(16)) == reader.fileno() for reader in readers)
-            return master in readers
-
-        wait_until(try_poll)
+    poll_in_turn(clients * 3, device, listen)
 
 
 @pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
@@ -268,3 +275,20 @@ def test_reply_after_a_restart_without_connect_goes_to_no_other_client(
     exchange_datagram(device, listen, second, b"later value")
     while select.select([first], [], [], 0.2)[0]:
         assert first.recv(16) == b"hello"
+
+
+def test_replies_to_a_repeated_request_go_only_to_the_client_that_asked(
+    start_gateway: StartGateway,
+) -> None:
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    table = format_udp("west", connect=connect, listen="{}:{}".format(*listen))
+    start_gateway("east", table).wait_until_protected()
+    clients = start_clients(start_gateway, ["west", "west"])
+    poll_in_turn(clients, device, listen)
+    (first, address), (second, _) = clients
+    for request in [b"poll", b"repeated poll"]:
+        exchange_datagram(second, address, device, request)
+    for _ in range(2):
+        device.sendto(b"reply", listen)
+    while select.select([first], [], [], 1)[0]:
+        assert first.recv(16) != b"reply"
