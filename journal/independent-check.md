@@ -42,6 +42,10 @@ on seven plans, and `upgrades.sh` on three. *Timing* checks need a host that run
 | P4 | Only trips keep a standby route for over 4 s; with any stalls, for over 15 s | `standby_expiry`; `standby_leak` | timing; safety |
 | P4 | Closed flows free their reservations | `reservation_leak` | safety |
 | P4 | The emptied grid admits as many flows as at first | `capacity_leak` | timing |
+| P4 | No relay keeps a flow that the ledger lacks | `relay_flow_leak` | safety |
+| Gateway | A UDP reply reaches only the client that asked, at most once | `udp_replies` | safety |
+| Report | A report that is `complete` counts every lost trip | `reported_failures` | safety |
+| Report | Over 3 s of lost trips are an outage or a gap, and delivered ones are no outage | `reported_outages` | timing |
 | | Traffic, protection, admission and every planner recover; no process exits | `recovery` | safety |
 
 `test_checks.py` plants at least one fault for each check in a small valid record.
@@ -94,6 +98,13 @@ every relay in turn.
 | `double-failures` | With no planner, one relay or link of each route of a trip flow fails. It must be `down`, and its spare copies must deliver every trip |
 | `repaired-restore` | A backup is restored after a transit relay has failed and the flows are repaired. They must lose nothing |
 | `clock-pauses` | An ingress, also with its sender, a transit relay or an egress is paused with its clock for 2 ms to 1 s. A stall follows every second pause. Needs `cc` |
+| `lost-proposals` | Both followers die in a setup storm, so egresses install flows that only the leader's log has. It then fails or loses its disk, beside a failed home |
+| `unnamed-receivers` | A sender with generated gRPC stubs names no receiver. Each home fails; the receiver restarts while one egress is away; two receivers run across a partition; ingresses stop for about one lease |
+| `proxies` | Every client and planner is behind a proxy, whose frames are so small that each burst adds more. Proxies, their relays and their TCP connections fail inside bursts |
+| `pre-shared-keys` | Every link gets a key. Five rotations, each while a relay is away, and then cold starts, also on empty disks |
+| `udp-polls` | Three clients poll each of three devices: one replies to the source port, one to a fixed port, and one has no `connect`. Gateways and their homes fail |
+| `availability` | A device sends 50 trips a second through 19 faults. Each fault's report is compared with what arrived |
+| `mixed-releases` | Nodes fail in a grid of both releases, and each restart changes the release. The leader and a relay then fail during `upgrade finalize` |
 | `upgrade` | All nodes at once, with a forgotten relay and planner that `status` must name. Configurations must pass `check`, and event logs must keep every old row |
 | `upgrade-storm` | The same in a setup storm, with a snapshot and a cut log. Paused homes then make the old client repeat its closes |
 | `upgrade-restore` | New planners restore an old backup |

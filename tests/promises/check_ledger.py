@@ -328,6 +328,13 @@ def check_reservation_leak(events: list[Event]) -> Iterator[str]:
             yield f"every flow is closed, but these remain: {last['nonzero']}"
 
 
+def check_relay_flow_leak(events: list[Event]) -> Iterator[str]:
+    """An egress installs a flow before its commit, and must remove it if the entry is lost."""
+    for last in select_events(events, "relay_flows")[-1:]:
+        if last["nonzero"]:
+            yield f"every flow is closed, but the relays hold {last['nonzero']}"
+
+
 def pair_capacities(events: list[Event]) -> Iterator[tuple[Event, Event]]:
     """Yield the probes of a new grid and of the emptied one. Each release has its own admission test."""
     for before, after in combinations(select_events(events, "capacity"), 2):

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from grid import ALARM_FLOWS, CIRCUITS, PERMANENT_FLOWS
+from grid import ALARM_FLOWS, CIRCUITS, GRPC_FLOWS, PERMANENT_FLOWS
 from record import Event, select_events
 from stalls import Stalls
 
@@ -12,7 +12,7 @@ TOLERANCE_S = 0.25
 # The part of a short bound that measured stalls must take to excuse a miss.
 MIN_STALLED_FRACTION = 0.25
 DEFAULT_BURST_MESSAGES = 3
-LONG_LIVED_FLOWS = PERMANENT_FLOWS | ALARM_FLOWS | CIRCUITS
+LONG_LIVED_FLOWS = PERMANENT_FLOWS | ALARM_FLOWS | CIRCUITS | GRPC_FLOWS
 
 
 def index_messages(events: list[Event], kind: str) -> dict[str, Event]:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from grid import HOMES, SHARED_RISK_LINKS
+from grid import ALL_HOMES, SHARED_RISK_LINKS
 from record import Event, select_events
 
 # A relay's name, a link as the set of its relays, or a shared-risk group as a tuple of its name.
@@ -48,10 +48,10 @@ def compute_health(
                     ("source_home", source),
                     ("destination_home", destination),
                 ]
-                if element in HOMES[name]
+                if element in ALL_HOMES[name]
             }
             if kinds:
-                is_permitted = [element] in [HOMES[source], HOMES[destination]]
+                is_permitted = [element] in [ALL_HOMES[source], ALL_HOMES[destination]]
             elif isinstance(element, tuple):
                 kinds, is_permitted = {"shared_risk_group"}, protection == "relay"
             else:

@@ -1,6 +1,6 @@
 """Controls the processes of one `flatwire lab up` cluster and of its endpoints.
 
-A node is a relay name, an endpoint name, a key of `EXTRA_SENDERS`, or `planner-` and a site name.
+A node is a relay name, an endpoint name, a key of `EXTRA_SENDERS` or of `Cluster.commands`, or `planner-` and a site name.
 """
 
 import itertools
@@ -16,7 +16,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from grid import EXTRA_SENDERS, write_scenario
+from grid import EXTRA_SENDERS, GRPC_SENDER, write_scenario
 from record import Record
 
 BINARY = os.environ.get("FLATWIRE", "target/release/flatwire")
@@ -111,6 +111,8 @@ class Cluster:
             name: os.open(f"/proc/{node['pid']}/ns/net", os.O_RDONLY)
             for name, node in self.nodes.items()
         }
+        # The command of each proxy and gateway.
+        self.commands: dict[str, list[str]] = {}
         self.sessions: dict[str, int] = {}
         self.session_indices = itertools.count()
 
@@ -158,11 +160,13 @@ class Cluster:
                 "--config",
                 self.nodes[node]["config_file"],
             ]
+        elif node in self.commands:
+            command = self.commands[node]
         else:
             self.sessions[node] = next(self.session_indices)
-            script = Path(__file__).with_name(
-                "extra_load.py" if node in EXTRA_SENDERS else "endpoint.py"
-            )
+            scripts = dict.fromkeys(EXTRA_SENDERS, "extra_load.py")
+            scripts[GRPC_SENDER] = "grpc_sender.py"
+            script = Path(__file__).with_name(scripts.get(node, "endpoint.py"))
             command = [
                 *self.get_python_command(),
                 script,
@@ -211,9 +215,9 @@ class Cluster:
         self.signal_node(node, signal.SIGCONT)
         self.record_action("resume", node)
 
-    def isolate_node(self, node: str, match: str = "") -> None:
-        """Drop the cells that the relay of `node` receives and that satisfy the nft expression `match`."""
-        rules = f"table ip fault {{ chain input {{ type filter hook input priority 0; meta l4proto udp {match} drop; }}; }}"
+    def isolate_node(self, node: str, match: str = "", protocol: str = "udp") -> None:
+        """Drop the packets that the relay of `node` receives and that satisfy the nft expression `match`."""
+        rules = f"table ip fault {{ chain input {{ type filter hook input priority 0; meta l4proto {protocol} {match} drop; }}; }}"
         subprocess.run([*self.get_namespace_prefix(node), "nft", rules], check=True)
         self.record_action(f"isolate {match}".strip(), node)
 

@@ -10,8 +10,10 @@ SENDERS = {"dual-sender": "a1;a2", "single-sender": "a1"}
 RECEIVERS = {"dual-receiver": "b1;b2", "single-receiver": "b1", "local-receiver": "a1"}
 # These send on the permanent flows, and neither open nor close a flow.
 STEADY_SENDERS = {f"steady-{name}": name for name in SENDERS}
-# The processes of extra_load.py, each with the endpoint as which it attaches.
+GRPC_SENDER = "grpc-sender"
+# The processes of extra_load.py and grpc_sender.py, each with the endpoint as which it attaches.
 EXTRA_SENDERS = {
+    GRPC_SENDER: "dual-sender",
     "burst-sender": "single-sender",
     "alarm-sender": "dual-sender",
     "setup-sender": "dual-sender",
@@ -20,10 +22,11 @@ EXTRA_SENDERS = {
     "one-shot-sender": "dual-sender",
     **STEADY_SENDERS,
 }
-# The endpoints of the rolling upgrade's gateways. Only its grid has them, and the first one's relays.
+# The endpoints of gateways. Only the grid of a plan with gateways has them, and the first one's relays.
 GATEWAY_HOMES = {"west-gateway": ["g1", "g2"], "east-gateway": ["b1", "b2"]}
 SHARED_RISK_LINKS = [{"a1", "t1"}, {"a2", "t2"}]
 HOMES = {name: homes.split(";") for name, homes in (SENDERS | RECEIVERS).items()}
+ALL_HOMES = HOMES | GATEWAY_HOMES
 
 
 def create_spec(
@@ -69,6 +72,11 @@ ALARM_FLOWS = {
     f"alarm-{index}": create_spec(["dual-receiver"], flow_class, 900, 40, "full", 100)
     | {"burst_messages": 40}
     for index, flow_class in enumerate(["alarm", "alarm", "alarm", "trip"] * 2)
+}
+
+GRPC_FLOWS = {
+    "grpc-trip": create_spec(["dual-receiver"], "trip", 400, 40),
+    "grpc-multicast": create_spec(list(RECEIVERS), "control", 900, 40),
 }
 
 # Standing flows of dual-sender. A version lists some of them, and may revoke the last.

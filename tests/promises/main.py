@@ -13,6 +13,7 @@ from pathlib import Path
 
 import check_captures
 import check_circuits
+import check_gateways
 import check_ledger
 import check_messages
 import check_states
@@ -32,6 +33,8 @@ SAFETY_CHECKS = [
     check_captures.check_cell_size,
     check_circuits.check_listed_circuits,
     check_circuits.check_revoked_circuits,
+    check_gateways.check_udp_replies,
+    check_gateways.check_reported_failures,
     check_ledger.check_grants,
     check_ledger.check_ledger_contents,
     check_ledger.check_flow_identity,
@@ -41,6 +44,7 @@ SAFETY_CHECKS = [
     check_ledger.check_booked_rate,
     check_ledger.check_minority,
     check_ledger.check_reservation_leak,
+    check_ledger.check_relay_flow_leak,
     check_ledger.check_restored_routes_without_stall,
     check_ledger.check_standby_leak,
     check_messages.check_duplicates,
@@ -57,6 +61,7 @@ SAFETY_CHECKS = [
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
     check_captures.check_cell_counts,
+    check_gateways.check_reported_outages,
     check_ledger.check_admission_delay,
     check_ledger.check_capacity_excess,
     check_ledger.check_capacity_leak,

@@ -1,6 +1,7 @@
 """Fault plans for leader failover, retried requests and the restoration of protection."""
 
 import random
+import signal
 import time
 from contextlib import suppress
 from functools import partial
@@ -205,3 +206,41 @@ def plan_two_disk_faults(cluster: Cluster) -> Plan:
         )
         start_others()
         yield None
+
+
+def plan_lost_proposals(cluster: Cluster) -> Plan:
+    """The egresses install flows whose entries only the leader has, and the leader then fails."""
+    rng = random.Random(cluster.seed)
+    senders = ["one-shot-sender", "setup-sender"]
+    for name in senders:
+        cluster.start_node(name)
+    yield from inject_fault(
+        cluster, "save", cluster.planners, Fault("all", has_quorum=False)
+    )
+    # A restart empties a relay, so the last rounds only pause it or cut it off.
+    for relay_method in ["kill"] * 4 + ["pause", "drop-input", None] * 3:
+        leader, *followers = sort_planners(cluster)
+        start_followers = apply_fault(cluster, "kill", followers)
+        time.sleep(rng.uniform(0.01, 0.1))
+        relays = [rng.choice(["a2", "b1", "b2"])] if relay_method else []
+        undo_relay_fault = apply_fault(cluster, relay_method or "pause", relays)
+        # A restarted planner needs the clearance of both others, so the leader returns soon.
+        method = rng.choice(["kill", "pause", "revert", "wipe"])
+        undo_leader_fault = apply_fault(cluster, method, [leader])
+        start_followers()
+        yield Fault(
+            f"{method} {leader}, {relay_method} {relays}", duration_s=rng.uniform(0, 1)
+        )
+        undo_leader_fault()
+        yield Fault("return of the leader", duration_s=rng.uniform(0, 2))
+        undo_relay_fault()
+        yield None
+        # The followers keep running, and elect a successor while the leader still proposes.
+        leader = sort_planners(cluster)[0]
+        fault = Fault("leader", DUAL_HOMED, duration_s=rng.uniform(0.3, 1.5))
+        relays = [leader.removeprefix("planner-")]
+        yield from inject_fault(
+            cluster, rng.choice(["partition", "pause"]), relays, fault
+        )
+    for name in senders:
+        cluster.kill_node(name, signal.SIGTERM)

@@ -6,9 +6,13 @@ from functools import partial
 import circuit_faults
 import clock_faults
 import faults
+import gateway_faults
+import key_faults
+import lease_faults
 import ledger_faults
 import network_updates
 import planner_faults
+import proxy_faults
 import receiver_faults
 import relay_faults
 import rolling_upgrade
@@ -24,10 +28,13 @@ PlanTable = dict[str, tuple[Callable[[Cluster], faults.Plan], int]]
 FIRST_BOOT_PLAN = "first-boot"
 # Has gateways, and must lose no protected message even with --safety-only.
 ROLLING_PLAN = "rolling-upgrade"
+# Their grid has the endpoints and relays of GATEWAY_HOMES.
+GATEWAY_PLANS = [ROLLING_PLAN, "udp-polls", "availability"]
 
 # These start on the previous release.
 UPGRADE_PLANS: PlanTable = {
     ROLLING_PLAN: (rolling_upgrade.plan_rolling_upgrade, 3),
+    "mixed-releases": (upgrades.plan_mixed_releases, 3),
     "upgrade": (upgrades.plan_upgrade, 3),
     "upgrade-storm": (upgrades.plan_upgrade_after_storm, 3),
     "upgrade-restore": (upgrades.plan_backup_restore, 3),
@@ -82,5 +89,11 @@ PLANS: PlanTable = {
     "double-failures": (route_faults.plan_double_failures, 3),
     "repaired-restore": (route_faults.plan_restores_after_repairs, 3),
     "clock-pauses": (clock_faults.plan_clock_pauses, 3),
+    "lost-proposals": (planner_faults.plan_lost_proposals, 3),
+    "unnamed-receivers": (lease_faults.plan_unnamed_receivers, 3),
+    "proxies": (proxy_faults.plan_proxy_faults, 3),
+    "pre-shared-keys": (key_faults.plan_pre_shared_keys, 3),
+    "udp-polls": (gateway_faults.plan_udp_polls, 3),
+    "availability": (gateway_faults.plan_availability, 3),
     **UPGRADE_PLANS,
 }

@@ -14,7 +14,7 @@ import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import Plan, apply_fault
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
-from plans import FIRST_BOOT_PLAN, PLANS, ROLLING_PLAN
+from plans import FIRST_BOOT_PLAN, GATEWAY_PLANS, PLANS
 from record import Record, get_flow_states, list_confirmed_flows, select_events
 
 
@@ -127,6 +127,22 @@ def close_all_flows(cluster: Cluster) -> None:
             console.kill()
 
 
+def record_relay_flows(cluster: Cluster) -> None:
+    """Record the flows that the relays hold, until none is left or the timeout expires."""
+    for _ in range(RECOVERY_TIMEOUT_S):
+        counts = {
+            f"{relay} {key}": count
+            for relay in cluster.relays
+            if (status := cluster.query_relay(relay, "status"))
+            for key in ["ingress_flow_count", "egress_flow_count"]
+            if (count := status["relay"]["edge"][key])
+        }
+        cluster.record.append_event("relay_flows", nonzero=counts)
+        if not counts:
+            return
+        time.sleep(1)
+
+
 def record_capacity(cluster: Cluster) -> None:
     """Record how many identical flows the empty grid admits, then close them.
 
@@ -146,7 +162,7 @@ def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> Non
         PLANS[plan_name][1],
         seed,
         BINARY,
-        plan_name == ROLLING_PLAN,
+        plan_name in GATEWAY_PLANS,
     )
     try:
         record_capacity(cluster)
@@ -180,7 +196,7 @@ def run_plan(cluster: Cluster, plan: Plan) -> None:
 def record_run(directory: Path, plan_name: str, seed: int, initial_binary: str) -> None:
     create_plan, planner_count = PLANS[plan_name]
     cluster = Cluster(
-        directory, planner_count, seed, initial_binary, plan_name == ROLLING_PLAN
+        directory, planner_count, seed, initial_binary, plan_name in GATEWAY_PLANS
     )
     cluster.record.append_event("clock", unix_time=time.time())
     stop = threading.Event()
@@ -200,6 +216,7 @@ def record_run(directory: Path, plan_name: str, seed: int, initial_binary: str) 
             apply_fault(cluster, "terminate", cluster.relays)()
         run_plan(cluster, create_plan(cluster))
         close_all_flows(cluster)
+        record_relay_flows(cluster)
         record_capacity(cluster)
     except (AssertionError, TimeoutError, flatwire.FlatwireError) as error:
         statuses = {

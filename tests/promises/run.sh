@@ -6,7 +6,7 @@ source "$(dirname "$0")/../../.ci/suite.sh"
 suite_directory=$PWD/target/ci/promises
 
 prepare_suite() {
-    CARGO_TARGET_DIR=$PWD/target/python-client create_environment pytest==9.2.0 ./crates/api/flatwire-python
+    CARGO_TARGET_DIR=$PWD/target/python-client create_environment pytest==9.2.0 grpcio-tools==1.86.1 ./crates/api/flatwire-python
 }
 
 run_suite() {

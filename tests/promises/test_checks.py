@@ -93,6 +93,16 @@ def create_record() -> dict[str, Event]:
         "request:close": {"time": 11, "flow": FLOW},
         "close": {"time": 30, "flow": FLOW},
         "ledger:empty": {"start": 31, "time": 32, "flows": []},
+        "relay_flows": {"nonzero": {}},
+        "udp_reply:0": {"time": 4, "client": "a", "reply": "a 0"},
+        "udp_reply:1": {"time": 5, "client": "a", "reply": "a 1"},
+        "availability": {
+            "name": "cut",
+            "start": 0,
+            "end": 10,
+            "summary": {"failed_trips": "5", "complete": "true"},
+            "outages": [{"state": "down", "start": 5, "end": 10}],
+        },
         "capture": {**link, "sizes": {512}, "counts": CELL_COUNTS},
         "rolling_upgrade": {"start": 4, "time": 5},
         "gateway_restart": {"time": 4},
@@ -104,6 +114,9 @@ def create_record() -> dict[str, Event]:
     }
     for a, b in [("a1", "t1"), ("t1", "b1"), ("a2", "t3"), ("t3", "b2")]:
         record[f"schedule:{a}"] = link | {"a": a, "b": b}
+    for index in range(10):
+        record[f"device_trip:{index}"] = {"time": index, "index": index}
+        record[f"device_arrival:{index // 2}"] = {"time": index, "index": index // 2}
     for time in [4, 5]:
         message = {"message": str(time), "flow": FLOW, "digest": "a"}
         record |= {
@@ -207,6 +220,21 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("rate_rejections", "result:5", {"rejection": "over peak_messages_per_second"}),
     ("capacity_leak", "capacity:5", {"flow_count": 19}),
     ("reservation_leak", "reservations:5", {"nonzero": {"ratio": 0.01}}),
+    ("relay_flow_leak", "relay_flows", {"nonzero": {"b1 egress_flow_count": 1}}),
+    ("udp_replies", "udp_reply:1", {"client": "b"}),
+    ("udp_replies", "udp_reply:1", {"reply": "a 0"}),
+    ("reported_outages", "availability", {"outages": []}),
+    (
+        "reported_outages",
+        "availability",
+        {"outages": [{"state": "faulted", "start": 2, "end": 10}]},
+    ),
+    ("reported_failures", "device_arrival:0", None),
+    (
+        "reported_failures",
+        "availability",
+        {"summary": {"failed_trips": "11", "complete": "false"}},
+    ),
     ("duplicates", "delivery:5", {"message": "4"}),
     ("integrity", "delivery:5", {"digest": "b"}),
     ("integrity", "delivery:5", {"message": "unknown"}),

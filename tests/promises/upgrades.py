@@ -1,7 +1,10 @@
 """Plans that stop a grid of the previous release, and start it on this one with its stored data."""
 
 import json
+import random
 import signal
+import threading
+import time
 from collections.abc import Callable
 from itertools import product
 from pathlib import Path
@@ -17,7 +20,7 @@ from faults import (
     run_without_fault,
     sort_planners,
 )
-from grid import SENDERS, STEADY_SENDERS
+from grid import EDGE_RELAYS, SENDERS, STEADY_SENDERS
 from ledger_faults import start_setup_storm
 from record import Event
 from route_faults import list_permanent_flows
@@ -227,3 +230,65 @@ def plan_downgrade(cluster: Cluster) -> Plan:
     start_senders()
     yield None
     yield from kill_leader(cluster)
+
+
+def finalize_during_faults(cluster: Cluster, rng: random.Random) -> Plan:
+    """Repeat `upgrade finalize` until it succeeds. The leader and a relay fail during the first attempt."""
+
+    def list_failures() -> list[str]:
+        try:
+            finalize_upgrade(cluster, "--force")
+        except AssertionError as error:
+            cluster.record.append_event("finalize_failure", reason=str(error))
+            return [str(error)]
+        return []
+
+    leader, relay = sort_planners(cluster)[0], rng.choice([*EDGE_RELAYS, "t3"])
+    methods = rng.choice(["kill", "pause"]), rng.choice(["kill", "pause", "wipe"])
+    command = threading.Thread(target=wait_until_empty, args=[list_failures])
+    command.start()
+    time.sleep(rng.uniform(0, 0.3))
+    undo_faults = [
+        apply_fault(cluster, method, [node])
+        for method, node in zip(methods, [leader, relay])
+    ]
+    yield Fault(f"finalize, {methods} of {leader} and {relay}", DUAL_HOMED)
+    for undo_fault in undo_faults:
+        undo_fault()
+    command.join()
+    yield None
+    versions = {
+        relay: cluster.query_relay(relay, "status")["cluster_version"]
+        for relay in cluster.relays
+    }
+    assert set(versions.values()) == {2}, versions
+
+
+def plan_mixed_releases(cluster: Cluster) -> Plan:
+    """Fail nodes of a grid that runs both releases. A restart changes a node's release."""
+    rng, releases = random.Random(cluster.seed), {BINARY, cluster.initial_binary}
+    cluster.start_node("one-shot-sender")
+
+    def replace_release(node: str, method: str) -> Plan:
+        [cluster.binaries[node]] = releases - {cluster.binaries[node]}
+        fault = Fault("other release", DUAL_HOMED, duration_s=rng.uniform(0.3, 1))
+        yield from inject_fault(cluster, method, [node], fault)
+
+    for node in rng.sample(list(cluster.nodes), 7):
+        yield from replace_release(node, "kill")
+    for _ in range(5):
+        yield from replace_release(
+            sort_planners(cluster)[0], rng.choice(["kill", "wipe"])
+        )
+        yield from replace_release(
+            rng.choice(cluster.relays), rng.choice(["kill", "wipe"])
+        )
+        method = rng.choice(["pause", "partition", "drop-input"])
+        yield from inject_fault(
+            cluster, method, [rng.choice(cluster.relays)], Fault("mixed", DUAL_HOMED)
+        )
+    for node in [name for name, binary in cluster.binaries.items() if binary != BINARY]:
+        yield from replace_release(node, "kill")
+    yield from finalize_during_faults(cluster, rng)
+    yield from kill_leader(cluster)
+    cluster.kill_node("one-shot-sender", signal.SIGTERM)

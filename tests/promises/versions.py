@@ -24,6 +24,10 @@ class Version:
     removed_links: list[set[str]] = field(default_factory=list)
     draining_links: list[set[str]] = field(default_factory=list)
     circuits: list[str] = field(default_factory=list)
+    # The identifier for each link that has one.
+    pre_shared_keys: dict[frozenset[str], str] = field(default_factory=dict)
+    # That of a user with every permission.
+    certificate_file: Path | None = None
 
 
 def format_circuits(names: list[str]) -> list[str]:
@@ -75,6 +79,16 @@ def write_inventory(cluster: Cluster, directory: Path, version: Version) -> None
             f"*,*,trip;alarm;control;telemetry;other,100000,{version.max_message_bytes},1000,1000",
         ],
     }
+    if version.pre_shared_keys:
+        keys = [version.pre_shared_keys[frozenset(pair)] for pair in pairs]
+        tables["links"] = [
+            f"{row},{key}" for row, key in zip(links, ["pre_shared_key", *keys])
+        ]
+    if version.certificate_file:
+        tables["users"] = [
+            "name,endpoints,role,certificate_file",
+            f"proxy,*,operator,{version.certificate_file}",
+        ]
     for relay in network["relays"]:
         relay["transit"] = version.center_transit or relay["name"] not in centers
     for table, columns in [
