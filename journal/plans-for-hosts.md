@@ -80,7 +80,8 @@ In that run, two-core hosts that were estimated near 1.65 had 1.25 busy cores, w
 | A first norm of 4, routes in three sweeps and detours in four | 8.23 / 13.5 | 8.98 / 12.7 |
 | Weight 0.1 inside sites | | 8.82 / 14.4 |
 
-Seed 61 first got worse because one slow line was overloaded by replacement routes, which then took 1 ms budgets on all their other hops. Further detours cure that. Weight 0.05 saves another 3%, for a third more within sites.
+Seed 61 first got worse because one slow line was overloaded by replacement routes, which then took 1 ms budgets on all their other hops. Further detours cure that. Weight 0.05 in place of 0.15 saved 5% on seed 63, for a third more within sites.
+On three held-out seeds, the cover is 91 to 92% of 0.10.0's, and 72 to 74% of 0.9.0's.
 
 **What stands in the way of 65%.** Of 0.10.0's cover on seed 62, working routes were 67%, blocking 2%, replacement routes 9%, margins 10%, and headers and control 11%. So even no margin at all would not reach the target.
 Working routes take about three times their lower bound, because an alarm is one record: it has no burst of its own to space, and pays for the others' on every hop.
@@ -95,9 +96,15 @@ Working routes take about three times their lower bound, because an alarm is one
 
 | Change | Effect |
 |---|---|
-| A trial of advice skips the search for a seamless switch | A try in a running network took 42 s on four busy cores, and was stopped after 200 s before |
+| A trial of advice skips the search for a seamless switch | A try in a running network took 42 s on four busy cores. Before, it was stopped after 200 s on three |
 | A round for the trips restores its baseline after 16 bookings | On rings, four of six solves had booked the trips about 50 times, in 4 to 5 s, and ended in the baseline |
 | Demand beyond three messages after the burst is a line | About 10% of the CPU time |
 | Replacement routes whose failure sets no link's rate are not fitted again | Nothing below 90% of the rate, and 8% below 97%: most failures add little to the working routes |
 
-The profile is flat: fitting paths takes a quarter, and nothing else over 6%.
+**Plans got no faster.** The further route and detour sweeps took what these saved: in the quietest of three alternating runs, a mesh took 10.6 s before and after, and rings 24.7 and 23.7 s. The profile is flat: fitting paths takes a quarter, and
+nothing else over 6%. Rings keep three of eight cores busy, since each solve of the trips is serial, and so are the commits of a booking.
+
+## Open: periods below 1 ms on small hosts
+
+With 1.7 ms declared, two of three held-out meshes have trips that fit only with shorter periods: 21 and 1. The plan admits them, and the busiest pacer's estimated share is then 1.56 and 0.71, in place of 0.61 and 0.68.
+The summary names such hosts. Shortening the links of the senders with the fewest links first gave 1.31 and 0.76, and was left out. The trips' own solve knows no hosts, and later ones keep its short periods.
