@@ -64,7 +64,7 @@ In the second run most slow setups came from one control center, and I did not f
 - I first halved the window at most, to 128 packets. That is 38 kB, or 1,300 setups a second at a round trip of 100 ms, and commits took 1 to 2.5 s in the
   simulation with stalls of 25 ms. It is also too much for a slow link. The schedules are known, so the limit now follows them.
 - I wanted to delay repairs after a relay's outage too, since a stalled relay looks like a crashed one. That would slow every real crash, and a test forbids it.
-- The delay after a link's outage was 1 s at first, also in the real runs. That broke the documented 1 s in which flows leave a failed link.
+- The delay after a link's outage was 1 s at first, also in the real runs. That doubled the documented 1 s in which flows leave a failed link. With 0.5 s, a degraded flow that is no trip can still exceed it.
 - `--planner-cores 1` overstates CPU time: a search then blocks the planner's heartbeats, which causes elections that threads would not.
 
 ## Suspected wrong answers

@@ -8,7 +8,7 @@ use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS, Route};
 
 use super::Context;
 
-/// Three in four links returned to service within this time on 400 small hosts. The repair still ends within 1 s.
+/// Three in four links returned to service within this time on 400 small hosts.
 const REPAIR_DELAY_NS: u64 = 500 * NS_PER_MS;
 
 #[derive(Default)]
