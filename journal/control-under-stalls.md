@@ -59,6 +59,15 @@ These runs on 100 real hosts had a fixed least window, and lacked the last three
 
 In the second run most slow setups came from one control center, and I did not find out why.
 
+## Two changes that were withdrawn
+
+A model reviewer found that two of these changes weakened the [fault tables](../docs/faults.md), so release 0.11.0 has neither ([patch](control-under-stalls.patch)). Every figure above includes both.
+
+| Change | Promise | What the release does |
+|---|---|---|
+| The wait of 0.5 s before a repair | Flows leave a failed link within 1 s, and move once if it flaps | Repairs start at once |
+| The campaign without a probe | A relay's wrong report costs nothing if a majority reaches the leader | A majority probes first. `Stopped` only saves the rollback check a query |
+
 ## Wrong guesses
 
 - I first halved the window at most, to 128 packets. That is 38 kB, or 1,300 setups a second at a round trip of 100 ms, and commits took 1 to 2.5 s in the

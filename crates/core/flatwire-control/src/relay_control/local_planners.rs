@@ -38,7 +38,7 @@ impl LocalPlanners {
         watermark.map_or_else(Vec::new, |datagram| datagram.payload.clone())
     }
 
-    /// Probes `planner`, which saves the others a probe across the network. A watermark precedes its answer.
+    /// Probes `planner`, which saves the others a query of its watermark. A watermark precedes its answer.
     pub(super) fn handle_disconnect(
         &mut self,
         now_ns: u64,

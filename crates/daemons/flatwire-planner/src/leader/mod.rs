@@ -17,7 +17,6 @@ mod proposals;
 mod registration;
 mod release;
 mod repair;
-mod repair_delay;
 mod repair_states;
 mod retired_routes;
 mod route_cache;

@@ -9,7 +9,6 @@ use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_MS, Protection,
 use super::Context;
 use super::circuits::ReturningCircuits;
 use super::presence::{ANSWER_POLL_INTERVAL_NS, PresenceCache, SOLE_HOME_POLL_INTERVAL_NS};
-use super::repair_delay::RepairDelays;
 use super::repair_states::{Failures, RepairKey, RepairState, RepairStates, SearchConditions};
 use super::scan::Scanner;
 use super::search::{RepairFailure, RepairTask, SearchTask};
@@ -30,7 +29,6 @@ pub(super) struct RepairQueue {
     states: RepairStates,
     /// The active flows that are degraded or down, whether or not a repair can help them.
     impaired: BTreeSet<FlowId>,
-    delays: RepairDelays,
     settling: SettlingFlows,
     /// The queued flows that get one search for a route to or from another home.
     home_moves: BTreeMap<FlowId, SoleHome>,
@@ -148,8 +146,6 @@ impl RepairQueue {
             self.remove_flow(key);
         } else if !self.is_in_progress(grant.flow)
             && self.states.get_failures(key.1).is_none_or(has_lost_route)
-            && (self.states.get_state(key.1).is_some()
-                || self.delays.request_repair(context, grant))
         {
             self.home_moves.remove(&key.1);
             self.states.reset_flow(key.1);
@@ -212,19 +208,12 @@ impl RepairQueue {
         self.home_moves.remove(&key.1);
         self.states.reset_flow(key.1);
         self.trip_priority.remove_flow(key.1);
-        self.delays.remove_flow(key.1);
     }
 
     /// Processes the timers, and continues the scan that follows a change of the outages.
     pub(crate) fn update_queue(&mut self, context: &Context) {
         while let Some(flow) = self.settling.pop_settled(context.now_ns) {
             self.check_flow(context, flow);
-        }
-        while let Some(flow) = self.delays.pop_due_flow(context.now_ns) {
-            match context.state.get_flow(flow) {
-                Some(record) => self.check_record(context, record),
-                None => self.delays.remove_flow(flow),
-            }
         }
         let previous = self.scanner.outages.clone();
         for record in self.scanner.poll_records(context) {
@@ -247,7 +236,6 @@ impl RepairQueue {
         let timeouts_ns = [
             self.scanner.poll_timeout(),
             self.states.poll_timeout(),
-            self.delays.poll_timeout(),
             self.settling.poll_timeout(),
             self.returning.poll_timeout(),
             self.trip_priority.poll_timeout(),

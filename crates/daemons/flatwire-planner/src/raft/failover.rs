@@ -2,9 +2,6 @@
 //!
 //! A hint triggers probes. A follower campaigns if a majority of the voters each get no answer from the
 //! leader, and Raft's rules decide that election like any other.
-//!
-//! If the leader's own relay has found it stopped, the follower with the lowest identifier campaigns at
-//! once. A voter with a more advanced log then campaigns in the same term, where its vote is the greater.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,11 +10,11 @@ use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId, TokenBucket};
 use futures_util::future::ready;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::{TransferLeaderRequest, VoteRequest};
+use openraft::raft::TransferLeaderRequest;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, timeout};
 
-use super::{ElectionDelay, LogId, PeerClient, PeerRequest, Raft, Reachability, Types, Vote};
+use super::{ElectionDelay, LogId, PeerClient, PeerRequest, Raft, Reachability, Vote};
 use crate::boot::{BootGate, MemberReport};
 use crate::rpc::RpcClient;
 
@@ -99,41 +96,10 @@ impl Failover {
                     time: Instant::now(),
                 });
                 *self.stopped_leader.lock() = stopped_leader;
-                let is_first = raft.voter_ids().filter(|id| *id != suspect).min() == Some(self.id);
-                if stopped_leader.is_some() && is_first {
-                    self.start_campaign(&raft, vote, "its relay reports that it has stopped").await;
-                } else {
-                    tracing::info!(%suspect, ?kind, "probing the leader after a failure hint");
-                    self.check_leader(&raft, vote).await;
-                }
+                tracing::info!(%suspect, ?kind, "probing the leader after a failure hint");
+                self.check_leader(&raft, vote).await;
             }
         }
-    }
-
-    /// Campaigns unless the leader of `vote` has been replaced. After a failure the election timeout applies.
-    async fn start_campaign(&self, raft: &Raft, vote: Vote, cause: &str) {
-        tracing::info!(cause, "campaigning to replace the leader");
-        let _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, self.id, None)).await;
-    }
-
-    /// Campaigns if the sender of `request` has skipped the election timeout, and lacks entries that this
-    /// planner has. Returns whether it does.
-    pub(super) async fn supersede_candidate(
-        &self,
-        raft: &Raft,
-        request: &VoteRequest<Types>,
-    ) -> bool {
-        let Some(vote) = request.leadership_transfer_from else { return false };
-        let is_successor = vote == read_vote(raft)
-            && vote.leader_id.node_id != self.id
-            && request.vote.leader_id.node_id < self.id
-            && raft.runtime_config().is_elect_enabled()
-            && (self.gate.read_report().await)
-                .is_some_and(|local| local.report.last_log_id > request.last_log_id);
-        if is_successor {
-            self.start_campaign(raft, vote, "the candidate's log is shorter").await;
-        }
-        is_successor
     }
 
     /// Campaigns if the leader of `vote` has failed and this planner is the best successor.
@@ -141,7 +107,10 @@ impl Failover {
         for _ in 0..MAX_ROUND_COUNT {
             let Some(is_candidate) = self.check_candidacy(raft, vote).await else { return };
             if is_candidate {
-                return self.start_campaign(raft, vote, "a majority cannot reach it").await;
+                tracing::info!("a majority cannot reach the leader; campaigning");
+                let request = TransferLeaderRequest::new(vote, self.id, None);
+                // After a failure the election timeout applies.
+                return drop(raft.handle_transfer_leader(request).await);
             }
         }
     }

@@ -104,11 +104,10 @@ impl PeerServer {
                 if self.may_support(&request) =>
             {
                 let (vote, stopped_leader) = (request.vote, *self.failover.stopped_leader.lock());
-                if self.failover.supersede_candidate(&raft, &request).await
-                    || !self
-                        .rollback_check
-                        .check_candidate(&raft, &request, stopped_leader, silence_ms)
-                        .await
+                if !self
+                    .rollback_check
+                    .check_candidate(&raft, &request, stopped_leader, silence_ms)
+                    .await
                 {
                     return encode(&None::<VoteResponse<Types>>);
                 }

@@ -173,7 +173,7 @@ async fn stalled_leader_that_a_hint_has_deposed_delays_no_open_and_causes_no_sec
 }
 
 #[tokio::test(start_paused = true)]
-async fn follower_with_the_longer_log_replaces_a_stopped_leader_at_once() {
+async fn follower_with_the_longer_log_replaces_a_stopped_leader() {
     for lagging_index in 0..2 {
         let (mut cluster, leader) = start_stable_cluster(3, 4).await;
         let followers = cluster.list_followers();

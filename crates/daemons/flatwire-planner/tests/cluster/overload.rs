@@ -115,8 +115,7 @@ async fn open_does_not_wait_for_the_telemetry_repairs_of_a_link_outage() {
     };
     let (now_ns, port) = (cluster.get_now_ns(), cluster.network.get_port(direction));
     cluster.relays.get_mut(&INGRESS).unwrap().control.handle_link_state(now_ns, port, false);
-    // The repairs start after 500 ms.
-    cluster.advance_time(550).await;
+    cluster.advance_time(50).await;
 
     let token = cluster.submit_operation(INGRESS, create_open(1_000));
     cluster.wait_until(50, |cluster| cluster.results.contains_key(&token)).await;

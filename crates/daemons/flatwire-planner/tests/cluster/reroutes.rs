@@ -262,30 +262,3 @@ async fn restarts_of_home_relays_leak_no_speculative_booking() {
         records.iter().all(|record| record.iter_booked_routes().eq(record.grant.iter_routes()))
     );
 }
-
-#[tokio::test(start_paused = true)]
-async fn short_link_outage_reroutes_only_flows_that_are_trips_or_down() {
-    let mut cluster = start_cluster(8).await;
-    let unprotected =
-        FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Telemetry) };
-    let specs = [create_spec(FlowClass::Trip), unprotected, create_spec(FlowClass::Alarm)];
-    let opens = specs.map(|spec| create_open_with_spec(&format!("{:?}", spec.class), spec));
-    let flows: Vec<_> =
-        cluster.run_operations(opens.into_iter()).await.into_iter().map(expect_grant).collect();
-    let get_grant =
-        |cluster: &Cluster, index: usize| cluster.relays[&INGRESS].flows[&flows[index]].0.clone();
-    let direction = get_grant(&cluster, 1).legs[0].routes[0].paths[0].hops[0].direction;
-    let report_link = |cluster: &mut Cluster, is_in_service| {
-        let (now_ns, port) = (cluster.get_now_ns(), cluster.network.get_port(direction));
-        let control = &mut cluster.relays.get_mut(&INGRESS).unwrap().control;
-        control.handle_link_state(now_ns, port, is_in_service);
-    };
-    let list_versions =
-        |cluster: &Cluster| [0, 1, 2].map(|index| get_grant(cluster, index).version);
-    for is_in_service in [false, true, false] {
-        report_link(&mut cluster, is_in_service);
-        cluster.advance_time(400).await;
-        assert_eq!(list_versions(&cluster), [2, 2, 1]);
-    }
-    cluster.wait_until(400, |cluster| list_versions(cluster) == [2, 2, 2]).await;
-}
