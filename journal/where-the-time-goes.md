@@ -103,3 +103,14 @@ One lost 2.8 of its four cores while it ran 1.2. These episodes last from second
 - **Confining the clients** was meant to save hand-overs between virtual cores that must first be scheduled. Of 16 hosts, each measured both ways, 9 had more echoes over 10 ms when confined. No gain.
 - **A lower declared latency** lets the plan choose longer periods and 15% fewer bytes. That made the trips over 8 hops 3 ms slower, and left more flows down. The later runs keep 1.7 ms.
 - In four runs, one of the 24 observed directions had another rate than its schedule in calm or in storm. Its cells arrived up to 100 to 560 ms late.
+
+## The simulator at 1,000 relays
+
+Both runs replay `contended-a` with proxies and the planners' CPU time, on seed 11912. [Performance](../docs/performance.md#simulation) has the command.
+
+| Commit | Declared latency | Wall time | Missed trips | Of those, on refused flows | Setups, p99 | Protection, maximum |
+|---|---|---|---|---|---|---|
+| 1e4a3529 | 1.7 ms | 349 s | 8,366 of 191,785 | 8,001 | 1,162 ms | 2,038 ms |
+| 8823c1b7 | 1.3 ms | 248 s | 461 of 189,211 | 40 | 424 ms | 482 ms |
+
+The first had a flow scale of 2.23, whose 100,350 circuits exceed the limit of a network file; the simulator ran them anyway. The second has 2.2. I did not trace its misses.
