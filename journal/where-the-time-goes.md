@@ -114,3 +114,75 @@ Both runs replay `contended-a` with proxies and the planners' CPU time, on seed 
 | 8823c1b7 | 1.3 ms | 248 s | 461 of 189,211 | 40 | 424 ms | 482 ms |
 
 The first had a flow scale of 2.23, whose 100,350 circuits exceed the limit of a network file; the simulator ran them anyway. The second has 2.2. I did not trace its misses.
+
+## The whole run on 400 hosts
+
+The step of 100 hosts had failed again. This run was taken anyway, because the table is due after each big change, and only it has the full burst and 2,000 setups a second.
+Commit 1382d620, seed 11401, 300 leak blocks and then 30 s; the probe lasted 10 s. One run, of which [Performance](../docs/performance.md#the-storm-on-separate-hosts) has the targets.
+The floor took 13.7 ms before and 15.1 ms after, with 0.16% and 0.02% over 40 ms. The limits are those of the first table. Its hosts and seed were others, so the two tables are no paired comparison.
+
+It missed **13,182 of 1,704,643 trips** (0.77%, from 3.0%), and 4,239 of 829,005 alarms (0.51%, from 9.6%).
+
+| Phase, ms from its start | Limit | 50% | 90% | Last | Unfinished | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start, 403 hosts | About 400 | 2,370 | 3,133 | 5,231 | 0 | Waiting for a leader: there were four in the first 4 s. The last ten hosts were one control center's |
+| Opening 18,000 circuits | 13,600 | 6,809 | 12,249 | 13,607 | 0 | The lab's pacing |
+| Burst of 12,000 alarms, each from its own offer | 7 | 17.9 | 24.2 | 35.3 | 131 | Slower machines: 100 of the missed were from one site, whose gateway lost 1.1 of its 2 cores. The late ones were from the largest sites |
+| Leader failover, 196 setups | About 70 | 344 | 400 | 412 | 0 | Waiting: the election ended after 180 ms, and the queued setups followed |
+| Protection of 240 trip flows after the relay's crash | About 140 | 1,728 | 1,867 | 2,759 | 76 | A fault: the relay was the new leader's, and the next one led after 1.4 s. A flow that has the crashed relay as a home cannot finish |
+
+| Single requests, ms | Limit | p50 | p99 | Failed |
+|---|---|---|---|---|
+| Trip | 7 | 12.9 | 28.9 | 0.77% |
+| Trip over 8 hops | 14 | 23.6 | 32.3 | 3.0% |
+| Alarm | 7 | 12.3 | 25.4 | 0.51% |
+| Opening a circuit | 2.6 | 8.2 | 34 | 0 |
+| Setup | About 30 | 153 | 1,554; 305 in the leak blocks | 1.6% |
+
+| Cores of a host in the storm, mean / maximum | 360 relays, 2 cores | 40 relays, 4 cores | 60 load hosts, 4 cores | 3 planners, 8 cores |
+|---|---|---|---|---|
+| Computing: pacer | 0.11 / 0.26 | 0.27 / 0.40 | | |
+| Computing: event loop, proxies or planner | 0.12 / 0.27 | 0.15 / 0.23 | 0.55 / 1.00 | 0.69 / 1.07 |
+| Spinning: pacer | 0.10 / 0.22 | 0.26 / 0.41 | | |
+| Spinning: event loop | 0.07 / 0.17 | 0.06 / 0.22 | | |
+| The lab and its load driver | 0.02 | 0.04 | 0.13 / 0.33 | 0.02 |
+| Sending: tunnel and kernel | 0.41 / 0.64 | 0.93 / 1.12 | 0.83 / 1.22 | 0.25 / 0.31 |
+| Waiting for the disk | 0.00 / 0.01 | 0.00 | 0.00 | 0.01 |
+| Stolen | 0.14 / 1.11 | 0.27 / 1.31 | 0.31 / 2.03 | 0.42 / 1.07 |
+| Idle, waiting for the next slot or request | 0.98 | 2.01 | 2.29 | 6.63 |
+
+All relays together took 172 cores, from 250. The busiest gateways' round trip fell from 12 to 18 ms to about 4.
+
+| Stolen share of the worse endpoint's host in that second | Missed trips | Those over 8 hops | Missed alarms |
+|---|---|---|---|
+| Up to 5% | 196 of 659,816 | 37 of 47,216 | 1,332 of 383,286 |
+| 5 to 15% | 497 of 642,110 | 313 of 79,737 | 1,545 of 332,179 |
+| 15 to 30% | 1,088 of 275,225 | 848 of 35,606 | 455 of 83,560 |
+| Over 30% | 11,401 of 127,492 | 4,044 of 13,788 | 907 of 29,980 |
+
+One load host was an end of 7,295 missed trips; several times it answered no echo for over a second. An alarm's device has one home relay, so alarms also follow the stalls of relays' hosts.
+
+### Faults of this run
+
+- **The planners' proxies had frames of 2,800 bytes.** I had raised them for the first run only, and missed a warning before this one. That is 2.7 MB/s, about what 2,000 setups a second need.
+  It may explain the 4,108 refusals for overload, which began while the restarted planner caught up and peaked after the relay's crash. That is not tested. The lab now uses larger frames.
+- **The burst was spread.** A host sets its start time once, and after 315 s the sites' offers ranged from 12 ms early to 14 ms late, 80% of them within 8 ms. That is an easier burst than the scenario's 1 ms.
+  So the table gives each alarm's own latency; from the first offers, the script prints 28.8, 35.5 and 49.4 ms. In the first run, 90% were offered within 2.5 ms.
+- The build delayed repairs after a link's outage by 500 ms, and could replace a leader without a majority's probe. The release has neither.
+
+**The audit's two findings.** P2: one circuit was attached while a link of its site kept leaving service, and was reported as `degraded` with two paths that share relays. P4: one alarm flow's last message was rejected as too old after 39.6 ms,
+which is under the bound and so counts as a dropped flow. An overstated age explains that; a lost grant would give another reason. I changed neither check.
+
+**The burst's second** is no block of the leak test. The attachments sent 506 of their 550 further frames around it. No observed direction's cell count in that second was off by more than 0.3%, against 2.1% in the 20 s before.
+
+**Not traced.** In three of the runs on 100 hosts, some flows went `down` just as the load drivers stopped. Their teardown may stall the others on a busy host.
+
+## What stands in the way
+
+The median trip is now within twice the limit. The tails and the control plane are not.
+
+1. **Shared hosts.** Five per cent of all host-seconds lose over 30% to other tenants. No protection covers an endpoint's own host, so 1 in 10,000 needs client hosts with dedicated cores, which were not available.
+2. **Too little slack over 8 hops.** Even between quiet endpoints, 3 in 10,000 trips are missed. A hop takes 2.2 ms against the floor's 1.3, the client hops about 5.4 ms against 2.6, and ages are overstated by 5.1 ms. That leaves 11 ms of the 40 for stalls.
+3. **Setups take five times the limit,** 153 ms, with the leader's cores mostly idle. Repeat them with the larger frames before looking further.
+4. **Elections.** The cold start had four, and losing the leader's relay took 1.4 s where losing its process took 0.18.
+5. **The lab** should follow the reference clock during a long run, so that the burst stays within 1 ms.
