@@ -96,3 +96,9 @@ A model reviewer found that two of these changes weakened the [fault tables](../
 | Remembering failed repairs by their shape | Thousands of alarms without a repair cost the leader half a core, but no longer delay setups much. |
 | Granting a protected flow over a link that is out of service (K14) | The grant would be untrue. |
 | Less CPU time for a setup | The profile is flat: 42% admission and model, 10% allocator, 8% transport, and no function above 3%. |
+
+## Identifiers that ran ahead of the clock
+
+CI failed once in `rollback_of_every_disk_reuses_no_identifier_and_closes_the_lost_flow`. Since egresses install a flow before its commit, each leader skips a random gap past the identifiers that its predecessor may have proposed.
+That gap was up to a second of the wall clock, so a leader that started soon after another ran ahead of it. A planner that was rolled back within that second then assigned lower identifiers than the lost ones.
+The gap is now under 250 ms of the clock, unless the identifiers have left the clock anyway. The same fault therefore needs two starts of a leader, and a rollback of every disk, within 250 ms.

@@ -74,11 +74,17 @@ impl FirstFlow {
         let Selection { rng, random_offset, process_flow } = &mut *self.0.lock();
         let least_flow = *process_flow
             .get_or_insert_with(|| select_first_flow(next_flow.0, unix_time_ms, *random_offset));
+        let clock_flow = compute_clock_flow(unix_time_ms);
         if next_revision == FIRST_FLOW.0 {
-            return least_flow.max(compute_clock_flow(unix_time_ms));
+            return least_flow.max(clock_flow);
         }
-        let gap = rng.random_range(MAX_PROPOSED_FLOW_COUNT..FLOWS_PER_EPOCH);
-        least_flow.max(compute_clock_flow(unix_time_ms)).max(next_revision + gap)
+        // After a rollback, only the clock exceeds the lost identifiers. While they follow it, the gap
+        // is therefore under 250 ms of that clock.
+        let is_following_clock = next_revision < clock_flow + FLOWS_PER_EPOCH;
+        let max_gap =
+            if is_following_clock { 2 * MAX_PROPOSED_FLOW_COUNT } else { FLOWS_PER_EPOCH };
+        let gap = rng.random_range(MAX_PROPOSED_FLOW_COUNT..max_gap);
+        least_flow.max(clock_flow).max(next_revision + gap)
     }
 }
 
@@ -112,6 +118,18 @@ mod tests {
                 first_flow.select(FlowId(first + 1), first + 1, unix_time_ms)
                     > first + MAX_PROPOSED_FLOW_COUNT
             );
+        }
+    }
+
+    #[test]
+    fn identifiers_exceed_lost_ones_after_a_rollback_to_a_ledger_of_250_ms_ago() {
+        let start_ms = 1_800_000_000_000;
+        let next_flow = FirstFlow::new(0).select(FIRST_FLOW, FIRST_FLOW.0, start_ms) + 1;
+        let select_flow = |seed, elapsed_ms| {
+            FirstFlow::new(seed).select(FlowId(next_flow), next_flow, start_ms + elapsed_ms)
+        };
+        for seed in 0..1_000 {
+            assert!(select_flow(seed, 251) > select_flow(seed + 1, u64::from(1 + seed % 250)));
         }
     }
 
