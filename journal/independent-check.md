@@ -551,6 +551,41 @@ Every hunk from `1d1f84c` to `362aacd` that removes a line of a test or a checke
 | `lab bundle --long-trip-deadline-ms` | An easier workload, only on request. A figure that uses it must say so |
 | `.ci/run` runs its jobs in stages | Yes: every linter, test command and suite remains, and a failed command fails its job and the run |
 
+## Check of 0.11.0
+
+A further model, which wrote none of the product, added the seven plans from `lost-proposals` to `mixed-releases`, and four checks, for the code that this release changed.
+It wrote the fix of the first finding itself. CI runs none of these plans, since each takes 1.5 to 4 minutes on eight cores.
+
+### Findings
+
+| Finding | Reproduction | State |
+|---|---|---|
+| A UDP client got another's reply, after that one had repeated a request | `udp-polls`: 22 in one run, with a fixed-port device and one without `connect` | [Fixed](bugs/GU1-udp-replies.md#a-repeated-request): none in 2,903 replies of those devices |
+| The availability report showed no outage while 148 trips were lost | `availability`: pause the source's gateway and one of its homes together | Fixed in `38501896`; the same fault then read `no_gateway` |
+| It showed no failed trip and `complete` while the source's gateway was dead | The same plan: 187 trips lost | Fixed there too |
+| Just after all flows have closed, the grid can admit as few as 44 of its 66 probe flows | `capacity_leak` in 7 of 35 runs on a quiet machine, also after faults of planners alone | **Open.** No reservation was listed. In the two runs that probed again, every link was in service, the routes avoided `t2` wholly or partly, and 66 flows fitted 12 s later. So it is no lasting leak. The cause was not traced, and 0.10.0 was not compared |
+
+In the repeat of `availability`, each outage or gap began and ended within 0.5 s of the lost trips, and a `complete` row counted them and at most 6 more. The exception is a loss of only the source's incoming cells:
+the circuit is `down` and 172 trips are unconfirmed, although all arrive. The first form of `reported_outages` failed for that, and now permits deliveries while a circuit is `down`.
+
+### Runs
+
+Four clusters at a time, each on eight cores of an otherwise idle 32-core machine.
+
+| Commit | Seed | Plans | Faults | Messages | Result |
+|---|---|---|---|---|---|
+| `124addc8` | 7201 | 27, with the seven new ones | 577 | 901,303 | 22 passed; 5 failed only `capacity_leak` |
+| `3e3f16b6`, which changes failover and repairs | 7301 | 8 | 112 | 161,942 | 6 passed; 2 failed only `capacity_leak` |
+
+On `3e3f16b6` the 16 reproduction scripts of bugs 7.1 to 9.8 passed. The demo exited 0 in 10 of 10 runs on 32 cores, five of them without root, and in 3 of 3 on two cores without root, which ran side by side.
+It missed none of 87,836 trips. P2 to P4 were `held` in all; P1 was `held` once, and `host_limited` twelve times.
+
+Earlier runs had only four to six cores for a cluster, or shared them with builds, and stalled for up to 0.9 s. None failed a safety check other than by the findings above.
+`unnamed-receivers`, `proxies` and `pre-shared-keys` missed 16 to 113 owed deliveries in five runs, which were not traced one by one; on eight cores they missed none.
+Several also failed `result_delay`, `cell_counts` or a capacity check. One grid did not start, one run of `mixed-releases` exceeded its 300 s, one run was stopped, and `listed_health` once raised an error for a gateway's flow, which is corrected.
+
+The shorter pacer window has only the checks of cell sizes and counts, and the demo's. No plan checks that a link really uses its pre-shared key, or the availability of GOOSE services and redundant pairs.
+
 ## Not covered
 
 - Delivery of 40 ms trips is not asserted, because Python on a shared host stalls for longer. They
@@ -559,7 +594,7 @@ Every hunk from `1d1f84c` to `362aacd` that removes a line of a test or a checke
 - The admission test itself: `booked_rate` is only a necessary condition.
 - Recovery times are printed, not asserted. Routes are short, mostly two hops.
 - Torn or reordered writes within a disk's own cache, clock drift, added latency, `--lost-planner`, and network updates that change keys or members.
-- The gateway, a circuit's burst after a restart or changed specification, and spare copies on long routes or full links.
+- The gateway's TCP and GOOSE services, a circuit's burst after a restart or changed specification, and spare copies on long routes or full links.
 - A pause of a receiver's clock, and that a revived circuit delays no other flow.
 - Storms of more than about 300 grants a second, ledgers of more than a few hundred open flows, and an upgrade of a rotated event log.
 - Two running receivers that reach different homes only, which the promise excludes.
