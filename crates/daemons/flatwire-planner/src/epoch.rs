@@ -134,6 +134,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue X17")]
+    fn identifiers_exceed_lost_ones_after_leaders_in_quick_succession() {
+        let start_ms = 1_800_000_000_000_u64;
+        let select_flow = |next_flow: u64, elapsed_ms: u64| {
+            FirstFlow::new(0).select(FlowId(next_flow), next_flow, start_ms + elapsed_ms)
+        };
+        let stored_flow = select_flow(FIRST_FLOW.0, 0) + 1;
+        let lost_flow = select_flow(select_flow(stored_flow, 50) + 1, 100);
+        assert!(select_flow(stored_flow, 60_000) > lost_flow, "known issue X17");
+    }
+
+    #[test]
     fn processes_that_start_from_one_ledger_assign_distinct_flows() {
         let now_ms = 1_800_000_000_000;
         for next_flow in [1, 7] {
