@@ -4,7 +4,8 @@
 The targets were 0.4 cores with nine links, a third of the late slots, and no leak in 1,500 blocks on 20 two-core hosts.
 
 **Result.** The leak was the guard: 28 µs, for a read and a fill that take 26 µs in calm and 32 in storm, with a long tail. The lead and the padded calls, which cost most, hid almost nothing.
-The window now has a guard of 130 µs, and little else. With three links the pacer takes 0.27 cores in place of about 0.38, and its standby 0.04. **The late slots did not fall**; they are the host's.
+The window now has a guard of 130 µs, and little else. With three links the pacer takes 0.27 cores in place of about 0.38, and its standby 0.04. **The late slots did not fall,** and ten links take 0.52 cores.
+The [final run](#the-final-run) found no leak on 20 two-core hosts, narrowly (p = 0.030). One-core relays, and clients on a relay's host, leak plainly.
 
 ## What a small host charges
 
@@ -112,3 +113,28 @@ Chosen before it ran. It uses one build of the release's code, with default sett
 3. On its hosts afterwards, the layout of a gateway: clients on their first home's host, and planners behind proxies. Seed 223, 600 blocks.
 4. On those hosts last, `late_slots` with 4 and 10 links, alternately with release 0.10.0.
 5. One grid of one-core relays, with seed 224 and 900 blocks.
+
+It ran commit 124addc8. The release differs from that by a later change to the planner. Other tenants took 0.3 to 0.4 cores of the mean two-core host. Granted setups are counted from the routes in the clients' journals; trips were not merged.
+
+| Layout | Hosts, blocks | z | p | Setups granted, % |
+|---|---|---|---|---|
+| **The test** | 20, 1,500 | 3.8, 1.3, 5.8 | 0.030 | 72 |
+| Its first grid alone | 10, 1,500 | 2.5, −0.2, 3.5 | 0.64 | **45** |
+| Its second grid alone | 10, 1,500 | 3.7, 2.4, 5.8 | 0.016 | 99 |
+| The positive control | 10, 300 | 7.8, 15.9, 11.2 | **0.001** | 93 |
+| Clients on the relays' hosts | 10, 600 | 13.7, 24.8, 20.2 | **0.001** | 79 |
+| One core | 10, 900 | 12.0, 23.4, 19.6 | **0.001** | 86 |
+
+The test would have detected a shift of 1 µs, or 0.2 further stalls a second. In the gateway's layout, one small file was copied to the hosts during the first minute.
+
+**The test passes, but I do not think that the leak is zero.** The first grid's storm was lighter than planned, for a cause that I did not trace, and the grid with the whole storm came close to failing. Two leads repeat the pilot's:
+
+- The strongest summed feature was again the median gap between two links' cells (z 3.8, after 2.3). I may have cut the gaps too far. A range of 16 µs would cost 0.005 cores a link, and is the first thing to try.
+- The strongest capture was at the receiver of the busiest ingress (z 5.8). The hosts received 0.8% fewer packets in storm (z −12), and their event loops ran 0.4% longer. With `work_us = 400` the pilot showed neither.
+
+| `late_slots`, 12 alternating runs on 10 hosts | Cores: 0.10.0, now | Late slots per million: 0.10.0, now |
+|---|---|---|
+| 4 links | 0.50, 0.35 | 19,473, 20,564 |
+| 10 links | 0.65, 0.52 | 142,040, 118,331 |
+
+**What stands in the way** of 0.2 cores is the guard of 130 µs, for work whose 99th percentile is 70 to 180 µs on these hosts, then 15 µs a link for the calls, and 0.08 cores for the two threads' wake-ups. Ten links also exceed what a two-core host's quota allows for packets.

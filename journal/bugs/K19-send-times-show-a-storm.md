@@ -49,3 +49,5 @@ loaded relays scored higher in four of six, although as the maximum over three t
 
 A test that pools hosts and also captures at the receiving end finds the leak of release 0.8.0 in 120 blocks. With clients and planners behind a proxy, it needed 1,500 blocks on 20 two-core hosts. [constant-input](../constant-input.md) has the runs.
 `storm_behind_a_proxy_adds_no_packet_wake_up_or_system_call_at_the_relay` counts the input, and shows that its counter detects a client without a proxy.
+
+**Later.** [A shorter window](../short-window.md) has the runs of release 0.11.0, in which two-core relays behind proxies passed narrowly.
