@@ -107,11 +107,12 @@ def test_probes_reach_no_lan_and_no_event_log(
         wait_until(lambda: any(row.get("st_num") == state for row in list_rows("a0")))
         return [row for relay in relays for row in list_rows(relay)]
 
-    earlier_rows = send_state(701)
+    # The cluster is shared, and other tests leave rows with state numbers up to 1,999.
+    earlier_rows = send_state(7001)
     link.west.read_probes(10)
-    rows = [row for row in send_state(702) if row not in earlier_rows]
-    assert rows and all(row.get("st_num") in [701, 702] for row in rows)
-    link.wait_for_frames([build_state(1, 80, 702, 0)])
+    rows = [row for row in send_state(7002) if row not in earlier_rows]
+    assert rows and all(row.get("st_num") in [7001, 7002] for row in rows)
+    link.wait_for_frames([build_state(1, 80, 7002, 0)])
     assert len(link.received) == 2
 
 
