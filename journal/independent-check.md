@@ -563,7 +563,7 @@ It wrote the fix of the first finding itself. CI runs none of these plans, since
 | A UDP client got another's reply, after that one had repeated a request | `udp-polls`: 22 in one run, with a fixed-port device and one without `connect` | [Fixed](bugs/GU1-udp-replies.md#a-repeated-request): none in 2,903 replies of those devices |
 | The availability report showed no outage while 148 trips were lost | `availability`: pause the source's gateway and one of its homes together | Fixed in `38501896`; the same fault then read `no_gateway` |
 | It showed no failed trip and `complete` while the source's gateway was dead | The same plan: 187 trips lost | Fixed there too |
-| Just after all flows have closed, the grid can admit as few as 44 of its 66 probe flows | `capacity_leak` in 7 of 35 runs on a quiet machine, also after faults of planners alone | **Open.** No reservation was listed. In the two runs that probed again, every link was in service, the routes avoided `t2` wholly or partly, and 66 flows fitted 12 s later. So it is no lasting leak. The cause was not traced, and 0.10.0 was not compared |
+| Just after all flows have closed, the grid can admit as few as 44 of its 66 probe flows | `capacity_leak` in 10 of 51 runs on a quiet machine, also after faults of planners alone | **Open.** No reservation was listed. In the two runs that probed again, every link was in service, the routes avoided `t2` wholly or partly, and 66 flows fitted 12 s later. So it is no lasting leak. The cause was not traced, and 0.10.0 was not compared |
 
 In the repeat of `availability`, each outage or gap began and ended within 0.5 s of the lost trips, and a `complete` row counted them and at most 6 more. The exception is a loss of only the source's incoming cells:
 the circuit is `down` and 172 trips are unconfirmed, although all arrive. The first form of `reported_outages` failed for that, and now permits deliveries while a circuit is `down`.
@@ -576,6 +576,7 @@ Four clusters at a time, each on eight cores of an otherwise idle 32-core machin
 |---|---|---|---|---|---|
 | `124addc8` | 7201 | 27, with the seven new ones | 577 | 901,303 | 22 passed; 5 failed only `capacity_leak` |
 | `3e3f16b6`, which changes failover and repairs | 7301 | 8 | 112 | 161,942 | 6 passed; 2 failed only `capacity_leak` |
+| `c4774135`, which changes a new leader's identifiers | 7401 | 16, with those of old disks, restores and power loss | 275 | 402,888 | 13 passed; 3 failed only `capacity_leak` |
 
 On `3e3f16b6` the 16 reproduction scripts of bugs 7.1 to 9.8 passed. The demo exited 0 in 10 of 10 runs on 32 cores, five of them without root, and in 3 of 3 on two cores without root, which ran side by side.
 It missed none of 87,836 trips. P2 to P4 were `held` in all; P1 was `held` once, and `host_limited` twelve times.
@@ -583,6 +584,8 @@ It missed none of 87,836 trips. P2 to P4 were `held` in all; P1 was `held` once,
 Earlier runs had only four to six cores for a cluster, or shared them with builds, and stalled for up to 0.9 s. None failed a safety check other than by the findings above.
 `unnamed-receivers`, `proxies` and `pre-shared-keys` missed 16 to 113 owed deliveries in five runs, which were not traced one by one; on eight cores they missed none.
 Several also failed `result_delay`, `cell_counts` or a capacity check. One grid did not start, one run of `mixed-releases` exceeded its 300 s, one run was stopped, and `listed_health` once raised an error for a gateway's flow, which is corrected.
+
+By reading, `c4774135` leaves a new leader's identifiers up to 250 ms ahead of the wall clock, so a rollback of the ledger within that time can still assign lower ones. No plan is that fast.
 
 The shorter pacer window has only the checks of cell sizes and counts, and the demo's. No plan checks that a link really uses its pre-shared key, or the availability of GOOSE services and redundant pairs.
 
