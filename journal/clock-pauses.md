@@ -46,7 +46,7 @@ virtual-time harness read a whole backlog at once. The pacer reads about 34 cell
 | Pause of 1 s, 12 ms of running, stall of 1 s | A negative round trip made the first cells' ages unknown. After the stall it was positive again, so the remaining cells looked merely late. The neighbor's report from before the pause put their origins up to 1 s after the pause on the local clock, beyond the 50 ms that a measured pause covers |
 | Pause of 0.5 s at an egress | A message takes the latest origin of its fragments. The last fragment had an unknown age, but completed a message whose first fragment preceded the pause. The egress added the 0.198 s that it knew of by then |
 
-The pacer now tells the forwarder which sockets it left unread. [Wire format](../docs/wire-format.md#pauses) has the rule.
+The pacer now tells the forwarder which sockets it left unread. [Wire format](../crates/core/flatwire-proto/src/wire_format.md#pauses) has the rule.
 
 | Option | Outcome |
 |---|---|

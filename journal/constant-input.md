@@ -24,7 +24,7 @@ The four statistics are joined by their least p-value, since their z-scores have
 |---|---|---|
 | Stub relay on the client's host, 1 ms periods | Refused: 44.1 ms over a LAN of 0.2 ms, and 47.9 ms over one of 1.95 ms | Lost. It was only planned, not run |
 | The same, 0.5 ms periods on every link | Admitted over the LAN of 0.2 ms; 42.8 ms over the other | Doubles the slots of every relay on the route. Each client host also runs a pacer, of 0.3 to 0.4 cores |
-| Paced attachment (**chosen**) | Admitted, with the bound unchanged | Its waits fit in the two allowances on a fast LAN ([terms](../docs/proxy.md#delay)) |
+| Paced attachment (**chosen**) | Admitted, with the bound unchanged | Its waits fit in the two allowances on a fast LAN ([terms](../crates/daemons/flatwire-relay/src/tick.md#delay)) |
 
 | Question | Choice | Alternative, not built |
 |---|---|---|

@@ -4,7 +4,7 @@
 The target is twice that floor at 35.5 ms, with the same client stalls. About 1% of double failures also cost trips although a path remained ([K26](bugs/K26-double-failures.md)).
 
 **Decision.** Each ingress seals one copy of a trip for both homes. Relays flood it in the padding, and it also keeps one routed path for failures that cut the flood. Alarms are flooded below trips.
-[The wire format](../docs/wire-format.md#spare-copies) has the rules. A [prototype](#the-prototype) chose the subgraph.
+[The wire format](../crates/core/flatwire-proto/src/wire_format.md#spare-copies) has the rules. A [prototype](#the-prototype) chose the subgraph.
 
 ## Results
 

@@ -3,7 +3,7 @@
 **Problem.** The envelope added 35 bytes to a trip of 96, and every record books it on every hop. The planning study gave 13.7 Gbit/s of cover with 35 bytes and 12.9 with 24,
 so a byte costs about 0.5%. The goal was 24 to 27 bytes, with the 128-bit tag, a nonce that the relay chooses, and whatever ages and fencing tokens need.
 
-**Result: 30 bytes, and 33 for a trip. The goal is missed.** [Message format](../docs/message-format.md#fragments) has the layout.
+**Result: 30 bytes, and 33 for a trip. The goal is missed.** [Message format](../crates/core/flatwire-edge/src/message_format.md#fragments) has the layout.
 
 | Field | Bits before | Now | Why |
 |---|---|---|---|

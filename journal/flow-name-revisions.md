@@ -8,7 +8,7 @@ gateway closed and reopened behind a probe reservation (TE1). The fix of K9 adde
 
 ## Design
 
-[The control protocol](../docs/control-protocol.md#puts) has the rules. `decide_put` is six match arms. Three choices were not obvious.
+[The control protocol](../crates/core/flatwire-control/src/control_protocol.md#puts) has the rules. `decide_put` is six match arms. Three choices were not obvious.
 
 | Question | Options | Choice |
 |---|---|---|

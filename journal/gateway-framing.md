@@ -1,7 +1,7 @@
 # The framing between gateways, and the probes
 
 One format had to name a datagram's client ([GU1](bugs/GU1-udp-replies.md)), name the service on a shared flow, and carry probes. It enters each booking, and
-the next release freezes it. [The manual](../docs/message-format.md#messages-between-gateways) has the bytes. The options were compared on paper.
+the next release freezes it. [The manual](../crates/core/flatwire-edge/src/message_format.md#messages-between-gateways) has the bytes. The options were compared on paper.
 
 ## A trip has no header
 

@@ -8,7 +8,7 @@ with large bursts, which were exempt, made 20 admitted alarms lose over a tenth.
 
 ## The test
 
-The [test](../docs/delay-bound.md#the-admission-test) is a demand test for each distinct bound, in the order that the event loop serves.
+The [test](../crates/core/flatwire-admission/src/admission_test.md#the-admission-test) is a demand test for each distinct bound, in the order that the event loop serves.
 
 | Choice | Why |
 |---|---|

@@ -21,7 +21,7 @@ flatwire lab bundle grid --hosts hosts.csv --capture 0 --min-period-us 1000 --ou
     --network-latency-us 1950 --network-min-latency-us 300 --network-floor-latency-us 500
 ```
 
-Then follow [Running a scenario on several hosts](../docs/multi-host.md). Twelve flows of 96-byte trips cross 8 hops at a steady 300 trips a second, with
+Then follow [Running a scenario on several hosts](../testbed/flatwire-lab/src/separate_hosts.md). Twelve flows of 96-byte trips cross 8 hops at a steady 300 trips a second, with
 no injected fault; the runs opened them online. All are admitted at 40 ms with full protection. The limit of 1.95 ms is about the largest that
 admits them, and 16 to 21% of the cells exceeded it. Each client runs on the host of its first home relay. The *floor* is a program that
 only sends a cell every millisecond on the same links, for 25 s before each run; its latency is that of two disjoint routes without clients.
@@ -50,7 +50,7 @@ Trip latency was 6.9 ms at p50 and 45.5 ms at p99.99, and setup latency 548 ms a
 
 **The storm is detectable on some relays with clients, and on most with a planner.** No relay that only forwards has leaked.
 
-Ten relays run [on hosts of their own](../docs/leak-test.md#relays-on-hosts-of-their-own), with 1,400-byte cells every millisecond. Clients run on another host, and
+Ten relays run [on hosts of their own](../testbed/flatwire-leak/src/method.md#relays-on-hosts-of-their-own), with 1,400-byte cells every millisecond. Clients run on another host, and
 reach a relay through the interface that its links use. The *light* storm has 300 messages and 50 setups a second, and the *heavy* one 2,000 and 500;
 three quarters enter at one pair of relays. Each cell gives the relays that leaked at the 1% level, by the classifier or the late-cell test, and the largest AUC
 in one second. The runs were chosen in advance, were not repeated, and precede spare copies. Clean verdicts detect a planted shift of 1 to 4 µs.
@@ -122,7 +122,7 @@ p99.99 under 20 ms, and at most twice as many late slots as the probe on the rel
 | 815 | 0.167 | 0 | 3.9 / 11.0 | 22 | 544 / 0 | violated |
 | 816 | 0.003 | 0 | 3.8 / 10.0 | 28 | 431 / 87 | violated |
 
-P2 to P4 held in all six, so none of those alarms was [owed](../docs/audit.md#missed-messages). Another 590 to 1,320 of about 22,600 were rejected,
+P2 to P4 held in all six, so none of those alarms was [owed](../testbed/flatwire-audit/src/rules.md#missed-messages). Another 590 to 1,320 of about 22,600 were rejected,
 and 650 to 1,300 of the 20,960 flows were not admitted. **The target for late slots is not met.** All relays together took 9.6 to
 10.0 cores, and the largest 80 MiB, against a target of 64. Six [earlier runs](fixed-window.md#other-findings), before the pacer's last change and
 mostly on a stalling machine, missed 2 trips in all.
@@ -138,7 +138,7 @@ flatwire lab simulate grid --host-timing limit --output-directory out
 
 The storm has twentyfold traffic, 2,000 setups a second, the alarm burst, and crashes of the planner leader and the busiest relay.
 Every clock is 100 ppm off, and sends are up to 1 ms late. **Computation and disk syncs take no time, and no host stalls**
-([model](../docs/simulator.md#model)). Each column is one run, in which every check passed.
+([model](../testbed/flatwire-sim/src/model.md#model)). Each column is one run, in which every check passed.
 
 | | 400 relays | 1,000 relays |
 |---|---|---|
@@ -163,7 +163,7 @@ The busiest of the 1,000 relays exceeds the design rate of 200,000 cells a secon
 cargo test --workspace --test simulated_faults copies:: -- --ignored --show-output
 ```
 
-| Simulated workload | Two routes only | With [copies](../docs/message-format.md#spare-copies) |
+| Simulated workload | Two routes only | With [copies](../crates/core/flatwire-edge/src/message_format.md#spare-copies) |
 |---|---|---|
 | 27 relays, 8 hops, 1% loss, and the stalls of small hosts at **7 times** their measured length: missed trips of about 22,800 | 230; 232; 227 | 2; 7; 7 |
 | 40 relays, a simultaneous failure on both routes of a flow: trials that cost a trip | 8 of 8 | 0 of 104 |
@@ -283,7 +283,7 @@ of 102 and 92 ms through the crash. A third run there stopped at a refusal, beca
 
 Both were measured on release 0.3.0.
 
-- A gateway with its [real-time priority](../docs/gateway.md#scheduling) adds 0.10 to 0.27 ms at p99 to a 160-byte GOOSE, UDP or TCP
+- A gateway with its [real-time priority](../crates/daemons/flatwire-gateway/src/rules.md#scheduling) adds 0.10 to 0.27 ms at p99 to a 160-byte GOOSE, UDP or TCP
   message, on the large host with no link crossed ([command and method](results-0.3.0/gateway.md)).
 - Against a mock overlay of 1,000 relays and 100,000 flows, the console's first polling cycle takes 60 to 70 s, and a scrape has about
   75,000 series in 5.6 MB ([commands](results-0.3.0/console.md)). It has not run against 1,000 real relays.

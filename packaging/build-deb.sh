@@ -32,7 +32,8 @@ $binary man-pages --output-directory "$root/usr/share/man/man1"
 gzip -9n "$root"/usr/share/man/man1/*
 install_file usr/share/doc/flatwire/copyright <LICENSE
 cp -r README.md CHANGELOG.md docs examples "$root/usr/share/doc/flatwire"
-cp --parents crates/core/flatwire-admission/src/proof.md "$root/usr/share/doc/flatwire"
+# The manual links to the module documentation.
+find crates testbed -name "*.md" -print0 | xargs -0 cp --parents -t "$root/usr/share/doc/flatwire"
 
 sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" \
     -e "s/@LIBC_VERSION@/$(getconf GNU_LIBC_VERSION | cut -d' ' -f2)/" \

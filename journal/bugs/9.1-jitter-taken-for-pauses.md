@@ -6,7 +6,7 @@
 it falls after every busy spell. Each false pause then charged all links of its relay for seconds. A fallen report also made the neighbor step its own minimum up, which fell again.
 
 **Fix.** A pause needs a round trip below the link's least. The status states and echoes each correction, so no relay guesses whether its neighbor has followed.
-[Wire format](../../docs/wire-format.md#pauses) has the rule, and [clock-pauses](../clock-pauses.md#the-round-trip-rule) the reasons and options.
+[Wire format](../../crates/core/flatwire-proto/src/wire_format.md#pauses) has the rule, and [clock-pauses](../clock-pauses.md#the-round-trip-rule) the reasons and options.
 `offset_fall.rs`, `report_fall.rs`, the restart after a negative round trip and the hold for a fall are gone. `pause_backlog.rs` stays: it covers cells that are unread, which no rule about read cells replaces.
 
 **Tests.** The five tests of `jitter.rs` failed before.

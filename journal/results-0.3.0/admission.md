@@ -65,6 +65,6 @@ that the planners granted. etcd has no link latency, searches no routes and inst
 Its routes have two or three hops. In a large grid a route search costs more, and a grant takes about
 four round trips: relay to leader, two commits, and leader to egress.
 
-Its links have ample room for control traffic. Where that traffic saturates a link, the leader [refuses](../../docs/planner.md#overload)
+Its links have ample room for control traffic. Where that traffic saturates a link, the leader [refuses](../../crates/daemons/flatwire-planner/src/protocol.md#overload)
 most of the excess, but the relays behind that link still wait for seconds, and some opens end as `pending`;
 see [Scale](scale.md).

@@ -46,7 +46,7 @@ plan. Every flow is admitted, and every permanent flow also in a shuffled order.
 |---|---|---|---|
 | Flows | 18,000 | 18,000 | 34,000 |
 | **Cover between sites, Gbit/s** | **29.0** | **19.7** | **30.1** |
-| [Lower bound](../../docs/planning.md#how-schedules-are-chosen) on the same routes and repairs; on any routes | 5.8; 2.3 | 5.3; 2.3 | 6.3; 2.3 |
+| [Lower bound](../../crates/core/flatwire-admission/src/planning_method.md#how-schedules-are-chosen) on the same routes and repairs; on any routes | 5.8; 2.3 | 5.3; 2.3 | 6.3; 2.3 |
 | Cover within sites, Gbit/s | 57 | 44 | 57 |
 | Busiest relay, cells a second | 145,000 | 124,000 | 148,000 |
 | Slots a second of all relays, millions | 2.1 | 2.0 | 2.1 |

@@ -3,7 +3,7 @@
 Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
 
 One gateway adds **0.10 to 0.27 ms at p99**, against a target of 0.5 ms. This needs its
-[real-time priority](../../docs/gateway.md#scheduling) and a host that does not stall its virtual cores.
+[real-time priority](../../crates/daemons/flatwire-gateway/src/rules.md#scheduling) and a host that does not stall its virtual cores.
 
 The benchmark sends a 160-byte message every 3 to 4 ms from one device to another, through two gateways on the same home
 relays. No link is crossed. A preloaded library timestamps each process's write, and each stage runs from the previous

@@ -5,7 +5,7 @@ Results as published with release 0.3.0, which "today" and "current" mean here. 
 The target is that no link is distinguishable at the 1% level. It is **not met**. Fourteen runs were chosen in advance. Of the 12
 at ordinary cell rates, 10 found no leak, one found a leak that a repeat did not confirm, and one has no result. Both runs at
 200,000 cells a second leaked.
-[The method](../../docs/leak-test.md) explains the columns.
+[The method](../../testbed/flatwire-leak/src/method.md) explains the columns.
 
 ```sh
 sudo flatwire bench leak --network netns --watch ROLE [--one-core] --blocks 60 --block-s 60

@@ -7,7 +7,7 @@ busiest relay. The target is no missed trip and a p99.99 under 20 ms. **No run o
 with 400 relays met it.** [Full rate](full-rate.md) covers 12 relays at 200,000 cells a second.
 
 These hosts cannot carry the schedules of the whole load, so the 400-relay and separate-host runs are
-[fitted](../../docs/lab.md#large-grids-on-small-hosts):
+[fitted](../../testbed/flatwire-lab/src/single_host.md#large-grids-on-small-hosts):
 
 - Schedules are planned for every trip flow and one in 100 of the others. All flows are offered.
 - **Deadlines are raised** for the trips that such schedules cannot admit, by at least 15% and to a
@@ -28,7 +28,7 @@ benchmarks/multi-host-bundle.sh 400 hosts.csv bundle --min-period-us 2000 --max-
 benchmarks/multi-host-bundle.sh 400 hosts.csv bundle --min-period-us 2000 --max-relay-cell-rate 4500  # 400
 ```
 
-Then follow [Running a scenario on several hosts](../../docs/multi-host.md). Run C and the hosts with 2 cores had
+Then follow [Running a scenario on several hosts](../../testbed/flatwire-lab/src/separate_hosts.md). Run C and the hosts with 2 cores had
 `--wait-strategy insecure_coalesce`, which does not mask send times.
 
 | | 12 hosts, A | B | C | 63 hosts | 400 hosts |

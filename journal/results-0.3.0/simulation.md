@@ -3,7 +3,7 @@
 Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
 
 These figures are in virtual time, from commit `2ac8b4a`. They do not depend on the host, and computation and
-disk syncs take no time in them (see [the model](../../docs/simulator.md#model)). Run times are from one run each on
+disk syncs take no time in them (see [the model](../../testbed/flatwire-sim/src/model.md#model)). Run times are from one run each on
 8-core AMD EPYC virtual machines, whose speed varies by up to a factor of 2.
 
 ## Whole grids

@@ -1,6 +1,10 @@
 //! Recorded stalls and delays of a ladder of hosts: their files, their replay on any network, and
 //! the *floor*, which is the latency of a forwarder with no work of its own.
 
+#[cfg(doc)]
+#[doc = include_str!("recordings.md")]
+pub mod recordings {}
+
 mod client_host;
 mod clocks;
 mod floor;

@@ -21,6 +21,14 @@
 //! ```
 
 // Unlike the standard macro, it ignores a closed pipe.
+#[cfg(doc)]
+#[doc = include_str!("separate_hosts.md")]
+pub mod separate_hosts {}
+
+#[cfg(doc)]
+#[doc = include_str!("single_host.md")]
+pub mod single_host {}
+
 #[macro_use(eprintln)]
 extern crate anstream;
 

@@ -7,6 +7,10 @@
 //! assigned at random. A second test with the same permutations looks for an excess of late cells.
 //! The pooled test joins both, and sums the evidence of many hosts.
 
+#[cfg(doc)]
+#[doc = include_str!("method.md")]
+pub mod method {}
+
 mod classifier;
 mod dataset;
 mod delay_runs;

@@ -1,6 +1,10 @@
 //! Scenario files, the files of an output directory, and the grid generator. A scenario is an
 //! inventory with messages and faults.
 
+#[cfg(doc)]
+#[doc = include_str!("file_format.md")]
+pub mod file_format {}
+
 mod fault;
 pub mod generate;
 mod manifest;

@@ -2,6 +2,10 @@
 //!
 //! A scenario and a seed determine every event, whatever the number of threads.
 
+#[cfg(doc)]
+#[doc = include_str!("model.md")]
+pub mod model {}
+
 mod api_queue;
 mod checks;
 mod clock;

@@ -1,5 +1,9 @@
 //! The gRPC API of a relay, as both sides need it: `relay.proto`, its encoding, and connections.
 
+#[cfg(doc)]
+#[doc = include_str!("grpc_protocol.md")]
+pub mod grpc_protocol {}
+
 mod channel;
 mod error;
 mod paced_connector;

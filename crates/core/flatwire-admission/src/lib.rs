@@ -1,7 +1,15 @@
 //! Demand bounds, the link ledger, route search and dimensioning, without I/O.
 //!
 //! [`find_placement`] searches a [`Ledger`] snapshot, and [`Ledger::book_routes`] repeats the
-//! admission test on the current ledger. `docs/delay-bound.md` states the test, and [`proof`] proves it.
+//! admission test on the current ledger. `admission_test.md` states the test, and [`proof`] proves it.
+
+#[cfg(doc)]
+#[doc = include_str!("planning_method.md")]
+pub mod planning_method {}
+
+#[cfg(doc)]
+#[doc = include_str!("admission_test.md")]
+pub mod admission_test {}
 
 mod blocking;
 mod bound;

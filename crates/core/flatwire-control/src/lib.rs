@@ -3,6 +3,14 @@
 //! A planner owns a [`Transport`]. A relay owns a [`RelayControl`], which composes a transport with
 //! link-state flooding, source routing and the planner agent.
 
+#[cfg(doc)]
+#[doc = include_str!("circuit_rules.md")]
+pub mod circuit_rules {}
+
+#[cfg(doc)]
+#[doc = include_str!("control_protocol.md")]
+pub mod control_protocol {}
+
 pub mod activity;
 pub mod admission_state;
 mod agent;

@@ -1,4 +1,4 @@
-//! The clear header of a sealed fragment. `docs/message-format.md` has the layout.
+//! The clear header of a sealed fragment. `flatwire-edge/src/message_format.md` has the layout.
 
 use arrayvec::ArrayVec;
 use flatwire_crypto::TAG_BYTES;

@@ -1,5 +1,9 @@
 //! The ingress and egress of a relay, without I/O.
 
+#[cfg(doc)]
+#[doc = include_str!("message_format.md")]
+pub mod message_format {}
+
 mod advertised_receivers;
 mod age_error;
 mod context;

@@ -4,7 +4,11 @@
 //! [`Forwarder::handle_cell`], calls [`Forwarder::fill_slot`] at each slot's prepare time and sends
 //! the cells at the slot's release time. While idle, it calls [`Forwarder::advance_rerouting`].
 //! [`LinkKeyExchange`] does the public-key work on another thread.
-//! `docs/wire-format.md` specifies the bytes.
+//! `flatwire-proto/src/wire_format.md` specifies the bytes.
+
+#[cfg(doc)]
+#[doc = include_str!("wire_format.md")]
+pub mod wire_format {}
 
 mod api;
 mod clock_filter;

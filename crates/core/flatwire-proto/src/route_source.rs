@@ -1,7 +1,7 @@
 //! Keeps the routes of an outdated circuit table out of the guaranteed stream.
 //!
 //! Each relay tracks the highest committed table revision that it or any connected relay has, and
-//! states it in its link status. `docs/circuits.md` has the rule.
+//! states it in its link status. `flatwire-control/src/circuit_rules.md` has the rule.
 
 use std::cmp::Reverse;
 

@@ -3,6 +3,10 @@
 // These macros panic if the log's device is full.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+#[cfg(doc)]
+#[doc = include_str!("rules.md")]
+pub mod rules {}
+
 mod alarm;
 mod alarm_list;
 mod arrival;

@@ -3,6 +3,10 @@
 //! They share no lock with other threads, write no log and allocate only when links are reconfigured.
 //! They exchange commands and events with the rest of the relay through two lock-free rings.
 
+#[cfg(doc)]
+#[doc = include_str!("design.md")]
+pub mod design {}
+
 mod clock;
 mod handle;
 mod load;

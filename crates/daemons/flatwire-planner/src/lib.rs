@@ -1,7 +1,11 @@
 //! The replicated admission service.
 //!
 //! [`start_planner`] runs one replica on the caller's tokio runtime, with a [`Storage`] and a pair
-//! of datagram channels. `docs/planner.md` describes the protocol.
+//! of datagram channels. `protocol.md` describes the protocol.
+
+#[cfg(doc)]
+#[doc = include_str!("protocol.md")]
+pub mod protocol {}
 
 mod activity;
 mod backup;

@@ -3,6 +3,14 @@
 //! The pacer has its own thread. Everything else runs on one single-threaded tokio runtime, whose
 //! tasks feed a shared [`RelayCore`](flatwire_node::RelayCore).
 
+#[cfg(doc)]
+#[doc = include_str!("line_protection.md")]
+pub mod line_protection {}
+
+#[cfg(doc)]
+#[doc = include_str!("tick.md")]
+pub mod tick {}
+
 mod api;
 mod daemon;
 

@@ -1,4 +1,4 @@
-//! The direction of the dependencies between crates, as `docs/architecture.md` states it.
+//! The direction of the dependencies between crates, as `crates/README.md` states it.
 
 use std::path::Path;
 use std::process::Command;

@@ -13,7 +13,7 @@ const SITE_COUNT: usize = 9;
 const PLANE_COUNT: usize = 3;
 const SCHEDULE: Schedule = Schedule { cell_bytes: 700, period_us: 1_000, cells_per_slot: 1 };
 
-/// Creates the ladder of `docs/multi-host.md`, with a trip flow in each direction for each pair of planes.
+/// Creates the ladder of `flatwire-lab/src/separate_hosts.md`, with a trip flow in each direction for each pair of planes.
 pub(crate) fn create_ladder(duration_s: f64) -> Grid {
     let mut grid = Grid::create_line(0, SCHEDULE, duration_s);
     let network = &mut grid.scenario.network;

@@ -1,5 +1,5 @@
 //! Solves a forecast of flows ahead of time: the routes and budgets of the standing flows, room for
-//! the others, replacement routes, and the schedules that carry them. `docs/planning.md` has the method.
+//! the others, replacement routes, and the schedules that carry them. `planning_method.md` has the method.
 
 mod baseline;
 mod booking;

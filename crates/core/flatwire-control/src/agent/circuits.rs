@@ -2,7 +2,7 @@
 //!
 //! The stored version may be outdated, and an instruction may come from a deposed leader. Until the
 //! registration, a route that starts here is therefore used only if this relay's version lists it
-//! and every other relay on it has confirmed that version. See `docs/circuits.md`.
+//! and every other relay on it has confirmed that version. See `flatwire-control/src/circuit_rules.md`.
 //!
 //! Every home relay of a destination holds a circuit for as long as its version lists it. An ingress
 //! may use the circuit's own routes or those of a repair, and no planner need be there to say which.

@@ -1,4 +1,4 @@
-//! Queries other relays for the revision of their circuit tables. `docs/circuits.md` explains the rule
+//! Queries other relays for the revision of their circuit tables. `flatwire-control/src/circuit_rules.md` explains the rule
 //! that uses the answers.
 
 use std::collections::{BTreeMap, BTreeSet};

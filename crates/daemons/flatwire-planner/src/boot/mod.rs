@@ -1,5 +1,5 @@
 //! The boot rule. A planner cannot detect that its disk is old, so after every boot it stays out of
-//! Raft until its peers or its relay have bounded what it may have lost. See `docs/planner.md`.
+//! Raft until its peers or its relay have bounded what it may have lost. See `protocol.md`.
 
 mod gate;
 #[cfg(test)]

@@ -1,5 +1,5 @@
 //! An exhaustive check of the rule that keeps an old disk from using released capacity
-//! (`docs/circuits.md`), for one route over an ingress, a transit relay and an egress.
+//! (`flatwire-control/src/circuit_rules.md`), for one route over an ingress, a transit relay and an egress.
 //!
 //! Table revision 1 lacks the route and its capacity, 2 lists it, and 3 revokes it. Messages take any
 //! time, and those to the ledger outlive their sender's boot. The hold time is not modeled.

@@ -1,5 +1,5 @@
 //! An exhaustive check of the rule that keeps a released route out of the guaranteed stream if all
-//! its relays have old disks (`docs/circuits.md`). `circuit_rule` checks when it is not used at all.
+//! its relays have old disks (`flatwire-control/src/circuit_rules.md`). `circuit_rule` checks when it is not used at all.
 //!
 //! Revision 1 lists a route over three links in a row, and revision 2 has released it. Each relay
 //! may restart with either, and learn of revision 2 through another link at any time. The model
