@@ -12,6 +12,7 @@ from gateways import Gateways
 from record import Event, select_events
 from stalls import Stalls
 from upgrades import (
+    LATEST_CLUSTER_VERSION,
     assert_files_are_intact,
     drain_relay,
     finalize_upgrade,
@@ -58,9 +59,8 @@ def replace_release(cluster: Cluster, gateways: Gateways, binary: str) -> Plan:
         # Messages that are in flight belong to this batch's time.
         time.sleep(0.5)
         yield Fault("end of the batch", duration_s=0)
-        # A relay of release 0.10.0 reports no releases, so the plan is complete once it runs that.
         if set(cluster.binaries.values()) == {binary}:
-            assert not batches or binary != BINARY, batches
+            assert not batches, batches
             return
     raise AssertionError(f"the plan omits nodes: {cluster.binaries}")
 
@@ -100,8 +100,8 @@ def assert_finalization_is_refused(cluster: Cluster, gateways: Gateways) -> None
     except AssertionError as error:
         message = str(error)
     expected = [
-        'relay "c2" runs 0.10.0',
-        'planner "c3" runs 0.10.0',
+        'relay "c2" runs 0.11.0',
+        'planner "c3" runs 0.11.0',
         '"west-gateway" runs an earlier',
     ]
     assert all(part in message for part in [*expected, "3 nodes"]), message
@@ -121,11 +121,13 @@ def plan_rolling_upgrade(cluster: Cluster) -> Plan:
     yield from replace_release(cluster, gateways, BINARY)
     assert_finalization_is_refused(cluster, gateways)
     time.sleep(GATEWAY_EXPIRY_S)
-    assert list_outdated_links(cluster, 2), "no link has the previous protocol"
-    assert read_ledger_format(cluster) == 8, "the ledger has left the previous format"
+    assert list_outdated_links(cluster, LATEST_CLUSTER_VERSION), (
+        "no link has the previous protocol"
+    )
+    assert read_ledger_format(cluster) == 9, "the ledger has left the previous format"
     finalize_upgrade(cluster)
-    wait_until_empty(lambda: list_outdated_links(cluster, 2))
-    assert read_ledger_format(cluster) == 9, "the ledger has kept the previous format"
+    wait_until_empty(lambda: list_outdated_links(cluster, LATEST_CLUSTER_VERSION))
+    assert read_ledger_format(cluster) == 10, "the ledger has kept the previous format"
     yield Fault("finalize", ALL_ENDPOINTS, duration_s=0.5)
     yield from drain_relay(cluster, "c3")
     yield from kill_leader(cluster)

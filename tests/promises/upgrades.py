@@ -26,6 +26,7 @@ from record import Event
 from route_faults import list_permanent_flows
 from versions import Version, publish_version
 
+LATEST_CLUSTER_VERSION = 3
 # The rows of each relay and stream.
 EventLogs = dict[tuple[str, str], list[Event]]
 
@@ -194,7 +195,9 @@ def finalize_without_nodes(cluster: Cluster, old_network: bytes) -> Plan:
     cluster.binaries |= dict.fromkeys(stale_nodes, BINARY)
     apply_fault(cluster, "terminate", stale_nodes)()
     run_command(BINARY, "upgrade", "plan", f"--relay={cluster.nodes['c1']['socket']}")
-    assert cluster.query_relay("t3", "status")["cluster_version"] == 2
+    assert (
+        cluster.query_relay("t3", "status")["cluster_version"] == LATEST_CLUSTER_VERSION
+    )
     network_file.write_bytes(finalized_network)
     yield Fault("finalize without nodes", duration_s=0)
 
@@ -261,7 +264,7 @@ def finalize_during_faults(cluster: Cluster, rng: random.Random) -> Plan:
         relay: cluster.query_relay(relay, "status")["cluster_version"]
         for relay in cluster.relays
     }
-    assert set(versions.values()) == {2}, versions
+    assert set(versions.values()) == {LATEST_CLUSTER_VERSION}, versions
 
 
 def plan_mixed_releases(cluster: Cluster) -> Plan:

@@ -2,7 +2,7 @@
 //!
 //! [`Network::cluster_version`](crate::Network::cluster_version) selects every format that crosses
 //! processes or is stored, and every rule by which a planner applies a log entry. A release supports the
-//! latest version of its predecessor, and at most one more. It **reads** all that it supports, and
+//! latest version of its predecessor, and at most one later version. It **reads** all that it supports, and
 //! **writes and applies** the one in effect. The version is raised only once every relay, planner and gateway
 //! supports the next, and is never lowered. Nodes learn of that at different times, so each message and
 //! each stored value must identify its own format: a reader never consults the version in effect.
@@ -14,9 +14,9 @@
 //! | Link handshake and cells | A handshake proves its version, and a relay accepts none below the one in effect | `flatwire_proto::handshake_suite` |
 //! | Control, peer and Raft messages, log entries | Append an enum variant, and send it only from the new version on. Never change an existing variant | Beside the sender |
 //! | Results of applying a log entry | Append a command, or test the ledger's version | `ledger::previous_version` of the planner |
-//! | Ledger images and backups | Mark a new field with [`since_2`]. An image states its version | `storage::format` of the planner |
-//! | Network file | The same, also in the file's own types. The version selects the format | `flatwire_config::format` |
-//! | Management replies between relays | [`since_2`]. The request states the version of the reply | `management::peer` of the relay |
+//! | Ledger images and backups | Mark a new field with [`since_3`]. An image states its version | `storage::format` of the planner |
+//! | Network file | The same, also in the file's own types. `Network::validate` refuses a new enum variant in an earlier version. The version selects the format | `flatwire_config::format` |
+//! | Management replies between relays | [`since_3`]. The request states the version of the reply | `management::peer` of the relay |
 //! | Planner socket | The first byte of a connection | `flatwire_config::planner_socket` |
 //! | Attachment | A new ALPN name. Both ends keep the previous one for a release | |
 //! | Client API | A new protobuf field. Send a new kind of request or event only to a peer that has announced it in `Attach` or `Attached` | |
@@ -46,10 +46,12 @@ impl ClusterVersion {
     pub const V1: Self = Self(1);
     /// Added by release 0.11.0.
     pub const V2: Self = Self(2);
+    /// Added by release 0.12.0.
+    pub const V3: Self = Self(3);
     /// The earliest version that this release runs.
     pub const OLDEST: Self = Self::V1;
     /// The latest version that this release runs, and that of a new network.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Returns the version of an encoding that states none.
     pub fn get_implied() -> Self {
@@ -57,7 +59,7 @@ impl ClusterVersion {
     }
 
     /// Iterates over this version and the later ones that this release runs.
-    pub fn iter_to_latest(self) -> impl Iterator<Item = Self> + Clone {
+    pub fn iter_to_latest(self) -> impl DoubleEndedIterator<Item = Self> + Clone {
         (self.0..=Self::LATEST.0).map(Self)
     }
 
@@ -87,44 +89,61 @@ impl fmt::Display for ClusterVersion {
     }
 }
 
-/// Marks a field that [`ClusterVersion::V2`] has added. In an earlier
-/// [encoding](ClusterVersion::with_encoding) it takes no byte, and is read as its default.
-///
-/// ```
-/// use flatwire_model::{ClusterVersion, since_2};
-///
-/// #[derive(serde::Serialize, serde::Deserialize)]
-/// struct Counters {
-///     sent_count: u8,
-///     #[serde(default, skip_serializing_if = "since_2::is_omitted", deserialize_with = "since_2::deserialize")]
-///     lost_count: u8,
-/// }
-///
-/// let encode = || postcard::to_vec(&Counters { sent_count: 7, lost_count: 9 }).unwrap();
-/// assert_eq!(ClusterVersion::V1.with_encoding(encode), [7]);
-/// assert_eq!(ClusterVersion::V2.with_encoding(encode), [7, 9]);
-/// ```
-pub mod since_2 {
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer};
+macro_rules! define_field_gate {
+    ($(#[$attribute:meta])* $name:ident, $version:ident) => {
+        $(#[$attribute])*
+        pub mod $name {
+            use serde::de::Error;
+            use serde::{Deserialize, Deserializer};
 
-    use super::{ClusterVersion, ENCODING};
+            use super::{ClusterVersion, ENCODING};
 
-    /// For `skip_serializing_if`.
-    pub fn is_omitted<T>(_: &T) -> bool {
-        ENCODING.get() < ClusterVersion::V2
-    }
+            /// For `skip_serializing_if`.
+            pub fn is_omitted<T>(_: &T) -> bool {
+                ENCODING.get() < ClusterVersion::$version
+            }
 
-    /// For `deserialize_with`. A text of an earlier version may not have the key, which no signature would cover.
-    pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-        input: D,
-    ) -> Result<T, D::Error> {
-        match (is_omitted(&()), input.is_human_readable()) {
-            (false, _) => T::deserialize(input),
-            (true, false) => Ok(T::default()),
-            (true, true) => Err(D::Error::custom("this key requires cluster_version 2")),
+            /// For `deserialize_with`. A text of an earlier version may not have the key, which no signature would cover.
+            pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+                input: D,
+            ) -> Result<T, D::Error> {
+                match (is_omitted(&()), input.is_human_readable()) {
+                    (false, _) => T::deserialize(input),
+                    (true, false) => Ok(T::default()),
+                    (true, true) => Err(D::Error::custom(format_args!(
+                        "this key requires cluster_version {}",
+                        ClusterVersion::$version
+                    ))),
+                }
+            }
         }
-    }
+    };
+}
+
+define_field_gate! {
+    /// Marks a field that [`ClusterVersion::V2`] has added, like [`since_3`].
+    since_2, V2
+}
+
+define_field_gate! {
+    /// Marks a field that [`ClusterVersion::V3`] has added. In an earlier
+    /// [encoding](ClusterVersion::with_encoding) it takes no byte, and is read as its default.
+    ///
+    /// ```
+    /// use flatwire_model::{ClusterVersion, since_3};
+    ///
+    /// #[derive(serde::Serialize, serde::Deserialize)]
+    /// struct Counters {
+    ///     sent_count: u8,
+    ///     #[serde(default, skip_serializing_if = "since_3::is_omitted", deserialize_with = "since_3::deserialize")]
+    ///     lost_count: u8,
+    /// }
+    ///
+    /// let encode = || postcard::to_vec(&Counters { sent_count: 7, lost_count: 9 }).unwrap();
+    /// assert_eq!(ClusterVersion::V2.with_encoding(encode), [7]);
+    /// assert_eq!(ClusterVersion::V3.with_encoding(encode), [7, 9]);
+    /// ```
+    since_3, V3
 }
 
 /// Like [`since_2::deserialize`], with [`ClusterVersion::get_implied`] as the default.

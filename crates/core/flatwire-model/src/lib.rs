@@ -32,7 +32,7 @@ pub use budget::BudgetIndex;
 pub use circuit::*;
 pub use circuit_table::*;
 pub use clock_pauses::{ClockPause, ClockPauses};
-pub use cluster_version::{ClusterVersion, Release, since_2};
+pub use cluster_version::{ClusterVersion, Release, since_2, since_3};
 pub use datagram::*;
 pub use flow::*;
 pub use grant::*;

@@ -10,6 +10,7 @@ use flatwire_model::{
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::format::select_encoding;
 use crate::signed::Document;
 
 pub(crate) type DocumentResult<T> = Result<T, Box<dyn std::error::Error>>;
@@ -191,8 +192,11 @@ impl<const V: u32> Document for NetworkDocument<V> {
         let mut network = Network::default();
         network.version = self.version;
         network.cluster_version = self.cluster_version.0.unwrap_or(ClusterVersion::V1);
-        if V >= 5 && network.cluster_version < ClusterVersion::V2 {
-            return Err(format!("format_version {V} requires cluster_version 2 or later").into());
+        let encoding = select_encoding(V);
+        if network.cluster_version < encoding {
+            return Err(
+                format!("format_version {V} requires cluster_version {encoding} or later").into()
+            );
         }
         network.authority_keys = self.authority_keys.clone();
         network.policy = self.policy.clone();

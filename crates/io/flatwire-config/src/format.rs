@@ -6,23 +6,31 @@
 use flatwire_model::ClusterVersion;
 
 /// The latest format version that this release reads.
-pub(crate) const LATEST_FORMAT: u32 = 5;
+pub(crate) const LATEST_FORMAT: u32 = 6;
 
 /// Returns the format version in which a network of `version` is signed.
 pub(crate) fn select_format(version: ClusterVersion) -> u32 {
-    if version == ClusterVersion::V1 { 4 } else { LATEST_FORMAT }
+    match version {
+        ClusterVersion::V1 => 4,
+        ClusterVersion::V2 => 5,
+        _ => LATEST_FORMAT,
+    }
 }
 
 /// Returns the encoding of the model's types in a file of `format_version`.
 pub(crate) fn select_encoding(format_version: u32) -> ClusterVersion {
-    if format_version <= 4 { ClusterVersion::V1 } else { ClusterVersion::V2 }
+    match format_version {
+        ..=4 => ClusterVersion::V1,
+        5 => ClusterVersion::V2,
+        _ => ClusterVersion::V3,
+    }
 }
 
 /// Evaluates `$body` with the constant `$name` set to `$format_version`, which is 2 or later, and with
 /// the encoding of that format.
 macro_rules! with_format {
     ($format_version:expr, |$name:ident| $body:expr) => {
-        with_format!($format_version, |$name| $body, [2, 3, 4, 5])
+        with_format!($format_version, |$name| $body, [2, 3, 4, 5, 6])
     };
     ($format_version:expr, |$name:ident| $body:expr, [$($known:literal),*]) => {
         $crate::format::select_encoding($format_version).with_encoding(|| match $format_version {

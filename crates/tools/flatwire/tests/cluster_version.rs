@@ -64,7 +64,7 @@ async fn finalization_needs_every_node_and_reaches_those_that_missed_it() {
     let mut ring = Ring::start_with(network, |_, _| {}).await;
     fs::copy(&ring.deployment.network_file, ring.directory.path().join("next.toml")).unwrap();
     let traffic = Traffic::start(&ring).await;
-    wait_for_status(&ring, 0, &["(cluster versions 1 to 2); cluster version 1 is in effect"]).await;
+    wait_for_status(&ring, 0, &["(cluster versions 1 to 3); cluster version 1 is in effect"]).await;
     let status =
         retry_until_ok(async || ring.create_management_client(0).get_relay_status("r1").await)
             .await;
@@ -95,7 +95,7 @@ async fn finalization_needs_every_node_and_reaches_those_that_missed_it() {
     ring.restart_relay(1);
     wait_for_version(&ring, 1, 2).await;
     for relay in 0..4 {
-        wait_for_handshakes(&ring, relay, [(ClusterVersion::V2, None); 2]).await;
+        wait_for_handshakes(&ring, relay, [(ClusterVersion::LATEST, None); 2]).await;
     }
     traffic.check_history().await;
     // The planner starts from its installed file, of cluster version 1.
@@ -136,7 +136,7 @@ async fn pre_shared_key_is_added_rotated_and_required() {
             wait_for_handshakes(
                 &ring,
                 relay,
-                [(ClusterVersion::V2, id), (ClusterVersion::V2, None)],
+                [(ClusterVersion::LATEST, id), (ClusterVersion::LATEST, None)],
             )
             .await;
         }

@@ -99,7 +99,7 @@ async fn print_plan(arguments: PlanArguments) -> anyhow::Result<ExitCode> {
     };
     let network = &survey.network;
     anyhow::ensure!(
-        !arguments.revert || network.cluster_version == ClusterVersion::OLDEST,
+        !arguments.revert || network.cluster_version < ClusterVersion::LATEST,
         "the upgrade is finalized: cluster_version {} is in effect, which earlier releases lack",
         network.cluster_version
     );
