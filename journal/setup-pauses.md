@@ -8,7 +8,7 @@ The shared disk was the suspect.
 ## Method
 
 The planners logged every disk write, ledger lock and search over 15 ms, and the benchmark every gap over 30 ms, on one clock.
-Those timers became the [activity metrics](../docs/planner.md#slow-setups). Figures are from an idle 32-core machine unless noted.
+Those timers became the [activity metrics](../crates/daemons/flatwire-planner/src/protocol.md#slow-setups). Figures are from an idle 32-core machine unless noted.
 
 | Suspect | Measurement | Verdict |
 |---|---|---|

@@ -63,7 +63,7 @@ def evaluate_case(run_once):
             return "ERROR", output[-6000:]
     return (
         "XPASS",
-        f"{last_line}\nRemove the case from cases.toml, and its bug from README.md.",
+        f"{last_line}\nRemove the case from cases.toml, and its bug from docs/known-issues.md.",
     )
 
 

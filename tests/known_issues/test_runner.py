@@ -1,4 +1,4 @@
-"""Only a case's own verdict counts as the expected failure, and the README lists each bug."""
+"""Only a case's own verdict counts as the expected failure, and the manual lists each bug."""
 
 import re
 import tomllib
@@ -41,7 +41,7 @@ def test_verdict_of_a_fixed_bug(result, stall_s, is_timed, expected):
     assert evaluate_regression(*result, stall_s, is_timed)[0] == expected
 
 
-def test_readme_lists_each_bug():
-    section = (DIRECTORY / "../../README.md").read_text().split("## Known issues")[1]
+def test_manual_lists_each_bug():
+    section = (DIRECTORY / "../../docs/known-issues.md").read_text()
     bugs = tomllib.loads((DIRECTORY / "cases.toml").read_text())["bugs"]
     assert set(bugs) <= set(re.findall(r"^\| (\S+) \|", section, re.MULTILINE))

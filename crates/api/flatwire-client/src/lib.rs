@@ -12,6 +12,10 @@
 //! # }
 //! ```
 
+#[cfg(doc)]
+#[doc = include_str!("rules.md")]
+pub mod rules {}
+
 mod client;
 mod error;
 mod options;

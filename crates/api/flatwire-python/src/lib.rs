@@ -1,6 +1,10 @@
 //! The Python client: bindings to the Rust client library. `python/flatwire/_native.pyi` has the
 //! types and the documentation that Python users see.
 
+#[cfg(doc)]
+#[doc = include_str!("cancellation.md")]
+pub mod cancellation {}
+
 mod blocking;
 mod client;
 mod errors;

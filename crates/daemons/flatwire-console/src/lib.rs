@@ -3,6 +3,10 @@
 //! The collector polls the overlay at a bounded rate and fills a store. Scrapes and the overview
 //! read only that store. A browser's flow queries go to the overlay, under a rate limit of their own.
 
+#[cfg(doc)]
+#[doc = include_str!("rules.md")]
+pub mod rules {}
+
 mod alarms;
 mod circuits;
 mod collector;

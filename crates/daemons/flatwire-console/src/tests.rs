@@ -10,6 +10,7 @@ use std::time::Duration;
 use flatwire_control::monitor::{FlowFilter, FlowRank, FlowScan};
 use flatwire_management::FailedFlow;
 use flatwire_model::{DirectedLinkId, EndpointId, HealthLabel, PlannerId, RelayId, Route};
+use flatwire_reference::{check_section, format_metric_table};
 use tokio::time::sleep;
 
 use self::overlay::SyntheticOverlay;
@@ -322,4 +323,13 @@ async fn metrics_have_the_release_of_each_node_that_answers() {
     context.overlay.state.lock().silent_nodes.extend(silent_nodes.map(Clone::clone));
     advance_seconds(10).await;
     assert_eq!(count_series(), 22 + network.planners.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn metric_reference_is_current() {
+    let context = create_context(24, 100);
+    start_collector(&context);
+    advance_seconds(15).await;
+    let table = format_metric_table(&format_metrics(context.store.clone()), "flatwire_");
+    check_section("metrics.md", "console", &table);
 }

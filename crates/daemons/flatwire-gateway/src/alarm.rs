@@ -283,7 +283,7 @@ impl Alarms {
         );
         registry.register(
             "lan_up",
-            "1 if the service's interface and address work, else 0",
+            "1 if the service's interface and address work, else 0. The empty service is the heartbeats",
             self.lan_states.clone(),
         );
         registry.register(
@@ -348,5 +348,27 @@ impl Alarms {
             .get_or_create(&[("service", service.into()), ("kind", kind.to_string())])
             .inc_by(count)
             + count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_reference::{check_section, format_metric_table};
+
+    use super::*;
+
+    #[test]
+    fn metric_reference_is_current() {
+        let alarms = Alarms::new();
+        alarms.raise(AlarmKind::Active, "");
+        alarms.get_message_counter("", "sent");
+        alarms.flow_states.get_or_create(&[("service", String::new())]).set(0);
+        alarms.set_lan_state("", true);
+        alarms.set_health("", true);
+        let mut exposition = String::new();
+        prometheus_client::encoding::text::encode(&mut exposition, &alarms.build_registry())
+            .unwrap();
+        let table = format_metric_table(&exposition, "flatwire_gateway_");
+        check_section("metrics.md", "gateway", &table);
     }
 }

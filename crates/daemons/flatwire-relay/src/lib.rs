@@ -4,6 +4,10 @@
 //! tasks feed a shared [`RelayCore`](flatwire_node::RelayCore).
 
 #[cfg(doc)]
+#[doc = include_str!("event_log_rules.md")]
+pub mod event_log_rules {}
+
+#[cfg(doc)]
 #[doc = include_str!("line_protection.md")]
 pub mod line_protection {}
 

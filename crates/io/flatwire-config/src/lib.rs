@@ -1,5 +1,9 @@
 //! The signed network file, key files and per-node configuration files.
 
+#[cfg(doc)]
+#[doc = include_str!("network_versions.md")]
+pub mod network_versions {}
+
 mod authority;
 mod commit_proof;
 mod delegation;

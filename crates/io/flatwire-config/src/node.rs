@@ -271,13 +271,13 @@ impl NodeConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PlannerConfig {
-    /// The version of the file's format.
+    /// Always 1.
     pub format_version: FormatVersion,
-    /// The `planner_socket` of the local relay.
+    /// The `--planner-socket` of the proxy on this host, or the `planner_socket` of the relay.
     pub relay_socket: PathBuf,
     /// Threads that search routes; by default the planner derives it from the core count.
     pub search_thread_count: Option<usize>,
-    /// The `[node]` table.
+    /// A table with the same keys as in `relay.toml`.
     pub node: NodeConfig,
 }
 

@@ -19,19 +19,19 @@ pub const NEIGHBORS_FILE_NAME: &str = "neighbors.ip";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
-    /// The version of the file's format.
+    /// Always 1.
     pub format_version: FormatVersion,
-    /// The `[node]` table.
+    /// A table: who the node is, and where its files are.
     pub node: NodeConfig,
-    /// The `[api]` table.
+    /// A table: how clients connect.
     pub api: ApiConfig,
-    /// The `[pacer]` table.
+    /// A table: the cores of the threads.
     #[serde(default)]
     pub pacer: PacerConfig,
-    /// The `[padding]` table.
+    /// A table: the constant work of a relay that has a proxy.
     #[serde(default, skip_serializing_if = "PaddingConfig::is_default")]
     pub padding: PaddingConfig,
-    /// The `[[link_overrides]]` tables.
+    /// An array of tables, for links whose addresses a NAT or an emulator changes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub link_overrides: Vec<LinkOverride>,
     /// The path of [`NEIGHBORS_FILE_NAME`], which [`Self::read`] sets.
@@ -47,11 +47,11 @@ pub struct ApiConfig {
     pub socket: PathBuf,
     /// The Unix socket for planners on this host.
     pub planner_socket: Option<PathBuf>,
-    /// The accounts, by name or numeric ID, that may use `socket` besides root and the relay's own.
-    /// They apply only while the network version has no list of accounts.
+    /// An array of tables with `name`, `endpoints` and `role`: the accounts that may use `socket` besides
+    /// root and the relay's own. It is ignored if the inventory has a `users.csv`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unix_users: Vec<Principal>,
-    /// `None` if the API is served only on its Unix socket.
+    /// A table, for proxies and clients on other hosts.
     pub tls: Option<TlsConfig>,
 }
 
@@ -71,7 +71,7 @@ pub struct TlsConfig {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PacerConfig {
-    /// A key of format version 1 that has no effect.
+    /// Accepted, and has no effect.
     #[serde(skip_serializing)]
     pub wait_strategy: Option<String>,
     /// The core to which the pacer thread is pinned.
@@ -85,11 +85,14 @@ pub struct PacerConfig {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PaddingConfig {
-    /// The padded time in each millisecond. The default follows the circuits that end at the relay.
+    /// The padded time in each millisecond, up to 700; 0 turns padding off. The default follows the
+    /// relay's circuits. Raise it if over a tenth of a storm's ticks overrun.
     pub work_us: Option<u32>,
-    /// The event log's writes are padded to this many bytes, and to a fixed number of syncs. It is 0 by
-    /// default, since no leak test has shown a gain and 512 KiB are 45 GB a day of flash wear. Turn it on
-    /// where the disk's interrupts share a core with the links (`journal/constant-input.md`).
+    /// Pads the event log's writes to this rate, up to 4 MiB. The default is 0.
+    ///
+    /// It also fixes the number of syncs. It is off since no leak test has shown a gain, and 512 KiB are
+    /// 45 GB a day of flash wear. Turn it on where the disk's interrupts share a core with the links
+    /// (`journal/constant-input.md`).
     pub log_bytes_per_second: u32,
 }
 

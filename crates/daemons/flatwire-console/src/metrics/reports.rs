@@ -28,15 +28,19 @@ const RELAY_METRICS: &[Metric<RelayStatus>] = &[
     ("delivered_messages_total", "Messages passed to receivers.", |relay| {
         relay.edge.counters.delivered_message_count
     }),
-    ("discarded_messages_total", "Messages that expired at the egress.", |relay| {
-        relay.edge.counters.discarded_message_count
-    }),
+    (
+        "discarded_messages_total",
+        "Messages that were late at the egress, or lacked a receiver or a fragment.",
+        |relay| relay.edge.counters.discarded_message_count,
+    ),
     ("late_messages_total", "Discarded messages that were past their bound on arrival.", |relay| {
         relay.edge.counters.late_message_count
     }),
-    ("receiver_failed_messages_total", "Messages that a receiver gave up.", |relay| {
-        relay.edge.counters.receiver_failed_message_count
-    }),
+    (
+        "receiver_failed_messages_total",
+        "Messages that never reached their receiver, or expired in it.",
+        |relay| relay.edge.counters.receiver_failed_message_count,
+    ),
     ("invalid_fragments_total", "Malformed, replayed or forged fragments.", |relay| {
         relay.edge.counters.invalid_fragment_count
     }),

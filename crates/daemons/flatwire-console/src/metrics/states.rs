@@ -17,7 +17,11 @@ type ActivityMetric = (&'static str, &'static str, fn(&ActivityTotals) -> f64);
 type ReleaseMetric = (&'static str, &'static str, fn(&Release) -> ClusterVersion);
 
 const ACTIVITY_METRICS: [ActivityMetric; 3] = [
-    ("planner_activities_total", "Activities of the leader.", |totals| totals.count as f64),
+    (
+        "planner_activities_total",
+        "The leader's disk writes, commits, ledger locks and searches, by planner and activity.",
+        |totals| totals.count as f64,
+    ),
     ("planner_slow_activities_total", "Activities that took 50 ms or more.", |totals| {
         totals.slow_count as f64
     }),
@@ -150,7 +154,7 @@ fn write_planners(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
     }];
     writer.write_family(
         "admission_stopped",
-        "1 while no flow can be opened or rerouted.",
+        "1 while no flow can be opened or rerouted; 0 while the console is cut off.",
         series,
     )?;
     let has_leader = store.find_leader().is_some();
@@ -181,7 +185,11 @@ fn write_flows(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
     let series = circuits.iter().zip(&states).map(|(circuit, state)| {
         (vec![("source", circuit.source), ("flow", circuit.name), ("state", state.as_str())], 1.0)
     });
-    writer.write_family("circuit_unavailable", "A circuit that is not known to work.", series)?;
+    writer.write_family(
+        "circuit_unavailable",
+        "1 for each circuit that is not known to work, by source, flow and state.",
+        series,
+    )?;
     let Some(flow_counts) = store.get_flow_counts() else { return Ok(()) };
     let classes = FLOW_CLASSES.map(|class| class.to_string());
     let mut write_counts = |name, help, key, get_value: fn(HealthLabel) -> Option<String>| {

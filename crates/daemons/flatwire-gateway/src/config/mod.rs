@@ -29,18 +29,30 @@ const MAX_SERVICE_COUNT: usize = 4_096;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ConfigFile {
+    /// Always 1.
     #[serde(rename = "format_version")]
     _format_version: FormatVersion,
+    /// The gateway is this endpoint's only receiver.
     endpoint: String,
+    /// One or two socket paths, or tables with `address`, `relay_certificate_file`, `certificate_file`
+    /// and `private_key_file`.
     relays: Spanned<Vec<RelayAddress>>,
+    /// The LAN of the GOOSE rows of `services.csv`.
     interface: Option<String>,
+    /// Serves `/metrics`, `/alarms` and `/probes/NAME`, without authentication. The default is
+    /// `127.0.0.1:9471`.
     monitor_address: Option<SocketAddr>,
+    /// The default is `/dev/log`.
     syslog_socket: Option<PathBuf>,
+    /// A table, for a redundant pair.
     redundancy: Option<RedundancyConfig>,
+    /// An array of tables, one for each GOOSE service.
     #[serde(default)]
     goose: Vec<Spanned<GooseTable>>,
+    /// An array of tables, one for each UDP service.
     #[serde(default)]
     udp: Vec<Spanned<UdpTable>>,
+    /// An array of tables, one for each TCP service.
     #[serde(default)]
     tcp: Vec<Spanned<TcpTable>>,
 }
@@ -49,7 +61,9 @@ struct ConfigFile {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct RedundancyConfig {
+    /// This gateway's UDP address for heartbeats.
     pub listen: SocketAddr,
+    /// The other gateway's.
     pub partner: SocketAddr,
 }
 

@@ -13,11 +13,17 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct FlowOverrides {
+    /// `trip`, `alarm`, `control`, `telemetry` or `other`.
     class: Option<FlowClass>,
+    /// The requested bound.
     deadline_ms: Option<u32>,
+    /// The largest message.
     max_message_bytes: Option<u32>,
+    /// The messages that may be sent at once.
     burst_messages: Option<u32>,
+    /// The rate at which the burst refills.
     peak_messages_per_second: Option<f64>,
+    /// `full`, `relay` or `none`.
     protection: Option<Protection>,
 }
 

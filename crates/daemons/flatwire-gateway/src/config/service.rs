@@ -115,17 +115,27 @@ impl Service {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct GooseTable {
+    /// The same at every end.
     name: String,
+    /// Up to 16 gateways. Each gets every selected frame, and their frames are put on the LAN.
     peers: Vec<String>,
+    /// The station LAN. With `groups` it is promiscuous, which turns off the adapter's VLAN filter.
     interface: String,
+    /// Up to 256 destination MAC addresses that leave this LAN. Without it, the service only receives.
     #[serde(default)]
     groups: Vec<String>,
+    /// Selects only these source MAC addresses.
     #[serde(default)]
     publishers: Vec<String>,
+    /// The control blocks that share the flow. The default is the number of `groups` or `publishers`,
+    /// whichever is larger.
     #[serde(default)]
     control_block_count: u16,
+    /// The publishers' longest MaxTime. State it if it is over 10 s.
     max_time_ms: Option<u32>,
+    /// `goose`, which is the default, or `goose_compact`.
     profile: Option<Profile>,
+    /// A table that overrides the profile's contract.
     #[serde(default)]
     flow: FlowOverrides,
 }
@@ -180,13 +190,21 @@ fn parse_addresses(texts: &[String], is_multicast: bool) -> Result<Vec<[u8; 6]>,
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct UdpTable {
+    /// The same at every end.
     name: String,
+    /// Each datagram goes to every peer, but a reply only to the client that asked.
     peers: Vec<String>,
+    /// The default contract.
     profile: Profile,
+    /// The address to which the device sends.
     listen: Option<SocketAddr>,
+    /// The device that gets the peers' datagrams; other hosts are then refused. Without it, they go to a
+    /// sender at `listen`.
     connect: Option<SocketAddr>,
+    /// Opens no return flow.
     #[serde(default)]
     receive_only: bool,
+    /// As for GOOSE.
     #[serde(default)]
     flow: FlowOverrides,
 }
@@ -207,11 +225,17 @@ impl TryFrom<UdpTable> for Service {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct TcpTable {
+    /// The same at every end.
     name: String,
+    /// The gateway at the other end.
     peer: String,
+    /// The default contract.
     profile: Profile,
+    /// At the clients' gateway: the address to which they connect.
     listen: Option<SocketAddr>,
+    /// At the device's gateway: its address.
     connect: Option<SocketAddr>,
+    /// As for GOOSE.
     #[serde(default)]
     flow: FlowOverrides,
 }

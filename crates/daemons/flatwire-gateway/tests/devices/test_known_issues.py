@@ -1,4 +1,4 @@
-"""Expected failures for the gateway's rows of the README's known issues."""
+"""Expected failures for the gateway's rows of docs/known-issues.md."""
 
 import hashlib
 import select

@@ -1,4 +1,4 @@
-//! `flatwire doctor`.
+//! `flatwire doctor`. `doctor.md` describes what it measures.
 
 mod findings;
 mod limits;
