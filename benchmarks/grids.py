@@ -4,7 +4,8 @@
 ladder: 9 sites of 3 relays, with 12 trip flows over the 8 hops between the end sites. Its links
         declare the latencies of small virtual machines.
 leak:   5 sites of 2 relays, and a schedule.csv. Sites 0, 2 and 4 are control centers, site 1 has
-        most senders, and site 3 only forwards. A random half of the one-second blocks are storms.
+        most senders, and site 3 only forwards. A random half of the one-second blocks are storms,
+        and each of those has one burst of simultaneous alarms.
 """
 
 import argparse
@@ -29,8 +30,14 @@ SOURCE_SITES = (1, 1, 1, 0)
 DESTINATION_SITES = (2, 4)
 ENDPOINTS_PER_SITE = 12
 STORM_FACTOR = 20
+# One packet a slot carries the burst within its bound.
+LEAK_CELL_BYTES = 2800
+LEAK_MTU = 9000
 # Name, flow count, deadline_ms, max_message_bytes, burst_messages, peak_messages_per_second
 LEAK_CLASSES = (("trip", 12, 60, 96, 2, 50), ("alarm", 120, 200, 128, 4, 40))
+BURST_CONTRACT = ("alarm", 100, 96, 1, 2)
+# A burst starts within this part of its block, so that it also ends there.
+BURST_OFFSETS_S = (0.05, 0.8)
 TRANSIENT_CONTRACT = ("control", 300, 32, 1, 1)
 TRANSIENT_LIFETIME_S = 0.1
 
@@ -48,6 +55,7 @@ def write_ladder(
     plane_count: int,
     centers: Container[int],
     latencies_ms: Row,
+    mtu: int | str = "",
 ) -> list[tuple[str, str]]:
     """Writes a row of sites whose relays are linked in each site and plane. Returns the links."""
     sites, planes = range(site_count), range(plane_count)
@@ -83,8 +91,8 @@ def write_ladder(
     ]
     write_table(
         directory / "links.csv",
-        "a,b,capacity_bps,latency_ms,min_latency_ms,floor_latency_ms",
-        ((*link, 100_000_000, *latencies_ms) for link in links),
+        "a,b,capacity_bps,latency_ms,min_latency_ms,floor_latency_ms,mtu",
+        ((*link, 100_000_000, *latencies_ms, mtu) for link in links),
     )
     return links
 
@@ -141,13 +149,21 @@ def draw_times(block: int, count: int) -> list[float]:
 
 
 def write_leak_scenario(
-    directory: Path, block_count: int, calm_message_rate: int, setup_rate: int
+    directory: Path,
+    block_count: int,
+    calm_message_rate: int,
+    setup_rate: int,
+    burst_count: int,
 ) -> None:
-    links = write_ladder(directory, 5, 2, (0, 2, 4), LAN_LATENCIES_MS)
+    links = write_ladder(directory, 5, 2, (0, 2, 4), LAN_LATENCIES_MS, LEAK_MTU)
     write_table(
         directory / "schedule.csv",
         "a,b,cell_bytes,period_us,cells_per_slot",
-        ((*link[::step], 1400, 1000, 1) for link in links for step in (1, -1)),
+        (
+            (*link[::step], LEAK_CELL_BYTES, 1000, 1)
+            for link in links
+            for step in (1, -1)
+        ),
     )
     endpoints = [
         (f"s{site}-e{index}", f"s{site}-r{index % 2};s{site}-r{1 - index % 2}")
@@ -163,7 +179,12 @@ def write_leak_scenario(
     ]
     # Round-robin order keeps each flow within its contract.
     senders = itertools.cycle(list(flows))
-    messages: list[Row] = []
+    burst_flows = [
+        (f"burst{index}", *draw_endpoints(), *BURST_CONTRACT, 0, "")
+        for index in range(burst_count)
+    ]
+    flows += burst_flows
+    messages: list[tuple[float, object, object]] = []
     for block, is_storm in enumerate(blocks):
         times_s = draw_times(
             block, calm_message_rate * (STORM_FACTOR if is_storm else 1)
@@ -171,6 +192,9 @@ def write_leak_scenario(
         messages += [
             (time_s, flow[0], flow[5]) for time_s, flow in zip(times_s, senders)
         ]
+        if is_storm:
+            time_s = round(block + random.uniform(*BURST_OFFSETS_S), 5)
+            messages += [(time_s, flow[0], flow[5]) for flow in burst_flows]
         for time_s in draw_times(block, setup_rate if is_storm else 0):
             lifetime_s = (time_s, round(time_s + TRANSIENT_LIFETIME_S, 5))
             flows.append(
@@ -182,6 +206,7 @@ def write_leak_scenario(
         "storm_end_s": block_count,
         "leak_blocks": blocks,
     }
+    messages.sort(key=lambda message: message[0])
     write_load(directory, endpoints, flows, messages, manifest)
 
 
@@ -196,6 +221,7 @@ def main() -> None:
     parser.add_argument("--blocks", type=int, default=1500)
     parser.add_argument("--calm-messages-per-second", type=int, default=100)
     parser.add_argument("--setups-per-second", type=int, default=500)
+    parser.add_argument("--burst-alarms", type=int, default=400)
     arguments = parser.parse_args()
     random.seed(arguments.seed)
     directory = arguments.output_directory
@@ -208,6 +234,7 @@ def main() -> None:
             arguments.blocks,
             arguments.calm_messages_per_second,
             arguments.setups_per_second,
+            arguments.burst_alarms,
         )
 
 

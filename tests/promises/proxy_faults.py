@@ -23,7 +23,7 @@ from relay_faults import start_alarms
 from versions import Version, publish_version
 
 TLS_PORT = 7461
-# A fifth of the default, so that the bursts of a Python sender need further frames.
+# A fifth of the default, so that the bursts of a Python sender queue for frames.
 FRAME_BYTES = 560
 
 
@@ -88,7 +88,7 @@ def plan_proxy_faults(cluster: Cluster) -> Plan:
     inputs = [
         cluster.query_relay(relay, "status")["relay"]["input"] for relay in EDGE_RELAYS
     ]
-    assert any(item["ticks"]["burst_frame_count"] for item in inputs), inputs
+    assert not any(item["ticks"]["burst_frame_count"] for item in inputs), inputs
     for relay in EDGE_RELAYS:
         for method, node in [
             ("kill", f"proxy-{relay}"),

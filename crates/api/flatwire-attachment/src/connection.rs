@@ -6,14 +6,15 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use flatwire_flow::{OffsetEstimator, OffsetLimits};
-use flatwire_model::NS_PER_US;
-use flatwire_model::timing::{MAX_TICK_NS, MIN_TICK_NS};
+use flatwire_model::timing::{MAX_TICK_FRAME_COUNT, MAX_TICK_NS, MIN_TICK_NS};
+use flatwire_model::{FrameDirections, NS_PER_US};
 use flatwire_sys::clock::read_wall_time_ns;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::TimeSpec;
 use socket2::SockRef;
 
 use crate::frame::{FRAME_BYTES_RANGE, FRAME_HEADER_BYTES, FrameError, FrameHeader};
+use crate::frame_count::{FramePlan, compute_bytes_per_ms, count_default_frames};
 use crate::multiplexer::{Multiplexer, Service};
 use crate::phase::compute_phase_step_ns;
 use crate::stream::MessageStream;
@@ -22,14 +23,12 @@ use crate::stream::MessageStream;
 pub const ALPN_PROTOCOL: &[u8] = b"flatwire-paced/2";
 /// Most attachments of one relay. Each takes about 30 µs of every tick on a virtual machine.
 pub const MAX_CONNECTION_COUNT: usize = 8;
-/// Most frames in one write, for missed ticks or for a burst. They take 0.2 ms at 1 Gbit/s.
-const MAX_WRITE_FRAME_COUNT: u64 = 8;
-/// Trips and alarms that would wait for more frames than this are a burst, and get further frames at
-/// once. Constant frames for a burst would take more of a small host than its links (`journal/tick-cost.md`).
-const MAX_BACKLOG_FRAME_COUNT: usize = 2;
+/// Most ticks whose frames one write has after a stall, and most frames in it.
+const MAX_WRITE_TICK_COUNT: u64 = 8;
+const MAX_WRITE_FRAME_COUNT: u64 = 32;
 /// The size of one read, so the backlog of a stall is cleared in a few ticks.
 const MAX_READ_FRAME_COUNT: usize = 64;
-/// The socket takes no further frame while this much is unsent, so little padding precedes a trip.
+/// The socket takes no further frame while this much is unsent for each frame of a tick, so little padding precedes a trip.
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
 
 /// The ticks for which an end seals frames.
@@ -61,9 +60,13 @@ pub struct PacedConnection {
     outgoing_frame: Vec<u8>,
     /// The wait of the latest read's last frame, until the next frame reports it.
     wait_us: Option<u16>,
-    /// Whether a burst has started, and trips or alarms are still waiting.
-    is_in_burst: bool,
-    /// The further frames of both directions since [`Self::take_burst_frame_count`].
+    /// Only the relay has one.
+    plan: Option<FramePlan>,
+    /// The frames that this end sends in a tick.
+    frame_count: u8,
+    /// The count that the relay has stated to the proxy, or 0.
+    peer_frame_count: u8,
+    /// The frames that a peer of release 0.11.0 has added for bursts since [`Self::take_burst_frame_count`].
     burst_frame_count: u64,
     phase_step_ns: i64,
     peer_tick_ns: u64,
@@ -102,7 +105,9 @@ impl PacedConnection {
             plaintext: Vec::new(),
             outgoing_frame: Vec::new(),
             wait_us: None,
-            is_in_burst: false,
+            plan: frame_bytes.is_none().then(FramePlan::default),
+            frame_count: 1,
+            peer_frame_count: 0,
             burst_frame_count: 0,
             phase_step_ns: 0,
             peer_tick_ns: MAX_TICK_NS,
@@ -202,24 +207,68 @@ impl PacedConnection {
         let Some(frame_bytes) = self.frame_bytes.filter(|_| !self.tls.wants_write()) else {
             return Ok(());
         };
-        let (tick_us, send_ns, echo_ns) =
-            ((tick.length_ns / NS_PER_US) as u16, tick.send_ns, self.echo_ns);
-        let mut frame_count = 0;
-        while frame_count < MAX_WRITE_FRAME_COUNT && (frame_count < tick.count || self.is_in_burst)
-        {
+        self.update_frame_count(frame_bytes, tick.length_ns)?;
+        // Each frame has the wait, since the peer keeps that of the last one that it reads.
+        let header = FrameHeader {
+            frame_bytes,
+            wait_us: self.wait_us.take(),
+            is_burst: false,
+            tick_us: (tick.length_ns / NS_PER_US) as u16,
+            send_ns: tick.send_ns,
+            echo_ns: self.echo_ns,
+        };
+        let frame_count = tick.count.min(MAX_WRITE_TICK_COUNT) * u64::from(self.frame_count);
+        for _ in 0..frame_count.min(MAX_WRITE_FRAME_COUNT) {
             self.outgoing_frame.clear();
-            let (wait_us, is_burst) = (self.wait_us.take(), frame_count >= tick.count);
-            self.burst_frame_count += u64::from(is_burst);
-            FrameHeader { frame_bytes, wait_us, is_burst, tick_us, send_ns, echo_ns }
-                .encode(&mut self.outgoing_frame);
-            let length = usize::from(frame_bytes);
-            let backlog_bytes = self.multiplexer.fill_frame(&mut self.outgoing_frame, length);
+            header.encode(&mut self.outgoing_frame);
+            self.multiplexer.fill_frame(&mut self.outgoing_frame, frame_bytes.into());
             self.tls.writer().write_all(&self.outgoing_frame)?;
-            frame_count += 1;
-            let max_bytes = if self.is_in_burst { 0 } else { MAX_BACKLOG_FRAME_COUNT * length };
-            self.is_in_burst = backlog_bytes > max_bytes;
         }
         Ok(())
+    }
+
+    /// Applies the relay's plan, or the count that the proxy got from it.
+    fn update_frame_count(&mut self, frame_bytes: u16, tick_ns: u64) -> io::Result<()> {
+        let frame_count = if let Some(plan) = self.plan {
+            let FrameDirections { to_relay, to_proxy } = plan.count_frames(frame_bytes, tick_ns);
+            if std::mem::replace(&mut self.peer_frame_count, to_relay) != to_relay {
+                self.multiplexer.lock_state().request_frame_count(to_relay);
+            }
+            to_proxy
+        } else {
+            match self.multiplexer.lock_state().requested_frame_count {
+                Some(frame_count) => frame_count.clamp(1, MAX_TICK_FRAME_COUNT),
+                // No frame has arrived yet.
+                None if self.echo_ns == [0; 2] => 1,
+                None => count_default_frames(frame_bytes, tick_ns),
+            }
+        };
+        if std::mem::replace(&mut self.frame_count, frame_count) != frame_count {
+            let unsent_bytes = MAX_UNSENT_BYTES * u32::from(frame_count);
+            SockRef::from(&self.socket).set_tcp_notsent_lowat(unsent_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Sets the frames of both directions from the next tick on. Only the relay calls it.
+    pub fn set_plan(&mut self, plan: FramePlan) {
+        self.plan = Some(plan);
+    }
+
+    /// Returns the bytes of items that the frames carry in a millisecond, once the relay has read a frame.
+    pub fn compute_bytes_per_ms(&self, tick_ns: u64) -> Option<FrameDirections<u64>> {
+        let (plan, frame_bytes) = (self.plan?, self.frame_bytes?);
+        let frame_rate = compute_bytes_per_ms(frame_bytes, tick_ns);
+        Some(
+            plan.count_frames(frame_bytes, tick_ns)
+                .map_values(|count| u64::from(count) * frame_rate),
+        )
+    }
+
+    /// Returns the bytes of the relay's frames in a tick beyond the first, in both directions.
+    pub fn count_further_bytes(&self) -> u64 {
+        let frame_count = (self.frame_count + self.peer_frame_count).saturating_sub(2);
+        u64::from(frame_count) * u64::from(self.frame_bytes.unwrap_or(0))
     }
 
     /// Writes the sealed frames in one call, whose cost does not depend on their content.
@@ -235,7 +284,7 @@ impl PacedConnection {
         std::mem::take(&mut self.phase_step_ns)
     }
 
-    /// Returns the number of further frames for bursts, in both directions, since the previous call.
+    /// Returns the frames that a peer of release 0.11.0 has added for bursts since the previous call.
     pub fn take_burst_frame_count(&mut self) -> u64 {
         std::mem::take(&mut self.burst_frame_count)
     }

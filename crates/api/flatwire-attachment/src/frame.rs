@@ -14,7 +14,7 @@ pub(crate) const FRAME_HEADER_BYTES: usize = 30;
 pub(crate) const CHUNK_HEADER_BYTES: usize = 7;
 
 const NO_WAIT: u16 = u16::MAX;
-/// In place of a wait, which only the first frame of a write has.
+/// In place of a wait, in a frame that release 0.11.0 has added for a burst.
 const BURST_MARK: u16 = u16::MAX - 1;
 const URGENT_FLAG: u8 = 0x80;
 const LAST_FLAG: u8 = 0x40;
@@ -38,7 +38,7 @@ pub(crate) struct FrameHeader {
     pub frame_bytes: u16,
     /// For how long the latest frame of the other direction waited to be read.
     pub wait_us: Option<u16>,
-    /// Whether this is a further frame for a burst.
+    /// Whether the frame has [`BURST_MARK`]. It is only decoded.
     pub is_burst: bool,
     /// The interval between the sender's frames. The proxy follows the relay's.
     pub tick_us: u16,
@@ -51,7 +51,7 @@ pub(crate) struct FrameHeader {
 impl FrameHeader {
     pub(crate) fn encode(self, frame: &mut Vec<u8>) {
         frame.put_u16(self.frame_bytes);
-        frame.put_u16(self.wait_us.unwrap_or(if self.is_burst { BURST_MARK } else { NO_WAIT }));
+        frame.put_u16(self.wait_us.unwrap_or(NO_WAIT));
         frame.put_u16(self.tick_us);
         frame.put_u64(self.send_ns);
         self.echo_ns.into_iter().for_each(|time_ns| frame.put_u64(time_ns));

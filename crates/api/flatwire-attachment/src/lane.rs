@@ -16,8 +16,6 @@ pub(crate) struct Item {
     pub kind: ItemKind,
     /// The unsent part.
     pub bytes: Bytes,
-    /// Whether it is urgent or has an alarm.
-    pub is_critical: bool,
 }
 
 #[derive(Debug, Default)]
@@ -26,13 +24,10 @@ pub(crate) struct Lane {
     turns: VecDeque<(u32, Item)>,
     /// The later items of each stream in `turns`. An empty queue allocates nothing.
     later_items: FxHashMap<u32, VecDeque<Item>>,
-    /// The unsent bytes of the items with `is_critical`.
-    critical_bytes: usize,
 }
 
 impl Lane {
     pub(crate) fn push_item(&mut self, stream_id: u32, item: Item) {
-        self.critical_bytes += usize::from(item.is_critical) * item.bytes.len();
         match self.later_items.entry(stream_id) {
             Entry::Occupied(entry) => entry.into_mut().push_back(item),
             Entry::Vacant(entry) => {
@@ -44,10 +39,6 @@ impl Lane {
 
     pub(crate) fn count_streams(&self) -> usize {
         self.turns.len()
-    }
-
-    pub(crate) fn get_critical_bytes(&self) -> usize {
-        self.critical_bytes
     }
 
     /// Appends chunks to `frame` until the lane is empty, or no chunk fits within `max_length`.
@@ -63,7 +54,6 @@ impl Lane {
             let bytes = &item.bytes[..item.bytes.len().min(free_bytes).min(MAX_CHUNK_BYTES)];
             let is_last = bytes.len() == item.bytes.len();
             Chunk { kind: item.kind, is_urgent, is_last, stream_id, bytes }.encode(frame);
-            self.critical_bytes -= usize::from(item.is_critical) * bytes.len();
             if !is_last {
                 item.bytes.advance(bytes.len());
                 self.turns.push_back((stream_id, item));

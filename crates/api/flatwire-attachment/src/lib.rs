@@ -1,6 +1,6 @@
 //! The paced attachment between a client host's proxy and a relay (`docs/proxy.md`).
 //!
-//! Each end writes one frame of a fixed size in every tick, on one mutual-TLS connection. TCP makes
+//! Each end writes a fixed number of frames of a fixed size in every tick, on one mutual-TLS connection. TCP makes
 //! the frames reliable, and TLS hides which of their bytes are padding. They carry any number of
 //! streams of messages, in which urgent messages overtake the others.
 //!
@@ -8,7 +8,7 @@
 //!
 //! | Part | Fields, with their bytes |
 //! |---|---|
-//! | Header | The frame's size (2), which the relay copies from the first frame; the wait in µs of the other direction's last frame (2), or 65,535, or 65,534 in a further frame for a burst; the tick in µs (2), which the proxy copies |
+//! | Header | The frame's size (2), which the relay copies from the first frame; the wait in µs of the other direction's last frame (2), or 65,535, or 65,534 in a frame that release 0.11.0 adds for a burst; the tick in µs (2), which the proxy copies |
 //! | Times, in ns | No later than this frame's departure (8); that field of the other direction's last frame (8), or 0; when that frame had been read (8). From these the proxy adds `proxy_limits` to each `pong` |
 //! | Chunks | Kind (1), with 0x80 for urgent and 0x40 for an item's last chunk; stream (4); length (2); at most 512 bytes |
 //! | Padding | Zeros |
@@ -20,9 +20,13 @@
 //! | 3, end | A gRPC status code (1) and its text |
 //! | 4, credit | Bytes (4) that return to the sender's window of 4 MiB. A message counts its length plus 64, and at most half of the window |
 //! | 5, reset | The receiver is gone |
+//!
+//! The relay chooses the number of frames in a tick for each direction. It states the proxy's in its first
+//! frame and after each change, as a message of one byte on stream 4,294,967,295, which is never opened.
 
 mod connection;
 mod frame;
+mod frame_count;
 mod lane;
 mod multiplexer;
 mod phase;
@@ -30,5 +34,6 @@ mod stream;
 
 pub use connection::{ALPN_PROTOCOL, FrameTick, MAX_CONNECTION_COUNT, PacedConnection};
 pub use frame::{DEFAULT_FRAME_BYTES, FRAME_BYTES_RANGE, FrameError, PLANNER_FRAME_BYTES};
+pub use frame_count::FramePlan;
 pub use multiplexer::{Multiplexer, Service};
 pub use stream::{MessageReceiver, MessageSender, MessageStream};

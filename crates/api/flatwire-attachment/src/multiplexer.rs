@@ -27,6 +27,8 @@ const MAX_STREAM_COUNT: usize = 131_072;
 const IDLE_INBOX_CAPACITY: usize = 16;
 /// Most memory in incomplete items, which is also the largest management reply.
 const MAX_PARTIAL_BYTES: usize = 256 << 20;
+/// Its messages set the proxy's frames in each tick. Release 0.11.0 ignores them, as those of any ended stream.
+const FRAME_COUNT_STREAM_ID: u32 = u32::MAX;
 
 /// What a stream carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -95,6 +97,8 @@ pub(crate) struct State {
     next_stream_id: u32,
     /// The relay's clock less the proxy's, as of the latest frame.
     pub offset_limits: Option<OffsetLimits>,
+    /// The latest argument of the peer's [`Self::request_frame_count`].
+    pub requested_frame_count: Option<u8>,
     /// Set once the attachment has ended.
     final_status: Option<Status>,
 }
@@ -102,9 +106,21 @@ pub(crate) struct State {
 impl State {
     fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes, priority: Priority) {
         if self.final_status.is_none() {
-            let item = Item { kind, bytes, is_critical: priority <= Priority::Alarm };
+            let item = Item { kind, bytes };
             self.lanes[usize::from(priority != Priority::Urgent)].push_item(stream_id, item);
         }
+    }
+
+    /// Has the peer send `frame_count` frames in each tick.
+    pub(crate) fn request_frame_count(&mut self, frame_count: u8) {
+        let bytes = vec![frame_count].into();
+        self.push_item(FRAME_COUNT_STREAM_ID, ItemKind::Message, bytes, Priority::Urgent);
+    }
+
+    fn is_stream_id_free(&self, stream_id: u32) -> bool {
+        stream_id != FRAME_COUNT_STREAM_ID
+            && !self.inboxes.contains_key(&stream_id)
+            && !self.windows.contains_key(&stream_id)
     }
 
     pub(crate) fn end_sender(&mut self, stream_id: u32, status: &Status) {
@@ -198,7 +214,9 @@ impl State {
         kind: ItemKind,
         mut bytes: Bytes,
     ) -> Result<(), FrameError> {
-        if matches!(kind, ItemKind::Message | ItemKind::End) {
+        if (stream_id, kind) == (FRAME_COUNT_STREAM_ID, ItemKind::Message) {
+            self.requested_frame_count = bytes.first().copied();
+        } else if matches!(kind, ItemKind::Message | ItemKind::End) {
             let inbox = self.inboxes.get_mut(&stream_id);
             let Some(inbox) = inbox.filter(|inbox| inbox.final_status.is_none()) else {
                 return Ok(());
@@ -255,7 +273,7 @@ impl Multiplexer {
             let message = format!("the attachment has {} streams", MAX_STREAM_COUNT / 2);
             return Err(Status::resource_exhausted(message));
         }
-        let is_free = |id: &u32| !state.inboxes.contains_key(id) && !state.windows.contains_key(id);
+        let is_free = |id: &u32| state.is_stream_id_free(*id);
         let stream_id = (0..).map(|step| state.next_stream_id.wrapping_add(step)).find(is_free);
         let stream_id = stream_id.expect("most identifiers are free");
         state.next_stream_id = stream_id.wrapping_add(1);
@@ -273,13 +291,11 @@ impl Multiplexer {
     }
 
     /// Appends the unsent items, urgent ones first, and then padding, until `frame` has `length` bytes.
-    /// Returns the unsent bytes of the urgent items and of the batches with alarms.
-    pub fn fill_frame(&self, frame: &mut Vec<u8>, length: usize) -> usize {
+    pub fn fill_frame(&self, frame: &mut Vec<u8>, length: usize) {
         let [urgent, other] = &mut self.lock_state().lanes;
         urgent.append_chunks(frame, length, true);
         other.append_chunks(frame, length, false);
         frame.resize(length, 0);
-        urgent.get_critical_bytes() + other.get_critical_bytes()
     }
 
     /// Applies what the peer's [`Self::fill_frame`] appended, and passes each new stream to `accept_stream`.
@@ -297,8 +313,7 @@ impl Multiplexer {
                 state.handle_item(stream_id, kind, bytes)?;
                 continue;
             }
-            let is_free =
-                !state.inboxes.contains_key(&stream_id) && !state.windows.contains_key(&stream_id);
+            let is_free = state.is_stream_id_free(stream_id);
             let service = bytes.first().copied().and_then(Service::from_repr).filter(|_| is_free);
             let service = service.ok_or(FrameError::Malformed("stream opening"))?;
             let counts = [state.inboxes.len(), state.windows.len(), state.lanes[1].count_streams()];

@@ -25,6 +25,8 @@ pub const CLOCK_DRIFT_PPM: u64 = 100;
 pub const MIN_TICK_NS: u64 = 500 * NS_PER_US;
 /// That interval if every period of the relay is a multiple of it, so that the ticks can follow the slots.
 pub const MAX_TICK_NS: u64 = NS_PER_MS;
+/// Most frames of one direction of an attachment in a tick. Those of the default size take 0.2 ms at 1 Gbit/s.
+pub const MAX_TICK_FRAME_COUNT: u8 = 8;
 /// The median time by which a proxy's frame precedes the tick. It absorbs the jitter of both hosts.
 pub const FRAME_LEAD_NS: u64 = 100 * NS_PER_US;
 /// The time from the start of a padded tick to the write of its frames.

@@ -61,7 +61,7 @@ pub struct TickCounts {
     #[serde(default, skip_serializing_if = "since_2::is_omitted")]
     #[serde(deserialize_with = "since_2::deserialize")]
     pub spin_ns: u64,
-    /// The frames beyond one a tick, in both directions, for bursts of trips and alarms.
+    /// The frames that proxies of release 0.11.0 have added for bursts of trips and alarms.
     #[serde(default, skip_serializing_if = "since_2::is_omitted")]
     #[serde(deserialize_with = "since_2::deserialize")]
     pub burst_frame_count: u64,

@@ -40,7 +40,7 @@ pub struct ProxyArguments {
     /// An account that may use the socket, besides root and the proxy's own; may be repeated
     #[arg(long = "user", value_name = "NAME", env = "FLATWIRE_PROXY_USER", value_delimiter = ',')]
     users: Vec<String>,
-    /// The size of the frames, of which 1,000 or 2,000 a second go each way; all clients share them [default: 2800, or 8900 with --planner-socket]
+    /// The size of the frames, of which 1 to 8 go each way in every tick, as the standing circuits need; all clients share them [default: 2800, or 8900 with --planner-socket]
     #[arg(long, value_name = "N", env = "FLATWIRE_PROXY_FRAME_BYTES")]
     #[arg(value_parser = clap::value_parser!(u16).range(i64::from(*FRAME_BYTES_RANGE.start())..=i64::from(*FRAME_BYTES_RANGE.end())))]
     frame_bytes: Option<u16>,

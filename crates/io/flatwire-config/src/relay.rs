@@ -1,8 +1,10 @@
 //! The relay's configuration file.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
+use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
 use flatwire_model::{DirectedLinkId, Network, Principal};
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +96,8 @@ pub struct PaddingConfig {
     /// 45 GB a day of flash wear. Turn it on where the disk's interrupts share a core with the links
     /// (`journal/constant-input.md`).
     pub log_bytes_per_second: u32,
+    /// Most frames of one direction of an attachment in a tick, for a LAN that cannot carry the default of 8.
+    pub max_frame_count: Option<NonZeroU8>,
 }
 
 impl PaddingConfig {
@@ -110,6 +114,11 @@ impl PaddingConfig {
         let limits = [
             ("work_us", self.work_us.unwrap_or(0), Self::MAX_WORK_US),
             ("log_bytes_per_second", self.log_bytes_per_second, Self::MAX_LOG_BYTES_PER_SECOND),
+            (
+                "max_frame_count",
+                self.max_frame_count.map_or(0, |count| count.get().into()),
+                MAX_TICK_FRAME_COUNT.into(),
+            ),
         ];
         match limits.into_iter().find(|(_, value, limit)| value > limit) {
             Some((key, value, limit)) => {

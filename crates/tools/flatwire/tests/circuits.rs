@@ -2,35 +2,13 @@
 
 mod ring;
 
-use std::sync::Arc;
-
-use flatwire_admission::{Ledger, Outages, find_placement};
 use flatwire_client::{FlowOptions, OperationError};
 use flatwire_config::{KeyKind, SecretKey};
-use flatwire_model::{Circuit, FlowSpec, Network, Protection, Refusal};
+use flatwire_model::{Circuit, Network, Protection, Refusal};
+use ring::circuits::create_circuit;
 use ring::traffic::Traffic;
 use ring::updates::*;
 use ring::*;
-
-/// Returns a circuit that `source` attaches to with `options`.
-fn create_circuit(name: &str, source: &str, options: FlowOptions) -> Circuit {
-    let network = Arc::new(create_network());
-    let requested = options.into_spec(source).unwrap();
-    let find_endpoint = |name: &String| network.find_endpoint(name).unwrap();
-    let spec = FlowSpec {
-        source: find_endpoint(&requested.source),
-        destinations: requested.destinations.iter().map(find_endpoint).collect(),
-        class: requested.class,
-        deadline_ns: requested.deadline_ns,
-        max_message_bytes: requested.max_message_bytes,
-        burst_messages: requested.burst_messages,
-        message_interval_ns: requested.message_interval_ns,
-        protection: requested.protection,
-    };
-    let placement = find_placement(&Ledger::new(network), &Outages::default(), &spec).unwrap();
-    let (bound_ns, legs) = (placement.bound_ns, placement.legs);
-    Circuit { name: name.into(), spec, bound_ns, legs, replacements: Vec::new() }
-}
 
 fn create_trip() -> Circuit {
     create_circuit("trip", "scada", create_flow_options(&["breaker"]))

@@ -14,7 +14,7 @@ use flatwire_client::{
 };
 use flatwire_config::TlsConfig;
 use flatwire_model::timing::MAX_TICK_NS;
-use flatwire_model::{Credential, Principal, RelayId, Role};
+use flatwire_model::{Circuit, Credential, Network, Principal, RelayId, Role};
 use flatwire_relay::ManagementClient;
 use flatwire_setup::read_fingerprint;
 use futures_util::future::join_all;
@@ -23,6 +23,8 @@ use nix::sys::signal::Signal;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use ring::certificates::{Certificates, create_principal, expect_connect_error};
+use ring::circuits::create_circuit;
+use ring::updates::publish_change;
 use ring::{
     Process, Ring, collect_deliveries, connect_client, create_command, create_flow_options,
     create_loopback_address, create_network, open_flow, retry_until_ok, run_with_timeout,
@@ -45,11 +47,16 @@ struct Site {
 
 impl Site {
     async fn start(role: Role) -> Self {
+        Self::start_with_circuits(role, Vec::new()).await
+    }
+
+    async fn start_with_circuits(role: Role, circuits: Vec<Circuit>) -> Self {
         let certificates = Certificates::create(&["relay", "scada", "stranger"]);
         let fingerprint =
             read_fingerprint(&certificates.get_config("scada").certificate_file).unwrap();
         let principal = Principal { role, ..create_principal("scada-host", "scada") };
         let mut network = create_network();
+        network.circuits.set_circuits(circuits);
         network.policy.credentials.push(Credential { fingerprint, principal });
         let ring = Ring::start_with(network, |relay, config| {
             config.api.tls = (relay == RelayId(0)).then(|| certificates.get_config("relay"))
@@ -279,49 +286,96 @@ async fn trip_overtakes_a_burst_of_its_own_client_on_a_slow_attachment() {
     .await;
 }
 
+/// Returns a contract whose burst takes 1.1 s of one frame of 256 bytes in each tick.
+fn create_burst_options(destination: &str) -> FlowOptions {
+    FlowOptions {
+        protection: Protection::None,
+        deadline: Duration::from_millis(800),
+        max_message_bytes: 4_096,
+        burst_messages: 60,
+        peak_messages_per_second: 60.0,
+        ..FlowOptions::new(FlowClass::Alarm, [destination])
+    }
+}
+
+fn create_burst_circuits() -> Vec<Circuit> {
+    [("scada", "breaker"), ("breaker", "scada")]
+        .map(|(source, destination)| {
+            create_circuit("burst", source, create_burst_options(destination))
+        })
+        .into()
+}
+
+/// Returns the frames a millisecond of each direction during `load`, and checks that they have one size.
+async fn measure_frame_rates(sizes: &RecordSizes, load: impl Future) -> [f64; 2] {
+    sizes.iter().for_each(|sizes| sizes.lock().unwrap().clear());
+    let start = Instant::now();
+    load.await;
+    [0, 1].map(|index| {
+        let sizes = sizes[index].lock().unwrap();
+        // TLS adds the record's type and its tag.
+        assert!(sizes.iter().all(|&size| size == 256 + 17), "{sizes:?}");
+        sizes.len() as f64 / start.elapsed().as_secs_f64() / 1e3
+    })
+}
+
 #[tokio::test]
-async fn only_a_burst_of_alarms_gets_further_frames_in_each_direction() {
-    const BURST_COUNT: u32 = 60;
-    let site = Site::start(Role::Endpoint).await;
-    // A burst takes 1.1 s of these frames.
-    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+async fn burst_of_circuits_keeps_its_bound_in_the_same_frames_as_calm() {
+    const EXPECTED_FRAME_COUNT: f64 = 7.0;
+    let site = Site::start_with_circuits(Role::Endpoint, create_burst_circuits()).await;
+    let (tap_address, sizes) = start_tap(site.get_relay_address()).await;
+    let _proxy = site.start_proxy("scada", tap_address, &["--frame-bytes=256"]);
     let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
     let proxied = connect_client(options.enable_receiving()).await;
     let direct = site.ring.connect_receiver("breaker").await;
     let _deliveries = [&proxied, &direct].map(collect_deliveries);
-    let management = site.ring.create_management_client(0);
-    let count_burst_frames = async || {
-        retry_until_ok(async || management.get_status().await).await.input.ticks.burst_frame_count
-    };
-    let send_burst = async |client: &Client, destination, class, deadline_ms| {
-        let options = FlowOptions {
-            protection: Protection::None,
-            deadline: Duration::from_millis(deadline_ms),
-            max_message_bytes: 4_096,
-            burst_messages: BURST_COUNT,
-            peak_messages_per_second: 60.0,
-            ..FlowOptions::new(class, [destination])
+    let flows = [
+        open_flow(&proxied, "burst", create_burst_options("breaker")).await,
+        open_flow(&direct, "burst", create_burst_options("scada")).await,
+    ];
+    // A host's stall drops frames and delays messages, and so fails an attempt.
+    retry_until_ok(async || {
+        let calm = measure_frame_rates(&sizes, tokio::time::sleep(Duration::from_secs(1))).await;
+        let (mut outcomes, mut burst) = (Vec::new(), [0.0; 2]);
+        let send_bursts = async {
+            let flows = flows.iter().flat_map(|flow| std::iter::repeat_n(flow, 60));
+            outcomes = join_all(flows.map(|flow| flow.send_and_wait(vec![0; 4_096]))).await;
         };
-        let flow = open_flow(client, &format!("{class}"), options).await;
+        let measure_burst = async { burst = measure_frame_rates(&sizes, send_bursts).await };
+        let (tick_count, [wake_count, _, write_count]) = site.count_activity(measure_burst).await;
+        let confirmed = Ok(vec![Outcome::Confirmed]);
+        let missed_count = outcomes.iter().filter(|outcomes| **outcomes != confirmed).count();
+        let is_constant = |rate: &f64| (rate / EXPECTED_FRAME_COUNT - 1.0).abs() < 0.03;
+        let report = format!(
+            "calm {calm:?}, burst {burst:?}, {missed_count} missed, {wake_count} wake-ups and {write_count} writes in {tick_count} ticks"
+        );
+        println!("{report}");
+        let is_passed = missed_count == 0
+            && calm.iter().chain(&burst).all(is_constant)
+            && wake_count.max(write_count) <= tick_count + 5;
+        is_passed.then_some(()).ok_or(report)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn frames_that_cannot_carry_the_circuits_are_a_fault_until_a_version_removes_those() {
+    let options = FlowOptions { burst_messages: 200, ..create_burst_options("breaker") };
+    let circuits = vec![create_circuit("burst", "scada", options)];
+    let site = Site::start_with_circuits(Role::Endpoint, circuits).await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let management = site.ring.create_management_client(0);
+    let wait_for_fault = async |is_expected| {
         retry_until_ok(async || {
-            let outcomes = join_all((0..BURST_COUNT).map(|_| flow.send_and_wait(vec![0; 4_096])));
-            let failure =
-                outcomes.await.into_iter().find(|result| *result != Ok(vec![Outcome::Confirmed]));
-            if failure.is_some() {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-            failure.map_or(Ok(()), Err)
+            let faults = retry_until_ok(async || management.get_status().await).await.faults;
+            let has_fault = faults.iter().any(|fault| fault.cause.contains("--frame-bytes"));
+            (has_fault == is_expected).then_some(()).ok_or(faults)
         })
         .await
     };
-    send_burst(&direct, "scada", FlowClass::Telemetry, 4_000).await;
-    // A stall can gather some pongs, but not the thousand frames of a burst.
-    assert!(count_burst_frames().await < 50);
-    for (client, destination) in [(&direct, "scada"), (&proxied, "breaker")] {
-        let previous_count = count_burst_frames().await;
-        send_burst(client, destination, FlowClass::Alarm, 800).await;
-        assert!(count_burst_frames().await > previous_count + 100);
-    }
+    wait_for_fault(true).await;
+    publish_change(&site.ring, |network: &mut Network| network.circuits.set_circuits([])).await;
+    wait_for_fault(false).await;
 }
 
 #[tokio::test]

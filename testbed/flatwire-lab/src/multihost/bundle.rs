@@ -27,6 +27,8 @@ use crate::wiring::{LinkEnds, Wiring, declare_min_latency, select_emulated_links
 /// The TLS identities in a work directory.
 pub(super) const RELAY_IDENTITY: &str = "relay-api";
 pub(super) const LOAD_IDENTITY: &str = "load-driver";
+/// That of a proxy which serves only a planner. It has no endpoints, so its frames have no room for circuits.
+pub(super) const PLANNER_IDENTITY: &str = "planner-proxy";
 /// Every host measures its clock against this many, so that the run survives the restart of one.
 const REFERENCE_HOST_COUNT: usize = 2;
 const PORTS_PER_LINK: usize = 4;
@@ -111,7 +113,7 @@ pub(super) struct Layout {
     emulates_all_links: bool,
     pub has_paced_attachments: bool,
     first_port: u16,
-    load_credential: Credential,
+    credentials: [Credential; 2],
 }
 
 /// `secrets.json`: the path in a work directory, and the content, of each key and certificate.
@@ -182,7 +184,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
         emulates_all_links: arguments.emulate_all_links,
         has_paced_attachments,
         first_port,
-        load_credential: write_secrets(&scenario, &directory.join("secrets.json"))?,
+        credentials: write_secrets(&scenario, &directory.join("secrets.json"))?,
     };
     write_json(&directory.join("bundle.json"), &layout)?;
     Ok((plan, scenario.flows))
@@ -203,21 +205,23 @@ pub(super) fn get_identity_files(work_directory: &Path, name: &str) -> [PathBuf;
     ["crt", "pem"].map(|extension| work_directory.join(name).with_extension(extension))
 }
 
-/// Generates every key and certificate, and returns the credential of the load driver.
-fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<Credential> {
+/// Generates every key and certificate, and returns the credentials of the proxies.
+fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<[Credential; 2]> {
     let directory = tempfile::tempdir()?;
     let deployment = write_deployment(&scenario.network, directory.path(), |_, _| {}, |_, _| {})?;
     let nodes = deployment.relays.iter().map(|files| &files.config.node);
     let nodes = nodes.chain(deployment.planners.iter().map(|files| &files.config.node));
     let mut files = Vec::from_iter(nodes.map(|node| node.key_directory.join("node.key")));
     files.push(deployment.authority_key_file.clone());
-    for name in [RELAY_IDENTITY, LOAD_IDENTITY] {
+    for name in [RELAY_IDENTITY, LOAD_IDENTITY, PLANNER_IDENTITY] {
         let [certificate_file, private_key_file] = get_identity_files(directory.path(), name);
         create_certificate(&certificate_file, &private_key_file)?;
         files.extend([certificate_file, private_key_file]);
     }
-    let credential =
-        create_credential(LOAD_IDENTITY, &get_identity_files(directory.path(), LOAD_IDENTITY)[0])?;
+    let read_credential =
+        |name| create_credential(name, &get_identity_files(directory.path(), name)[0]);
+    let mut credentials = [read_credential(LOAD_IDENTITY)?, read_credential(PLANNER_IDENTITY)?];
+    credentials[1].principal.endpoints.clear();
     let mut secrets = Secrets::new();
     for file in files {
         secrets.push((
@@ -229,7 +233,7 @@ fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<Credential>
         std::fs::remove_file(path)?;
     }
     create_secret_file(path, &serde_json::to_vec(&secrets)?)?;
-    Ok(credential)
+    Ok(credentials)
 }
 
 pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
@@ -258,7 +262,7 @@ impl Bundle {
         for (link, schedules) in network.links.iter_mut().zip(&layout.schedules) {
             link.schedules = *schedules;
         }
-        network.policy.credentials.push(layout.load_credential.clone());
+        network.policy.credentials.extend(layout.credentials.clone());
         network.circuits = layout.circuits.clone();
         // A flow attaches only with the protection and the exact interval that the plan had.
         let circuits = layout.circuits.iter_circuits().map(|circuit| (circuit.name, circuit.spec));

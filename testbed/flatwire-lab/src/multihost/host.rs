@@ -18,7 +18,7 @@ use flatwire_scenario::FaultAction;
 use indicatif::ProgressBar;
 
 use super::activity::record_activity;
-use super::bundle::{Bundle, LOAD_IDENTITY, RELAY_IDENTITY, get_identity_files};
+use super::bundle::{Bundle, LOAD_IDENTITY, PLANNER_IDENTITY, RELAY_IDENTITY, get_identity_files};
 use super::echo::{EchoService, Peer};
 use super::journal::{Journal, Record};
 use super::line_rates::LineRates;
@@ -268,10 +268,10 @@ impl<'a> HostRun<'a> {
             .collect()
     }
 
-    fn get_tls_address(&self, relay: RelayId) -> TlsAddress {
+    fn get_tls_address(&self, relay: RelayId, identity: &str) -> TlsAddress {
         let [relay_certificate_file, _] = get_identity_files(&self.work_directory, RELAY_IDENTITY);
         let [certificate_file, private_key_file] =
-            get_identity_files(&self.work_directory, LOAD_IDENTITY);
+            get_identity_files(&self.work_directory, identity);
         let address = self.bundle.get_api_address(&self.addresses, relay).to_string();
         TlsAddress { address, relay_certificate_file, certificate_file, private_key_file }
     }
@@ -281,7 +281,7 @@ impl<'a> HostRun<'a> {
         let (layout, network) = (&self.bundle.layout, &self.bundle.scenario.network);
         let endpoints = network.endpoints.iter().zip(&layout.endpoint_hosts);
         let endpoints = endpoints.filter(|(_, host)| **host == self.host);
-        let mut relays = BTreeSet::from_iter(
+        let homes = BTreeSet::from_iter(
             endpoints.flat_map(|(endpoint, _)| endpoint.home_relays.iter().copied()),
         );
         let planner_relays = Vec::from_iter(
@@ -289,12 +289,14 @@ impl<'a> HostRun<'a> {
                 .iter()
                 .map(|planner| network.planners[planner.to_index()].relay),
         );
+        let mut relays = homes.clone();
         relays.extend(&planner_relays);
         relays.retain(|&relay| layout.has_paced_attachments && !self.is_local(relay));
         relays.into_iter().map(move |relay| {
             let api = &cluster.get_deployment().relays[relay.to_index()].config.api;
+            let identity = if homes.contains(&relay) { LOAD_IDENTITY } else { PLANNER_IDENTITY };
             ProxyOptions {
-                relay: self.get_tls_address(relay),
+                relay: self.get_tls_address(relay, identity),
                 frame_bytes: if planner_relays.contains(&relay) {
                     PLANNER_FRAME_BYTES
                 } else {
@@ -313,7 +315,7 @@ impl<'a> HostRun<'a> {
         let is_paced = self.bundle.layout.has_paced_attachments;
         for relay in relays.filter(|&relay| !is_paced && !self.is_local(relay)) {
             options.relay_addresses[relay.to_index()] =
-                RelayAddress::Tls(self.get_tls_address(relay));
+                RelayAddress::Tls(self.get_tls_address(relay, LOAD_IDENTITY));
         }
         options.is_local_endpoint =
             self.bundle.layout.endpoint_hosts.iter().map(|&host| host == self.host).collect();

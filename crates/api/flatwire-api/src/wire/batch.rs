@@ -40,28 +40,22 @@ struct EncodedBatch {
 struct BatchFlags {
     #[prost(bool, tag = "2")]
     is_urgent: bool,
-    #[prost(bool, tag = "3")]
-    has_alarm: bool,
 }
 
 /// Returns the encoded `RequestBatch` with the flag of `priority`, if that has one.
 pub(crate) fn mark_batch_priority(batch: Bytes, priority: Priority) -> Bytes {
-    if priority >= Priority::Normal {
+    if priority != Priority::Urgent {
         return batch;
     }
-    let is_urgent = priority == Priority::Urgent;
     let mut bytes = Vec::from(batch);
-    BatchFlags { is_urgent, has_alarm: !is_urgent }
-        .encode(&mut bytes)
-        .expect("a Vec grows as needed");
+    BatchFlags { is_urgent: true }.encode(&mut bytes).expect("a Vec grows as needed");
     bytes.into()
 }
 
 /// Returns the priority that the flags of the encoded `RequestBatch` state.
 pub fn read_batch_priority(batch: &Bytes) -> Priority {
     match BatchFlags::decode(&batch[..]) {
-        Ok(BatchFlags { is_urgent: true, .. }) => Priority::Urgent,
-        Ok(BatchFlags { has_alarm: true, .. }) => Priority::Alarm,
+        Ok(BatchFlags { is_urgent: true }) => Priority::Urgent,
         _ => Priority::Normal,
     }
 }
@@ -129,12 +123,12 @@ mod tests {
     fn flags_state_the_priority_and_leave_the_items() {
         let (ping, mut bytes) = (ClientRequest::Ping { client_ns: 300 }, Vec::new());
         append_item(&mut bytes, ping.clone());
-        for priority in [Priority::Urgent, Priority::Alarm, Priority::Normal] {
+        for priority in [Priority::Urgent, Priority::Normal] {
             let batch = mark_batch_priority(bytes.clone().into(), priority);
-            let has_alarm = proto::RequestBatch::decode(batch.clone()).unwrap().has_alarm;
+            let is_urgent = proto::RequestBatch::decode(batch.clone()).unwrap().is_urgent;
             assert_eq!(
-                (read_batch_priority(&batch), has_alarm),
-                (priority, priority == Priority::Alarm)
+                (read_batch_priority(&batch), is_urgent),
+                (priority, priority == Priority::Urgent)
             );
             assert_eq!(decode_batch(batch), Ok(vec![ping.clone()]));
         }

@@ -1,5 +1,6 @@
 //! The relay's end of the paced attachments, whose sockets only the tick reads and writes.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -7,9 +8,14 @@ use std::time::Duration;
 
 use flatwire_api::wire::MAX_REQUEST_BYTES;
 use flatwire_attachment::{
-    FrameTick, MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection, Service,
+    FramePlan, FrameTick, MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection,
+    Service,
 };
+use flatwire_config::PaddingConfig;
 use flatwire_flow::api::Priority;
+use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
+use flatwire_model::{EndpointId, FrameDirections, FrameLoad, Network, Principal, RelayId};
+use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use futures_util::{TryFutureExt, stream};
 use tokio::net::TcpStream;
@@ -17,11 +23,12 @@ use tokio_rustls::server::TlsStream;
 use tonic::Status;
 use tonic::transport::server::Connected;
 
-use super::access::Identity;
+use super::access::{AccessTable, Identity};
 use super::read_gate::{GatedStream, ReadGate};
 use super::stream_tasks::StreamTasks;
 use super::{serve_management_call, serve_requests};
 use crate::driver::SharedDriver;
+use crate::faults::FaultGroup;
 use crate::planner_socket::serve_planner;
 
 /// As long as an unpaced TLS client may be silent.
@@ -34,10 +41,50 @@ struct PacedAttachment {
     identity: Identity,
     /// It is closed once the certificate is revoked.
     gate: Arc<ReadGate>,
+    /// That of the circuits which the certificate permits. It is `None` until [`PacedAttachments::plan_frames`].
+    circuit_load: Option<FrameLoad>,
+    /// What the frames carry, once their size is known.
+    bytes_per_ms: Option<FrameDirections<u64>>,
 }
 
 #[derive(Default)]
-pub(crate) struct PacedAttachments(Vec<PacedAttachment>);
+pub(crate) struct PacedAttachments {
+    attachments: Vec<PacedAttachment>,
+    /// Whether an attachment has ended or its frames have changed, since `faults` were derived.
+    is_changed: bool,
+    faults: FaultGroup,
+}
+
+/// Sums the circuits of the endpoints that `relay` homes and as which `principal` may attach.
+fn sum_circuit_load(network: &Network, relay: RelayId, principal: &Principal) -> FrameLoad {
+    let is_served = |id: &EndpointId| {
+        let endpoint = network.get_endpoint(*id);
+        endpoint.home_relays.contains(&relay) && principal.may_attach(&endpoint.name)
+    };
+    let mut load = FrameLoad::default();
+    for entry in network.circuits.get_entries() {
+        if is_served(&entry.source) || entry.get_destinations().iter().any(is_served) {
+            load.add_flow(&entry.to_circuit().spec, is_served);
+        }
+    }
+    load
+}
+
+impl PacedAttachment {
+    /// Returns the resource and the cause of a fault if the frames cannot carry the circuits.
+    fn find_fault(&self) -> Option<(String, String)> {
+        let (required, available) =
+            (self.circuit_load.as_ref()?.compute_bytes_per_ms(), self.bytes_per_ms?);
+        let pairs =
+            [(required.to_relay, available.to_relay), (required.to_proxy, available.to_proxy)];
+        let (required, available) =
+            pairs.into_iter().find(|(required, available)| required > available)?;
+        let cause = format!(
+            "its circuits need {required} bytes a millisecond, and its frames carry {available}; raise the proxy's --frame-bytes"
+        );
+        Some((format!("paced attachment {}", self.peer_address), cause))
+    }
+}
 
 impl PacedAttachments {
     /// Takes `stream` out of the runtime, so that its packets wake no thread.
@@ -46,7 +93,7 @@ impl PacedAttachments {
         stream: TlsStream<GatedStream<TcpStream>>,
         identity: Identity,
     ) -> io::Result<()> {
-        if self.0.len() >= MAX_CONNECTION_COUNT {
+        if self.attachments.len() >= MAX_CONNECTION_COUNT {
             let message = format!("the relay has {MAX_CONNECTION_COUNT} paced attachments");
             return Err(io::Error::other(message));
         }
@@ -58,12 +105,61 @@ impl PacedAttachments {
         let multiplexer = Multiplexer::new(MAX_REQUEST_BYTES);
         let connection = PacedConnection::new(socket, tls.into(), multiplexer, None)?;
         tracing::info!(%peer_address, "paced attachment started");
-        self.0.push(PacedAttachment { connection, peer_address, identity, gate });
+        self.attachments.push(PacedAttachment {
+            connection,
+            peer_address,
+            identity,
+            gate,
+            circuit_load: None,
+            bytes_per_ms: None,
+        });
         Ok(())
     }
 
+    /// Has the frames follow a later network version.
+    pub(crate) fn discard_plans(&mut self) {
+        self.attachments.iter_mut().for_each(|attachment| attachment.circuit_load = None);
+    }
+
+    /// Gives each attachment without a plan the frames for its circuits, and reports those that have too few.
+    pub(crate) fn plan_frames(
+        &mut self,
+        core: &RelayCore,
+        access: &AccessTable,
+        padding: PaddingConfig,
+        tick_ns: u64,
+    ) {
+        for attachment in &mut self.attachments {
+            if attachment.circuit_load.is_none()
+                && let Ok(principal) = access.get_principal(attachment.identity)
+            {
+                let load = sum_circuit_load(core.get_network(), core.get_relay_id(), &principal);
+                attachment.connection.set_plan(FramePlan {
+                    circuit_bytes_per_ms: load.compute_bytes_per_ms(),
+                    max_frame_count: padding.max_frame_count.map_or(MAX_TICK_FRAME_COUNT, u8::from),
+                });
+                (attachment.circuit_load, attachment.bytes_per_ms) = (Some(load), None);
+            }
+            let bytes_per_ms = attachment.connection.compute_bytes_per_ms(tick_ns);
+            if std::mem::replace(&mut attachment.bytes_per_ms, bytes_per_ms) != bytes_per_ms {
+                let peer_address = attachment.peer_address;
+                tracing::info!(%peer_address, ?bytes_per_ms, "paced attachment has its frames");
+                self.is_changed = true;
+            }
+        }
+        if std::mem::take(&mut self.is_changed) {
+            let faults = self.attachments.iter().filter_map(PacedAttachment::find_fault);
+            self.faults.replace_faults(BTreeMap::from_iter(faults));
+        }
+    }
+
+    /// Returns the bytes of a tick's frames beyond the first of each attachment and direction.
+    pub(crate) fn count_further_bytes(&self) -> u64 {
+        self.attachments.iter().map(|attachment| attachment.connection.count_further_bytes()).sum()
+    }
+
     pub(crate) fn count_attachments(&self) -> usize {
-        self.0.len()
+        self.attachments.len()
     }
 
     /// Reads each socket once, and starts the tasks of each new stream.
@@ -91,7 +187,7 @@ impl PacedAttachments {
         });
     }
 
-    /// Prepares the frames of `tick` for each socket. Returns the number of further frames for bursts.
+    /// Prepares the frames of `tick` for each socket. Returns those that proxies of release 0.11.0 have added.
     pub(crate) fn seal_frames(&mut self, tick: FrameTick) -> u64 {
         let mut burst_frame_count = 0;
         self.retain_working(|attachment| {
@@ -112,11 +208,12 @@ impl PacedAttachments {
         &mut self,
         mut transfer_frames: impl FnMut(&mut PacedAttachment) -> io::Result<()>,
     ) {
-        self.0.retain_mut(|attachment| match transfer_frames(attachment) {
+        self.attachments.retain_mut(|attachment| match transfer_frames(attachment) {
             Err(error) if error.kind() != ErrorKind::WouldBlock => {
                 tracing::warn!(peer_address = %attachment.peer_address, %error, "paced attachment ended");
                 let status = Status::unavailable(error.to_string());
                 attachment.connection.get_multiplexer().close_streams(status);
+                self.is_changed = true;
                 false
             }
             _ => true,

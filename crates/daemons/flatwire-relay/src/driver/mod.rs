@@ -169,6 +169,7 @@ impl Driver {
         self.recorder.handle_network(self.clock.now_ns(), network.clone());
         self.padded_ns = estimate_padded_ns(&network, self.core.get_relay_id());
         self.slot_times = TimeGrid::from_slots(&network, self.core.get_relay_id());
+        self.paced_attachments.discard_plans();
         self.core.handle_network(self.clock.now_ns(), network);
         self.detach_revoked_clients();
     }

@@ -56,11 +56,14 @@ pub(crate) async fn run_ticks(
         exit_if_restored(vm_generation);
         let (start_ns, previous_end_ns) = (clock.now_ns(), end_ns);
         let (plan, tick_ns) = {
-            let driver = driver.lock();
+            let driver = &mut *driver.lock();
             let attachment_count = driver.paced_attachments.count_attachments() as u64;
             // A long tick would only delay the clients of a relay that has no paced attachment.
             let ticks =
                 driver.slot_times.to_ticks(attachment_count > 0 || driver.attachments.is_empty());
+            let attachments = &mut driver.paced_attachments;
+            attachments.plan_frames(&driver.core, &driver.access, padding, ticks.step_ns);
+            let further_bytes = attachments.count_further_bytes();
             end_ns = compute_end_ns(ticks, previous_end_ns, start_ns);
             let is_due = |interval_ns| end_ns / interval_ns != previous_end_ns / interval_ns;
             if is_due(PRIORITY_CHECK_INTERVAL_NS) {
@@ -77,7 +80,10 @@ pub(crate) async fn run_ticks(
                 (padded_ns * ticks.step_ns / MAX_TICK_NS).max(MIN_PADDED_NS)
             });
             let polls_sockets = is_due(POLL_INTERVAL_NS) || driver.has_unpaced_input();
-            (TickPlan { attachment_count, padded_ns, polls_sockets, end_ns }, ticks.step_ns)
+            (
+                TickPlan { attachment_count, further_bytes, padded_ns, polls_sockets, end_ns },
+                ticks.step_ns,
+            )
         };
         let mut work = RelayWork {
             driver: &driver,

@@ -13,6 +13,8 @@ use flatwire_model::{NS_PER_MS, NS_PER_US};
 
 /// What each attachment adds to the time before the write, and to the write.
 const ATTACHMENT_NS: u64 = 20 * NS_PER_US;
+/// The same for each 1,000 bytes of an attachment's further frames.
+const FURTHER_KB_NS: u64 = 700;
 /// No item of deferred work starts this close to the end of its phase.
 const ITEM_MARGIN_NS: u64 = 25 * NS_PER_US;
 /// No row of the event log is formatted this close to the end of a phase.
@@ -57,6 +59,8 @@ pub(super) trait TickWork {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct TickPlan {
     pub attachment_count: u64,
+    /// The bytes of the frames beyond the first of each attachment and direction.
+    pub further_bytes: u64,
     /// The nominal length of both phases, if the tick is padded. The first has at most [`FRAME_WRITE_DELAY_NS`].
     pub padded_ns: Option<u64>,
     /// Whether the tick calls [`TickWork::poll_sockets`].
@@ -66,9 +70,18 @@ pub(super) struct TickPlan {
 }
 
 impl TickPlan {
+    fn compute_further_ns(self) -> u64 {
+        self.further_bytes * FURTHER_KB_NS / 1_000
+    }
+
+    /// Returns what the frames add to the time before the write.
+    fn compute_frames_ns(self) -> u64 {
+        self.attachment_count * ATTACHMENT_NS + self.compute_further_ns()
+    }
+
     /// Returns the times of the write and of the end, if the phases have `padded_ns` from `start_ns`.
     fn compute_times_ns(self, start_ns: u64, padded_ns: u64) -> [u64; 2] {
-        let attachments_ns = self.attachment_count * ATTACHMENT_NS;
+        let attachments_ns = self.compute_frames_ns();
         let write_ns = start_ns + padded_ns.min(FRAME_WRITE_DELAY_NS) + attachments_ns;
         match padded_ns.saturating_sub(FRAME_WRITE_DELAY_NS) {
             0 => [write_ns; 2],
@@ -92,14 +105,10 @@ pub(super) struct TickWindow {
 
 impl TickWindow {
     /// Returns the length of both phases, so that the ticks take a constant CPU time on average.
-    fn adjust_padded_ns(
-        &mut self,
-        cpu_time_ns: u64,
-        attachment_count: u64,
-        nominal_ns: u64,
-    ) -> u64 {
-        let max_ns = nominal_ns + WAKE_UP_NS + attachment_count * WRITE_NS;
-        let budget_ns = max_ns + attachment_count * ATTACHMENT_NS;
+    fn adjust_padded_ns(&mut self, cpu_time_ns: u64, plan: TickPlan, nominal_ns: u64) -> u64 {
+        let max_ns =
+            nominal_ns + WAKE_UP_NS + plan.attachment_count * WRITE_NS + plan.compute_further_ns();
+        let budget_ns = max_ns + plan.compute_frames_ns();
         let previous_ns = self.cpu_time_ns.replace(cpu_time_ns);
         let used_ns = previous_ns.map_or(budget_ns, |previous_ns| cpu_time_ns - previous_ns);
         let max_debt_ns = (max_ns - nominal_ns / 2) * FEEDBACK_TICK_COUNT;
@@ -114,9 +123,9 @@ impl TickWindow {
         start_ns: u64,
         plan: TickPlan,
     ) -> bool {
-        let padded_ns = plan.padded_ns.map(|nominal_ns| {
-            self.adjust_padded_ns(work.read_cpu_time_ns(), plan.attachment_count, nominal_ns)
-        });
+        let padded_ns = plan
+            .padded_ns
+            .map(|nominal_ns| self.adjust_padded_ns(work.read_cpu_time_ns(), plan, nominal_ns));
         work.read_frames();
         if plan.polls_sockets {
             work.poll_sockets().await;
@@ -135,7 +144,7 @@ impl TickWindow {
                 self.round_start_ns = None;
             }
         } else {
-            self.run_phase(work, plan, write_ns).await;
+            self.run_phase(work, plan, write_ns - plan.compute_further_ns()).await;
         }
         work.seal_frames(write_ns);
         let mut has_overrun = work.now_ns() > write_ns;

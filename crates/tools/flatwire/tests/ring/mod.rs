@@ -9,6 +9,7 @@
 
 pub(crate) mod certificates;
 pub(crate) mod checks;
+pub(crate) mod circuits;
 pub(crate) mod traffic;
 pub(crate) mod updates;
 

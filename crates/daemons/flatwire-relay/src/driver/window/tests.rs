@@ -43,7 +43,13 @@ impl VirtualRelay {
             self.now_ns = start_ns;
             let end_ns = (index + 1) * MAX_TICK_NS;
             let padded_ns = is_padded.then_some(350_000);
-            let plan = TickPlan { attachment_count: 1, padded_ns, polls_sockets: true, end_ns };
+            let plan = TickPlan {
+                attachment_count: 1,
+                further_bytes: 0,
+                padded_ns,
+                polls_sockets: true,
+                end_ns,
+            };
             let has_overrun = window.run_tick(self, start_ns, plan).now_or_never().unwrap();
             self.busy_ns += self.now_ns - start_ns;
             self.make_call("sleep");

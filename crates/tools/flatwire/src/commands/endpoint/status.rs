@@ -163,7 +163,7 @@ fn print_summary(
     if ticks.burst_frame_count > 0 {
         writeln!(
             output,
-            "input that followed the load: {} further frames for bursts of trips and alarms; a larger --frame-bytes needs fewer",
+            "input that followed the load: {} further frames for bursts of trips and alarms; upgrade this relay and its proxies from release 0.11.0",
             ticks.burst_frame_count
         )?;
     }
