@@ -24,10 +24,12 @@ pub(crate) struct Lane {
     turns: VecDeque<(u32, Item)>,
     /// The later items of each stream in `turns`. An empty queue allocates nothing.
     later_items: FxHashMap<u32, VecDeque<Item>>,
+    unsent_bytes: usize,
 }
 
 impl Lane {
     pub(crate) fn push_item(&mut self, stream_id: u32, item: Item) {
+        self.unsent_bytes += item.bytes.len();
         match self.later_items.entry(stream_id) {
             Entry::Occupied(entry) => entry.into_mut().push_back(item),
             Entry::Vacant(entry) => {
@@ -39,6 +41,10 @@ impl Lane {
 
     pub(crate) fn count_streams(&self) -> usize {
         self.turns.len()
+    }
+
+    pub(crate) fn get_unsent_bytes(&self) -> usize {
+        self.unsent_bytes
     }
 
     /// Appends chunks to `frame` until the lane is empty, or no chunk fits within `max_length`.
@@ -54,6 +60,7 @@ impl Lane {
             let bytes = &item.bytes[..item.bytes.len().min(free_bytes).min(MAX_CHUNK_BYTES)];
             let is_last = bytes.len() == item.bytes.len();
             Chunk { kind: item.kind, is_urgent, is_last, stream_id, bytes }.encode(frame);
+            self.unsent_bytes -= bytes.len();
             if !is_last {
                 item.bytes.advance(bytes.len());
                 self.turns.push_back((stream_id, item));

@@ -27,6 +27,9 @@ const MAX_STREAM_COUNT: usize = 131_072;
 const IDLE_INBOX_CAPACITY: usize = 16;
 /// Most memory in incomplete items, which is also the largest management reply.
 const MAX_PARTIAL_BYTES: usize = 256 << 20;
+/// A message with [`Priority::Bulk`] is dropped while this much waits in its lane: 50 ms of default frames.
+const MAX_BULK_BACKLOG_BYTES: usize = 128 << 10;
+const BULK_LANE_INDEX: usize = 2;
 /// Its messages set the proxy's frames in each tick. Release 0.11.0 ignores them, as those of any ended stream.
 const FRAME_COUNT_STREAM_ID: u32 = u32::MAX;
 
@@ -75,6 +78,8 @@ struct Window {
     used_bytes: usize,
     /// Whether the receiver is gone.
     is_reset: bool,
+    /// Whether the stream has had a bulk message. Its later items that are not urgent then use the bulk lane.
+    is_bulk: bool,
     waker: Option<Waker>,
 }
 
@@ -87,8 +92,8 @@ impl Window {
 
 #[derive(Debug, Default)]
 pub(crate) struct State {
-    /// The urgent items, and the others.
-    lanes: [Lane; 2],
+    /// The urgent items, the ordinary ones, and those of the streams with bulk messages.
+    lanes: [Lane; 3],
     inboxes: FxHashMap<u32, Inbox>,
     windows: FxHashMap<u32, Window>,
     /// The start of an item, by its stream and urgency.
@@ -107,7 +112,14 @@ impl State {
     fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes, priority: Priority) {
         if self.final_status.is_none() {
             let item = Item { kind, bytes };
-            self.lanes[usize::from(priority != Priority::Urgent)].push_item(stream_id, item);
+            let lane_index = match priority {
+                Priority::Urgent => 0,
+                _ if self.windows.get(&stream_id).is_some_and(|window| window.is_bulk) => {
+                    BULK_LANE_INDEX
+                }
+                _ => 1,
+            };
+            self.lanes[lane_index].push_item(stream_id, item);
         }
     }
 
@@ -124,9 +136,9 @@ impl State {
     }
 
     pub(crate) fn end_sender(&mut self, stream_id: u32, status: &Status) {
-        self.windows.remove(&stream_id);
         let bytes = [&[status.code() as u8], status.message().as_bytes()].concat();
         self.push_item(stream_id, ItemKind::End, bytes.into(), Priority::Normal);
+        self.windows.remove(&stream_id);
     }
 
     pub(crate) fn end_receiver(&mut self, stream_id: u32) {
@@ -147,11 +159,16 @@ impl State {
         let used_bytes = window.used_bytes + compute_window_bytes(message);
         if window.is_reset {
             return Poll::Ready(Err(Status::unavailable("the stream's receiver is gone")));
+        } else if priority == Priority::Bulk
+            && self.lanes[BULK_LANE_INDEX].get_unsent_bytes() >= MAX_BULK_BACKLOG_BYTES
+        {
+            return Poll::Ready(Ok(()));
         } else if used_bytes > WINDOW_BYTES {
             window.waker = Some(context.waker().clone());
             return Poll::Pending;
         }
         window.used_bytes = used_bytes;
+        window.is_bulk |= priority == Priority::Bulk;
         self.push_item(stream_id, ItemKind::Message, std::mem::take(message), priority);
         Poll::Ready(Ok(()))
     }
@@ -292,9 +309,10 @@ impl Multiplexer {
 
     /// Appends the unsent items, urgent ones first, and then padding, until `frame` has `length` bytes.
     pub fn fill_frame(&self, frame: &mut Vec<u8>, length: usize) {
-        let [urgent, other] = &mut self.lock_state().lanes;
+        let [urgent, other, bulk] = &mut self.lock_state().lanes;
         urgent.append_chunks(frame, length, true);
         other.append_chunks(frame, length, false);
+        bulk.append_chunks(frame, length, false);
         frame.resize(length, 0);
     }
 
@@ -316,7 +334,8 @@ impl Multiplexer {
             let is_free = state.is_stream_id_free(stream_id);
             let service = bytes.first().copied().and_then(Service::from_repr).filter(|_| is_free);
             let service = service.ok_or(FrameError::Malformed("stream opening"))?;
-            let counts = [state.inboxes.len(), state.windows.len(), state.lanes[1].count_streams()];
+            let waiting_count = state.lanes[1..].iter().map(Lane::count_streams).sum();
+            let counts = [state.inboxes.len(), state.windows.len(), waiting_count];
             if counts.into_iter().any(|count| count >= MAX_STREAM_COUNT) {
                 return Err(FrameError::Limit("streams"));
             }

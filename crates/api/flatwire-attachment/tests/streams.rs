@@ -137,3 +137,30 @@ fn oversized_message_ends_the_attachment() {
     assert!(try_send(&mut proxy, &[0; 1_001], false));
     assert_eq!(attachment.try_tick(), Err(FrameError::Limit("the size of messages")));
 }
+
+#[test]
+fn bulk_stream_takes_only_the_padding_and_drops_what_would_wait_long() {
+    let count_ticks = |bulk_count: u8| {
+        let mut attachment = Attachment::new();
+        let ([mut bulk, mut bulk_end], [mut other, mut other_end]) =
+            (attachment.open_stream(), attachment.open_stream());
+        assert!(try_send(&mut bulk, &[0; 5_000], false));
+        for index in 1..=bulk_count {
+            let result = bulk.sender.send_message(vec![index; 16 << 10].into(), Priority::Bulk);
+            result.now_or_never().unwrap().unwrap();
+        }
+        bulk.sender.end_stream(Status::aborted(""));
+        assert!(try_send(&mut other, &[7; 100_000], false));
+        let is_waiting = |_: &usize| {
+            attachment.run_ticks(1);
+            take_messages(&mut other_end).is_empty()
+        };
+        let tick_count = (0..).take_while(is_waiting).count();
+        attachment.run_ticks(200);
+        let expected = (1..=bulk_count.min(8)).map(|index| vec![index; 16 << 10]);
+        let expected = [vec![0; 5_000]].into_iter().chain(expected).map(|bytes| Ok(bytes.into()));
+        assert!(take_messages(&mut bulk_end).into_iter().eq(expected.chain([Err(Code::Aborted)])));
+        tick_count
+    };
+    assert_eq!(count_ticks(200), count_ticks(0));
+}

@@ -100,11 +100,13 @@ pub(crate) enum RecordKind {
     Copy,
     /// A spare copy that two egresses can open.
     SharedCopy,
+    /// A fragment of a bulk packet, which is never part of a message.
+    Bulk,
 }
 
 impl RecordKind {
-    /// In the order of the codes. The field has room for four.
-    pub(crate) const ALL: [Self; 3] = [Self::Booked, Self::Copy, Self::SharedCopy];
+    /// In the order of the codes.
+    pub(crate) const ALL: [Self; 4] = [Self::Booked, Self::Copy, Self::SharedCopy, Self::Bulk];
 }
 
 /// The position of a fragment within its flow.

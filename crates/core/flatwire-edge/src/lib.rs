@@ -6,6 +6,7 @@ pub mod message_format {}
 
 mod advertised_receivers;
 mod age_error;
+mod bulk;
 mod context;
 mod deadline;
 mod describe;

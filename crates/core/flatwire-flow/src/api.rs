@@ -93,6 +93,8 @@ pub enum Priority {
     Normal,
     /// Keeps its order among the `Normal` items, but may wait a few milliseconds to share a write.
     Deferrable,
+    /// Like `Normal`, but is dropped if many bytes wait. In a paced attachment, its stream follows all others.
+    Bulk,
 }
 
 impl From<FlowClass> for Priority {
@@ -157,6 +159,11 @@ pub enum ClientRequest {
     ReportOutcome(OutcomeReport),
     /// Reports to the event log the state that a gateway's flow had at `sent_ns`. It has no answer.
     ReportCircuit { sent_ns: u64, report: Box<CircuitReport> },
+    /// Sends a [bulk packet](flatwire_model::bulk) to `destination` beside the endpoint's flow `flow_name`, or
+    /// drops it. It has no answer. Like `SubscribeBulk`, it requires cluster version 3.
+    SendBulk { flow_name: String, destination: String, payload: Bytes },
+    /// The endpoint's latest connection that has sent this gets its [`RelayEvent::DeliverBulk`].
+    SubscribeBulk,
 }
 
 /// The final outcome of a message for one destination.
@@ -265,6 +272,8 @@ pub enum RelayEvent {
     IncomingFlowRemoved { flow: FlowId },
     /// A complete message, in arrival order. The client merges its homes and restores flow order.
     Deliver(Message),
+    /// A bulk packet from the endpoint `source`.
+    DeliverBulk { source: String, payload: Bytes },
 }
 
 /// A message on either API hop.

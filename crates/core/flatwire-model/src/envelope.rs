@@ -86,11 +86,17 @@ pub fn compute_policed_interval_ns(message_interval_ns: u64) -> u64 {
 /// Hashes the fields of a record's `body` that all routes and spare copies of one fragment share: flow
 /// hint, leg, fragment index and sequence number. Returns `None` if `body` is shorter than an envelope's header.
 pub fn compute_fragment_key(body: &[u8]) -> Option<u64> {
-    let fields = u64::from_be_bytes(*body.first_chunk()?) >> 8;
-    let is_index = |byte: &&u8| fields & EXTENSION_FLAG != 0 && **byte < TIMESTAMP_MARKER;
-    let index = body.get(MIN_HEADER_BYTES).filter(is_index).map_or(0, |&byte| byte + 1);
-    let fields = (fields / (2 * EXTENSION_FLAG)) << 8 | u64::from(index);
+    let (leg_key, index_byte) = read_leg_and_index(body)?;
+    let fields = leg_key << 8 | u64::from(index_byte.map_or(0, |byte| byte + 1));
     Some(read_fragment_sequence(body)? ^ fields.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(32))
+}
+
+/// Returns the flow hint and the leg in the header of a record's `body` as one number, and the byte with
+/// the fragment index if the message has several fragments.
+pub fn read_leg_and_index(body: &[u8]) -> Option<(u64, Option<u8>)> {
+    let fields = u64::from_be_bytes(*body.first_chunk()?) >> 8;
+    let is_index = |byte: &u8| fields & EXTENSION_FLAG != 0 && *byte < TIMESTAMP_MARKER;
+    Some((fields / (2 * EXTENSION_FLAG), body.get(MIN_HEADER_BYTES).copied().filter(is_index)))
 }
 
 /// Returns the sequence number in the header of a record's `body`, unless that is too short.

@@ -2,6 +2,7 @@
 
 mod age_excess;
 pub mod budget;
+pub mod bulk;
 pub mod circuit;
 pub mod circuit_table;
 pub mod clock_pauses;

@@ -222,6 +222,24 @@ impl Network {
         }
         Ok(())
     }
+
+    /// Returns whether the source of `spec` may send [bulk packets](crate::bulk) beside that flow. They have
+    /// no rate, so each destination needs a rule for the class `other` without a quota on the rate.
+    pub fn permits_bulk(&self, spec: &FlowSpec) -> bool {
+        let get_name = |id: EndpointId| Some(&self.endpoints.get(id.to_index())?.name);
+        spec.class == FlowClass::Other
+            && spec.destinations.iter().all(|&destination| {
+                get_name(spec.source).zip(get_name(destination)).is_some_and(
+                    |(source, destination)| {
+                        self.policy.rules.iter().any(|rule| {
+                            rule.max_messages_per_second.is_none()
+                                && rule.matches(source, destination, spec.class)
+                                && rule.find_exceeded_quota(spec, 0).is_none()
+                        })
+                    },
+                )
+            })
+    }
 }
 
 #[cfg(test)]

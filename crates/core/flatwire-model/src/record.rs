@@ -124,6 +124,8 @@ pub enum OutboundRecord {
         priority: ControlPriority,
         body: RecordBody,
     },
+    /// A fragment of a bulk packet, which takes only the padding that all other records leave.
+    Bulk { path: ArrayVec<PortIndex, MAX_HOP_COUNT>, body: RecordBody },
 }
 
 /// A record whose path ends at this relay.
@@ -145,4 +147,6 @@ pub enum InboundRecord {
         priority: ControlPriority,
         body: RecordBody,
     },
+    /// A fragment of a bulk packet.
+    Bulk { body: RecordBody },
 }

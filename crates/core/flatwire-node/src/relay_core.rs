@@ -84,6 +84,9 @@ impl RelayCore {
             ForwarderEvent::Record(InboundRecord::Control { port, priority, body }) => {
                 self.control.handle_record(now_ns, port, priority, &body)
             }
+            ForwarderEvent::Record(InboundRecord::Bulk { body }) => {
+                self.edge.handle_bulk_record(body)
+            }
             ForwarderEvent::ClockPause(pause) => {
                 if pause.length_ns >= MIN_RESUME_PAUSE_NS {
                     self.control.discard_watermarks();
@@ -182,6 +185,12 @@ impl RelayCore {
         if self.edge.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
             self.edge.handle_timeout(now_ns);
         }
+    }
+
+    /// Does the work of about one bulk packet, and returns whether there was any. Call it in the time that
+    /// all other work leaves, from the edge's `poll_bulk_timeout` on.
+    pub fn advance_bulk(&mut self, now_ns: u64) -> bool {
+        self.edge.advance_bulk(now_ns)
     }
 
     /// Runs only the control layer's timers.

@@ -11,6 +11,8 @@ use crate::{ForwarderEvent, LinkState};
 const RECORD_EVENT_LIMIT: usize = 32_768;
 /// Spare copies are dropped when this many events wait.
 const COPY_EVENT_LIMIT: usize = 1_024;
+/// Bulk records are dropped when this many of them wait.
+const BULK_EVENT_LIMIT: usize = 512;
 const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
 
 #[derive(Debug, Default)]
@@ -19,6 +21,8 @@ pub(crate) struct EventQueue {
     /// wait while their ages are unverified.
     fragments: VecDeque<(ForwarderEvent, u64)>,
     others: VecDeque<ForwarderEvent>,
+    /// They leave after all other events.
+    bulk_records: VecDeque<ForwarderEvent>,
     resident_count: usize,
 }
 
@@ -34,6 +38,8 @@ impl EventQueue {
         let create_event = || create_removal(PortIndex(0));
         reserve_deque(&mut self.fragments, EVENT_LIMIT, resident_count, || (create_event(), 0));
         reserve_deque(&mut self.others, EVENT_LIMIT, resident_count, create_event);
+        let bulk_count = resident_count.min(BULK_EVENT_LIMIT);
+        reserve_deque(&mut self.bulk_records, BULK_EVENT_LIMIT, bulk_count, create_event);
         true
     }
 
@@ -47,8 +53,12 @@ impl EventQueue {
         )
     }
 
-    /// Returns `false` if the queue is full.
+    /// Returns `false` if the queue is full, except for a bulk record, whose loss is no fault.
     pub(crate) fn push_record(&mut self, record: InboundRecord, included_pause_ns: u64) -> bool {
+        if matches!(record, InboundRecord::Bulk { .. }) {
+            push_bounded(&mut self.bulk_records, BULK_EVENT_LIMIT, ForwarderEvent::Record(record));
+            return true;
+        }
         let is_fragment = matches!(record, InboundRecord::Guaranteed { .. });
         let event = ForwarderEvent::Record(record);
         if is_fragment {
@@ -74,6 +84,10 @@ impl EventQueue {
     /// Also returns the `included_pause_ns` of the fragment.
     pub(crate) fn pop_fragment(&mut self) -> Option<(ForwarderEvent, u64)> {
         pop_front(&mut self.fragments)
+    }
+
+    pub(crate) fn pop_bulk_record(&mut self) -> Option<ForwarderEvent> {
+        pop_front(&mut self.bulk_records)
     }
 }
 

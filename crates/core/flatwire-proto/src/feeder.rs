@@ -57,7 +57,9 @@ impl FeedQueue {
 pub fn estimate_record_bytes(record: &OutboundRecord) -> u64 {
     let (body, hop_count) = match record {
         OutboundRecord::Guaranteed { path, body, .. } => (body, path.len()),
-        OutboundRecord::Copy { body, .. } | OutboundRecord::Control { body, .. } => (body, 1),
+        OutboundRecord::Copy { body, .. }
+        | OutboundRecord::Control { body, .. }
+        | OutboundRecord::Bulk { body, .. } => (body, 1),
     };
     compute_record_bytes(body.len(), hop_count) as u64
 }

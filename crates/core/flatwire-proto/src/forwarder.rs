@@ -13,7 +13,7 @@ use crate::copies::{CopyRouter, CopyTimes, FloodTable, SpareCopy};
 use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::pause_backlog::{MAX_FALSE_PAUSE_NS, PauseBacklog};
-use crate::queue::{HopTimes, RecordClass};
+use crate::queue::{BulkClass, HopTimes, RecordClass};
 use crate::route_source::KnownRevision;
 use crate::session::PlaintextBuffer;
 use crate::slot_clock::has_slot_expired;
@@ -32,6 +32,8 @@ const CELL_RATE_PER_RESIDENT_RECORD: usize = 8;
 const RESIDENT_RECORDS_PER_EVENT: usize = 8;
 /// Time after which a queued control record is dropped. Its sender has retried by then.
 const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
+/// The same for a bulk record.
+const BULK_EXPIRY_NS: u64 = NS_PER_S;
 /// The offsets of all links also fall by this much when their hosts get faster.
 const MIN_PAUSE_NS: u64 = 2 * HOST_LATENCY_NS;
 /// A link's socket holds the cells of at least this time.
@@ -110,6 +112,10 @@ impl LinkTable {
                 let class =
                     RecordClass::Control { priority, expiry_ns: now_ns + CONTROL_EXPIRY_NS };
                 (port, Record::Control { priority, path, body }, class)
+            }
+            RoutedRecord::Bulk { path: [port, path @ ..], body } => {
+                let class = RecordClass::Bulk(BulkClass::new(body, now_ns + BULK_EXPIRY_NS));
+                (port, Record::Bulk { path, body }, class)
             }
             _ => return false,
         };
@@ -516,7 +522,9 @@ impl Forwarder {
         if event.is_some() || !self.is_clock_verified {
             return event;
         }
-        let (mut event, included_pause_ns) = self.events.pop_fragment()?;
+        let Some((mut event, included_pause_ns)) = self.events.pop_fragment() else {
+            return self.events.pop_bulk_record();
+        };
         if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, .. }) = &mut event {
             let corrected_ns = self.clock_pauses.correct_origin(*origin_ns, included_pause_ns);
             *origin_ns = if *origin_ns <= self.clock_pause_ns { 0 } else { corrected_ns };
@@ -573,6 +581,10 @@ impl Forwarder {
                     false,
                 );
             }
+            OutboundRecord::Bulk { ref path, ref body } => {
+                let path: &ArrayVec<u8, MAX_HOP_COUNT> = &path.iter().map(|port| port.0).collect();
+                self.links.forward_record(now_ns, RoutedRecord::Bulk { path, body }, false);
+            }
         }
     }
 
@@ -628,6 +640,9 @@ fn convert_to_inbound(
         }
         RoutedRecord::Control { priority, path: [], body } => {
             Some((InboundRecord::Control { port, priority, body: copy_body(body) }, 0))
+        }
+        RoutedRecord::Bulk { path: [], body } => {
+            Some((InboundRecord::Bulk { body: copy_body(body) }, 0))
         }
         _ => None,
     }

@@ -89,6 +89,16 @@ fn cell_with_every_kind_of_record_keeps_its_bytes() {
     assert_recorded_bytes(ClusterVersion::V1, "link-cell", &cell);
 }
 
+#[test]
+fn bulk_segment_keeps_its_bytes() {
+    let (mut plaintext, mut bytes) = ([0; 24], RecordBytes::new());
+    let mut writer = CellWriter::new(&mut plaintext, 0);
+    Record::Bulk { path: &[3, 4], body: b"body" }.encode_into(&mut bytes);
+    writer.get_stream_buffer(Stream::Bulk, usize::MAX)[5..][..bytes.len()].copy_from_slice(&bytes);
+    writer.commit_segment(Stream::Bulk, 5 + bytes.len(), 5);
+    assert_recorded_bytes(ClusterVersion::V3, "bulk-segment", &plaintext);
+}
+
 /// Returns the key exchange of one end of a link, and a table with its handshake keys.
 fn create_end(cluster_version: ClusterVersion, side: u8) -> (LinkKeyExchange, SessionTable) {
     let create_key = |side: u8| PrivateKey::from_bytes([side + 1; 32]);

@@ -40,22 +40,26 @@ struct EncodedBatch {
 struct BatchFlags {
     #[prost(bool, tag = "2")]
     is_urgent: bool,
+    #[prost(bool, tag = "4")]
+    is_bulk: bool,
 }
 
 /// Returns the encoded `RequestBatch` with the flag of `priority`, if that has one.
 pub(crate) fn mark_batch_priority(batch: Bytes, priority: Priority) -> Bytes {
-    if priority != Priority::Urgent {
+    let (is_urgent, is_bulk) = (priority == Priority::Urgent, priority == Priority::Bulk);
+    if !is_urgent && !is_bulk {
         return batch;
     }
     let mut bytes = Vec::from(batch);
-    BatchFlags { is_urgent: true }.encode(&mut bytes).expect("a Vec grows as needed");
+    BatchFlags { is_urgent, is_bulk }.encode(&mut bytes).expect("a Vec grows as needed");
     bytes.into()
 }
 
 /// Returns the priority that the flags of the encoded `RequestBatch` state.
 pub fn read_batch_priority(batch: &Bytes) -> Priority {
     match BatchFlags::decode(&batch[..]) {
-        Ok(BatchFlags { is_urgent: true }) => Priority::Urgent,
+        Ok(BatchFlags { is_urgent: true, .. }) => Priority::Urgent,
+        Ok(BatchFlags { is_bulk: true, .. }) => Priority::Bulk,
         _ => Priority::Normal,
     }
 }
@@ -123,7 +127,7 @@ mod tests {
     fn flags_state_the_priority_and_leave_the_items() {
         let (ping, mut bytes) = (ClientRequest::Ping { client_ns: 300 }, Vec::new());
         append_item(&mut bytes, ping.clone());
-        for priority in [Priority::Urgent, Priority::Normal] {
+        for priority in [Priority::Urgent, Priority::Normal, Priority::Bulk] {
             let batch = mark_batch_priority(bytes.clone().into(), priority);
             let is_urgent = proto::RequestBatch::decode(batch.clone()).unwrap().is_urgent;
             assert_eq!(

@@ -8,7 +8,8 @@ use flatwire_model::FlowId;
 
 use super::flow::decode_health;
 use super::proto::event::{
-    Accepted, Attached, ClaimForwarded, Claimed, Outranked, Pong, Receipt, Rejected, Replaced,
+    Accepted, Attached, ClaimForwarded, Claimed, DeliverBulk, Outranked, Pong, Receipt, Rejected,
+    Replaced,
 };
 use super::proto::{self, Empty, event, ingress_status, reply};
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
@@ -111,6 +112,9 @@ impl From<RelayEvent> for proto::Event {
                 Kind::IncomingFlow(proto::IncomingFlow { flow, name, source, bound_ns, flow_class })
             }
             RelayEvent::IncomingFlowRemoved { flow } => Kind::IncomingFlowRemoved(flow.0),
+            RelayEvent::DeliverBulk { source, payload } => {
+                Kind::DeliverBulk(DeliverBulk { source, payload })
+            }
             RelayEvent::Deliver(message) => Kind::Deliver(message.into()),
         };
         Self { kind: Some(kind) }
@@ -218,6 +222,9 @@ impl TryFrom<proto::Event> for RelayEvent {
                 Self::IncomingFlow(IncomingFlow { flow, name, source, class, bound_ns })
             }
             Kind::IncomingFlowRemoved(flow) => Self::IncomingFlowRemoved { flow: FlowId(flow) },
+            Kind::DeliverBulk(DeliverBulk { source, payload }) => {
+                Self::DeliverBulk { source, payload }
+            }
             Kind::Deliver(message) => Self::Deliver(message.try_into()?),
         })
     }

@@ -18,6 +18,8 @@ use super::batch::{BatchItem, append_item};
 const ITEM_OVERHEAD_BYTES: usize = 48;
 /// A batch of this size takes no further item, since an urgent item waits for the whole of it.
 const FULL_BATCH_BYTES: usize = 32 << 10;
+/// An item with [`Priority::Bulk`] is dropped while the queue holds this much.
+const MAX_BULK_BACKLOG_BYTES: usize = 128 << 10;
 
 /// The content of a queue, or its limit.
 #[derive(Clone, Copy, Debug, Default)]
@@ -130,6 +132,8 @@ impl<T: BatchItem> BatchSender<T> {
         let QueueSize { item_count, byte_count } = queue.size;
         if queue.is_closed {
             return Err(QueueError::Closed);
+        } else if priority == Priority::Bulk && byte_count >= MAX_BULK_BACKLOG_BYTES {
+            return Ok(());
         } else if item_count >= self.limit.item_count || byte_count >= self.limit.byte_count {
             return Err(QueueError::Full);
         }
@@ -246,6 +250,17 @@ mod tests {
         let mut expected = Vec::from_iter(0..200);
         expected.sort_by_key(|index| index % 3 != 2);
         assert_eq!(requests, Vec::from_iter(expected.into_iter().map(create_ping)));
+    }
+
+    #[tokio::test]
+    async fn bulk_items_are_dropped_and_never_fill_the_queue() {
+        let limit = QueueSize { item_count: usize::MAX, byte_count: 2 * MAX_BULK_BACKLOG_BYTES };
+        let (sender, batches) = create_queue(limit);
+        (0..100_000)
+            .for_each(|index| sender.send_item(create_ping(index), Priority::Bulk).unwrap());
+        assert_eq!(sender.send_item(create_ping(0), Priority::Normal), Ok(()));
+        drop(sender);
+        assert!(batches.count().await < 50);
     }
 
     #[tokio::test]

@@ -10,7 +10,7 @@ use flatwire_model::{ExpectedRevision, FlowChange, FlowId, FlowPut};
 
 use super::flow::decode_spec;
 use super::proto::operation::{Close, List, Open};
-use super::proto::request::{Acknowledge, Attach, Claim, ReportRejection, Subscribe};
+use super::proto::request::{Acknowledge, Attach, Claim, ReportRejection, SendBulk, Subscribe};
 use super::proto::{self, operation, request};
 use super::{DecodeError, WireEnum, encode_all, require_field};
 
@@ -61,6 +61,10 @@ impl From<ClientRequest> for proto::Request {
                 let (flow, rejection) = (flow.0, rejection.to_wire());
                 Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection })
             }
+            ClientRequest::SendBulk { flow_name, destination, payload } => {
+                Kind::SendBulk(SendBulk { flow_name, destination, payload })
+            }
+            ClientRequest::SubscribeBulk => Kind::SubscribeBulk(proto::Empty {}),
             ClientRequest::Send(message) => Kind::Send(message.into()),
             ClientRequest::Subscribe { rank } => {
                 Kind::Subscribe(Subscribe { rank: Some(rank.into()) })
@@ -126,6 +130,10 @@ impl TryFrom<proto::Request> for ClientRequest {
                 let (flow, rejection) = (FlowId(flow), WireEnum::from_wire(rejection)?);
                 Self::ReportRejection { flow, origin_ns, payload, rejection }
             }
+            Kind::SendBulk(SendBulk { flow_name, destination, payload }) => {
+                Self::SendBulk { flow_name, destination, payload }
+            }
+            Kind::SubscribeBulk(_) => Self::SubscribeBulk,
             Kind::Send(message) => Self::Send(message.try_into()?),
             Kind::Subscribe(Subscribe { rank }) => {
                 Self::Subscribe { rank: require_field(rank, "Subscribe.rank")?.into() }

@@ -23,6 +23,8 @@ impl Edge {
             | Ping { .. }
             | GetEndpointKey
             | Subscribe { .. }
+            | SendBulk { .. }
+            | SubscribeBulk
             | ConfirmSubscription { .. } => WaitLimit::ZERO,
             Operation { .. }
             | Acknowledge(_)

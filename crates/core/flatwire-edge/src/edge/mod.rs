@@ -1,5 +1,6 @@
 //! The composition of client connections, ingress and egress.
 
+mod bulk;
 mod clock_pause;
 mod lookahead;
 
@@ -16,6 +17,7 @@ use flatwire_model::{
     AdminState, AgeExcess, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId,
 };
 
+use crate::bulk::{BulkReceiver, BulkSender};
 use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress, IngressLegs};
 use crate::endpoint_keys::EndpointKeys;
@@ -39,6 +41,8 @@ pub struct Edge {
     operations: Operations,
     ingress: Ingress,
     egress: Egress,
+    bulk_sender: BulkSender,
+    bulk_receiver: BulkReceiver,
     /// The earliest time of the next timeout.
     next_step_ns: u64,
 }
@@ -74,6 +78,8 @@ impl Edge {
             operations: Operations::default(),
             ingress: Ingress::default(),
             egress: Egress::default(),
+            bulk_sender: BulkSender::default(),
+            bulk_receiver: BulkReceiver::default(),
             next_step_ns: now_ns,
         }
     }
@@ -110,6 +116,7 @@ impl Edge {
             self.ingress.unserved_senders.record_disconnection(now_ns, connection);
             self.egress.handle_disconnect(now_ns, Client { connection, endpoint });
             self.egress.schedule_presence_query(now_ns, endpoint);
+            self.bulk_receiver.remove_subscriber(Client { connection, endpoint });
         }
     }
 
@@ -471,6 +478,10 @@ impl Edge {
             ClientRequest::ReportRejection { .. }
             | ClientRequest::ReportOutcome(_)
             | ClientRequest::ReportCircuit { .. } => {}
+            ClientRequest::SendBulk { flow_name, destination, payload } => {
+                return self.handle_bulk_send(client, [&flow_name, &destination], payload);
+            }
+            ClientRequest::SubscribeBulk => self.bulk_receiver.add_subscriber(client),
             ClientRequest::Release { flow } => ingress.handle_release(client, flow),
             ClientRequest::ConfirmPause { length_ns } => {
                 if let Some(notices) = context.pause_notices.get_mut(&client.connection) {

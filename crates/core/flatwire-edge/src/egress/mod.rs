@@ -1,6 +1,7 @@
 //! The flows that end at this relay: opening, reassembly, duplicate elimination and receipts.
 
 mod advertisements;
+mod bulk;
 mod copies;
 mod finished;
 mod inline_map;
@@ -160,7 +161,11 @@ impl Egress {
         age_excess: AgeExcess,
         body: &[u8],
     ) {
-        let Some((id, key_id, header, payload)) = self.open_record(context, body) else {
+        // A transit relay could send a bulk record's body as any other record.
+        let opened = self.open_record(context, body);
+        let Some((id, key_id, header, payload)) =
+            opened.filter(|(_, _, header, _)| header.kind != RecordKind::Bulk)
+        else {
             context.counters.invalid_fragment_count += 1;
             return;
         };
@@ -204,7 +209,7 @@ impl Egress {
         let copy_state = flow.copy_states.get_state_mut(destination);
         match kind {
             RecordKind::Booked => copy_state.booked_sequence = fragment.sequence,
-            RecordKind::Copy | RecordKind::SharedCopy => copy_state.has_copies = true,
+            _ => copy_state.has_copies = true,
         }
         if flow.finished.get_arrival_ns((destination, fragment.sequence)).is_some() {
             context.counters.duplicate_fragment_count += 1;

@@ -66,6 +66,8 @@ pub(super) struct IngressFlow {
     awaits_egress: bool,
     /// Set while the leader has moved a circuit off its own routes.
     fallback: Option<Box<Fallback>>,
+    /// The cached result of `Network::permits_bulk`.
+    pub permits_bulk: Option<bool>,
 }
 
 impl IngressFlow {
@@ -98,6 +100,7 @@ impl IngressFlow {
             is_sole_home: false,
             awaits_egress: false,
             fallback: None,
+            permits_bulk: None,
             summary: Arc::new(GrantSummary::new(context, &grant)),
             claim_key: (grant.flow, grant.spec.source),
             grant,
@@ -140,6 +143,7 @@ impl IngressFlow {
 
     /// Applies a new network description.
     pub(crate) fn handle_network(&mut self, context: &Context) {
+        self.permits_bulk = None;
         let outdated = self.fallback.take_if(|fallback| !fallback.is_current(context));
         let grant = outdated.map_or_else(|| self.grant.clone(), |fallback| fallback.instructed);
         self.replace_routes(context, grant);

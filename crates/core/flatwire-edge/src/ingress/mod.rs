@@ -1,5 +1,6 @@
 //! The flows whose source is attached to this relay, and their sender sessions.
 
+mod bulk;
 mod circuits;
 mod claim;
 pub(crate) mod copies;

@@ -1,6 +1,7 @@
 //! Real edges and endpoint cores joined in memory, in virtual time. The planner, the key exchange
 //! and the links are scripted.
 
+mod bulk;
 mod clients;
 mod clock_pause;
 mod copies;

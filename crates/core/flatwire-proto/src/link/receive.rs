@@ -35,6 +35,10 @@ pub(crate) enum RoutedRecord<'a> {
         path: &'a [u8],
         body: &'a [u8],
     },
+    Bulk {
+        path: &'a [u8],
+        body: &'a [u8],
+    },
 }
 
 impl Link {
@@ -202,6 +206,9 @@ impl Link {
                 }
                 Record::Control { priority, path, body } => {
                     route_record(RoutedRecord::Control { priority, path, body }, events);
+                }
+                Record::Bulk { path, body } => {
+                    route_record(RoutedRecord::Bulk { path, body }, events);
                 }
                 Record::Link { body } => match LinkMessage::decode(body)? {
                     LinkMessage::Status(status) => {

@@ -17,21 +17,19 @@ struct SentRecord {
 
 /// Sent records in the order of their last cells.
 #[derive(Debug, Default)]
-pub(crate) struct SendHistory {
+pub(crate) struct SendHistory<const LIMIT: usize> {
     records: VecDeque<SentRecord>,
     /// No entry of `records` spans more cells than this.
     max_cell_count: u64,
 }
 
-impl SendHistory {
-    pub(crate) const LIMIT: usize = 4_096;
-
+impl<const LIMIT: usize> SendHistory<LIMIT> {
     pub(crate) fn reserve_memory(&mut self) {
-        reserve_deque(&mut self.records, Self::LIMIT, Self::LIMIT, SentRecord::default);
+        reserve_deque(&mut self.records, LIMIT, LIMIT, SentRecord::default);
     }
 
     pub(crate) fn is_half_full(&self) -> bool {
-        self.records.len() >= Self::LIMIT / 2
+        self.records.len() >= LIMIT / 2
     }
 
     /// Appends a record, and frees the oldest one if the history is full.
@@ -42,7 +40,7 @@ impl SendHistory {
         sent_ns: u64,
         pool: &mut RecordPool,
     ) {
-        if self.records.len() >= Self::LIMIT {
+        if self.records.len() >= LIMIT {
             self.free_oldest(pool);
         }
         let previous_count = if self.records.is_empty() { 0 } else { self.max_cell_count };
@@ -91,7 +89,7 @@ mod tests {
 
     #[test]
     fn a_request_finds_a_preempted_record_that_ends_long_after_the_lost_cell() {
-        let (mut history, mut pool) = (SendHistory::default(), RecordPool::default());
+        let (mut history, mut pool) = (SendHistory::<8>::default(), RecordPool::default());
         let handles = [0..1, 1..3, 3..4, 20..21, 2..40, 40..41].map(|cells| {
             let handle = pool.store_record(&Record::Link { body: &[] }, RecordClass::Link);
             history.push_record(handle, cells, 0, &mut pool);

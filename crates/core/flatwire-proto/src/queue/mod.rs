@@ -1,5 +1,6 @@
 //! The records that wait for one link, and their packing into cells.
 
+mod bulk;
 mod control;
 mod copies;
 mod deadline;
@@ -10,6 +11,7 @@ mod scheduler;
 
 use std::ops::Range;
 
+pub(crate) use bulk::BulkClass;
 pub(crate) use copies::{CopyQueue, TYPICAL_COPY_BYTES};
 use debt::SupplyDebt;
 use flatwire_model::timing::SEND_JITTER_NS;
@@ -28,6 +30,9 @@ use crate::{LinkStatistics, RouteSource, Slot};
 /// How much of a cell's unreserved space the copies of trips get before control records. The repairs after
 /// a failure would otherwise take all of it, just when trips depend on their copies.
 const TRIP_COPY_PERCENT: usize = 75;
+/// Most records that a link keeps for retransmission, and most bulk records beside them.
+const HISTORY_LIMIT: usize = 4_096;
+const BULK_HISTORY_LIMIT: usize = 1_024;
 
 /// A record that continues in the next segment of its stream.
 #[derive(Debug)]
@@ -47,7 +52,8 @@ pub(crate) struct SendQueue {
     pub are_ages_unverified: bool,
     pool: RecordPool,
     scheduler: Scheduler,
-    history: SendHistory,
+    history: SendHistory<HISTORY_LIMIT>,
+    bulk_history: SendHistory<BULK_HISTORY_LIMIT>,
     transmissions: [Option<Transmission>; Stream::ALL.len()],
     sent_bytes: [u64; Stream::ALL.len()],
     slot_time_ns: u64,
@@ -64,13 +70,18 @@ impl SendQueue {
     /// `resident_count` records resident. Returns `false` once nothing is left to do.
     pub(crate) fn advance_reservation(&mut self, resident_count: usize) -> bool {
         let limit = self.scheduler.sum_limits();
+        let history_limit = HISTORY_LIMIT + BULK_HISTORY_LIMIT;
         match self.reservation_step {
             // One more record is stored before a full queue refuses it.
-            0 => self.pool.reserve_memory(limit + SendHistory::LIMIT + Stream::ALL.len() + 1),
+            0 => self.pool.reserve_memory(limit + history_limit + Stream::ALL.len() + 1),
             1 => self.history.reserve_memory(),
-            step => match Stream::ALL.get(step - 2) {
+            2 => self.bulk_history.reserve_memory(),
+            step => match Stream::ALL.get(step - 3) {
                 Some(&stream) => self.scheduler.reserve_memory(stream, resident_count),
-                None => return self.pool.prefault_records(resident_count.min(limit)),
+                None => {
+                    let resident_count = resident_count + self.scheduler.bulk.get_limit();
+                    return self.pool.prefault_records(resident_count.min(limit));
+                }
             },
         }
         self.reservation_step += 1;
@@ -130,12 +141,14 @@ impl SendQueue {
             statistics.guaranteed_bytes,
             statistics.spare_bytes,
             statistics.copy_bytes,
+            _,
         ] = self.sent_bytes;
     }
 
     /// Discards the records that end before `cell_index`.
     pub(crate) fn acknowledge_cells(&mut self, cell_index: u64) {
         self.history.acknowledge_cells(cell_index, &mut self.pool);
+        self.bulk_history.acknowledge_cells(cell_index, &mut self.pool);
     }
 
     /// Queues again each record that the neighbor discarded because it lost `cells`.
@@ -143,7 +156,10 @@ impl SendQueue {
         let incomplete = self.transmissions.iter_mut().filter_map(|transmission| {
             transmission.take_if(|transmission| transmission.first_cell_index < cells.end)
         });
-        let complete = self.history.take_records(cells.clone());
+        let complete = self
+            .history
+            .take_records(cells.clone())
+            .chain(self.bulk_history.take_records(cells.clone()));
         for handle in incomplete.map(|transmission| transmission.handle).chain(complete) {
             self.scheduler.push_record(handle, true, &mut self.pool);
         }
@@ -164,7 +180,9 @@ impl SendQueue {
             slot.slot_time_ns.max(slot.release_ns.saturating_sub(SEND_JITTER_NS)),
             slot.schedule,
         );
-        self.history.expire_records(slot.release_ns.saturating_sub(retention_ns), &mut self.pool);
+        let oldest_ns = slot.release_ns.saturating_sub(retention_ns);
+        self.history.expire_records(oldest_ns, &mut self.pool);
+        self.bulk_history.expire_records(oldest_ns, &mut self.pool);
     }
 
     /// Deducts `byte_count` from the current slot's control share.
@@ -174,6 +192,7 @@ impl SendQueue {
 
     /// Fills a cell with the control share, guaranteed records and then spare traffic. Copies of
     /// trips share the rest with further control records, and other copies replace only padding.
+    /// Bulk records replace the padding that remains.
     pub(crate) fn fill_cell(
         &mut self,
         writer: &mut CellWriter,
@@ -198,6 +217,7 @@ impl SendQueue {
         self.write_segment(writer, Stream::Control, cell_index, usize::MAX);
         if !is_control_only {
             self.write_segment(writer, Stream::Copy, cell_index, usize::MAX);
+            self.write_segment(writer, Stream::Bulk, cell_index, usize::MAX);
         }
     }
 
@@ -263,7 +283,7 @@ impl SendQueue {
         if self.is_idle(stream) {
             return 0;
         }
-        let buffer = writer.get_segment_buffer(limit_bytes);
+        let buffer = writer.get_stream_buffer(stream, limit_bytes);
         let continuation_length = self.transmissions[stream as usize]
             .take()
             .map_or(0, |transmission| self.copy_record(transmission, stream, cell_index, buffer));
@@ -330,7 +350,13 @@ impl SendQueue {
             self.pool.free_record(transmission.handle);
         } else {
             let cells = transmission.first_cell_index..cell_index + 1;
-            self.history.push_record(transmission.handle, cells, self.release_ns, &mut self.pool);
+            let (handle, sent_ns) = (transmission.handle, self.release_ns);
+            match stream {
+                Stream::Bulk => {
+                    self.bulk_history.push_record(handle, cells, sent_ns, &mut self.pool)
+                }
+                _ => self.history.push_record(handle, cells, sent_ns, &mut self.pool),
+            }
         }
         length
     }

@@ -4,6 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use flatwire_model::{AgeExcess, BudgetIndex, ControlPriority};
 
+use super::bulk::BulkClass;
 use crate::RouteSource;
 use crate::prefault::PREFAULT_STEP_COUNT;
 use crate::wire::record::{Record, RecordBytes};
@@ -74,6 +75,7 @@ pub(crate) enum RecordClass {
         priority: ControlPriority,
         expiry_ns: u64,
     },
+    Bulk(BulkClass),
     #[default]
     Link,
 }

@@ -3,6 +3,7 @@
 use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{MIN_BOOKED_RECORD_BYTES, NS_PER_MS, Schedule};
 
+use super::bulk::BulkQueue;
 use super::control::ControlQueue;
 use super::copies::CopyQueue;
 use super::deadline::DeadlineQueue;
@@ -29,6 +30,7 @@ pub(crate) struct Scheduler {
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
     pub copies: CopyQueue,
+    pub bulk: BulkQueue,
     /// Slots up to this time are filled or were lost in a stall.
     served_until_ns: u64,
     /// How many more expired records of each stream the current slot may drop.
@@ -41,7 +43,11 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub(crate) fn sum_limits(&self) -> usize {
-        self.guaranteed.get_limit() + SPARE_LIMIT + ControlQueue::LIMIT + CopyQueue::LIMIT
+        self.guaranteed.get_limit()
+            + SPARE_LIMIT
+            + ControlQueue::LIMIT
+            + CopyQueue::LIMIT
+            + flatwire_model::bulk::MAX_QUEUE_LIMIT
     }
 
     /// Each waiting record is due within the largest bound, and admission has booked a slot for it.
@@ -49,6 +55,7 @@ impl Scheduler {
         let supply_bytes =
             MAX_BOUND_NS.div_ceil(schedule.period_ns()) * schedule.slot_guaranteed_bytes();
         self.guaranteed.raise_limit(supply_bytes as usize / MIN_BOOKED_RECORD_BYTES);
+        self.bulk.set_schedule(schedule);
     }
 
     pub(crate) fn reserve_memory(&mut self, stream: Stream, resident_count: usize) {
@@ -57,6 +64,7 @@ impl Scheduler {
             Stream::Guaranteed => self.guaranteed.reserve_memory(resident_count),
             Stream::Spare => self.spare.reserve_memory(resident_count),
             Stream::Copy => self.copies.reserve_memory(),
+            Stream::Bulk => self.bulk.reserve_memory(),
         }
     }
 
@@ -66,6 +74,7 @@ impl Scheduler {
             Stream::Guaranteed => self.guaranteed.record_count(),
             Stream::Spare => self.spare.record_count(),
             Stream::Copy => self.copies.record_count(),
+            Stream::Bulk => self.bulk.record_count(),
         }
     }
 
@@ -74,7 +83,7 @@ impl Scheduler {
         match stream {
             Stream::Guaranteed => self.guaranteed.get_first_key(),
             Stream::Spare => self.spare.get_first_key().map(|key| key % OVERDUE_KEY_OFFSET),
-            Stream::Control | Stream::Copy => None,
+            Stream::Control | Stream::Copy | Stream::Bulk => None,
         }
     }
 
@@ -88,7 +97,9 @@ impl Scheduler {
     }
 
     pub(crate) fn update_statistics(&self, statistics: &mut LinkStatistics) {
-        let record_counts = Stream::ALL.map(|stream| self.count_records(stream) as u64);
+        // A bulk transfer keeps its queue full, which is no sign of an overload.
+        let [record_counts @ .., _bulk_count] =
+            Stream::ALL.map(|stream| self.count_records(stream) as u64);
         statistics.queued_records = record_counts.iter().sum();
         statistics.overdue_records += self.overdue_count;
         statistics.retransmitted_records += self.retransmitted_count;
@@ -104,8 +115,10 @@ impl Scheduler {
         is_retransmission: bool,
         pool: &mut RecordPool,
     ) {
-        self.retransmitted_count +=
-            u64::from(is_retransmission && !matches!(pool[handle].class, RecordClass::Copy(_)));
+        self.retransmitted_count += u64::from(
+            is_retransmission
+                && !matches!(pool[handle].class, RecordClass::Copy(_) | RecordClass::Bulk(_)),
+        );
         let is_queued = match pool[handle].class {
             RecordClass::Guaranteed(times) if is_retransmission => {
                 let deadline_ns = times.get_deadline_ns();
@@ -131,6 +144,7 @@ impl Scheduler {
                 self.control.push_record(handle, Some(priority), is_retransmission)
             }
             RecordClass::Copy(class) => self.copies.push_record(handle, class, pool),
+            RecordClass::Bulk(class) => self.bulk.push_record(handle, class, is_retransmission),
             RecordClass::Link => self.control.push_record(handle, None, is_retransmission),
         };
         if !is_queued {
@@ -141,6 +155,7 @@ impl Scheduler {
     fn drop_record(&mut self, handle: RecordHandle, pool: &mut RecordPool) {
         match pool[handle].class {
             RecordClass::Copy(_) => self.dropped_copy_count += 1,
+            RecordClass::Bulk(_) => {}
             _ => self.dropped_count += 1,
         }
         pool.free_record(handle);
@@ -158,6 +173,7 @@ impl Scheduler {
                 Stream::Guaranteed => self.guaranteed.pop_record(pool),
                 Stream::Spare => self.spare.pop_record(pool),
                 Stream::Copy => self.copies.pop_record(pool),
+                Stream::Bulk => self.bulk.pop_record(pool),
             }?;
             if let RecordClass::Guaranteed(times) = &mut pool[handle].class {
                 times.source = times.source.check_revision(self.known_revision.number);
@@ -170,6 +186,7 @@ impl Scheduler {
                 RecordClass::Guaranteed(times) => times.get_deadline_ns() + MAX_BOUND_NS,
                 RecordClass::Control { expiry_ns, .. } => expiry_ns,
                 RecordClass::Copy(class) => class.expiry_ns,
+                RecordClass::Bulk(class) => class.expiry_ns,
                 RecordClass::Link => u64::MAX,
             };
             if stream == Stream::Copy && self.copies.has_neighbor_copy(&pool[handle]) {
@@ -190,6 +207,7 @@ impl Scheduler {
     /// Notes that the slot at `slot_time_ns` is being filled.
     pub(crate) fn start_slot(&mut self, slot_time_ns: u64, schedule: Schedule) {
         self.copies.start_slot(schedule);
+        self.bulk.start_slot(schedule);
         self.drop_quotas.fill(MAX_DROPS_PER_CELL * schedule.count_standard_cells());
         self.served_until_ns = self.served_until_ns.max(slot_time_ns);
     }

@@ -1,4 +1,4 @@
-//! The plaintext of a cell: a send delay, then segments of four byte streams, then padding.
+//! The plaintext of a cell: a send delay, then segments of five byte streams, then padding.
 
 use flatwire_crypto::TAG_BYTES;
 use flatwire_model::{CELL_OVERHEAD_BYTES, MAX_CELL_BYTES, NS_PER_US};
@@ -21,9 +21,14 @@ const COARSE_STEP_NS: u64 = 400 * NS_PER_US;
 const CONTINUATION_RADIX: usize = 464;
 /// The continuation length that marks a timeline. No record is that long.
 const TIMELINE_MARKER: usize = CONTINUATION_RADIX - 1;
+/// The values of `kind`, which are the first streams.
+const KIND_COUNT: usize = 4;
+/// With this `kind`, [`TIMELINE_MARKER`] marks a bulk segment, whose data starts with its continuation length.
+const BULK_KIND: usize = 1;
+const BULK_PREFIX_BYTES: usize = size_of::<u16>();
 
 const _: () = assert!(RECORD_CAPACITY_BYTES < TIMELINE_MARKER);
-const _: () = assert!(MAX_CELL_BYTES as usize * Stream::ALL.len() * CONTINUATION_RADIX < 1 << 24);
+const _: () = assert!(MAX_CELL_BYTES as usize * KIND_COUNT * CONTINUATION_RADIX < 1 << 24);
 // The overhead includes the guaranteed segment's header. The other segments pay for their own.
 const _: () = assert!(CELL_OVERHEAD_BYTES == INDEX_BYTES + 1 + SEGMENT_HEADER_BYTES + TAG_BYTES);
 
@@ -36,10 +41,18 @@ pub(crate) enum Stream {
     Spare,
     /// Spare copies.
     Copy,
+    /// Bulk records. In a stream of their own, one in progress delays no other record.
+    Bulk,
 }
 
 impl Stream {
-    pub(crate) const ALL: [Self; 4] = [Self::Control, Self::Guaranteed, Self::Spare, Self::Copy];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Control, Self::Guaranteed, Self::Spare, Self::Copy, Self::Bulk];
+
+    /// Returns the bytes of a segment that precede its records.
+    fn get_header_bytes(self) -> usize {
+        SEGMENT_HEADER_BYTES + if self == Self::Bulk { BULK_PREFIX_BYTES } else { 0 }
+    }
 }
 
 /// A contiguous part of a cell.
@@ -75,12 +88,15 @@ pub(crate) fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segmen
     }
     let (quotient, continuation_length) =
         (header / CONTINUATION_RADIX, header % CONTINUATION_RADIX);
-    let bytes = plaintext.split_off(..quotient / Stream::ALL.len()).ok_or(Malformed)?;
-    if continuation_length == TIMELINE_MARKER {
-        return Ok(Some(Segment { stream: None, continuation: &[], content: bytes }));
-    }
+    let mut bytes = plaintext.split_off(..quotient / KIND_COUNT).ok_or(Malformed)?;
+    let (stream, continuation_length) = match (quotient % KIND_COUNT, continuation_length) {
+        (BULK_KIND, TIMELINE_MARKER) => {
+            (Some(Stream::Bulk), u16::from_be_bytes(read_array(&mut bytes)?).into())
+        }
+        (_, TIMELINE_MARKER) => (None, 0),
+        (kind, _) => (Some(Stream::ALL[kind]), continuation_length),
+    };
     let (continuation, content) = bytes.split_at_checked(continuation_length).ok_or(Malformed)?;
-    let stream = Some(Stream::ALL[quotient % Stream::ALL.len()]);
     Ok(Some(Segment { stream, continuation, content }))
 }
 
@@ -117,8 +133,13 @@ impl<'a> CellWriter<'a> {
     /// Returns the space for the next segment's bytes, if the segment and its header may take at
     /// most `limit_bytes`.
     pub(crate) fn get_segment_buffer(&mut self, limit_bytes: usize) -> &mut [u8] {
+        self.get_stream_buffer(Stream::Control, limit_bytes)
+    }
+
+    /// Like [`Self::get_segment_buffer`], for a `stream` whose header may be longer.
+    pub(crate) fn get_stream_buffer(&mut self, stream: Stream, limit_bytes: usize) -> &mut [u8] {
         let end = self.remaining.len().min(limit_bytes);
-        self.remaining.get_mut(SEGMENT_HEADER_BYTES..end).unwrap_or_default()
+        self.remaining.get_mut(stream.get_header_bytes()..end).unwrap_or_default()
     }
 
     /// Completes a segment of `length` bytes, of which the first `continuation_length` continue a
@@ -132,10 +153,17 @@ impl<'a> CellWriter<'a> {
         if length == 0 {
             return 0;
         }
-        let quotient = length * Stream::ALL.len() + stream as usize;
-        let header = (quotient * CONTINUATION_RADIX + continuation_length) as u32;
-        let total_bytes = SEGMENT_HEADER_BYTES + length;
+        let total_bytes = stream.get_header_bytes() + length;
         let (segment, remaining) = std::mem::take(&mut self.remaining).split_at_mut(total_bytes);
+        let (kind, continuation_length) = if stream == Stream::Bulk {
+            segment[SEGMENT_HEADER_BYTES..][..BULK_PREFIX_BYTES]
+                .copy_from_slice(&(continuation_length as u16).to_be_bytes());
+            (BULK_KIND, TIMELINE_MARKER)
+        } else {
+            (stream as usize, continuation_length)
+        };
+        let quotient = (total_bytes - SEGMENT_HEADER_BYTES) * KIND_COUNT + kind;
+        let header = (quotient * CONTINUATION_RADIX + continuation_length) as u32;
         segment[..SEGMENT_HEADER_BYTES].copy_from_slice(&header.to_be_bytes()[1..]);
         self.remaining = remaining;
         total_bytes

@@ -16,6 +16,7 @@ const PREFIX_BYTES: usize = 2;
 const TIMING_BYTES: usize = RECORD_HEADER_BYTES - PREFIX_BYTES;
 const KIND_GUARANTEED: usize = 0;
 const KIND_CONTROL: usize = 1;
+/// With a hop count, this is a bulk record whose path is one hop shorter.
 const KIND_LINK: usize = 2;
 const KIND_COPY: usize = 3;
 /// In the hop count of a guaranteed record: its route comes from a stored circuit table.
@@ -132,6 +133,8 @@ pub(crate) enum Record<'a> {
     Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
     /// An encoded [`LinkMessage`](super::link_message::LinkMessage).
     Link { body: &'a [u8] },
+    /// A fragment of a bulk packet. `path` is a sequence of ports.
+    Bulk { path: &'a [u8], body: &'a [u8] },
 }
 
 impl<'a> Record<'a> {
@@ -155,7 +158,7 @@ impl<'a> Record<'a> {
                 };
                 (TIMING_BYTES + CopyRoute::count_field_bytes(flags)?, hop_count)
             }
-            KIND_LINK if hop_count == 0 => (0, 0),
+            KIND_LINK if hop_count <= MAX_HOP_COUNT => (0, hop_count.saturating_sub(1)),
             _ => return Err(Malformed),
         };
         let Some(bytes) = remaining.split_off(..header_bytes + path_bytes + body_bytes) else {
@@ -177,7 +180,8 @@ impl<'a> Record<'a> {
                 let timing = Timing::decode(read_array(&mut header)?);
                 Self::Copy { timing, route: CopyRoute::decode(header, path)?, body }
             }
-            _ => Self::Link { body },
+            _ if hop_count == 0 => Self::Link { body },
+            _ => Self::Bulk { path, body },
         }))
     }
 
@@ -198,6 +202,9 @@ impl<'a> Record<'a> {
                 append_parts(output, (KIND_COPY, route.path.len()), timing.encode(), &fields, body);
             }
             Self::Link { body } => append_parts(output, (KIND_LINK, 0), [], &[], body),
+            Self::Bulk { path, body } => {
+                append_parts(output, (KIND_LINK, path.len() + 1), [], path, body);
+            }
         }
     }
 }

@@ -79,6 +79,7 @@ pub(crate) struct Node {
     pub clock_pauses: ClockPauses,
     pub deliveries: Vec<Delivery>,
     pub control_records: Vec<(ControlPriority, RecordBody)>,
+    pub bulk_records: Vec<RecordBody>,
     pub state_changes: Vec<(u64, LinkState)>,
     /// The real time spent in `handle_cell` and in `fill_slot`, for `examples/copy_cost.rs`.
     pub busy_ns: [u64; 2],
@@ -318,6 +319,7 @@ impl Harness {
             clock_pauses: ClockPauses::default(),
             deliveries: Vec::new(),
             control_records: Vec::new(),
+            bulk_records: Vec::new(),
             state_changes: Vec::new(),
             busy_ns: [0; 2],
         }
@@ -329,7 +331,7 @@ impl Harness {
             .unwrap()
     }
 
-    fn get_port(&self, sender: usize, receiver: usize) -> PortIndex {
+    pub(crate) fn get_port(&self, sender: usize, receiver: usize) -> PortIndex {
         self.network.get_port(self.get_direction(sender, receiver))
     }
 
@@ -428,6 +430,9 @@ impl Harness {
                         reported_age_ns,
                         age_excess,
                     });
+                }
+                ForwarderEvent::Record(InboundRecord::Bulk { body }) => {
+                    node.bulk_records.push(body)
                 }
                 ForwarderEvent::ClockPause(pause) => node.clock_pauses.add_pause(pause),
                 ForwarderEvent::Statistics { .. } => {}

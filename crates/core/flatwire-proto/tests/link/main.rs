@@ -1,5 +1,6 @@
 //! Real forwarders joined by in-memory links, in virtual time.
 
+mod bulk;
 mod bursts;
 mod cells;
 mod clock_pause;

@@ -261,7 +261,7 @@ impl Driver {
             self.close_attachment(connection, status);
         } else if attachment.is_half_closed && attachment.operation_count == 0 {
             self.close_attachment(connection, Status::ok(""));
-        } else if priority == Priority::Urgent {
+        } else if matches!(priority, Priority::Urgent | Priority::Bulk) {
             attachment.events.flush_items();
         } else {
             self.flushes.push_connection(connection, priority);

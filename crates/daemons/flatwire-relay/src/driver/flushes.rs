@@ -37,10 +37,10 @@ pub(crate) struct FlushQueue {
 }
 
 impl FlushQueue {
-    /// Records that `connection` has an event of `priority`. An urgent one is written at once.
+    /// Records that `connection` has an event of `priority`. An urgent or bulk one is written at once.
     pub(crate) fn push_connection(&mut self, connection: ConnectionId, priority: Priority) {
         let queue = match priority {
-            Priority::Urgent => return,
+            Priority::Urgent | Priority::Bulk => return,
             Priority::Normal => &mut self.normal,
             Priority::Deferrable => &mut self.deferrable,
         };

@@ -1,5 +1,6 @@
 //! The relay core and the destinations of its outputs.
 
+mod bulk;
 mod clients;
 mod deadline_queue;
 mod deferred;

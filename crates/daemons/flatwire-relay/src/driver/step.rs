@@ -93,7 +93,7 @@ impl Driver {
         let has_outputs = self.run_slice(slice_ns, Self::dispatch_next_output);
         let due_ns = self.finish_step(resume_ns);
         let has_backlog = has_messages || has_acknowledgements || has_input || has_outputs;
-        self.due_ns = if has_backlog { 0 } else { due_ns };
+        self.due_ns = if has_backlog { 0 } else { due_ns.min(self.run_bulk_slice()) };
         if !has_backlog {
             self.round = DeferredRound::default();
         }

@@ -190,7 +190,10 @@ impl TickWork for RelayWork<'_> {
     }
 
     fn run_deferred_work(&mut self, now_ns: u64, end_ns: u64) -> Option<u64> {
-        self.driver.lock().run_deferred_work(now_ns, end_ns)
+        let mut driver = self.driver.lock();
+        let round_start_ns = driver.run_deferred_work(now_ns, end_ns);
+        driver.run_bulk_work(end_ns);
+        round_start_ns
     }
 
     async fn run_tasks(&mut self) -> bool {

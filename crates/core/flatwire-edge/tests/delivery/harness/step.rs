@@ -188,7 +188,7 @@ impl Harness {
                     self.copies.push(record);
                 }
             }
-            OutboundRecord::Control { .. } => unreachable!(),
+            OutboundRecord::Control { .. } | OutboundRecord::Bulk { .. } => unreachable!(),
         }
     }
 
