@@ -27,7 +27,7 @@ mod relay_control;
 mod router;
 mod transport;
 
-pub use agent::OPERATION_TIMEOUT_NS;
+pub use agent::{FrameLimit, OPERATION_TIMEOUT_NS};
 pub use output::{ControlCounters, ControlOutput, ControlStatus, EdgeInput};
 pub use relay_control::RelayControl;
 pub use transport::{

@@ -75,6 +75,9 @@ pub enum Operation {
     /// The client of `endpoint` is attached only to `home`, and no route of `flow` serves it.
     /// The relay repeats this while it holds, and the ledger does not store it.
     MoveFlow { flow: FlowId, endpoint: EndpointId, home: RelayId },
+    /// Like `Put`, but the leader refuses a new flow, which the frames of a proxy of the submitting
+    /// relay cannot carry. Sent from cluster version 3 on.
+    DeclinedPut { source: EndpointId, put: FlowPut },
 }
 
 /// The outcome of an [`Operation`].
@@ -328,6 +331,9 @@ pub enum RelayReply {
     Clients(Vec<Presence>),
     /// The online flows on their first routes whose ingress is not enabled here. Their entries may be lost.
     DisabledFlows(Vec<FlowId>),
+    /// Like `Applied`, but the frames of a proxy cannot carry these flows of the batch, so the leader
+    /// aborts those that it has not granted. Sent from cluster version 3 on.
+    Declined(Vec<FlowId>),
 }
 
 /// The flows that a relay holds from earlier epochs.

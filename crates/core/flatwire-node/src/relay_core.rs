@@ -125,6 +125,11 @@ impl RelayCore {
         self.edge.handle_request(now_ns, connection, request);
     }
 
+    /// Replaces the capacities of the paced attachments, beyond which online flows are refused.
+    pub fn set_frame_limits(&mut self, limits: Vec<flatwire_control::FrameLimit>) {
+        self.control.set_frame_limits(limits);
+    }
+
     /// Reports that either side closed `connection`.
     pub fn handle_client_disconnect(&mut self, now_ns: u64, connection: ConnectionId) {
         self.edge.handle_disconnect(now_ns, connection);

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use flatwire_attachment::MAX_CONNECTION_COUNT;
 use flatwire_client::{
-    Client, ConnectOptions, FlowClass, FlowOptions, FlowSender, Outcome, Protection, RelayChannel,
+    Client, ConnectOptions, FlowClass, FlowOptions, FlowSender, OperationError, Outcome,
+    Protection, RelayChannel,
 };
 use flatwire_config::TlsConfig;
 use flatwire_model::timing::MAX_TICK_NS;
@@ -254,8 +255,8 @@ async fn storm_behind_a_proxy_adds_no_packet_wake_up_or_system_call_at_the_relay
 #[tokio::test]
 async fn trip_overtakes_a_burst_of_its_own_client_on_a_slow_attachment() {
     let site = Site::start(Role::Endpoint).await;
-    // The burst takes 1.3 s of these frames.
-    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    // The burst takes 1.4 s of these frames.
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=512"]);
     let receiver = site.ring.connect_receiver("breaker").await;
     let client = site.connect_through_proxy().await;
     let trip = open_flow(&client, "trip", create_flow_options(&["breaker"])).await;
@@ -356,6 +357,33 @@ async fn burst_of_circuits_keeps_its_bound_in_the_same_frames_as_calm() {
         is_passed.then_some(()).ok_or(report)
     })
     .await;
+}
+
+#[tokio::test]
+async fn online_flow_that_the_frames_cannot_carry_is_refused_in_each_direction() {
+    let site = Site::start(Role::Endpoint).await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let proxied = site.connect_through_proxy().await;
+    let direct = site.ring.connect_sender("breaker").await;
+    for (client, destination) in [(&proxied, "breaker"), (&direct, "scada")] {
+        // Each takes 60% of the frames.
+        let options = FlowOptions {
+            burst_messages: 12,
+            peak_messages_per_second: 1.0,
+            ..create_burst_options(destination)
+        };
+        let _flow = open_flow(client, "first", options.clone()).await;
+        let refusal =
+            retry_until_ok(async || match client.open_flow("second", options.clone()).await {
+                Ok(_) => panic!("the flow to {destination} exceeds the frames, and was granted"),
+                Err(OperationError::Refused(refusal)) => Ok(refusal),
+                Err(error) => Err(error),
+            });
+        let refusal = refusal.await;
+        assert!(refusal.to_string().contains("between relay r0 and its proxy"), "{refusal}");
+        retry_until_ok(async || client.close_flow("first").await).await;
+        open_flow(client, "second", options).await;
+    }
 }
 
 #[tokio::test]

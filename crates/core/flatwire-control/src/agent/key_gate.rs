@@ -11,7 +11,7 @@ use crate::{ReplyHandle, Transport};
 /// An answer that implies that flows are usable.
 pub(crate) enum Answer {
     Granted { token: OperationToken, flow: FlowId },
-    Applied(ReplyHandle),
+    Applied { handle: ReplyHandle, declined_flows: Vec<FlowId> },
 }
 
 struct HeldAnswer {
@@ -76,7 +76,7 @@ impl KeyGate {
         }
         let delay_ns = match answer {
             Answer::Granted { .. } => MAX_RESULT_DELAY_NS,
-            Answer::Applied(_) => MAX_REPLY_DELAY_NS,
+            Answer::Applied { .. } => MAX_REPLY_DELAY_NS,
         };
         self.held_answers.push(HeldAnswer { answer, flows, deadline_ns: now_ns + delay_ns });
         None

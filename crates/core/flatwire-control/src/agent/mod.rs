@@ -3,6 +3,7 @@
 
 mod circuits;
 mod fence;
+mod frame_admission;
 mod key_gate;
 mod leader;
 mod link_report;
@@ -13,10 +14,12 @@ mod witnesses;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use flatwire_model::{AdminState, FlowId, Network, NodeId, PlannerId, RelayId};
+use flatwire_model::{AdminState, ClusterVersion, FlowId, Network, NodeId, PlannerId, RelayId};
 
 use self::circuits::StoredCircuits;
 use self::fence::Fence;
+use self::frame_admission::FrameAdmission;
+pub use self::frame_admission::FrameLimit;
 use self::key_gate::{Answer, KeyGate};
 use self::leader::LeaderTracker;
 pub(crate) use self::link_report::LinkReporter;
@@ -55,6 +58,7 @@ pub(crate) struct Agent {
     early_batches: VecDeque<EarlyBatch>,
     pub key_gate: KeyGate,
     pub circuits: StoredCircuits,
+    pub frames: FrameAdmission,
 }
 
 impl Agent {
@@ -72,6 +76,7 @@ impl Agent {
             early_batches: VecDeque::new(),
             key_gate: KeyGate::default(),
             circuits: StoredCircuits::new(relay),
+            frames: FrameAdmission::default(),
         }
     }
 
@@ -150,6 +155,10 @@ impl Agent {
         )
     }
 
+    fn may_decline_flows(&self) -> bool {
+        self.network.cluster_version >= ClusterVersion::V3
+    }
+
     pub(crate) fn is_registered(&self) -> bool {
         self.registration.incarnation.is_some()
     }
@@ -173,6 +182,11 @@ impl Agent {
     }
 
     pub(crate) fn emit_input(&mut self, input: EdgeInput) {
+        match &input {
+            EdgeInput::Instruction(instruction) => self.frames.handle_instruction(instruction),
+            EdgeInput::OperationResult { token, .. } => self.frames.finish_put(*token),
+            _ => {}
+        }
         self.outputs.push_back(ControlOutput::Edge(input));
     }
 
@@ -217,6 +231,8 @@ impl Agent {
             return self.early_batches.push_back(EarlyBatch { planner, batch, results, handle });
         }
         let sending_flows = list_sending_flows(&batch);
+        let mut declined_flows =
+            Vec::from_iter(batch.instructions.iter().map(Instruction::get_flow));
         self.observe_leader(planner, batch.version.term);
         let is_latest_term = batch.version.term == self.fence.get_minimum().term;
         let instructions = if batch.instructions.is_empty() {
@@ -247,7 +263,9 @@ impl Agent {
             }
         }
         if let Some(handle) = handle {
-            self.submit_answer(now_ns, Answer::Applied(handle), sending_flows);
+            declined_flows
+                .retain(|&flow| self.may_decline_flows() && self.frames.is_declined(flow));
+            self.submit_answer(now_ns, Answer::Applied { handle, declined_flows }, sending_flows);
         }
     }
 
@@ -314,8 +332,12 @@ impl Agent {
                     result: OperationResult::Granted(flow),
                 });
             }
-            Answer::Applied(handle) => {
-                self.transport.send_reply(now_ns, handle, encode(&RelayReply::Applied))
+            Answer::Applied { handle, declined_flows } => {
+                let reply = match declined_flows.is_empty() {
+                    true => RelayReply::Applied,
+                    false => RelayReply::Declined(declined_flows),
+                };
+                self.transport.send_reply(now_ns, handle, encode(&reply))
             }
         }
     }

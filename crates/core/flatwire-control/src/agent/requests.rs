@@ -51,6 +51,16 @@ impl Agent {
         token: OperationToken,
         operation: Operation,
     ) {
+        let operation = match operation {
+            Operation::Put { source, put, .. }
+                if let Some(spec) = put.change.get_spec()
+                    && self.may_decline_flows()
+                    && !self.frames.admit_put(token, &put.name, spec) =>
+            {
+                Operation::DeclinedPut { source, put }
+            }
+            operation => operation,
+        };
         // An earlier attempt of the operation may have been booked, so a refusal could be wrong.
         if !self.operations.insert(now_ns, token, operation) {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });

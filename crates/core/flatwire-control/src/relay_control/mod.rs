@@ -166,6 +166,11 @@ impl RelayControl {
         self.agent.submit_operation(now_ns, token, operation);
     }
 
+    /// Replaces the capacities of the paced attachments, beyond which online flows are refused.
+    pub fn set_frame_limits(&mut self, limits: Vec<crate::FrameLimit>) {
+        self.agent.frames.set_limits(limits);
+    }
+
     /// Sends `body` reliably, unordered, at receipt priority, for up to 2 s. `peer` may be this relay.
     pub fn send_to_relay(&mut self, now_ns: u64, peer: RelayId, body: Vec<u8>) {
         if has_queued_receipts(&self.agent.transport, peer) && self.backlog_peers.insert(peer) {

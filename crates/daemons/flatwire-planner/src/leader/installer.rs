@@ -109,6 +109,17 @@ impl Installer {
         self.flows.get(&flow).is_some_and(|progress| progress.is_cancelled)
     }
 
+    /// Has `flow` aborted, unless it may have been granted, because a proxy of `relay` cannot carry it.
+    pub(crate) fn decline_flow(&mut self, flow: FlowId, relay: RelayId) {
+        if let Some(progress) = self.flows.get_mut(&flow).filter(|flow| flow.is_installing()) {
+            progress.declining_relay.get_or_insert(relay);
+        }
+    }
+
+    pub(crate) fn is_declined(&self, flow: FlowId) -> bool {
+        self.flows.get(&flow).is_some_and(|progress| progress.declining_relay.is_some())
+    }
+
     pub(crate) fn take_waiters(&mut self, flow: FlowId) -> Vec<Requester> {
         self.flows
             .get_mut(&flow)

@@ -350,7 +350,11 @@ impl Leader {
         context: &Context,
         delivery: Delivery,
         is_applied: bool,
+        declined_flows: Vec<FlowId>,
     ) {
+        declined_flows
+            .into_iter()
+            .for_each(|flow| self.installer.decline_flow(flow, delivery.relay));
         self.outbox.finish_delivery(context.now_ns, &delivery, is_applied);
         for sent in delivery.revisions {
             if is_applied {

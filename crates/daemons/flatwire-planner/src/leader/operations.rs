@@ -32,6 +32,8 @@ pub(super) struct PutRequest {
     pub put: FlowPut,
     /// See [`Operation::Put`].
     is_id_ambiguous: bool,
+    /// See [`Operation::DeclinedPut`].
+    is_declined: bool,
     /// Whether a write for this put has raised the name's revision. A second one could make a concurrent
     /// put of the name stale again and again.
     is_touched: bool,
@@ -57,26 +59,30 @@ pub(super) fn defer_put(deferred: &mut Vec<PutRequest>, request: PutRequest) {
 impl Leader {
     pub(crate) fn handle_submission(&mut self, context: &Context, submission: Submission) {
         let requester = submission.requester;
-        match submission.operation {
+        let (source, put, is_id_ambiguous, is_declined) = match submission.operation {
             Operation::Put { source, put, is_id_ambiguous } => {
-                if let Err(refusal) = check_home_relay(context.state, requester.relay, source) {
-                    return self
-                        .proposals
-                        .push_continuation(Continuation::Reject { requester, refusal });
-                }
-                let key = (source, put.name.clone());
-                self.start_put(
-                    context,
-                    PutRequest { requester, key, put, is_id_ambiguous, is_touched: false },
-                );
+                (source, put, is_id_ambiguous, false)
             }
+            Operation::DeclinedPut { source, put } => (source, put, false, true),
             Operation::List { source, after } => {
-                self.proposals.push_continuation(Continuation::List { requester, source, after })
+                return self.proposals.push_continuation(Continuation::List {
+                    requester,
+                    source,
+                    after,
+                });
             }
             Operation::MoveFlow { flow, endpoint, home: relay } => {
-                self.move_flow(context, requester, flow, SoleHome { endpoint, relay })
+                return self.move_flow(context, requester, flow, SoleHome { endpoint, relay });
             }
+        };
+        if let Err(refusal) = check_home_relay(context.state, requester.relay, source) {
+            return self.proposals.push_continuation(Continuation::Reject { requester, refusal });
         }
+        let key = (source, put.name.clone());
+        self.start_put(
+            context,
+            PutRequest { requester, key, put, is_id_ambiguous, is_declined, is_touched: false },
+        );
     }
 
     /// Cancels the abandoned puts of the client of `request`, if it asks for that, and then dispatches it.
@@ -180,8 +186,8 @@ impl Leader {
 
     /// Proposes a close, or queues the route search of a new flow.
     fn start_write(&mut self, context: &Context, write: PendingWrite) {
-        let PutRequest { requester, key, put, .. } = &write.request;
-        let (requester, key, closed_flow) = (*requester, key.clone(), write.closed_flow);
+        let &PutRequest { requester, ref key, ref put, is_declined, .. } = &write.request;
+        let (key, closed_flow) = (key.clone(), write.closed_flow);
         let (spec, is_sole_home) = (put.change.get_spec().cloned(), put.is_sole_home);
         if put.change == FlowChange::Close(None) {
             // Network versions can have left several predecessors of a circuit.
@@ -196,6 +202,10 @@ impl Leader {
             return self.propose_write(key, revision, None);
         };
         let verdict = check_request(context.state, &key.1, &spec, closed_flow)
+            .and_then(|()| match is_declined {
+                true => Err(create_frame_refusal(context.state, requester.relay)),
+                false => Ok(()),
+            })
             .and_then(|()| self.sequencer.check_queue_length(spec.class))
             .and_then(|()| self.check_congestion(context, &spec))
             .and_then(|()| self.outbox.backlog.add_open(context.now_ns, requester, spec.class));
@@ -309,6 +319,8 @@ impl Leader {
         for requester in self.installer.take_waiters(flow) {
             if is_repeated {
                 self.send_stale_revision(context, requester);
+            } else if self.installer.is_declined(flow) {
+                self.send_refusal(requester, create_frame_refusal(context.state, relay));
             } else {
                 let relay = context.state.get_network().get_relay(relay).name.clone();
                 self.send_refusal(requester, Refusal::Installation { relay });
@@ -354,6 +366,11 @@ impl Leader {
         let result = OperationResult::Listed { grants, has_more, sole_homes };
         self.outbox.queue_result(requester, result, None);
     }
+}
+
+fn create_frame_refusal(state: &LedgerState, relay: RelayId) -> Refusal {
+    let name = &state.get_network().get_relay(relay).name;
+    Refusal::Capacity { link: format!("between relay {name} and its proxy (--frame-bytes)") }
 }
 
 /// Applies the checks that need no route search.

@@ -63,6 +63,8 @@ pub(super) struct Progress {
     pub close_waiters: Vec<Requester>,
     /// Whether the abort of the new flow has its open repeated.
     pub is_cancelled: bool,
+    /// A relay whose proxy cannot carry the new flow.
+    pub declining_relay: Option<RelayId>,
     pub timer_ns: Option<u64>,
 }
 
@@ -80,6 +82,7 @@ impl Progress {
             waiters: previous.waiters,
             close_waiters: previous.close_waiters,
             is_cancelled: previous.is_cancelled,
+            declining_relay: previous.declining_relay,
             timer_ns: previous.timer_ns,
             retired_routes: previous.retired_routes.start_revision(record),
             ..Self::default()
@@ -250,7 +253,8 @@ impl Progress {
             self.prepare_other_ingresses(record, outbox);
         }
         if outbox.new_flows.contains(&flow)
-            && let Some(relay) = self.find_failed_egress(context, outbox)
+            && let Some(relay) =
+                self.declining_relay.or_else(|| self.find_failed_egress(context, outbox))
         {
             return self.abort_flow(flow, relay, proposals);
         }

@@ -43,6 +43,7 @@ pub(super) enum TenureEvent {
     Delivered {
         delivery: Delivery,
         is_applied: bool,
+        declined_flows: Vec<FlowId>,
     },
     Announced(RelayId, RelayReport),
     ClientsQueried(RelayId, Vec<Presence>),
@@ -282,8 +283,8 @@ impl Tenure {
             (TenureEvent::Searched(output), Some(leader)) => {
                 leader.handle_search_output(context, output)
             }
-            (TenureEvent::Delivered { delivery, is_applied }, Some(leader)) => {
-                leader.handle_delivery(context, delivery, is_applied);
+            (TenureEvent::Delivered { delivery, is_applied, declined_flows }, Some(leader)) => {
+                leader.handle_delivery(context, delivery, is_applied, declined_flows);
             }
             (TenureEvent::GrantChecked { flow, may_be_granted }, Some(leader)) => {
                 leader.handle_grant_check(flow, may_be_granted)
@@ -432,8 +433,12 @@ impl Tenure {
             encode(&request),
             INSTRUCTION_TIMEOUT,
             move |reply| {
-                let is_applied = reply.is_ok_and(|body| decode(&body) == Some(RelayReply::Applied));
-                let _ = events.send(TenureEvent::Delivered { delivery, is_applied });
+                let (is_applied, declined_flows) = match reply.ok().and_then(|body| decode(&body)) {
+                    Some(RelayReply::Declined(flows)) => (true, flows),
+                    reply => (reply == Some(RelayReply::Applied), Vec::new()),
+                };
+                let _ =
+                    events.send(TenureEvent::Delivered { delivery, is_applied, declined_flows });
             },
         );
     }

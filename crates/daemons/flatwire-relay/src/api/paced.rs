@@ -1,6 +1,6 @@
 //! The relay's end of the paced attachments, whose sockets only the tick reads and writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use flatwire_attachment::{
     Service,
 };
 use flatwire_config::PaddingConfig;
+use flatwire_control::FrameLimit;
 use flatwire_flow::api::Priority;
 use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
 use flatwire_model::{EndpointId, FrameDirections, FrameLoad, Network, Principal, RelayId};
@@ -45,12 +46,14 @@ struct PacedAttachment {
     circuit_load: Option<FrameLoad>,
     /// What the frames carry, once their size is known.
     bytes_per_ms: Option<FrameDirections<u64>>,
+    /// The endpoints that have attached through it.
+    endpoints: BTreeSet<EndpointId>,
 }
 
 #[derive(Default)]
 pub(crate) struct PacedAttachments {
     attachments: Vec<PacedAttachment>,
-    /// Whether an attachment has ended or its frames have changed, since `faults` were derived.
+    /// Whether an attachment has ended, or its frames or endpoints have changed, since the last tick.
     is_changed: bool,
     faults: FaultGroup,
 }
@@ -71,6 +74,11 @@ fn sum_circuit_load(network: &Network, relay: RelayId, principal: &Principal) ->
 }
 
 impl PacedAttachment {
+    fn to_limit(&self) -> Option<FrameLimit> {
+        let (load, bytes_per_ms) = (self.circuit_load.clone()?, self.bytes_per_ms?);
+        Some(FrameLimit { endpoints: self.endpoints.clone(), load, bytes_per_ms })
+    }
+
     /// Returns the resource and the cause of a fault if the frames cannot carry the circuits.
     fn find_fault(&self) -> Option<(String, String)> {
         let (required, available) =
@@ -112,8 +120,15 @@ impl PacedAttachments {
             gate,
             circuit_load: None,
             bytes_per_ms: None,
+            endpoints: BTreeSet::new(),
         });
         Ok(())
+    }
+
+    /// Records that `endpoint` uses the attachment of `gate`.
+    pub(crate) fn add_endpoint(&mut self, gate: &Arc<ReadGate>, endpoint: EndpointId) {
+        let attachment = self.attachments.iter_mut().find(|item| Arc::ptr_eq(&item.gate, gate));
+        self.is_changed |= attachment.is_some_and(|item| item.endpoints.insert(endpoint));
     }
 
     /// Has the frames follow a later network version.
@@ -121,10 +136,11 @@ impl PacedAttachments {
         self.attachments.iter_mut().for_each(|attachment| attachment.circuit_load = None);
     }
 
-    /// Gives each attachment without a plan the frames for its circuits, and reports those that have too few.
+    /// Gives each attachment without a plan the frames for its circuits, reports those that have too few,
+    /// and tells `core` what is left for online flows.
     pub(crate) fn plan_frames(
         &mut self,
-        core: &RelayCore,
+        core: &mut RelayCore,
         access: &AccessTable,
         padding: PaddingConfig,
         tick_ns: u64,
@@ -150,6 +166,9 @@ impl PacedAttachments {
         if std::mem::take(&mut self.is_changed) {
             let faults = self.attachments.iter().filter_map(PacedAttachment::find_fault);
             self.faults.replace_faults(BTreeMap::from_iter(faults));
+            core.set_frame_limits(
+                self.attachments.iter().filter_map(PacedAttachment::to_limit).collect(),
+            );
         }
     }
 

@@ -284,6 +284,11 @@ impl Driver {
                 );
             }
             attachment.endpoint.get_or_insert_with(|| endpoint.clone());
+            if attachment.gate.is_paced()
+                && let Some(endpoint) = self.core.get_network().find_endpoint(endpoint)
+            {
+                self.paced_attachments.add_endpoint(&attachment.gate, endpoint);
+            }
         }
         self.recorder.handle_request(now_ns, connection, &request);
         match request {

@@ -62,7 +62,7 @@ pub(crate) async fn run_ticks(
             let ticks =
                 driver.slot_times.to_ticks(attachment_count > 0 || driver.attachments.is_empty());
             let attachments = &mut driver.paced_attachments;
-            attachments.plan_frames(&driver.core, &driver.access, padding, ticks.step_ns);
+            attachments.plan_frames(&mut driver.core, &driver.access, padding, ticks.step_ns);
             let further_bytes = attachments.count_further_bytes();
             end_ns = compute_end_ns(ticks, previous_end_ns, start_ns);
             let is_due = |interval_ns| end_ns / interval_ns != previous_end_ns / interval_ns;

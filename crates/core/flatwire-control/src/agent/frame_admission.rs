@@ -1,0 +1,192 @@
+//! Declines the online flows that a paced attachment of this relay cannot carry within their bounds.
+//!
+//! Only the relay knows its attachments, and only the leader can refuse an open, since an earlier
+//! attempt may have been granted. So the relay marks the put or its reply to the installation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, FrameDirections, FrameLoad};
+
+use crate::messages::{Instruction, OperationToken};
+
+/// The part of the frames' capacity that flows other than trips may take.
+const UNRESERVED_PERCENT: u64 = 90;
+
+/// The capacity of one paced attachment.
+#[derive(Clone, Debug)]
+pub struct FrameLimit {
+    /// The endpoints that have attached through it.
+    pub endpoints: BTreeSet<EndpointId>,
+    /// That of its circuits.
+    pub load: FrameLoad,
+    /// What its frames carry.
+    pub bytes_per_ms: FrameDirections<u64>,
+}
+
+/// What keeps a booking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Owner {
+    Put(OperationToken),
+    Flow(FlowId),
+}
+
+/// The source and the name of a flow. A put, its flow and a replacement share one booking.
+type FlowKey = (EndpointId, String);
+
+#[derive(Default)]
+pub(crate) struct FrameAdmission {
+    /// Their loads include `bookings`.
+    limits: Vec<FrameLimit>,
+    bookings: BTreeMap<FlowKey, (Owner, FlowSpec)>,
+    keys: BTreeMap<Owner, FlowKey>,
+    /// The installed flows that did not fit at their installation.
+    declined_flows: BTreeSet<FlowId>,
+}
+
+impl FrameAdmission {
+    pub(crate) fn set_limits(&mut self, mut limits: Vec<FrameLimit>) {
+        for FrameLimit { endpoints, load, .. } in &mut limits {
+            for (_, spec) in self.bookings.values() {
+                load.add_flow(spec, |id| endpoints.contains(id));
+            }
+        }
+        self.limits = limits;
+    }
+
+    /// Returns whether `spec` fits. If so, and its name has no booking, it has one until the result of `token`.
+    pub(crate) fn admit_put(&mut self, token: OperationToken, name: &str, spec: &FlowSpec) -> bool {
+        let (key, owner) = ((spec.source, name.to_owned()), Owner::Put(token));
+        let previous = self.bookings.get(&key).map(|(_, previous)| previous);
+        let is_admitted = replace_load(&mut self.limits, previous, Some(spec));
+        if is_admitted && previous.is_none() {
+            self.keys.insert(owner, key.clone());
+            self.bookings.insert(key, (owner, spec.clone()));
+        } else {
+            replace_load(&mut self.limits, Some(spec), previous);
+        }
+        is_admitted
+    }
+
+    pub(crate) fn finish_put(&mut self, token: OperationToken) {
+        self.release_booking(Owner::Put(token));
+    }
+
+    /// Books an installed flow even if it does not fit, since the leader may keep it.
+    pub(crate) fn handle_instruction(&mut self, instruction: &Instruction) {
+        let flow = instruction.get_flow();
+        let owner = Owner::Flow(flow);
+        match instruction {
+            _ if flow.is_circuit() => {}
+            Instruction::Install { .. } if self.keys.contains_key(&owner) => {}
+            Instruction::Install { grant, .. } => {
+                let key = (grant.spec.source, grant.name.clone());
+                self.keys.insert(owner, key.clone());
+                let previous = self.bookings.insert(key, (owner, grant.spec.clone()));
+                let previous = previous.as_ref().map(|(_, spec)| spec);
+                if !replace_load(&mut self.limits, previous, Some(&grant.spec)) {
+                    self.declined_flows.insert(flow);
+                }
+            }
+            Instruction::Remove(_) => {
+                self.declined_flows.remove(&flow);
+                self.release_booking(owner);
+            }
+        }
+    }
+
+    pub(crate) fn is_declined(&self, flow: FlowId) -> bool {
+        self.declined_flows.contains(&flow)
+    }
+
+    fn release_booking(&mut self, owner: Owner) {
+        if let Some(key) = self.keys.remove(&owner)
+            && self.bookings.get(&key).is_some_and(|(current, _)| *current == owner)
+            && let Some((_, spec)) = self.bookings.remove(&key)
+        {
+            replace_load(&mut self.limits, Some(&spec), None);
+        }
+    }
+}
+
+/// Replaces `old` by `new` in each load. Returns `false` if that raises a required rate above its limit.
+fn replace_load(limits: &mut [FrameLimit], old: Option<&FlowSpec>, new: Option<&FlowSpec>) -> bool {
+    let is_trip = new.is_some_and(|spec| spec.class == FlowClass::Trip);
+    let percent = if is_trip { 100 } else { UNRESERVED_PERCENT };
+    let mut is_admitted = true;
+    for FrameLimit { endpoints, load, bytes_per_ms } in limits {
+        let is_served = |id: &EndpointId| endpoints.contains(id);
+        let before = load.compute_bytes_per_ms();
+        old.into_iter().for_each(|spec| load.subtract_flow(spec, is_served));
+        new.into_iter().for_each(|spec| load.add_flow(spec, is_served));
+        let (after, limit) =
+            (load.compute_bytes_per_ms(), bytes_per_ms.map_values(|rate| rate * percent / 100));
+        is_admitted &= after.to_relay <= limit.to_relay.max(before.to_relay)
+            && after.to_proxy <= limit.to_proxy.max(before.to_proxy);
+    }
+    is_admitted
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use flatwire_model::{Grant, NS_PER_MS, NS_PER_S, Protection};
+
+    use super::*;
+
+    /// Returns a flow that needs `burst_messages` times 10 bytes a millisecond.
+    fn create_spec(class: FlowClass, burst_messages: u32) -> FlowSpec {
+        FlowSpec {
+            source: EndpointId(0),
+            destinations: vec![EndpointId(1)],
+            class,
+            deadline_ns: 20 * NS_PER_MS,
+            max_message_bytes: 44,
+            burst_messages,
+            message_interval_ns: NS_PER_S,
+            protection: Protection::None,
+        }
+    }
+
+    fn create_installation(flow: u64, name: &str, spec: FlowSpec) -> Instruction {
+        let (flow, name, legs) = (FlowId(flow), name.to_owned(), Vec::new());
+        let grant = Grant { flow, version: 1, name, bound_ns: spec.deadline_ns, spec, legs };
+        Instruction::Install { grant: Arc::new(grant), is_ingress_enabled: false }
+    }
+
+    fn create_limits(endpoint: EndpointId) -> Vec<FrameLimit> {
+        let bytes_per_ms = FrameDirections { to_relay: 1_000, to_proxy: 1_000 };
+        vec![FrameLimit { endpoints: [endpoint].into(), load: FrameLoad::default(), bytes_per_ms }]
+    }
+
+    #[test]
+    fn concurrent_puts_share_the_limit_and_leave_a_reserve_for_trips() {
+        let mut admission = FrameAdmission::default();
+        admission.set_limits(create_limits(EndpointId(0)));
+        let (alarm, trip) = (create_spec(FlowClass::Alarm, 50), create_spec(FlowClass::Trip, 50));
+        assert!(admission.admit_put(OperationToken(0), "first", &alarm));
+        assert!(admission.admit_put(OperationToken(1), "first", &alarm));
+        assert!(!admission.admit_put(OperationToken(2), "second", &alarm));
+        assert!(admission.admit_put(OperationToken(3), "trip", &trip));
+        admission.handle_instruction(&create_installation(7, "first", alarm.clone()));
+        (0..4).for_each(|token| admission.finish_put(OperationToken(token)));
+        assert!(!admission.is_declined(FlowId(7)));
+        assert!(!admission.admit_put(OperationToken(4), "second", &alarm));
+        admission.handle_instruction(&Instruction::Remove(FlowId(7)));
+        assert_eq!(admission.limits[0].load, FrameLoad::default());
+        assert!(admission.keys.is_empty() && admission.bookings.is_empty());
+    }
+
+    #[test]
+    fn flows_from_before_an_attachment_count_and_a_replacement_takes_the_booking_of_its_name() {
+        let mut admission = FrameAdmission::default();
+        let alarm = create_spec(FlowClass::Alarm, 50);
+        admission.handle_instruction(&create_installation(1, "first", alarm.clone()));
+        admission.set_limits(create_limits(EndpointId(1)));
+        let larger = create_spec(FlowClass::Alarm, 80);
+        admission.handle_instruction(&create_installation(2, "first", larger));
+        admission.handle_instruction(&Instruction::Remove(FlowId(1)));
+        admission.handle_instruction(&create_installation(3, "second", alarm));
+        assert_eq!([2, 3].map(|flow| admission.is_declined(FlowId(flow))), [false, true]);
+    }
+}
