@@ -105,4 +105,4 @@ No fix was tried. A shorter probe would weaken the same promise, so the next thi
 CI failed once in `rollback_of_every_disk_reuses_no_identifier_and_closes_the_lost_flow`. Since egresses install a flow before its commit, each leader skips a random gap past the identifiers that its predecessor may have proposed.
 That gap was up to a second of the wall clock, so a leader that started soon after another ran ahead of it. A planner that was rolled back within that second then assigned lower identifiers than the lost ones.
 The gap is now under 250 ms of the clock, unless the identifiers have left the clock anyway. That is a mitigation, as a model reviewer pointed out. A planner that first leads within those 250 ms takes its clock to be behind, and skips 2^32 identifiers,
-which is over an hour of the clock. That remainder is known issue X17, which 0.10.0 had only with a wrong clock. A leader that waits for the clock to pass the gap would close it; I did not build that.
+which is over an hour of the clock. That remainder is known issue X17, which 0.10.0 had only with a wrong clock. It is [fixed](bugs/X17-identifiers-ahead-of-the-clock.md) in release 0.12.0.

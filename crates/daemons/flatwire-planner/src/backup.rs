@@ -149,7 +149,7 @@ impl Storage {
         backup: Backup,
         network: &SignedNetwork,
     ) -> Result<Vec<String>, PlannerError> {
-        self.restore_backup_at(backup, network, Clock::new(true).read_unix_time_ms())
+        self.restore_backup_at(backup, network, Clock::new(None).read_unix_time_ms())
     }
 
     /// Like [`Self::restore_backup`], with `unix_time_ms` in place of the wall clock.

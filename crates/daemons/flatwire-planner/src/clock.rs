@@ -8,12 +8,14 @@ use tokio::time::Instant;
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     origin: Instant,
-    has_wall_clock: bool,
+    /// The Unix time at `origin` in a simulation.
+    simulated_origin_ms: Option<u64>,
 }
 
 impl Clock {
-    pub(crate) fn new(has_wall_clock: bool) -> Self {
-        Self { origin: Instant::now(), has_wall_clock }
+    /// Creates a clock whose Unix time starts at `simulated_origin_ms`, or is the system's.
+    pub(crate) fn new(simulated_origin_ms: Option<u64>) -> Self {
+        Self { origin: Instant::now(), simulated_origin_ms }
     }
 
     /// Returns the time since the planner started.
@@ -21,12 +23,12 @@ impl Clock {
         self.origin.elapsed().as_nanos() as u64
     }
 
-    /// Returns the Unix time, or the time since the start in a simulation.
     pub(crate) fn read_unix_time_ms(&self) -> u64 {
-        if self.has_wall_clock {
-            SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
-        } else {
-            self.read_ns() / NS_PER_MS
+        match self.simulated_origin_ms {
+            Some(origin_ms) => origin_ms + self.read_ns() / NS_PER_MS,
+            None => {
+                SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+            }
         }
     }
 

@@ -44,7 +44,7 @@ pub fn restore_ledger(
     let latest = find_latest_network(config, authority_keys)?;
     let backup = backup.map_or_else(|| Backup::create_empty(latest.get_network().clone()), Ok)?;
     let committed = Some(latest).filter(|network| network.get_commit_proof().is_some());
-    let term = epoch::select_next_term(backup.term, Clock::new(true).read_unix_time_ms());
+    let term = epoch::select_next_term(backup.term, Clock::new(None).read_unix_time_ms());
     let mut state = backup.into_state()?;
     let mut closed_flows = Vec::new();
     if let Some(network) = &committed {

@@ -65,6 +65,8 @@ pub struct PlannerOptions {
     pub search_thread_count: Option<usize>,
     /// The virtual time that one route search takes if `search_thread_count` is `None`.
     pub simulated_search_time: Duration,
+    /// The Unix time at the start if `search_thread_count` is `None`.
+    pub simulated_unix_time_ms: u64,
     /// The virtual times that disk writes take.
     pub simulated_write_times: SimulatedWriteTimes,
     /// Planners whose state the boot rule does not wait for. Entries that only they hold are lost.
@@ -90,6 +92,7 @@ impl PlannerOptions {
             seed,
             search_thread_count: None,
             simulated_search_time: Duration::ZERO,
+            simulated_unix_time_ms: 0,
             simulated_write_times: SimulatedWriteTimes::default(),
             lost_planners: BTreeSet::new(),
             node_config: None,
@@ -180,13 +183,14 @@ pub fn start_planner(
         seed,
         search_thread_count,
         simulated_search_time,
+        simulated_unix_time_ms,
         simulated_write_times,
         lost_planners,
         node_config,
         vm_generation,
     } = options;
     let mut rng = ChaCha20Rng::from_seed(seed);
-    let clock = Clock::new(search_thread_count.is_some());
+    let clock = Clock::new(search_thread_count.is_none().then_some(simulated_unix_time_ms));
     let executor = search_thread_count
         .map_or(Executor::without_threads(simulated_search_time), Executor::with_threads);
     let version_keys = VersionKeys::new(id, &network, private_key.clone());

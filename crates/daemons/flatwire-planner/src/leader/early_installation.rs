@@ -3,7 +3,7 @@
 //! No ingress is enabled before the commit, so an entry that is lost leaves only disabled flows behind.
 //! Three rules keep those harmless:
 //!
-//! - Each leader starts past the identifiers that its predecessor can have proposed.
+//! - Each leader starts past the identifiers that its predecessor can have installed.
 //! - Each leader lists the disabled flows of every relay, and removes those that the ledger lacks.
 //! - A relay removes the flows that a page of its registration omits, so a page includes the proposed ones.
 
@@ -13,6 +13,7 @@ use flatwire_control::messages::Instruction;
 use flatwire_model::{ClusterVersion, FlowClass, FlowId, Grant, RelayId};
 
 use super::{Context, Leader};
+use crate::epoch::MAX_PROPOSED_FLOW_COUNT;
 use crate::ledger::{Batch, Command, collect_relays, iter_egresses};
 
 /// A new flow whose entry is not applied yet.
@@ -46,9 +47,12 @@ impl Leader {
         {
             return;
         }
+        let next_revision = context.state.get_last_revision(context.get_epoch()) + 1;
+        let end_flow = next_revision.max(self.first_flow) + MAX_PROPOSED_FLOW_COUNT;
         for command in &batch.commands {
             if let Command::PutFlow(write) = command
                 && let (Some(grant), None) = (&write.grant, write.closed_flow)
+                && grant.flow.0 < end_flow
             {
                 let requester = self.pending_writes[&write.key].get_requester();
                 let ingresses = grant.iter_routes().map(|route| route.ingress);

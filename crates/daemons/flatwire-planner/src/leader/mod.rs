@@ -148,6 +148,8 @@ pub(crate) struct Leader {
     verification_deadline_ns: Option<u64>,
     /// No earlier leader has applied this index, unless the ledger has lost entries.
     first_log_index: u64,
+    /// No new flow has a lower identifier.
+    first_flow: u64,
     /// The log index from which the latest page of a registration was read.
     last_page_index: Option<u64>,
     is_epoch_ending: bool,
@@ -172,6 +174,7 @@ impl Leader {
             outputs: Vec::new(),
             verification_deadline_ns: None,
             first_log_index: context.version.log_index,
+            first_flow,
             last_page_index: None,
             is_epoch_ending: false,
         };

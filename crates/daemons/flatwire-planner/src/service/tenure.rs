@@ -23,7 +23,7 @@ use super::proposer::propose_batches;
 use super::recovery::{Reports, is_report_missing, is_report_usable, plan_recovery};
 use super::{DecodedRequest, Resources};
 use crate::activity::ActivityRecorder;
-use crate::epoch::FirstFlow;
+use crate::epoch::{FirstFlow, LeaderStart};
 use crate::executor::Executor;
 use crate::leader::{Context, Delivery, Leader, OutgoingRequest, Output, SearchJob, SearchOutput};
 use crate::ledger::network_update::format_flow;
@@ -55,6 +55,8 @@ pub(super) enum TenureEvent {
     },
     /// The wait for the reports of all relays has ended.
     ReportTimeout,
+    /// The wall clock has reached the leader's least flow identifier.
+    FirstFlowReached(u64),
     /// A batch was rejected or may be lost, so the speculative state is invalid.
     ProposalFailed,
 }
@@ -104,6 +106,7 @@ pub(super) struct Tenure {
     executor: Executor,
     recorder: ActivityRecorder,
     first_flow: FirstFlow,
+    reached_first_flow: Option<u64>,
 }
 
 impl Tenure {
@@ -153,6 +156,7 @@ impl Tenure {
             executor: resources.executor.clone(),
             recorder: resources.recorder.clone(),
             first_flow: resources.first_flow.clone(),
+            reached_first_flow: None,
         }
     }
 
@@ -223,11 +227,7 @@ impl Tenure {
         if !commands.is_empty() {
             return self.propose_recovery(context, &commands);
         }
-        let first_flow = self.first_flow.select(
-            context.state.get_next_flow(),
-            context.state.get_last_revision(context.get_epoch()) + 1,
-            context.unix_time_ms,
-        );
+        let Some(first_flow) = self.poll_first_flow(context) else { return };
         let leader = Leader::new(context, self.next_sequence, first_flow);
         let restart_index = self
             .first_index_after_boot
@@ -236,6 +236,28 @@ impl Tenure {
         for relay in Vec::from_iter(self.reports.keys().copied()) {
             self.verify_relay(context, relay);
         }
+    }
+
+    /// Returns the leader's least flow identifier, or starts the wait for [`TenureEvent::FirstFlowReached`].
+    fn poll_first_flow(&mut self, context: &Context) -> Option<u64> {
+        if self.reached_first_flow.is_some() {
+            return self.reached_first_flow;
+        }
+        let next_revision = context.state.get_last_revision(context.get_epoch()) + 1;
+        let LeaderStart { first_flow, delay } = self.first_flow.select_start(
+            context.state.get_next_flow(),
+            next_revision,
+            context.unix_time_ms,
+        );
+        if delay.is_zero() {
+            return Some(first_flow);
+        }
+        let events = self.event_sender.clone();
+        self.tasks.spawn(async move {
+            tokio::time::sleep(delay).await;
+            let _ = events.send(TenureEvent::FirstFlowReached(first_flow));
+        });
+        None
     }
 
     /// Passes the report of `relay` to the leader, or requests another if the relay's network differs.
@@ -304,6 +326,10 @@ impl Tenure {
                 {
                     self.start_leader(context);
                 }
+            }
+            (TenureEvent::FirstFlowReached(first_flow), None) => {
+                self.reached_first_flow = Some(first_flow);
+                self.start_leader(context);
             }
             _ => return false,
         }

@@ -103,7 +103,7 @@ impl Storage {
         let term = self.read_term()?;
         drop(self);
         let storage = Self::replace_file(state_directory, error)?;
-        let term = epoch::select_next_term(term, Clock::new(true).read_unix_time_ms());
+        let term = epoch::select_next_term(term, Clock::new(None).read_unix_time_ms());
         let vote = Vote::new(term, epoch::NONEXISTENT_PLANNER);
         storage.write_transaction(|transaction| {
             tables::write_value(transaction, tables::VOTE_KEY, &vote)

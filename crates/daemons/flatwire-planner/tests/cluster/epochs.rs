@@ -8,6 +8,7 @@ use flatwire_planner::{PlannerError, Storage};
 use futures_util::FutureExt;
 
 use crate::disk::Disk;
+use crate::failover::report_disconnect;
 use crate::harness::Cluster;
 use crate::restores::publish_change;
 use crate::workload::*;
@@ -142,6 +143,40 @@ async fn rollback_that_only_cut_off_relays_can_show_reuses_no_flow_identifier() 
         cluster.open_flow("kept").await;
         let lost = roll_back_all_disks(&mut cluster, election_count).await;
         assert_ne!(open_flow_at_other_relays(&mut cluster, "new").await, lost);
+    }
+}
+
+/// Each leader starts a few milliseconds after its predecessor's first commit.
+#[tokio::test(start_paused = true)]
+async fn identifiers_exceed_lost_ones_after_a_rollback_across_quick_failovers() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(create_network(5, 64), seed).await;
+        // This is 32,774,400 s after the first epoch.
+        cluster.start_unix_time_ms = Some(1_800_000_000_000);
+        let restart_planners = |cluster: &mut Cluster| {
+            cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+        };
+        cluster.list_planners().into_iter().for_each(|id| cluster.crash_planner(id));
+        restart_planners(&mut cluster);
+        cluster.open_flow("kept").await;
+        cluster.advance_time(1_000).await;
+        let old_disks =
+            cluster.disks.iter().map(|(id, disk)| (*id, disk.copy_contents())).collect();
+        let mut lost = FlowId(0);
+        for index in 0..2 {
+            let leader = cluster.find_leader().unwrap();
+            cluster.crash_planner(leader);
+            report_disconnect(&mut cluster, leader);
+            lost = cluster.open_flow(&index.to_string()).await;
+            let clock_flow = ((32_774_400_000 + cluster.now_ms) << 20) / 1_000;
+            assert!((clock_flow - (1 << 17)..clock_flow).contains(&lost.0), "{lost}, {clock_flow}");
+        }
+        cluster.planners.clear();
+        cluster.disks = old_disks;
+        cluster.partitioned = [INGRESS, EGRESS].map(NodeId::Relay).into();
+        restart_planners(&mut cluster);
+        let new = open_flow_at_other_relays(&mut cluster, "new").await;
+        assert!(new > lost, "flow {new} does not follow the lost flow {lost}");
     }
 }
 

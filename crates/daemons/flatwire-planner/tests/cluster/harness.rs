@@ -73,6 +73,8 @@ pub(crate) struct Cluster {
     pub search_time: Duration,
     /// Applies to the planners that start later.
     pub write_times: SimulatedWriteTimes,
+    /// The Unix time at which `now_ms` was 0, for the planners that start later.
+    pub start_unix_time_ms: Option<u64>,
     pub results: BTreeMap<OperationToken, OperationResult>,
     /// The time, destination and size of every datagram that a planner sent.
     pub trace: Vec<(u64, NodeId, usize)>,
@@ -108,6 +110,7 @@ impl Cluster {
             vmclock_devices: BTreeMap::new(),
             search_time: Duration::ZERO,
             write_times: SimulatedWriteTimes::default(),
+            start_unix_time_ms: None,
             results: BTreeMap::new(),
             trace: Vec::new(),
             records: Vec::new(),
@@ -139,6 +142,7 @@ impl Cluster {
         let key = derive_key(NodeId::Planner(id));
         let mut options = PlannerOptions::new(id, self.network.clone(), key, self.rng.random());
         options.simulated_search_time = self.search_time;
+        options.simulated_unix_time_ms = self.start_unix_time_ms.map_or(0, |ms| ms + self.now_ms);
         options.simulated_write_times = self.write_times;
         options.node_config = self.node_configs.get(&id).cloned();
         if let Some(config) = &options.node_config {
