@@ -5,13 +5,20 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use flatwire_admission::Outages;
-use flatwire_model::{EndpointId, FlowClass, FlowSpec, Grant, Network, Protection, RelayId};
+use flatwire_admission::{Ledger, Outages};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, Grant, Network, Protection, RelayId, Route};
+use parking_lot::Mutex;
 
 use crate::ledger::{AppliedBatch, Command, LedgerState, has_same_links};
 
 /// A full cache is cleared. It then holds about 16 MB.
 const MAX_ENTRY_COUNT: usize = 32_768;
+/// A search follows this many opens on one entry, so that a detour does not outlast its congestion.
+const MAX_REUSE_COUNT: u32 = 63;
+/// A search follows this change in the utilization of an entry's fullest link, and the end of all its load.
+/// Routes that are reused until they are full can leave the other links no disjoint pair
+/// (journal/bugs/X18-cached-routes.md).
+const MAX_UTILIZATION_CHANGE: f64 = 0.1;
 
 #[derive(PartialEq, Eq, Hash)]
 struct Key {
@@ -38,23 +45,59 @@ impl Key {
     }
 }
 
-struct Entry {
+/// The result of one search, or the routes of a circuit.
+pub(super) struct CachedRoutes {
     grant: Arc<Grant>,
     /// The outages that the routes may have had to avoid.
     outages: Arc<Outages>,
+    usage: Mutex<Usage>,
 }
 
-impl Entry {
+struct Usage {
+    /// The utilization of the routes' fullest link at the last search.
+    utilization: f64,
+    /// The opens since then.
+    use_count: u32,
+    /// Whether an open has been sent to a search. The next grant then replaces the entry.
+    is_outdated: bool,
+}
+
+impl CachedRoutes {
     /// Returns whether no link has returned to service that could offer better routes.
     fn is_current(&self, outages: &Arc<Outages>) -> bool {
         Arc::ptr_eq(&self.outages, outages)
             || self.outages.directions.is_subset(&outages.directions)
     }
+
+    /// Returns the routes for one open, or `None` if it must search. The opens that follow it do not wait
+    /// for that result to commit, and take the routes again.
+    pub(super) fn take_routes(&self, links: &Ledger) -> Option<&[Route]> {
+        let routes = &self.grant.legs[0].routes;
+        let Some(utilization) = compute_max_utilization(links, &self.grant) else {
+            return Some(routes);
+        };
+        let mut usage = self.usage.lock();
+        usage.use_count += 1;
+        if usage.use_count > MAX_REUSE_COUNT
+            || utilization == 0.0
+            || (utilization - usage.utilization).abs() >= MAX_UTILIZATION_CHANGE
+        {
+            *usage = Usage { utilization, use_count: 0, is_outdated: true };
+            return None;
+        }
+        Some(routes)
+    }
+}
+
+/// Returns `None` if `grant` has no link.
+fn compute_max_utilization(links: &Ledger, grant: &Grant) -> Option<f64> {
+    let hops = grant.iter_routes().flat_map(Route::iter_hops);
+    hops.map(|hop| links.compute_utilization(hop.direction)).reduce(f64::max)
 }
 
 /// It belongs to one network version. The map is never iterated.
 #[derive(Default)]
-pub(crate) struct RouteCache(HashMap<Key, Entry>);
+pub(crate) struct RouteCache(HashMap<Key, Arc<CachedRoutes>>);
 
 impl RouteCache {
     /// Creates a cache with the planned routes of the circuits in `state`.
@@ -66,19 +109,20 @@ impl RouteCache {
                 && !record.standing.is_pending
                 && !record.is_displaced()
             {
-                cache.insert_grant(key, &record.grant, &outages);
+                cache.insert_grant(key, &record.grant, state.get_links(), &outages);
             }
         }
         cache
     }
 
-    /// Stores the routes of the new flows in `applied`, if those were searched on `network`.
+    /// Stores the routes of the new flows in `applied`, if those were searched on the network of `links`.
     pub(crate) fn insert_batch(
         &mut self,
-        network: &Network,
+        links: &Ledger,
         outages: &Arc<Outages>,
         applied: &AppliedBatch,
     ) {
+        let network = links.network();
         if applied.batch.network_version != network.version {
             return;
         }
@@ -87,39 +131,50 @@ impl RouteCache {
                 && let Some(grant) = &write.grant
                 && let Some(key) = Key::from_spec(network, &grant.spec)
             {
-                self.insert_grant(key, grant, outages);
+                self.insert_grant(key, grant, links, outages);
             }
         }
     }
 
-    fn insert_grant(&mut self, key: Key, grant: &Arc<Grant>, outages: &Arc<Outages>) {
+    fn insert_grant(
+        &mut self,
+        key: Key,
+        grant: &Arc<Grant>,
+        links: &Ledger,
+        outages: &Arc<Outages>,
+    ) {
         let is_unchanged = self.0.get(&key).is_some_and(|entry| {
             let mut pairs = entry.grant.iter_routes().zip(grant.iter_routes());
-            entry.is_current(outages) && pairs.all(|(old, new)| has_same_links(old, new))
+            entry.is_current(outages)
+                && !entry.usage.lock().is_outdated
+                && pairs.all(|(old, new)| has_same_links(old, new))
         });
         if !is_unchanged {
             if self.0.len() >= MAX_ENTRY_COUNT {
                 self.0.clear();
             }
-            self.0.insert(key, Entry { grant: grant.clone(), outages: outages.clone() });
+            let utilization = compute_max_utilization(links, grant).unwrap_or(0.0);
+            let usage = Mutex::new(Usage { utilization, use_count: 0, is_outdated: false });
+            let entry = CachedRoutes { grant: grant.clone(), outages: outages.clone(), usage };
+            self.0.insert(key, Arc::new(entry));
         }
     }
 
-    /// Returns an earlier grant with the home relays, class and protection of `spec`.
-    pub(crate) fn find_grant(
+    /// Returns the routes of an earlier grant with the home relays, class and protection of `spec`.
+    pub(super) fn find_routes(
         &self,
         network: &Network,
         outages: &Arc<Outages>,
         spec: &FlowSpec,
-    ) -> Option<&Arc<Grant>> {
+    ) -> Option<&Arc<CachedRoutes>> {
         let entry = self.0.get(&Key::from_spec(network, spec)?)?;
-        entry.is_current(outages).then_some(&entry.grant)
+        entry.is_current(outages).then_some(entry)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use flatwire_admission::{Ledger, find_placement};
+    use flatwire_admission::{Purpose, find_placement};
     use flatwire_model::{DirectedLinkId, FlowId};
 
     use super::super::job::tests::create_mesh;
@@ -133,15 +188,21 @@ mod tests {
             Arc::new(Outages { directions, ..Outages::default() })
         };
         let (mut cache, outages) = (RouteCache::default(), create_outages(&[0]));
-        let placement = find_placement(&Ledger::new(network.clone()), &outages, &spec).unwrap();
+        let mut links = Ledger::new(network.clone());
+        let placement = find_placement(&links, &outages, &spec).unwrap();
+        links.book_routes(&spec, placement.iter_routes(), Purpose::Setup).unwrap();
         let grant = Arc::new(placement.into_grant(FlowId(1), String::new(), spec.clone()));
-        cache.insert_grant(Key::from_spec(&network, &spec).unwrap(), &grant, &outages);
+        cache.insert_grant(Key::from_spec(&network, &spec).unwrap(), &grant, &links, &outages);
         let larger = FlowSpec { burst_messages: 9, ..spec.clone() };
-        assert_eq!(cache.find_grant(&network, &create_outages(&[0, 9]), &larger), Some(&grant));
-        assert_eq!(cache.find_grant(&network, &create_outages(&[9]), &spec), None);
+        let entry = cache.find_routes(&network, &create_outages(&[0, 9]), &larger).unwrap();
+        assert_eq!(entry.take_routes(&links), Some(&grant.legs[0].routes[..]));
+        assert!(cache.find_routes(&network, &create_outages(&[9]), &spec).is_none());
         for class in [FlowClass::Trip, FlowClass::Telemetry] {
             let spec = FlowSpec { class, ..spec.clone() };
-            assert_eq!(cache.find_grant(&network, &outages, &spec), None);
+            assert!(cache.find_routes(&network, &outages, &spec).is_none());
         }
+        assert_eq!(std::iter::from_fn(|| entry.take_routes(&links)).count(), 62);
+        assert!(entry.take_routes(&links).is_some());
+        assert!(entry.take_routes(&Ledger::new(network)).is_none());
     }
 }

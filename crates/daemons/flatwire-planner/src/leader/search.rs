@@ -11,6 +11,7 @@ use flatwire_admission::{
 use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Leg, Refusal, Route};
 
 use super::release::find_release;
+use super::route_cache::CachedRoutes;
 use crate::ledger::{Standing, has_same_links};
 
 /// An open that awaits its route search.
@@ -26,8 +27,8 @@ pub(super) struct QueuedOpen {
 }
 
 pub(super) enum SearchTask {
-    /// With an earlier grant whose routes may fit.
-    Open(QueuedOpen, Option<Arc<Grant>>),
+    /// With earlier routes that may fit.
+    Open(QueuedOpen, Option<Arc<CachedRoutes>>),
     Repair(RepairTask),
 }
 
@@ -186,9 +187,10 @@ impl SearchTask {
         ledger: &mut Ledger,
         outages: &Outages,
     ) -> Option<SearchResult> {
-        let Self::Open(open, Some(grant)) = self else { return None };
+        let Self::Open(open, Some(cached)) = self else { return None };
         let clients = ClientHomes::Known(open.sole_homes.clone());
-        let placement = reuse_routes(ledger, outages, &open.spec, &clients, &grant.legs[0].routes)?;
+        let placement =
+            reuse_routes(ledger, outages, &open.spec, &clients, cached.take_routes(ledger)?)?;
         let result = SearchResult::Placed(open.clone(), placement);
         result.book_routes(ledger).is_ok().then_some(result)
     }

@@ -19,8 +19,6 @@ use crate::ledger::Reservation;
 const MAX_JOB_OPEN_COUNT: usize = 256;
 /// A job starts for this many released reservations alone.
 const MAX_RELEASED_COUNT: usize = 512;
-/// One open in this many ignores the route cache, so that a detour does not outlast its congestion.
-const CACHE_REFRESH_INTERVAL: u64 = 64;
 /// The number of queued opens at which further trips and alarms are refused.
 const MAX_URGENT_QUEUE_LENGTH: usize = 65_536;
 /// The number of queued opens at which further flows of the other classes are refused.
@@ -57,7 +55,6 @@ pub(super) struct Sequencer {
     /// The lowest class among the opens of the running job, and its [`SearchJob::is_contested`].
     job_class: FlowClass,
     is_job_contested: Arc<AtomicBool>,
-    open_task_count: u64,
     next_revision: u64,
     max_skipped_revision: u64,
 }
@@ -78,7 +75,6 @@ impl Sequencer {
             move_timer_ns: None,
             job_class: FlowClass::Trip,
             is_job_contested: Arc::default(),
-            open_task_count: 0,
             next_revision,
             max_skipped_revision: next_revision + MAX_SKIPPED_REVISION_COUNT,
         }
@@ -242,11 +238,9 @@ impl Sequencer {
         for (_, queue) in self.queues.range_mut(..=last_class) {
             let open_count = queue.len().min(MAX_JOB_OPEN_COUNT - open_tasks.len());
             open_tasks.extend(queue.drain(..open_count).map(|open| {
-                self.open_task_count += 1;
                 let (network, cache) = (context.state.get_network(), context.route_cache);
-                let grant = cache.find_grant(network, context.outages, &open.spec);
-                let is_refresh = self.open_task_count.is_multiple_of(CACHE_REFRESH_INTERVAL);
-                SearchTask::Open(open, grant.filter(|_| !is_refresh).cloned())
+                let routes = cache.find_routes(network, context.outages, &open.spec).cloned();
+                SearchTask::Open(open, routes)
             }));
         }
         self.job_class =

@@ -176,7 +176,7 @@ impl Service {
         // The context borrows the cache while `self` changes.
         let mut route_cache = std::mem::take(&mut self.route_cache);
         for (_, applied) in &applied_batches {
-            route_cache.insert_batch(&self.network, &outages, applied);
+            route_cache.insert_batch(replica.state.get_links(), &outages, applied);
         }
         let version_keys = self.resources.rpc.version_keys.clone();
         let context = Context {

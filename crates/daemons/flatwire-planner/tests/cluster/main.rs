@@ -1,5 +1,6 @@
 //! Tests of a planner group against the relays' control layer, in virtual time.
 
+mod capacity;
 mod circuit_changes;
 mod circuit_rule;
 mod circuits;

@@ -1,0 +1,35 @@
+# X18: an emptied grid admitted a third fewer flows
+
+- **Found by** the check `capacity_leak`, in 10 of 51 fault plans of release 0.11.0. The check was right, and is unchanged.
+- **Cause.** No capacity leaked. The [route cache](../lean-leader.md#reusing-routes) reused one pair of routes until its links were full, starting with the pair of the last earlier flow.
+  The plans' grid has three transit relays. After the pairs (t1, t3) and (t3, t1), only t2 is left, which is no disjoint pair: 44 flows where 66 fit. One counter for all opens also sent an arbitrary one to a search.
+- **Fix.** An open gets a search if the cached links are idle, or if the utilization of their fullest has changed by a tenth since the last search. Each entry counts its own 63 reuses. An emptied grid then makes the choices of a new one.
+- **Tests.** `emptied_grid_admits_as_many_flows_as_a_new_one` and `detour_that_is_still_in_use_is_not_reused_until_it_is_full`.
+
+## Options
+
+The plans' grid and probe flows, in the admission crate alone. Each row has 682 runs: an empty cache or one of 30 pairs at the start, and 22 phases of the counter. No row has the rule for idle links, so they show what a loaded grid can do.
+
+| Rule | Searched | New grid | Least, by the first pair |
+|---|---|---|---|
+| Always search (0.10.0) | 100% | 65 | 65 |
+| Reuse whatever fits (0.11.0) | 6% | 66 | 43 |
+| Reuse below 70% utilization | 28% | 66 | 48 |
+| Above 70%, search at each change of 0.05 | 16% | 66 | 48 |
+| Search at each change of 0.2 | 16% | 60 | 52 |
+| **Search at each change of 0.1** | 21% | 65 | 55 |
+
+Three other flow sizes gave the same order, with a least count of 82 to 91% of the new grid's under the chosen rule, against 65% before.
+
+The cost on planned grids, with the short-lived flows of seeds 71 and 72:
+
+| | Hits, before and after | Refused: always search, before, after |
+|---|---|---|
+| 100 relays | 80%, 79% | 0, 0, 0 |
+| 100 relays, four times the setups | 77%, 75% | 754, 785, 785 |
+| 400 relays | 70%, 69% | 0, 0, 0 |
+| 400 relays, four times the setups | 58%, 57% | 6,870, 7,043, 6,974 |
+
+**Wrong guesses.** That links left service during the count, or that a repair's hold outlived its flow. My first version ended an entry at its search, so all opens of a busy pair searched until that result committed.
+
+**Remains.** Admission is greedy, so the count on a loaded grid still depends on the order of the flows.
