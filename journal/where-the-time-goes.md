@@ -171,7 +171,7 @@ One load host was an end of 7,295 missed trips; several times it answered no ech
 - The build delayed repairs after a link's outage by 500 ms, and could replace a leader without a majority's probe. The release has neither.
 
 **The audit's two findings.** P2: one circuit was attached while a link of its site kept leaving service, and was reported as `degraded` with two paths that share relays. P4: one alarm flow's last message was rejected as too old after 39.6 ms,
-which is under the bound and so counts as a dropped flow. An overstated age explains that; a lost grant would give another reason. I changed neither check.
+which is under the bound and so counts as a dropped flow. An overstated age explains that; a lost grant would give another reason. Both were [reproduced later](bugs/X1-audit-findings.md).
 
 **The burst's second** is no block of the leak test. The attachments sent 506 of their 550 further frames around it. No observed direction's cell count in that second was off by more than 0.3%, against 2.1% in the 20 s before.
 

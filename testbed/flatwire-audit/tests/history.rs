@@ -38,6 +38,7 @@ fn create_scenario() -> Scenario {
             protection: Protection::Full,
             open_time_ns: 0,
             close_time_ns: None,
+            is_standing: false,
         }],
         messages: (1..=4)
             .map(|index| Message { time_ns: index * 2_000 * MS, flow_index: 0, size_bytes: 100 })
@@ -322,6 +323,22 @@ fn grant_may_lack_a_route_only_if_it_arrives_rerouted() {
 }
 
 #[test]
+fn without_a_recorded_fault_only_a_repaired_circuit_that_reports_it_may_lack_protection() {
+    for (is_standing, state, detail, expected) in [
+        (true, Event::Degraded, "rerouted", &[][..]),
+        (false, Event::Degraded, "rerouted", &[RoutesNotDisjoint]),
+        (true, Event::Protected, "rerouted", &[RoutesNotDisjoint]),
+        (true, Event::Degraded, "", &[RoutesNotDisjoint]),
+    ] {
+        assert_violations(expected, |run| {
+            run.scenario.flows[0].is_standing = is_standing;
+            run.admissions[0].decision = create_grant(40, Protection::Full, "a>b>d|a>b>d");
+            run.add_event(9, state, detail);
+        });
+    }
+}
+
+#[test]
 fn rejection_is_a_miss_only_for_a_conforming_message() {
     assert_eq!(assert_violations(&[OwedRejection], |run| run.reject_message(2)).missed_count, 1);
     let oversized = assert_violations(&[], |run| {
@@ -388,6 +405,8 @@ fn only_a_verified_expiry_is_no_evidence_of_a_lost_grant() {
     const NOT_OPEN: &str = "the flow is not open for sending";
     for (rejections, expected) in [
         ([(EXPIRED, 50), (EXPIRED, 50)], &[OwedRejection][..]),
+        ([(EXPIRED, 50), (EXPIRED, 36)], &[OwedRejection]),
+        ([(EXPIRED, 50), (EXPIRED, 35)], &[OwedRejection, DroppedFlow]),
         ([(EXPIRED, 50), (EXPIRED, 30)], &[OwedRejection, DroppedFlow]),
         ([(EXPIRED, 50), (NOT_OPEN, 50)], &[OwedRejection, DroppedFlow]),
         ([(NOT_OPEN, 0), (EXPIRED, 50)], &[OwedRejection, DroppedFlow]),
@@ -405,16 +424,28 @@ fn only_a_verified_expiry_is_no_evidence_of_a_lost_grant() {
 }
 
 #[test]
-fn policing_is_no_evidence_of_a_lost_grant_if_the_sender_was_late() {
+fn policing_is_no_evidence_of_a_lost_grant_if_a_late_sender_exceeded_the_burst() {
     const POLICED: &str =
         "the message exceeds the flow's burst_messages and peak_messages_per_second";
-    for (delay_ms, expected) in [(50, &[OwedRejection][..]), (0, &[OwedRejection, DroppedFlow])] {
+    // The last two messages are scheduled one interval apart.
+    for (delays_ms, expected) in [
+        ([150, 60], &[OwedRejection][..]),
+        ([0, 60], &[OwedRejection, DroppedFlow]),
+        ([90, 0], &[OwedRejection, DroppedFlow]),
+    ] {
         assert_violations(expected, |run| {
+            run.scenario.flows[0].burst_messages = 1;
+            run.scenario.messages[2].time_ns = 7_900 * MS;
             run.add_event(5_000, Event::Fault, "crash_planner leader");
             run.reject_message(3);
-            run.get_row(3, Event::Offered).time_ns += delay_ms * MS;
-            let row = run.get_row(3, Event::Rejected);
-            (row.detail, row.time_ns) = (POLICED, row.time_ns + delay_ms * MS);
+            run.get_row(3, Event::Rejected).detail = POLICED;
+            for row in &mut run.rows {
+                match row.message_index {
+                    Some(2) => row.time_ns += (1_900 + delays_ms[0]) * MS,
+                    Some(3) => row.time_ns += delays_ms[1] * MS,
+                    _ => {}
+                }
+            }
         });
     }
 }

@@ -129,6 +129,7 @@ fn convert_flow(flow: &Flow) -> audit::Flow {
         protection: convert_protection(flow.has_explicit_protection.then_some(spec.protection)),
         open_time_ns: flow.open_time_ns,
         close_time_ns: flow.close_time_ns,
+        is_standing: flow.is_standing,
     }
 }
 

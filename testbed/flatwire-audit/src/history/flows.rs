@@ -119,15 +119,15 @@ impl FlowAudit<'_> {
     }
 
     /// Returns whether a fault changed the routes between the grant and its answer. The state that
-    /// came with the answer then supersedes the paths.
+    /// came with the answer then supersedes the paths. The repair of a circuit can precede the first
+    /// recorded fault, so a state that reports the lack of protection suffices there.
     fn was_rerouted_before_answer(&self) -> bool {
         let FlowRecord { decided_ns, first_reroute_ns, .. } = *self.record;
+        let first_change = self.timeline.network_changes.first();
+        let is_reported = self.get_state(decided_ns.saturating_add(1)) != Event::Protected;
         first_reroute_ns == Some(decided_ns)
-            && self
-                .timeline
-                .network_changes
-                .first()
-                .is_some_and(|(time_ns, _)| *time_ns < decided_ns)
+            && (first_change.is_some_and(|(time_ns, _)| *time_ns < decided_ns)
+                || self.flow.is_standing && is_reported)
     }
 
     /// Returns whether `relay` and all its links worked while the flow was being admitted.

@@ -90,6 +90,8 @@ pub struct Flow {
     pub open_time_ns: u64,
     /// `None` if the flow stays open.
     pub close_time_ns: Option<u64>,
+    /// Whether the flow is a circuit, which exists before its sender's request.
+    pub is_standing: bool,
 }
 
 /// A row of `messages.csv`.

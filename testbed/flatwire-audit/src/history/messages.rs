@@ -14,6 +14,8 @@ use super::violation::{ViolationKind, Violations};
 const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;
 /// Allowance for the rounding of the times in `messages.csv`.
 const ROUNDING_NS: u64 = 1_000;
+/// An ingress overstates an age by up to the round trip to its client, for which the promises assume this.
+const MAX_AGE_EXCESS_NS: u64 = 3_000_000;
 const LONG_PATH_HOP_COUNT: usize = 8;
 
 /// The flow's token bucket on scheduled times, so that a late load driver excuses no miss.
@@ -74,6 +76,7 @@ impl FlowAudit<'_> {
         let legs = self.analyze_legs();
         let mut contract = Contract { flow: self.flow, full_ns: 0 };
         let mut delayed_contract = Contract { ..contract };
+        let mut offered_contract = Contract { ..contract };
         let mut last_delivery_rows = vec![0; self.flow.destinations.len()];
         let mut rejecting_since_ns = None;
         let has_long_leg = self.record.grant.iter().flat_map(|grant| &grant.legs).any(is_long_leg);
@@ -89,9 +92,12 @@ impl FlowAudit<'_> {
                 !delayed_contract.check_message(&self.delay_message(message, offer), is_sent);
             // Such a rejection breaks P3, but is no evidence of a lost grant.
             let has_expired = record.is_reported_expired
-                && record.answer_ns.saturating_sub(offer.time_ns) >= self.get_bound_ns();
+                && answer_ns.saturating_sub(offer.time_ns) + MAX_AGE_EXCESS_NS
+                    >= self.get_bound_ns();
             // So is that of a message which a stalled sender offered together with earlier ones.
-            let is_late_burst = record.is_reported_policed
+            let offered = Message { time_ns: offer.time_ns - self.replay_start_ns, ..*message };
+            let is_late_burst = !offered_contract.check_message(&offered, is_sent)
+                && record.is_reported_policed
                 && offer.time_ns >= self.replay_start_ns + message.time_ns + self.get_bound_ns();
             let (mut miss_cause, mut is_owed_everywhere) = (None, true);
             for (leg_index, last_delivery_row) in last_delivery_rows.iter_mut().enumerate() {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use flatwire_admission::{Ledger, Outages};
-use flatwire_model::FlowState::Protected;
+use flatwire_model::FlowState::{Degraded, Protected};
 use flatwire_model::{
     BudgetIndex, Failure, FlowClass, Grant, Hop, Network, Protection, RelayId, Replacement, Route,
 };
+use flatwire_replay::ObservationKind;
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::{Flow, PlannerTarget};
 use flatwire_sim::Simulation;
@@ -76,6 +77,27 @@ fn substation_trips_its_neighbor_after_a_power_loss_while_cut_off() {
     let result = grid.run_checked();
     assert_outage_within(&result, 0, 200..8_000);
     assert_eq!(get_states(&result, 0, [8_000]), [Protected]);
+}
+
+/// The leader finds one route. The ingress adds the circuit's own route to the other home, as a standby.
+#[test]
+fn repaired_circuit_whose_paths_overlap_is_degraded_from_the_attach_on() {
+    let mut grid = Grid::create_ring(MEDIUM, 3.0);
+    grid.add_idle_flow("d0", "f").open_time_ns = 2_000 * MS;
+    add_circuits(&mut grid);
+    for (first, second) in [("d0", "c0"), ("d0", "e0"), ("e1", "f1")] {
+        for direction in [grid.get_direction(first, second), grid.get_direction(second, first)] {
+            grid.add_fault(100, SetLossRate(direction, 1.0));
+        }
+    }
+    let result = grid.run_checked();
+    assert_eq!(result.admissions[0].paths, "d0>d1>e1>e0>f0|d0>d1>e1>f1");
+    let states = result.observations.iter().filter_map(|observation| match observation.kind {
+        ObservationKind::Rerouted { state, .. } => Some((observation.time_ns, state)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(states), [(result.admissions[0].decided_ns, Degraded)]);
+    assert_eq!(get_states(&result, 0, [2_100, 3_000]), [Degraded; 2]);
 }
 
 #[test]

@@ -45,6 +45,27 @@ fn message_sent_while_the_clock_of_the_ingress_stood_still_is_rejected() {
     assert_eq!(harness.get_payloads(RECEIVER), ["fresh"]);
 }
 
+/// The sender reads each reply to its pings up to 2 ms late, so it overstates ages by that much.
+#[test]
+fn message_expires_before_its_bound_by_at_most_the_round_trip_to_the_ingress() {
+    for (margin_ms, expected) in [(1, &[Rejection::Expired][..]), (3, &[])] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.crash_client(SENDER);
+        let sender = harness.start_sender();
+        for _ in 0..50 {
+            harness.pause_client(sender, 2);
+            harness.run_ms(2);
+        }
+        harness.send(sender, "late").unwrap();
+        harness.hold_requests(0, BOUND_MS - margin_ms);
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_rejections(sender), expected, "margin_ms = {margin_ms}");
+        harness.send(sender, "fresh").unwrap();
+        harness.run_ms(10);
+        assert_eq!(harness.get_payloads(RECEIVER).last().unwrap(), "fresh");
+    }
+}
+
 #[test]
 fn slower_ingress_confirms_a_message_whose_receipt_came_first() {
     let mut harness = Harness::start(build_dual_homed_grant());
