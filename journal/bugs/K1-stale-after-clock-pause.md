@@ -50,3 +50,20 @@ The plan `clock-pauses` failed once on commit 688cc731, while four clusters fill
 The relay reported that pause 0.24 s late. Within 0.9 s, 34 of the run's 42,209 ages were too low, by at most 1.3 ms, and no message was stale. I infer that this is the part of a pause that jitter hides, since the
 tolerance grows with the measured jitter. Adding every fall within the tolerance to the ages would close it, but each end of a stall is such a fall, and [overstated ages](../missed-trips.md) cost most of the missed trips. I did not try it.
 The plan is unchanged, and CI now runs three clusters at a time in place of four. That lowers the chance of the failure, and is no fix.
+
+### Reproduced in virtual time
+
+The record of that run is gone, so the attribution rests on its five printed lines and on this reproduction. One link's latency is redrawn each millisecond, and the receiver's clock pauses once.
+
+| Range of the latency | Ages too low by: no pause | 1 ms | 2 ms | 3 ms |
+|---|---|---|---|---|
+| Up to 2.5 ms | 0 | 0 | 0 | 0 |
+| 4 ms | 0 | 0.85 ms | 0 | 0 |
+| 5 ms | 0 | 0.85 ms | 1.85 ms | 0 |
+| 7 ms | 0 | 0.33 ms | 1.33 ms | 2.33 ms |
+
+Jitter alone lowers no age, and no error exceeds the pause. Delays like that run's hide its pause of 2 ms by as much as it saw. `pause_within_twice_the_jitter_is_added_to_every_age` is the expected failure.
+**Wrong guess:** ages seemed too low without any pause, but my link was faster than its declared least latency.
+
+So the check `age` asserted more than the promise does on a stalling host. It is unchanged, but is now a timing check. The safety check `age_without_stall` excuses an error only after a pause of at most 5 ms that
+real-time stalls of twice its length surround within 50 ms, only up to that length, less what the filters have absorbed since, and never a stale message.

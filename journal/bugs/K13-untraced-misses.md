@@ -62,3 +62,21 @@ Every message was confirmed and in order. No result was late, no open was `down`
 
 The plan `short-stalls` with seed 8101 starved on four cores, and was stopped after 17 faults. Its record, with stalls of up to 1.7 s, passed the checks of duplicates, integrity, order, age, outcomes, disjoint routes
 and owed deliveries; the last says little, since a core was stalled nearly throughout. The seven further plans of that series did not run.
+
+## Recorded hosts, on release 0.11.0
+
+`lab simulate --host-traces`, with both contended recordings, on generated grids of 18 relays with seeds 8301 and 8302 and no fault. The recorded links are slower than such a grid declares.
+The control declares 1.9 ms more for each link, and 25 ms more for each deadline.
+
+| Symptom, in four runs of each | As generated | Control |
+|---|---|---|
+| Opens that were not admitted, of 1,530 | 529 to 663; 70 to 122 of them found no routes in service | 0 |
+| Flows that ended `down` | 0 to 174 | 0 |
+| Opens that returned `down` | 0 to 68 | not counted |
+| Retired routes still booked at the end, while the recording went on | in one run | none |
+| Owed messages missed or rejected | 5 to 10 | 0 to 7; all 12 rejections had expired before the ingress |
+| Late outcomes; overlapping paths; ages too low | 0 | 0 |
+
+So one cause, hosts that exceed the declared latency, gives `NoRoute` without a fault, a new flow that is `down`, and missed deliveries. Those are true answers, and the control has only misses that the promise does not owe.
+Two more of the original symptoms now have a known mechanism in later releases: [overlapping paths](X1-audit-findings.md) and [`capacity_leak`](X18-cached-routes.md). The route cache did not exist when K13 was recorded.
+The late result and the hang at the start did not appear, so the row has no expected-failure test.

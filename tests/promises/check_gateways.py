@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from itertools import groupby
 
 from check_messages import TOLERANCE_S
+from grid import GATEWAY_HOMES
 from record import Event, select_events
 
 # docs/services.md: every fault is detected within the first, and its two ends are exact to the second.
@@ -46,11 +47,15 @@ def sum_overlap(rows: list[Event], start: float, end: float) -> float:
 def check_reported_outages(events: list[Event]) -> Iterator[str]:
     """A long run of lost trips is an outage or a gap, and a run of delivered ones is no outage.
 
-    A link leaves service in both directions, so a flow that is `down` can still deliver.
+    A link leaves service in both directions, so a flow is `down` and still delivers while the
+    source's homes lose only their input.
     """
     for report, trips in iterate_reports(events):
+        is_one_way = report["name"] == f"drop-input {GATEWAY_HOMES['west-gateway']}"
         outages = [
-            row for row in report["outages"] if row["state"] not in ["gap", "down"]
+            row
+            for row in report["outages"]
+            if row["state"] != "gap" and not (is_one_way and row["state"] == "down")
         ]
         for is_delivered, run in groupby(trips, key=lambda trip: trip[1]):
             times = [time for time, _ in run]

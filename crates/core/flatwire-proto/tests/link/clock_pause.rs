@@ -1,6 +1,8 @@
 //! Relays whose clock stops or runs wrong. The harness checks every reported age.
 
 use flatwire_model::{PortIndex, Schedule};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::{Harness, MS, create_line};
 
@@ -550,6 +552,45 @@ fn simultaneous_pauses_at_both_ends_of_the_only_link_are_measured() {
     let total_ns = harness.nodes[1].clock_pauses.get_total_ns();
     assert!(total_ns >= 10 * MS);
     assert!(total_ns >= 30 * MS, "known issue K1");
+}
+
+/// Returns by how much ages are too low from 10 ms after a pause of `pause_ns`, on a link whose latency is
+/// redrawn each millisecond from 0 to `jitter_ns`.
+fn measure_hidden_pause_ns(jitter_ns: u64, pause_ns: u64) -> u64 {
+    let mut network = create_line(2, Schedule::default(), 100_000_000);
+    (network.links[0].min_latency_ns, network.links[0].latency_ns) = (0, 10 * MS);
+    let (mut harness, mut rng) = (Harness::new(network), ChaCha8Rng::seed_from_u64(1));
+    harness.verifies_ages = false;
+    for time_ms in 0..2_000 {
+        for (sender, receiver) in [(0, 1), (1, 0)] {
+            harness.get_channel(sender, receiver).extra_latency_ns =
+                rng.random_range(0..=jitter_ns) as i64 - 10 * MS as i64;
+        }
+        match time_ms {
+            1_000 => harness.pause_with_clock(1, pause_ns),
+            1_010.. => _ = harness.send_record(&[0, 1], 10 * MS, time_ms, 32),
+            _ => {}
+        }
+        harness.run_for(MS);
+    }
+    let deliveries = harness.nodes[1].deliveries.iter();
+    deliveries
+        .map(|record| record.true_age_ns.saturating_sub(record.reported_age_ns))
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn jitter_hides_no_more_than_the_pause() {
+    assert_eq!(measure_hidden_pause_ns(5 * MS, 0), 0);
+    assert_eq!(measure_hidden_pause_ns(4 * MS, 2 * MS), 0);
+    assert!(measure_hidden_pause_ns(5 * MS, 2 * MS) <= 2 * MS);
+}
+
+#[test]
+#[should_panic(expected = "known issue K1")]
+fn pause_within_twice_the_jitter_is_added_to_every_age() {
+    assert_eq!(measure_hidden_pause_ns(5 * MS, 2 * MS), 0, "known issue K1");
 }
 
 #[test]
