@@ -10,7 +10,7 @@ prepare_suite() {
 }
 
 run_suite() {
-    PATH=$PWD/target/release:$suite_directory/venv/bin:$PATH PYTHONPATH=crates/daemons/flatwire-console/tests/browser \
+    PATH=$PWD/target/release:$suite_directory/venv/bin:$PATH PYTHONPATH=crates/daemons/flatwire-console/tests/browser:tests/promises \
         unshare --net --pid --mount-proc --kill-child sh -c '"$@"' sh \
         python -B -m pytest -q -p no:cacheprovider tests/tutorial "$@"
 }

@@ -5,6 +5,7 @@ These need a fresh grid, so they run its first steps in namespaces of their own.
 
 import contextlib
 import json
+import os
 import re
 import time
 from collections.abc import Iterator
@@ -12,6 +13,8 @@ from collections.abc import Iterator
 import pytest
 from conftest import Tutorial
 from console_harness import REPOSITORY, wait_until
+from record import Record
+from stalls import Stalls, probe_cores
 
 FLOWS = [
     "trip-goose-north-gateway+center-gateway",
@@ -28,9 +31,23 @@ input(type="imudp" address="127.0.0.1" port="514" ruleset="udp")
 START_SYSLOG = 'rsyslogd -n -f "$PWD/rsyslog.conf" -i NONE & syslog=$!'
 START_CONSOLE = "flatwire console --listen 127.0.0.1:9480 --alarm-file alarms.toml >>alarms.log 2>&1 & console=$!"
 
+# The share of late slots that stalls below the probes' resolution may cause.
+MAX_UNEXPLAINED_LATE_FRACTION = 0.01
+# A trip is slow after 30 ms, and takes under 10 ms without a stall.
+SLOW_TRIP_S, MIN_STALLED_S = 0.03, 0.005
+
 
 @pytest.fixture(scope="module")
-def grid(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Tutorial]:
+def stall_record(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Record]:
+    directory = tmp_path_factory.mktemp("stalls")
+    with probe_cores(directory, os.sched_getaffinity(0)):
+        yield Record(directory)
+
+
+@pytest.fixture(scope="module")
+def grid(
+    tmp_path_factory: pytest.TempPathFactory, stall_record: Record
+) -> Iterator[Tutorial]:
     """Start the receivers, and a console with the files of docs/alarms.md."""
     prefix = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
     grid = Tutorial(tmp_path_factory.mktemp("alarms"), *prefix, block_count=3)
@@ -74,7 +91,10 @@ def list_actions(grid: Tutorial, *texts: str) -> list[list[str]]:
     return [*actions, [name.lower() for name in names]]
 
 
-def test_freshly_planned_grid_has_no_alarm_and_no_alert(grid: Tutorial) -> None:
+def test_freshly_planned_grid_has_no_alarm_and_no_alert(
+    grid: Tutorial, stall_record: Record
+) -> None:
+    start = time.monotonic()
     config = (REPOSITORY / "packaging/prometheus/prometheus.yml").read_text()
     config = config.replace("15s", "1s").replace(
         "[]", '["127.0.0.1:9471", "127.0.0.1:9472"]'
@@ -102,11 +122,22 @@ def test_freshly_planned_grid_has_no_alarm_and_no_alert(grid: Tutorial) -> None:
         )
     )
     assert len(query_labels("flatwire_gateway_healthy == 1", "instance")) == 2
-    # This includes the pending ones. A stall of the host causes the two that are left out.
-    assert query_labels("ALERTS", "alertname") <= {
-        "FlatwireScheduleMissed",
-        "FlatwireTripSlow",
-    }
+    # This includes the pending ones.
+    alerts = query_labels("ALERTS", "alertname")
+    stalls, end = Stalls(stall_record.read_events()), time.monotonic()
+    if any(
+        stalls.sum_stalled_time(first, first + SLOW_TRIP_S) >= MIN_STALLED_S
+        for first, _ in stalls.intervals
+    ):
+        alerts.discard("FlatwireTripSlow")
+    assert alerts <= {"FlatwireScheduleMissed"}
+    # Only measured stalls excuse that alert's late slots.
+    stalled_fraction = stalls.sum_stalled_time(start, end) / (end - start)
+    assert not query_labels(
+        "increase(flatwire_link_late_slots_total[5m]) / increase(flatwire_link_sent_cells_total[5m])"
+        f" > {2 * stalled_fraction + MAX_UNEXPLAINED_LATE_FRACTION}",
+        "relay",
+    )
     assert list_actions(grid) == [["event"]] * 3
 
 
