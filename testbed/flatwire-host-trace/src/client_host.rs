@@ -45,6 +45,12 @@ impl ClientHost {
         self.stalls.get_resume_ns(time_ns)
     }
 
+    /// Returns the delays to and from `relay` of a packet that is sent at `time_ns`.
+    pub fn get_delays_ns(&self, time_ns: u64, relay: RelayId) -> [u64; 2] {
+        [&self.to_relays, &self.from_relays]
+            .map(|streams| streams[relay.to_index()].delays.get_delay_ns(time_ns))
+    }
+
     /// Returns the arrival time of a request to `relay`.
     pub fn send_to_relay(&mut self, now_ns: u64, relay: RelayId) -> u64 {
         self.to_relays[relay.to_index()].send_item(now_ns)

@@ -75,6 +75,20 @@ impl Environment {
         now_ns + self.network.get_relay(relay).min_client_latency_ns
     }
 
+    /// Returns the delays to and from `relay` of a packet that is sent at `time_ns`.
+    pub(crate) fn get_client_delays_ns(&self, time_ns: u64, relay: RelayId) -> [u64; 2] {
+        let delays_ns = match &self.client_host {
+            Some(host) => host.get_delays_ns(time_ns, relay),
+            None => [self.options.host_timing.get_local_latency_ns(); 2],
+        };
+        delays_ns.map(|delay_ns| delay_ns.max(self.network.get_relay(relay).min_client_latency_ns))
+    }
+
+    /// Returns when the clients run if they are due at `time_ns`.
+    pub(crate) fn get_client_resume_ns(&self, time_ns: u64) -> u64 {
+        self.client_host.as_ref().map_or(time_ns, |host| host.get_resume_ns(time_ns))
+    }
+
     pub(crate) fn send_to_client(
         &mut self,
         now_ns: u64,
@@ -122,8 +136,7 @@ impl Shard {
             let planner_wakes = self.planners.iter().map(|planner| planner.wake_ns).zip(0..);
             let (planner_ns, planner_index) = planner_wakes.min().unwrap_or((u64::MAX, 0));
             let client_ns = self.environment.client_inputs.get_next_arrival_ns().min(timer_ns);
-            let client_host = self.environment.client_host.as_ref();
-            let client_ns = client_host.map_or(client_ns, |host| host.get_resume_ns(client_ns));
+            let client_ns = self.environment.get_client_resume_ns(client_ns);
             now_ns = relay_ns.min(planner_ns).min(client_ns).max(now_ns);
             if now_ns >= end_ns {
                 return;

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::LoadOptions;
 use super::recorded_host::RecordedHost;
-use crate::clock::{get_time_until, read_clock_ns};
+use crate::clock::{convert_proxy_limits, get_time_until, read_clock_ns};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -143,7 +143,10 @@ impl Shard {
             }
             ShardInput::Events(connection, events) => {
                 self.replay.prefetch_events(connection, &events);
-                for event in events {
+                for mut event in events {
+                    if let RelayEvent::Pong { proxy_limits: Some(limits), .. } = &mut event {
+                        *limits = convert_proxy_limits(*limits);
+                    }
                     self.replay.handle_event(read_clock_ns(), connection, event);
                 }
             }

@@ -162,6 +162,12 @@ impl RelayHost {
                     if let Some(bug) = environment.options.planted_bug {
                         bug.alter_client_event(&mut event);
                     }
+                    if let RelayEvent::Pong { proxy_limits, .. } = &mut event
+                        && self.input_mode == RelayInputMode::Proxy
+                    {
+                        let round_trips = &mut process.frame_round_trips;
+                        *proxy_limits = self.measure_proxy_limits(round_trips, now_ns, environment);
+                    }
                     trace!(now_ns, relay = self.id.0, endpoint = connection.endpoint.0, ?event);
                     if let RelayEvent::Deliver(message) = &event {
                         let (destination, age_ns) =

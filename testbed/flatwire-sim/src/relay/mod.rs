@@ -2,6 +2,7 @@
 
 mod api;
 mod pacer;
+mod proxy_limits;
 mod tick;
 mod update;
 
@@ -19,6 +20,7 @@ use flatwire_replay::{ConnectionId, ReplayOutput};
 use rand::RngExt;
 
 pub(crate) use self::api::{ClientInput, RelayInput};
+use self::proxy_limits::FrameRoundTrips;
 use crate::api_queue::ApiQueue;
 use crate::checks::schedule::ScheduleMonitor;
 use crate::clock::Clock;
@@ -33,6 +35,7 @@ struct Process {
     events: VecDeque<(u64, ForwarderEvent)>,
     /// Keyed by the core's connection identifier.
     connections: BTreeMap<u64, ConnectionId>,
+    frame_round_trips: FrameRoundTrips,
     /// The next timeout of `core`, on the relay's clock.
     timeout_ns: u64,
     /// Consecutive timeouts after which the next one was already due.
@@ -144,6 +147,7 @@ impl RelayHost {
                 .collect(),
             events: VecDeque::new(),
             connections: BTreeMap::new(),
+            frame_round_trips: FrameRoundTrips::new(now_ns),
             timeout_ns: 0,
             overdue_timeout_count: 0,
             planted_delay_ns: 0,
@@ -186,6 +190,10 @@ impl RelayHost {
 
     pub(crate) fn set_clock_drift(&mut self, now_ns: u64, drift_ppm: f64) {
         self.clock.set_drift(now_ns, drift_ppm);
+        if let Some(process) = &mut self.process {
+            // The clock no longer gives its earlier readings.
+            process.frame_round_trips.measured_ns = now_ns;
+        }
         self.request_wake(now_ns);
     }
 
