@@ -18,6 +18,7 @@ pub mod rules {}
 
 mod client;
 mod error;
+mod handover;
 mod options;
 mod outcome;
 mod references;
@@ -32,10 +33,11 @@ pub use flatwire_api::{
     wire,
 };
 pub use flatwire_flow::api::{FlowInfo, IncomingFlow, Rejection, RouteInfo};
-pub use flatwire_flow::{Bytes, Delivery, EndpointEvent, OperationError, Outcome};
+pub use flatwire_flow::{Bytes, Delivery, EndpointEvent, OperationError, Outcome, SessionSnapshot};
 pub use flatwire_model::{
     FaultTolerance, FlowClass, FlowHealth, FlowId, FlowState, HealthLabel, Protection, Refusal,
 };
+pub use handover::ResumedSender;
 pub use options::{ConnectOptions, FlowOptions};
 pub use outcome::{MessageResult, PendingMessage};
 pub use sender::FlowSender;

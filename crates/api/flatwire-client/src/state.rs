@@ -49,7 +49,7 @@ pub(crate) struct State {
     pub events: VecDeque<EndpointEvent>,
     pub is_ready: bool,
     pub is_receiving: bool,
-    /// Mirrors [`Shared::closed`], which takes a second mutex to read.
+    /// Mirrors [`Shared::closed`], which takes a second mutex to read. An export also sets it.
     pub is_closed: bool,
     /// When the application has taken messages for [`MAX_TURN_NS`] without waiting.
     pub turn_end_ns: Option<u64>,

@@ -321,7 +321,7 @@ impl Message {
 
 /// A receiver whose home cannot reach the destination's other home, which may thus serve another.
 /// Of two with the same `leg_index`, the greater is preferred.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AdvertisedReceiver {
     /// The index of the destination.
     pub leg_index: u8,
@@ -464,7 +464,7 @@ pub struct RouteInfo {
 }
 
 /// A flow's description for its receivers.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncomingFlow {
     /// A name gets another identifier at each open after a close, and at each replacement.
     pub flow: FlowId,
@@ -479,7 +479,7 @@ pub struct IncomingFlow {
 }
 
 /// One home relay's view of a claimed flow.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IngressStatus {
     /// The relay is restarting, or the flow's installation is incomplete.
     Starting,
@@ -490,7 +490,7 @@ pub enum IngressStatus {
 }
 
 /// The routes of a flow that are in service, counted for each destination.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteHealth {
     /// The grant version that the counts refer to.
     pub version: u32,

@@ -175,6 +175,32 @@ pub(crate) fn compute_drift_ns(duration_ns: u64) -> i64 {
     duration_ns.div_ceil(1_000_000 / (2 * CLOCK_DRIFT_PPM)) as i64
 }
 
+/// Converts recent instants of another client's clock, of which one is known to lie in an interval.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockShift {
+    max_shift_ns: i64,
+    uncertainty_ns: u64,
+}
+
+impl ClockShift {
+    /// The other clock showed `other_ns` within `max_age_ns` before `now_ns`.
+    pub(crate) fn new(other_ns: u64, now_ns: u64, max_age_ns: u64) -> Self {
+        Self { max_shift_ns: now_ns.wrapping_sub(other_ns) as i64, uncertainty_ns: max_age_ns }
+    }
+
+    pub(crate) fn to_earliest_ns(self, other_ns: u64) -> u64 {
+        self.to_latest_ns(other_ns).saturating_sub(self.uncertainty_ns)
+    }
+
+    pub(crate) fn to_latest_ns(self, other_ns: u64) -> u64 {
+        other_ns.saturating_add_signed(self.max_shift_ns)
+    }
+
+    pub(crate) fn to_latest_signed_ns(self, other_ns: i64) -> i64 {
+        other_ns.saturating_add(self.max_shift_ns)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -1,6 +1,7 @@
 //! Duplicate elimination and ordering of one flow's messages at the receiver.
 
 mod provisional;
+mod snapshot;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -11,6 +12,7 @@ use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use smallvec::SmallVec;
 
 use self::provisional::ProvisionalCopies;
+pub(crate) use self::snapshot::ResequencerSnapshot;
 use crate::api::{MAX_SESSION_COUNT, RETAINED_SESSION_COUNT, SESSION_RADIUS};
 
 /// One copy of a message, with its times on the receiver's clock.

@@ -6,7 +6,8 @@
 
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::hmac;
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, UnboundKey};
+use aws_lc_rs::{aead, hmac};
 
 const TAG_BYTES: usize = 32;
 const NONCE_BYTES: usize = 16;
@@ -37,6 +38,8 @@ pub(crate) struct Authenticator {
     nonce: Nonce,
     echo: Nonce,
     accepted_nonce: Option<Nonce>,
+    /// The key of the latest accepted datagram, which both gateways have.
+    common_key: Option<Key>,
     /// Whether a datagram was accepted since the last one was sealed.
     has_accepted: bool,
 }
@@ -45,11 +48,24 @@ fn get_session(nonce: Nonce) -> u64 {
     (nonce >> u64::BITS) as u64
 }
 
+/// The label is shorter than the content of any datagram, so no tag reveals the result.
+fn derive_state_key(key: &Key) -> LessSafeKey {
+    let bytes = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), b"handover state");
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, bytes.as_ref()).expect("it has 32 bytes"))
+}
+
 impl Authenticator {
     /// `session` must differ on each start.
     pub(crate) fn new(session: u64) -> Self {
         let nonce = Nonce::from(session) << u64::BITS;
-        Self { keys: Vec::new(), nonce, echo: 0, accepted_nonce: None, has_accepted: false }
+        Self {
+            keys: Vec::new(),
+            nonce,
+            echo: 0,
+            accepted_nonce: None,
+            common_key: None,
+            has_accepted: false,
+        }
     }
 
     /// Records that a relay provides `key`. No key expires while none does.
@@ -78,7 +94,8 @@ impl Authenticator {
         if self.keys.is_empty() {
             return Err(OpenError::NoKey);
         }
-        let (payload, nonce, echo) = self.verify_datagram(datagram).ok_or(OpenError::Invalid)?;
+        let (key, payload, nonce, echo) =
+            self.verify_datagram(datagram).ok_or(OpenError::Invalid)?;
         let previous =
             self.accepted_nonce.filter(|&other| get_session(other) == get_session(nonce));
         if previous >= Some(nonce) || get_session(nonce) == get_session(self.nonce) {
@@ -91,19 +108,51 @@ impl Authenticator {
         if !is_current {
             return Err(self.accepted_nonce.map_or(OpenError::UnknownAge, |_| OpenError::Invalid));
         }
-        (self.accepted_nonce, self.has_accepted) = (Some(nonce), true);
+        (self.accepted_nonce, self.common_key, self.has_accepted) = (Some(nonce), Some(key), true);
         Ok(payload)
     }
 
-    /// Returns the payload, the nonce and the echo if any tag is valid.
-    fn verify_datagram<'a>(&self, datagram: &'a [u8]) -> Option<(&'a [u8], Nonce, Nonce)> {
+    /// Encrypts the state of a handover, which contains messages. Fails if no datagram was accepted.
+    pub(crate) fn encrypt_state(&self, mut state: Vec<u8>) -> Option<Vec<u8>> {
+        let nonce: [u8; NONCE_LEN] = rand::random();
+        derive_state_key(&self.common_key?)
+            .seal_in_place_append_tag(
+                aead::Nonce::assume_unique_for_key(nonce),
+                Aad::empty(),
+                &mut state,
+            )
+            .ok()?;
+        state.extend(nonce);
+        Some(state)
+    }
+
+    /// Reverses the partner's [`Self::encrypt_state`].
+    pub(crate) fn decrypt_state(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (ciphertext, &nonce) = bytes.split_last_chunk()?;
+        self.keys.iter().find_map(|(key, _)| {
+            let (mut state, nonce) =
+                (ciphertext.to_vec(), aead::Nonce::assume_unique_for_key(nonce));
+            let length =
+                derive_state_key(key).open_in_place(nonce, Aad::empty(), &mut state).ok()?.len();
+            state.truncate(length);
+            Some(state)
+        })
+    }
+
+    /// Returns the key, the payload, the nonce and the echo if any tag is valid.
+    fn verify_datagram<'a>(&self, datagram: &'a [u8]) -> Option<(Key, &'a [u8], Nonce, Nonce)> {
         let (content, tags) = datagram.split_last_chunk::<{ MAX_KEY_COUNT * TAG_BYTES }>()?;
-        self.iter_keys().find(|key| {
-            tags.chunks(TAG_BYTES).any(|tag| hmac::verify(key, content, tag).is_ok())
+        let key_index = self.iter_keys().position(|key| {
+            tags.chunks(TAG_BYTES).any(|tag| hmac::verify(&key, content, tag).is_ok())
         })?;
         let (rest, &echo) = content.split_last_chunk::<NONCE_BYTES>()?;
         let (payload, &nonce) = rest.split_last_chunk::<NONCE_BYTES>()?;
-        Some((payload, Nonce::from_be_bytes(nonce), Nonce::from_be_bytes(echo)))
+        Some((
+            self.keys[key_index].0,
+            payload,
+            Nonce::from_be_bytes(nonce),
+            Nonce::from_be_bytes(echo),
+        ))
     }
 }
 

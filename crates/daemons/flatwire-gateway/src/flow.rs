@@ -4,13 +4,20 @@ use std::fmt::Display;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use flatwire_client::{Client, FlowOptions, FlowSender, FlowState, OperationError};
+use flatwire_client::{
+    Bytes, Client, FlowOptions, FlowSender, FlowState, OperationError, PendingMessage,
+    ResumedSender,
+};
+use flatwire_flow::probe::is_probe;
 use flatwire_model::TokenBucket;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::ServiceGroup;
+use crate::goose::name_publisher;
+use crate::handover::PacketGate;
+use crate::uplink::{append_frame_identity, describe_failures};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while the old flow carries the traffic.
@@ -29,6 +36,7 @@ pub(crate) struct OutgoingFlow {
     /// Gives the flow's tokens to those who wait for them, in their order. Its clock starts at `start`.
     turns: Mutex<TokenBucket>,
     start: Instant,
+    pub gate: PacketGate,
 }
 
 impl OutgoingFlow {
@@ -42,6 +50,7 @@ impl OutgoingFlow {
             flow_closed: Notify::new(),
             turns: Mutex::default(),
             start: Instant::now(),
+            gate: PacketGate::default(),
         })
     }
 
@@ -138,6 +147,48 @@ impl OutgoingFlow {
         }
     }
 
+    /// Continues the partner's session, and raises the alarms for the messages that the partner has sent.
+    pub(crate) fn resume_sender(self: &Arc<Self>, client: &Client, resumed: ResumedSender) {
+        let ResumedSender { sender, unresolved_messages } = resumed;
+        for (payload, pending) in unresolved_messages {
+            if !is_probe(true, &payload) {
+                let destinations = sender.get_info().spec.destinations.clone();
+                tokio::spawn(self.clone().report_inherited_failure(destinations, payload, pending));
+            }
+        }
+        match &*self.get_group() {
+            ServiceGroup { flow: None, .. } => {}
+            ServiceGroup { is_published: true, .. } => self.set_sender(sender),
+            ServiceGroup { name, flow: Some(options), .. } => {
+                client.restrict_destinations(name, options.destinations.clone());
+                if reaches_peer(&sender, options) {
+                    self.set_sender(sender);
+                }
+            }
+        }
+    }
+
+    async fn report_inherited_failure(
+        self: Arc<Self>,
+        destinations: Vec<String>,
+        payload: Bytes,
+        pending: PendingMessage,
+    ) {
+        let (kind, cause) = match pending.await {
+            Err(rejection) => (AlarmKind::MessageRejected, rejection.to_string()),
+            Ok(outcomes) => {
+                match describe_failures(&self.get_group().peers, &destinations, outcomes) {
+                    Some(failures) => (AlarmKind::MessageFailed, failures),
+                    None => return,
+                }
+            }
+        };
+        let detail =
+            append_frame_identity(format_args!("a message of the partner: {cause}"), &payload);
+        let device = name_publisher(&payload).unwrap_or_else(|| self.device.clone());
+        self.alarms.raise_for_device(&self.get_group().name, kind, device, detail);
+    }
+
     /// Keeps the flow open, unless the group only receives. Never returns otherwise.
     pub(crate) async fn maintain_flow(self: Arc<Self>, client: Client) {
         match &*self.get_group() {
@@ -227,12 +278,7 @@ impl OutgoingFlow {
     ) -> Result<(), OperationError> {
         if self.get_open_sender().is_none()
             && let Ok(sender) = client.attach_flow(name).await
-            && sender
-                .get_info()
-                .spec
-                .destinations
-                .iter()
-                .any(|peer| options.destinations.contains(peer))
+            && reaches_peer(&sender, options)
         {
             self.set_sender(sender);
         }
@@ -244,6 +290,10 @@ impl OutgoingFlow {
 /// Returns the time in which `options` refills one token.
 pub(crate) fn compute_interval_ns(options: &FlowOptions) -> u64 {
     (1e9 / options.peak_messages_per_second) as u64
+}
+
+fn reaches_peer(sender: &FlowSender, options: &FlowOptions) -> bool {
+    sender.get_info().spec.destinations.iter().any(|peer| options.destinations.contains(peer))
 }
 
 fn has_options(sender: &FlowSender, options: &FlowOptions) -> bool {

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 use crate::alarm::Alarms;
 use crate::catalog::GroupEntry;
-use crate::config::Service;
+use crate::config::{Device, Service};
 use crate::flow::OutgoingFlow;
 use crate::lan::LanStatus;
 use crate::message::{Message, ServiceId};
@@ -27,8 +27,21 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 static BATCH_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 static RETIRED_MEMBERS: Mutex<Vec<Member>> = Mutex::new(Vec::new());
 
+/// Which sockets a gateway has open. It never returns to an earlier stage.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    /// Those that receive GOOSE frames, which both gateways of a pair can have.
+    #[default]
+    Standby,
+    /// Also the UDP sockets, during a [handover](crate::handover).
+    Overlap,
+    Active,
+}
+
 struct Member {
     service: Arc<RunningService>,
+    /// `None` until its first task has started.
+    stage: Option<Stage>,
     /// Dropping it closes the service's sockets.
     tasks: JoinSet<()>,
 }
@@ -71,7 +84,7 @@ struct State {
     starter: JoinSet<()>,
     /// See [`crate::config::ServiceGroup::compute_digests`].
     digests: [u32; 2],
-    is_active: bool,
+    stage: Stage,
 }
 
 pub(crate) struct RunningGroup {
@@ -83,7 +96,7 @@ pub(crate) struct RunningGroup {
 }
 
 impl RunningGroup {
-    /// Opens only the sockets that receive GOOSE frames, which both gateways of a pair can have.
+    /// Starts in [`Stage::Standby`].
     pub(crate) fn start(entry: &GroupEntry, endpoint: Arc<str>, alarms: Arc<Alarms>) -> Arc<Self> {
         let group = &entry.group;
         // A file does not say whether the peers send.
@@ -132,19 +145,14 @@ impl RunningGroup {
 
     fn start_member(&self, state: &mut State, service: Arc<Service>, lan: LanStatus) {
         let running = RunningService::new(service.clone(), self.flow.clone(), lan, &self.alarms);
-        let mut member = Member { service: running, tasks: JoinSet::new() };
-        if service.selects_frames() {
-            member.tasks.spawn(member.service.clone().maintain_adapter(self.endpoint.clone()));
-        }
-        if state.is_active {
-            self.activate_member(&mut member, Duration::ZERO);
-        }
+        let mut member = Member { service: running, stage: None, tasks: JoinSet::new() };
+        self.advance_member(&mut member, state.stage, Duration::ZERO);
         state.members.insert(service.id, member);
     }
 
     fn restart_starter(self: &Arc<Self>, state: &mut State) {
         state.starter = JoinSet::new();
-        if state.is_active && !state.queue.is_empty() {
+        if state.stage > Stage::Standby && !state.queue.is_empty() {
             state.starter.spawn(Self::start_queued_services(Arc::downgrade(self)));
         }
     }
@@ -162,22 +170,39 @@ impl RunningGroup {
         run_batches(|| !lock_retired_members().is_empty() || start_batch().is_some()).await;
     }
 
-    /// Opens the other sockets. No gateway may have been active for `gap_duration`.
-    pub(crate) fn activate_services(self: &Arc<Self>, gap_duration: Duration) {
+    /// Opens the sockets of `stage`. No gateway may have been active for `gap_duration`.
+    pub(crate) fn advance_stage(self: &Arc<Self>, stage: Stage, gap_duration: Duration) {
         let state = &mut *self.lock_state();
-        state.is_active = true;
-        state.members.values_mut().for_each(|member| self.activate_member(member, gap_duration));
+        state.stage = stage;
+        state
+            .members
+            .values_mut()
+            .for_each(|member| self.advance_member(member, stage, gap_duration));
         self.restart_starter(state);
     }
 
-    fn activate_member(&self, Member { service, tasks }: &mut Member, gap_duration: Duration) {
-        service.uplink.end_standby(gap_duration);
-        if service.uplink.service.device.get_protocol() != Protocol::Tcp {
-            tasks.spawn(service.clone().report_lan_losses());
+    fn advance_member(&self, member: &mut Member, stage: Stage, gap_duration: Duration) {
+        let previous = member.stage.replace(stage);
+        let is_entered = |first_stage| previous < Some(first_stage) && first_stage <= stage;
+        let (Member { service, tasks, .. }, protocol) = (member, self.flow.get_group().protocol);
+        let socket_stage = match service.uplink.service.device {
+            _ if service.uplink.service.selects_frames() => Stage::Standby,
+            Device::Goose { .. } | Device::Udp { .. } => Stage::Overlap,
+            _ => Stage::Active,
+        };
+        if is_entered(Stage::Active) {
+            service.uplink.end_standby(gap_duration);
+            if protocol != Protocol::Tcp {
+                tasks.spawn(service.clone().report_lan_losses());
+            }
         }
-        if !service.uplink.service.selects_frames() {
+        if is_entered(socket_stage) {
             tasks.spawn(service.clone().maintain_adapter(self.endpoint.clone()));
         }
+    }
+
+    pub(crate) fn has_queued_services(&self) -> bool {
+        !self.lock_state().queue.is_empty()
     }
 
     /// Stops the services of a group that the table no longer has.

@@ -10,19 +10,22 @@ use std::time::{Duration, Instant};
 use flatwire_client::{Client, ConnectError, ConnectOptions};
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Interval, MissedTickBehavior, timeout_at};
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::authentication::{Authenticator, OpenError};
 use crate::config::RedundancyConfig;
 use crate::device_socket::raise_priority;
+use crate::handover::HandoverMessage;
 use crate::lan::{LanMonitor, find_source_address};
 use crate::recent::HISTORY_DURATION;
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// Heartbeat intervals without an active partner before a takeover. Intervals are counted, not
 /// timed, so that a stall of the standby itself causes none.
 const TAKEOVER_INTERVAL_COUNT: u32 = 6;
+pub(crate) const TAKEOVER_TIMEOUT: Duration =
+    HEARTBEAT_INTERVAL.saturating_mul(TAKEOVER_INTERVAL_COUNT);
 /// The same while the partner may be active although its heartbeats do not arrive, and the relays
 /// do not show otherwise. It limits flapping.
 const FENCED_INTERVAL_COUNT: u32 = 1_500;
@@ -44,6 +47,7 @@ const ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
 const OBSERVER_DELAY: Duration = Duration::from_millis(500);
 /// How long after a takeover the relays may still report a failed partner as a client.
 const PARTNER_QUERY_DELAY: Duration = Duration::from_millis(1_500);
+const MAX_DATAGRAM_BYTES: usize = 1_280;
 const HEARTBEAT_PREFIX: &str = "flatwire-gateway 1 ";
 
 /// After the prefix come `active` or `standby` and, unless it is zero, the fault weight.
@@ -80,6 +84,14 @@ pub(crate) enum StandbyCause {
     Replaced,
     #[strum(to_string = "most of the LAN is down, and no heartbeat can tell the partner")]
     Resigned,
+}
+
+/// Why a standby becomes active.
+pub(crate) enum Takeover {
+    /// The partner may have lost the frames of `gap_duration`.
+    Failure { gap_duration: Duration },
+    /// The partner is stopping, and offers a [handover](crate::handover).
+    Offer,
 }
 
 /// What a standby knows after one heartbeat interval.
@@ -194,6 +206,8 @@ pub(crate) struct Partner {
     /// Whether this gateway goes first when both are on standby with equal faults.
     is_preferred: bool,
     last_heartbeat: Option<Heartbeat>,
+    /// Whether the partner has offered a handover in the latest interval.
+    has_offer: bool,
     /// Intervals since the last heartbeat.
     silent_count: u32,
     /// Whether this gateway has resigned since it lost most of its LAN.
@@ -227,6 +241,7 @@ impl Partner {
             interval,
             is_preferred: own_address < partner,
             last_heartbeat: None,
+            has_offer: false,
             silent_count: 0,
             has_resigned: false,
             has_resigned_without_relay: false,
@@ -236,14 +251,13 @@ impl Partner {
         }
     }
 
-    /// Stays on standby until the partner is no longer active, or has lost more of its LAN.
-    /// Returns the time for which the partner may have lost frames. The client of `observer_options`
-    /// must not receive.
+    /// Stays on standby until the partner is no longer active, or has lost more of its LAN or offers its
+    /// role. The client of `observer_options` must not receive.
     pub(crate) async fn wait_for_takeover(
         &mut self,
         cause: StandbyCause,
         observer_options: ConnectOptions,
-    ) -> Result<Duration, ConnectError> {
+    ) -> Result<Takeover, ConnectError> {
         let silence = match cause {
             StandbyCause::Started => None,
             // The partner has just shown that it runs. Its next heartbeat ends this silence.
@@ -261,6 +275,9 @@ impl Partner {
                 observer = Some(Client::start(options)?);
             }
             let is_one_way = self.exchange_heartbeats(false, observer.as_ref()).await;
+            if self.has_offer {
+                return Ok(Takeover::Offer);
+            }
             let fault_weight = self.lan.get_fault_weight();
             let heartbeat = self.get_recent_heartbeat();
             let claim = heartbeat.filter(|heartbeat| self.silent_count == 0 && heartbeat.is_active);
@@ -288,10 +305,11 @@ impl Partner {
             };
             if timer.advance_interval(observation) {
                 // A partner that still sends heartbeats may have detected its fault late.
-                return Ok(match heartbeat {
+                let gap_duration = match heartbeat {
                     Some(_) => HISTORY_DURATION,
                     None => serving_time.elapsed() + 2 * HEARTBEAT_INTERVAL,
-                });
+                };
+                return Ok(Takeover::Failure { gap_duration });
             }
         }
     }
@@ -349,6 +367,61 @@ impl Partner {
         self.silent_count >= PARTNER_LOST_INTERVAL_COUNT
     }
 
+    /// Returns whether a partner may be running.
+    pub(crate) fn has_standby(&self) -> bool {
+        self.socket.is_some() && !self.is_partner_lost()
+    }
+
+    pub(crate) fn get_authenticator(&self) -> &Authenticator {
+        &self.authenticator
+    }
+
+    pub(crate) fn send_heartbeat(&mut self, is_active: bool) {
+        let heartbeat = Heartbeat { is_active, fault_weight: self.lan.get_fault_weight() };
+        self.send_payload(heartbeat.encode().as_bytes());
+    }
+
+    pub(crate) fn send_handover_message(&mut self, message: &HandoverMessage) {
+        self.send_payload(&message.encode());
+    }
+
+    fn send_payload(&mut self, payload: &[u8]) {
+        let datagram = self.authenticator.seal_datagram(payload);
+        if let Some(socket) = &self.socket {
+            let _ = socket.try_send_to(&datagram, self.address);
+        }
+    }
+
+    /// Returns the payload of the partner's next waiting datagram.
+    fn read_payload(&mut self) -> Option<Result<Vec<u8>, OpenError>> {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        loop {
+            let (length, source) = self.socket.as_ref()?.try_recv_from(&mut buffer).ok()?;
+            if (source.ip().to_canonical(), source.port())
+                == (self.address.ip(), self.address.port())
+            {
+                return Some(
+                    self.authenticator.open_datagram(&buffer[..length]).map(<[u8]>::to_vec),
+                );
+            }
+        }
+    }
+
+    /// Skips heartbeats, and returns `None` at `deadline`.
+    pub(crate) async fn receive_handover_message(
+        &mut self,
+        deadline: Instant,
+    ) -> Option<HandoverMessage> {
+        loop {
+            while let Some(payload) = self.read_payload() {
+                if let Some(message) = payload.ok().as_deref().and_then(HandoverMessage::decode) {
+                    return Some(message);
+                }
+            }
+            timeout_at(deadline.into(), self.socket.as_ref()?.readable()).await.ok()?.ok()?;
+        }
+    }
+
     /// Sends a heartbeat, waits one interval and reads the partner's. Returns whether one was of unknown age.
     async fn exchange_heartbeats(&mut self, is_active: bool, client: Option<&Client>) -> bool {
         if self.socket.is_none() {
@@ -359,34 +432,28 @@ impl Partner {
             };
             self.socket = bind_socket(self.listen).map_err(raise_alarm).ok();
         }
-        let heartbeat = Heartbeat { is_active, fault_weight: self.lan.get_fault_weight() };
-        let datagram = self.authenticator.seal_datagram(heartbeat.encode().as_bytes());
-        if let Some(socket) = &self.socket {
-            let _ = socket.try_send_to(&datagram, self.address);
-        }
+        self.send_heartbeat(is_active);
         self.interval.tick().await;
         for key in client.into_iter().flat_map(Client::poll_endpoint_keys) {
             self.authenticator.add_key(Instant::now(), key);
             self.needs_key = false;
         }
-        let (mut buffer, mut is_one_way) = ([0; 256], false);
-        let was_lost = self.is_partner_lost();
-        self.silent_count = self.silent_count.saturating_add(1);
-        while let Some(socket) = &self.socket
-            && let Ok((length, source)) = socket.try_recv_from(&mut buffer)
-        {
-            if (source.ip().to_canonical(), source.port())
-                != (self.address.ip(), self.address.port())
-            {
-                continue;
-            }
-            match self.authenticator.open_datagram(&buffer[..length]).map(Heartbeat::decode) {
-                Ok(heartbeat @ Some(_)) => {
-                    (self.silent_count, self.last_heartbeat) = (0, heartbeat)
-                }
+        let (was_lost, mut is_one_way) = (self.is_partner_lost(), false);
+        (self.silent_count, self.has_offer) = (self.silent_count.saturating_add(1), false);
+        while let Some(result) = self.read_payload() {
+            match result {
+                Ok(payload) => match Heartbeat::decode(&payload) {
+                    heartbeat @ Some(_) => {
+                        (self.silent_count, self.last_heartbeat) = (0, heartbeat)
+                    }
+                    None => {
+                        self.has_offer |=
+                            HandoverMessage::decode(&payload) == Some(HandoverMessage::Offer)
+                    }
+                },
                 Err(OpenError::NoKey) => self.needs_key = true,
                 Err(OpenError::UnknownAge) => is_one_way = true,
-                Ok(None) | Err(OpenError::Invalid) => {}
+                Err(OpenError::Invalid) => {}
             }
         }
         if self.silent_count.is_multiple_of(DEVICE_CHECK_INTERVAL_COUNT) {

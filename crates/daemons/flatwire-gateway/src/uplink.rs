@@ -194,24 +194,32 @@ impl Uplink {
             }
             Ok(outcomes) if outcomes == [Outcome::Unconfirmed] && is_held() => {}
             Ok(outcomes) => {
-                // An outdated flow lacks the peers that were added since, and may list removed ones.
                 let destinations = &sender.get_info().spec.destinations;
-                let added_peers =
-                    self.service.peers.iter().filter(|peer| !destinations.contains(peer));
-                let failures: Vec<_> = std::iter::zip(destinations, outcomes)
-                    .chain(added_peers.map(|peer| (peer, Outcome::NotDelivered)))
-                    .filter(|(peer, outcome)| {
-                        *outcome != Outcome::Confirmed && self.service.peers.contains(peer)
-                    })
-                    .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
-                    .collect();
-                if !failures.is_empty() {
-                    let detail = append_frame_identity(failures.join(", "), &payload);
+                if let Some(failures) =
+                    describe_failures(&self.service.peers, destinations, outcomes)
+                {
+                    let detail = append_frame_identity(failures, &payload);
                     self.raise_device_alarm(AlarmKind::MessageFailed, device, detail);
                 }
             }
         }
     }
+}
+
+/// Names the `peers` that have not confirmed a message, whose `outcomes` are those of `destinations`.
+pub(crate) fn describe_failures(
+    peers: &[String],
+    destinations: &[String],
+    outcomes: Vec<Outcome>,
+) -> Option<String> {
+    // An outdated flow lacks the peers that were added since, and may list removed ones.
+    let added_peers = peers.iter().filter(|peer| !destinations.contains(peer));
+    let failures: Vec<_> = std::iter::zip(destinations, outcomes)
+        .chain(added_peers.map(|peer| (peer, Outcome::NotDelivered)))
+        .filter(|(peer, outcome)| *outcome != Outcome::Confirmed && peers.contains(peer))
+        .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
+        .collect();
+    (!failures.is_empty()).then(|| failures.join(", "))
 }
 
 /// Returns `detail`, followed by the identity of `payload` if that is a GOOSE frame.

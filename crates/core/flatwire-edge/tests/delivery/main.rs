@@ -7,6 +7,7 @@ mod clock_pause;
 mod copies;
 mod damaged_route;
 mod discards;
+mod handover;
 mod harness;
 mod identity;
 mod outcome_reports;

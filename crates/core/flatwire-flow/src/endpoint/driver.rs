@@ -75,7 +75,7 @@ impl EndpointCore {
                 self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
             }
             RelayEvent::Attached { relay, home_count, client_ns, relay_ns, total_pause_ns } => {
-                self.context.set_relay_name(home_index, &relay);
+                self.context.record_attachment(now_ns, home_index, &relay);
                 let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
                 self.context.handle_round_trip(now_ns, home_index, client_ns, sample);
                 let missed_ns = self.context.take_missed_pause_ns(home_index, total_pause_ns);

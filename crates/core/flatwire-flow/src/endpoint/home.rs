@@ -34,6 +34,7 @@ pub(super) struct Connection {
     offset: Option<ClockOffset>,
     /// Empty until the relay has answered `Attach`.
     relay_name: String,
+    attached_ns: u64,
     last_ping_ns: u64,
     next_ping_ns: u64,
     ping_interval_ns: u64,
@@ -91,8 +92,8 @@ pub(super) struct Context {
     last_offsets: [Option<ClockOffset>; MAX_HOME_COUNT],
     /// The sum of the pauses that each home has stated, once it has been attached.
     total_pauses_ns: [Option<u64>; MAX_HOME_COUNT],
-    /// The sum of all homes' `ClockPaused` events.
-    notified_pause_ns: u64,
+    /// The lag of the timestamps' clock, which each home's `ClockPaused` events add to.
+    timestamp_lag_ns: u64,
 }
 
 impl Context {
@@ -108,7 +109,7 @@ impl Context {
             max_ping_interval_ns,
             last_offsets: [None; _],
             total_pauses_ns: [None; _],
-            notified_pause_ns: 0,
+            timestamp_lag_ns: 0,
         }
     }
 
@@ -160,6 +161,7 @@ impl Context {
         self.homes[home_index] = Home::Connected(Connection {
             offset: None,
             relay_name: String::new(),
+            attached_ns: 0,
             last_ping_ns: now_ns,
             next_ping_ns: u64::MAX,
             reply_timeout_ns: Some(now_ns + REPLY_TIMEOUT_NS),
@@ -189,9 +191,10 @@ impl Context {
         self.homes.iter().any(is_match)
     }
 
-    pub(crate) fn set_relay_name(&mut self, home_index: usize, relay_name: &str) {
+    pub(crate) fn record_attachment(&mut self, now_ns: u64, home_index: usize, relay_name: &str) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
             relay_name.clone_into(&mut connection.relay_name);
+            connection.attached_ns = now_ns;
             connection.ping_phase_ns =
                 FxBuildHasher.hash_one(relay_name) % self.max_ping_interval_ns;
         }
@@ -262,7 +265,7 @@ impl Context {
 
     /// Widens the offset of a home by a pause of its clock. The next round trip confirms the pause.
     pub(crate) fn handle_relay_pause(&mut self, now_ns: u64, home_index: usize, length_ns: u64) {
-        self.notified_pause_ns = self.notified_pause_ns.wrapping_add(length_ns);
+        self.timestamp_lag_ns = self.timestamp_lag_ns.wrapping_add(length_ns);
         if let Some(total_ns) = &mut self.total_pauses_ns[home_index] {
             *total_ns = total_ns.saturating_add(length_ns);
         }
@@ -284,7 +287,28 @@ impl Context {
     /// Returns the timestamp of a message from `origin_ns`. A message that a home took before it noticed a pause
     /// looks that much younger, so later timestamps omit the pause, and inherit no such age.
     pub(crate) fn create_timestamp(&self, origin_ns: u64) -> SendTimestamp {
-        SendTimestamp::from_ns(origin_ns.wrapping_sub(self.notified_pause_ns) as i64)
+        SendTimestamp::from_ns(self.get_timestamp_clock_ns(origin_ns) as i64)
+    }
+
+    /// Converts `time_ns` to the clock of the messages' timestamps.
+    pub(crate) fn get_timestamp_clock_ns(&self, time_ns: u64) -> u64 {
+        time_ns.wrapping_sub(self.timestamp_lag_ns)
+    }
+
+    /// Pings at a receiver's interval, and continues another core's timestamps from `timestamp_clock_ns`.
+    /// They omit the time since the export, like a pause.
+    pub(crate) fn resume_receiver(&mut self, now_ns: u64, timestamp_clock_ns: u64) {
+        self.timestamp_lag_ns = now_ns.wrapping_sub(timestamp_clock_ns);
+        self.max_ping_interval_ns = RECEIVER_PING_INTERVAL_NS;
+        for (home_index, _) in self.iter_attached() {
+            self.schedule_ping(now_ns + RECEIVER_PING_INTERVAL_NS, home_index);
+        }
+    }
+
+    /// Returns the relay of an attached home, and the time of its `Attached`.
+    pub(crate) fn get_attachment(&self, home_index: usize) -> Option<(&str, u64)> {
+        let Home::Connected(connection) = self.homes.get(home_index)? else { return None };
+        connection.offset.map(|_| (&*connection.relay_name, connection.attached_ns))
     }
 
     /// Distrusts every clock offset until a ping, which is sent now, has measured it again.

@@ -91,6 +91,15 @@ impl Inbox {
         self.queues.iter().any(|queue| !queue.is_empty())
     }
 
+    /// Like `!has_message`, and no message is held either.
+    pub(crate) fn is_empty(&self) -> bool {
+        !self.has_message() && self.held_messages.is_empty()
+    }
+
+    pub(crate) fn get_exclusive_ns(&self) -> Option<i64> {
+        self.exclusive_ns
+    }
+
     /// Removes the next entry that can be delivered, and also returns its `listing_index`. A
     /// provisional copy must leave the application `forwarding_ns` to pass it on.
     pub(crate) fn take_message(

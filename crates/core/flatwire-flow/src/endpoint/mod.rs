@@ -14,6 +14,7 @@ mod rank;
 mod receiver;
 mod sender;
 mod session;
+mod snapshot;
 
 use std::sync::Arc;
 
@@ -30,6 +31,7 @@ use self::operation::Operations;
 use self::rank::RankClock;
 use self::receiver::Receiver;
 use self::sender::Sender;
+pub use self::snapshot::{ResumedSession, SessionSnapshot};
 use crate::api::{ClientRequest, FlowInfo, FlowOperation, Rejection, RequestId, SessionKind};
 use crate::probe::CircuitReport;
 

@@ -1,10 +1,14 @@
 //! Reduces the statements of both ingresses to one answer and one outcome for each destination.
 
+mod snapshot;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS};
+use serde::{Deserialize, Serialize};
 
+pub(super) use self::snapshot::MessageSnapshot;
 use super::home::Context;
 use super::outcome_reports::OutcomeReports;
 use super::session::Session;
@@ -18,7 +22,7 @@ const RECEIPT_TIMEOUT_NS: u64 = 850 * NS_PER_MS;
 
 pub(super) type MessageKey = (FlowId, u64);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Answer {
     #[default]
     Unsent,
@@ -28,7 +32,7 @@ enum Answer {
 }
 
 /// What one ingress has reported about a message.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Attempt {
     answer: Answer,
     /// A connection ended before the answer, so a later negative statement may omit a sent copy.

@@ -10,7 +10,7 @@ use flatwire_model::NS_PER_MS;
 
 use super::MAX_HOME_COUNT;
 use crate::api::{SessionKind, SessionRank};
-use crate::clock::ClockOffset;
+use crate::clock::{ClockOffset, ClockShift};
 
 /// The response to a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +48,15 @@ pub(super) struct LocalRank {
 }
 
 impl LocalRank {
+    pub(crate) fn from_snapshot(rank: SessionRank, shift: ClockShift) -> Self {
+        let started_ns = shift.to_latest_signed_ns(rank.started_ns);
+        Self { rank: SessionRank { started_ns, ..rank }, raise_count: 0 }
+    }
+
+    pub(crate) fn get_rank(&self) -> SessionRank {
+        self.rank
+    }
+
     pub(crate) fn get_first_sequence(&self) -> u64 {
         self.rank.get_first_sequence()
     }

@@ -1,6 +1,7 @@
 //! The receiver session: subscription, merging of both homes' copies, and the age check.
 
 mod provisional;
+mod snapshot;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
@@ -12,6 +13,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::provisional::Listing;
+pub(super) use self::snapshot::ReceiverSnapshot;
 use super::home::Context;
 use super::inbox::Inbox;
 use super::rank::{FenceResponse, LocalRank};
@@ -205,22 +207,33 @@ impl Receiver {
                 .iter_attached()
                 .for_each(|(index, offset)| self.send_subscribe(context, index, offset)),
             response @ (FenceResponse::Yield | FenceResponse::Refused) => {
-                (self.is_fenced, self.has_yielded) = (true, response == FenceResponse::Refused);
-                self.flows.clear();
-                self.names.clear();
-                self.inbox.discard_messages();
+                self.has_yielded = response == FenceResponse::Refused;
+                self.end_session();
                 context.events.push_back(EndpointEvent::ReceiverFenced);
             }
         }
+    }
+
+    fn end_session(&mut self) {
+        self.is_fenced = true;
+        self.flows.clear();
+        self.names.clear();
+        self.inbox.discard_messages();
     }
 
     pub(crate) fn handle_flow_added(&mut self, home_index: usize, info: IncomingFlow) {
         if self.is_fenced {
             return;
         }
-        let flows = self.flows.entry(info.flow).or_default();
-        let others = flows.iter_mut().filter(|flow| *flow.info != info);
+        let flows = self.flows.get_mut(&info.flow).into_iter().flatten();
+        let others = flows.filter(|flow| *flow.info != info);
         self.timers.extend(others.filter_map(|flow| flow.remove_home(home_index)));
+        self.insert_flow(info).home_mask |= 1 << home_index;
+    }
+
+    /// Returns the flow of `info`, which is created if it is unknown.
+    fn insert_flow(&mut self, info: IncomingFlow) -> &mut Flow {
+        let flows = self.flows.entry(info.flow).or_default();
         let index = flows.iter().position(|flow| *flow.info == info).unwrap_or_else(|| {
             let NamedFlows { order, ids } = self.names.entry(create_name_key(&info)).or_default();
             ids.push(info.flow);
@@ -234,7 +247,7 @@ impl Receiver {
             }));
             flows.len() - 1
         });
-        flows[index].home_mask |= 1 << home_index;
+        &mut flows[index]
     }
 
     pub(crate) fn handle_flow_removed(&mut self, home_index: usize, id: FlowId) {

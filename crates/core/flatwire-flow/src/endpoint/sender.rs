@@ -1,5 +1,6 @@
 //! The sender sessions of one endpoint.
 
+mod snapshot;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowState, NS_PER_S, NS_PER_US};
 
+pub(super) use self::snapshot::SenderSnapshot;
 use self::succession::compute_move_ns;
 use super::home::{Context, Home};
 use super::operation::SessionStart;

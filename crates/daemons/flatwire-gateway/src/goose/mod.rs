@@ -29,6 +29,7 @@ use crate::arrival::ArrivalClock;
 use crate::departure::confirm_departure;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::flow::compute_interval_ns;
+use crate::handover::PacketIdentity;
 use crate::lan::LanStatus;
 use crate::receipt::Injection;
 use crate::service::Adapter;
@@ -128,7 +129,7 @@ impl GooseAdapter {
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
         scheduler.is_shared = self.uplink.flow.get_group().is_published;
         loop {
-            let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
+            let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             let frame = &buffer[..info.length];
             if !self.filter.matches(frame) {
                 if !info.is_outgoing {
@@ -157,7 +158,11 @@ impl GooseAdapter {
                     lan.expect_frame(time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
                 }
             }
-            if self.uplink.record_standby_frame(frame) {
+            let identify_frame =
+                || PacketIdentity::new(self.uplink.service.id, &frame[..ADDRESS_BYTES], frame);
+            if !self.uplink.flow.gate.admit_packet(&mut info.age, identify_frame).await
+                || self.uplink.record_standby_frame(frame)
+            {
                 continue;
             }
             let Some(summary) = summary else {

@@ -30,6 +30,7 @@ use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::departure::confirm_departure;
 use crate::device_socket::{PACKET_BUFFER_BYTES, PacketInfo};
+use crate::handover::PacketIdentity;
 use crate::lan::LanStatus;
 use crate::message::{Message, hash_text};
 use crate::neighbor::{Resolution, resolve_neighbor};
@@ -160,6 +161,21 @@ impl UdpAdapter {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
+    }
+
+    /// Lets the peers reach the sender of a datagram that the partner has passed on. A device that
+    /// answers requests stays unknown, since it may still owe the partner an answer.
+    fn record_client(&self, info: PacketInfo) {
+        let has_flow = self.uplink.service.flow.is_some();
+        if let (None, Some(source)) = (self.connect, info.source)
+            && (!has_flow || self.is_published)
+        {
+            let clients = &mut self.lock_state().clients;
+            if !has_flow {
+                *clients = ClientTable::default();
+            }
+            let _ = clients.record_datagram(Instant::now(), source, info.local_address);
+        }
     }
 
     /// `destination` is that of the socket at which `datagram` arrived.
@@ -360,9 +376,19 @@ async fn read_datagrams(
 ) {
     let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
     loop {
-        let info = socket.socket.receive_packet(&mut buffer, &mut clock).await;
+        let mut info = socket.socket.receive_packet(&mut buffer, &mut clock).await;
+        let Some(uplink) = adapter.upgrade().map(|adapter| adapter.uplink.clone()) else { return };
+        let datagram = &buffer[..info.length];
+        let identify_datagram = || {
+            let source = info.source.map(|source| source.to_string()).unwrap_or_default();
+            PacketIdentity::new(uplink.service.id, source.as_bytes(), datagram)
+        };
+        let is_new = uplink.flow.gate.admit_packet(&mut info.age, identify_datagram).await;
         let Some(adapter) = adapter.upgrade() else { return };
-        adapter.forward_datagram(&buffer[..info.length], info, destination);
+        match is_new {
+            true => adapter.forward_datagram(datagram, info, destination),
+            false => adapter.record_client(info),
+        }
     }
 }
 

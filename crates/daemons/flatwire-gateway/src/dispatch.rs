@@ -1,0 +1,260 @@
+//! The groups of one gateway, and the dispatch of the endpoint's deliveries and events to them.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use flatwire_client::{Client, Delivery, EndpointEvent, FlowId, Rejection};
+use flatwire_flow::probe::is_probe;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use crate::alarm::{AlarmKind, Alarms};
+use crate::catalog::{Catalog, GroupEntry};
+use crate::group::{RunningGroup, Stage};
+use crate::handover::{PacketList, ReceivedState};
+use crate::monitor::GroupDirectory;
+use crate::receipt::{Injection, report_outcomes};
+
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A group, with the tasks that serve its flows while this gateway is active.
+struct GroupHandle {
+    entry: Arc<GroupEntry>,
+    running: Arc<RunningGroup>,
+    /// The messages that have no outcome yet. Their flow's rate limits their number.
+    outcome_queue: Option<mpsc::UnboundedSender<(Delivery, Injection)>>,
+    outcome_task: JoinSet<()>,
+    tasks: JoinSet<()>,
+}
+
+impl GroupHandle {
+    fn start_flows(&mut self, client: &Client) {
+        let ((queue, injections), receiver) = (mpsc::unbounded_channel(), client.clone());
+        self.outcome_queue = Some(queue);
+        self.outcome_task.spawn(report_outcomes(injections, move |delivery, is_delivered| {
+            receiver.acknowledge_delivery(delivery, is_delivered)
+        }));
+        self.tasks.spawn(self.running.clone().check_peers(client.clone()));
+        if self.entry.group.flow.is_some() {
+            self.tasks.spawn(self.running.flow.clone().maintain_flow(client.clone()));
+            self.tasks.spawn(self.running.clone().send_probes());
+        }
+    }
+}
+
+impl Drop for GroupHandle {
+    fn drop(&mut self) {
+        self.running.stop_services();
+    }
+}
+
+/// The services of one period on standby, and of the active period after it. Dropping it closes their sockets.
+pub(crate) struct Services {
+    endpoint: Arc<str>,
+    catalogs: watch::Receiver<Arc<Catalog>>,
+    /// By the name of their flows.
+    groups: HashMap<String, GroupHandle>,
+    is_active: bool,
+    alarms: Arc<Alarms>,
+    directory: GroupDirectory,
+}
+
+impl Services {
+    pub(crate) fn start(
+        endpoint: &str,
+        catalogs: watch::Receiver<Arc<Catalog>>,
+        alarms: &Arc<Alarms>,
+        directory: &GroupDirectory,
+    ) -> Self {
+        let mut services = Self {
+            endpoint: endpoint.into(),
+            catalogs,
+            groups: HashMap::new(),
+            is_active: false,
+            alarms: alarms.clone(),
+            directory: directory.clone(),
+        };
+        services.apply_catalog(None);
+        services
+    }
+
+    /// Starts, changes and stops the groups that differ from the latest catalog.
+    fn apply_catalog(&mut self, client: Option<&Client>) {
+        let catalog = self.catalogs.borrow_and_update().clone();
+        let is_obsolete = |name: &String, handle: &mut GroupHandle| {
+            catalog.0.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
+        };
+        for (name, handle) in self.groups.extract_if(is_obsolete) {
+            handle.running.retire_services();
+            self.alarms.remove_flow(&name);
+        }
+        for (name, entry) in &catalog.0 {
+            if let Some(handle) = self.groups.get_mut(name) {
+                if !Arc::ptr_eq(&std::mem::replace(&mut handle.entry, entry.clone()), entry) {
+                    handle.running.apply_entry(entry);
+                }
+                continue;
+            }
+            let running = RunningGroup::start(entry, self.endpoint.clone(), self.alarms.clone());
+            if self.is_active {
+                running.advance_stage(Stage::Active, Duration::ZERO);
+            }
+            let mut handle = GroupHandle {
+                entry: entry.clone(),
+                running,
+                outcome_queue: None,
+                outcome_task: JoinSet::new(),
+                tasks: JoinSet::new(),
+            };
+            client.inspect(|client| handle.start_flows(client));
+            self.groups.insert(name.clone(), handle);
+        }
+        let groups = self.groups.values().map(|handle| Arc::downgrade(&handle.running));
+        self.directory.send_replace(groups.collect());
+    }
+
+    pub(crate) async fn follow_catalogs(&mut self) -> std::convert::Infallible {
+        loop {
+            self.catalogs.changed().await.expect("run_gateway holds a sender");
+            self.apply_catalog(None);
+        }
+    }
+
+    /// No gateway may have been active for `gap_duration`.
+    pub(crate) fn open_sockets(&mut self, gap_duration: Duration) {
+        self.is_active = true;
+        for group in self.iter_running() {
+            group.advance_stage(Stage::Active, gap_duration);
+            group.flow.gate.open();
+        }
+    }
+
+    pub(crate) fn start_serving(&mut self, client: &Client) {
+        self.groups.values_mut().for_each(|handle| handle.start_flows(client));
+        self.alarms
+            .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
+    }
+
+    fn iter_running(&self) -> impl Iterator<Item = &Arc<RunningGroup>> {
+        self.groups.values().map(|handle| &handle.running)
+    }
+
+    pub(crate) fn start_recording(&self) {
+        self.iter_running().for_each(|group| group.flow.gate.start_recording());
+    }
+
+    /// Stops reading packets and sending probes. Lists each group's packets of the last `max_age` before `export_time`.
+    pub(crate) fn stop_sending(
+        &mut self,
+        export_time: Instant,
+        max_age: Duration,
+    ) -> BTreeMap<String, PacketList> {
+        let lists = self.groups.iter_mut().map(|(name, handle)| {
+            handle.tasks.abort_all();
+            handle.running.flow.gate.close();
+            (name.clone(), handle.running.flow.gate.list_packets(export_time, max_age))
+        });
+        lists.filter(|(_, packets)| !packets.is_empty()).collect()
+    }
+
+    /// Opens the sockets of [`Stage::Overlap`], in which the packets then wait.
+    pub(crate) async fn start_overlap(&self) {
+        for group in self.iter_running() {
+            group.flow.gate.close();
+            group.advance_stage(Stage::Overlap, Duration::ZERO);
+        }
+        while self.iter_running().any(|group| group.has_queued_services()) {
+            tokio::time::sleep(QUEUE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Continues the partner's sessions in `client`.
+    pub(crate) fn resume_sessions(&self, client: &Client, received: ReceivedState) {
+        let ReceivedState { mut state, export_time, listing_start } = received;
+        for resumed in client.resume_sessions(state.sessions, export_time.elapsed()) {
+            if let Some(handle) = self.groups.get(&resumed.sender.get_info().name) {
+                handle.running.flow.resume_sender(client, resumed);
+            }
+        }
+        for (name, handle) in &self.groups {
+            let packets = state.packets.remove(name).unwrap_or_default();
+            handle.running.flow.gate.skip_packets(packets, export_time, listing_start);
+        }
+    }
+
+    /// Returns when another client has fenced this one.
+    pub(crate) async fn serve(&mut self, client: &Client) {
+        let mut catalogs = self.catalogs.clone();
+        loop {
+            tokio::select! {
+                result = client.forward_message(|delivery| self.dispatch_delivery(delivery)) => {
+                    if result.is_none() {
+                        return;
+                    }
+                }
+                event = client.next_event() => match event {
+                    None | Some(EndpointEvent::FlowEnded { reason: Rejection::Fenced, .. }) => return,
+                    Some(event) => self.dispatch_event(event),
+                },
+                Ok(()) = catalogs.changed() => self.apply_catalog(Some(client)),
+            }
+        }
+    }
+
+    /// Returns false if no service takes the message, and else `None`, since its outcome follows later.
+    fn dispatch_delivery(&self, delivery @ Delivery { flow, .. }: &Delivery) -> Option<bool> {
+        let handle = self.groups.get(&flow.name).context("no service has that flow");
+        let result =
+            handle.and_then(|handle| Ok((handle, handle.running.dispatch_delivery(delivery)?)));
+        match result {
+            Ok((handle, injection)) => {
+                let _ = handle.outcome_queue.as_ref()?.send((delivery.clone(), injection));
+                None
+            }
+            // The peer may have a new version first. If that lasts, it raises `peer_lost`.
+            Err(_)
+                if is_probe(true, &delivery.payload) && !self.groups.contains_key(&flow.name) =>
+            {
+                Some(false)
+            }
+            Err(error) => {
+                let detail = format_args!(
+                    "a message of flow {:?} from {:?}: {error}",
+                    flow.name, flow.source
+                );
+                self.alarms.raise(AlarmKind::MessageUnexpected, detail);
+                Some(false)
+            }
+        }
+    }
+
+    fn dispatch_event(&self, event: EndpointEvent) {
+        match event {
+            EndpointEvent::FlowState { flow, state } => {
+                for group in self.iter_groups(flow) {
+                    group.flow.report_state(state);
+                    group.supervision.change.notify_one();
+                }
+            }
+            EndpointEvent::FlowEnded { flow, .. } => {
+                for group in self.iter_groups(flow) {
+                    group.flow.handle_flow_closed();
+                    group.supervision.change.notify_one();
+                }
+            }
+            EndpointEvent::Detached { reason, .. } => {
+                self.alarms.raise(AlarmKind::RelayRefused, reason)
+            }
+            _ => {}
+        }
+    }
+
+    fn iter_groups(&self, id: FlowId) -> impl Iterator<Item = &RunningGroup> {
+        let groups = self.groups.values().map(|handle| &*handle.running);
+        groups.filter(move |group| {
+            group.flow.get_sender().is_some_and(|sender| sender.get_info().flow == id)
+        })
+    }
+}
