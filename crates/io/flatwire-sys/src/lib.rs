@@ -11,6 +11,7 @@ pub mod interrupts;
 pub mod local_stream;
 pub mod memory;
 pub mod netlink;
+pub mod precise_timer;
 pub mod priority;
 pub mod supervision;
 pub mod tcp;

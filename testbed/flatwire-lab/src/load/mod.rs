@@ -6,6 +6,7 @@ mod shard;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use assignment::{assign_endpoints, plan_threads};
 use flatwire_client::RelayAddress;
@@ -36,6 +37,11 @@ pub(crate) struct LoadOptions {
     pub skipped_ns: u64,
     /// The requests for the initial flows are spread over this interval.
     pub open_interval_ns: Range<u64>,
+    /// The endpoints stay attached for this long after the recording has ended.
+    pub detach_delay: Duration,
+    /// Whether each action has a wake-up of its own. Otherwise those of one millisecond share one, up to
+    /// 2 ms late, which would spread a burst over the hosts.
+    pub has_precise_timers: bool,
     pub sink: ObservationSink,
 }
 
@@ -51,6 +57,8 @@ impl LoadOptions {
             is_local_endpoint: vec![true; network.endpoints.len()],
             skipped_ns: 0,
             open_interval_ns: 0..0,
+            detach_delay: Duration::ZERO,
+            has_precise_timers: false,
             sink: Arc::new(|_| Ok(())),
         }
     }
@@ -105,6 +113,11 @@ impl LoadDriver {
 
     pub(crate) fn start_replay(&self, start_ns: u64) {
         self.broadcast_input(|| ShardInput::Start(start_ns));
+    }
+
+    /// Discards all later observations. The endpoints keep running.
+    pub(crate) fn stop_recording(&self) {
+        self.broadcast_input(|| ShardInput::StopRecording);
     }
 
     pub(crate) fn inject_fault(&self, step: FaultStep) {

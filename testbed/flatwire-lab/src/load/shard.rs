@@ -11,6 +11,7 @@ use flatwire_flow::api::{ClientRequest, RelayEvent};
 use flatwire_host_trace::ClientHost;
 use flatwire_model::RelayId;
 use flatwire_replay::{ConnectionId, FaultStep, Observation, Replay, ReplayOutput, ReplayProgress};
+use flatwire_sys::precise_timer::PreciseTimer;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -35,6 +36,7 @@ pub(super) enum ShardInput {
     DelayedOutput(ReplayOutput),
     Start(u64),
     Fault(FaultStep),
+    StopRecording,
     Stop,
 }
 
@@ -53,6 +55,7 @@ pub(super) struct Shard {
     inputs: mpsc::UnboundedReceiver<ShardInput>,
     progress: watch::Sender<ReplayProgress>,
     recorded_host: Option<RecordedHost>,
+    is_recording: bool,
 }
 
 impl Shard {
@@ -68,6 +71,7 @@ impl Shard {
             inputs,
             progress,
             recorded_host: None,
+            is_recording: true,
         }
     }
 
@@ -94,11 +98,20 @@ impl Shard {
     ) -> anyhow::Result<Vec<Observation>> {
         let mut batch = Vec::new();
         let mut is_stopped = false;
+        let mut timer = self.options.has_precise_timers.then(PreciseTimer::new).transpose()?;
         while !is_stopped {
             let due_ns = self.replay.poll_timeout().map(|time_ns| time_ns.max(read_clock_ns()));
             let duration =
                 due_ns.map_or(IDLE_TIMEOUT, |time_ns| get_time_until(self.get_resume_ns(time_ns)));
-            timeout(duration, self.inputs.recv_many(&mut batch, INPUT_BATCH_SIZE)).await.ok();
+            let receive_inputs = self.inputs.recv_many(&mut batch, INPUT_BATCH_SIZE);
+            match &mut timer {
+                None => drop(timeout(duration, receive_inputs).await),
+                Some(timer) => tokio::select! {
+                    biased;
+                    _ = receive_inputs => {}
+                    result = timer.sleep_for(duration) => result?,
+                },
+            }
             for input in batch.drain(..) {
                 is_stopped |= matches!(input, ShardInput::Stop);
                 let input = match &mut self.recorded_host {
@@ -123,7 +136,7 @@ impl Shard {
     }
 
     fn flush_outputs(&mut self, observations: &mut Vec<Observation>) -> anyhow::Result<()> {
-        observations.extend(self.replay.drain_observations());
+        observations.extend(self.replay.drain_observations().filter(|_| self.is_recording));
         (self.options.sink)(observations)?;
         while let Some(output) = self.replay.poll_output() {
             match &mut self.recorded_host {
@@ -157,6 +170,7 @@ impl Shard {
             ShardInput::DelayedOutput(output) => self.perform_output(output)?,
             ShardInput::Start(start_ns) => self.replay.start_replay(start_ns),
             ShardInput::Fault(step) => self.replay.handle_fault(read_clock_ns(), step),
+            ShardInput::StopRecording => self.is_recording = false,
             ShardInput::Stop => {}
         }
         Ok(())

@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use flatwire_admission::Plan;
 use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
-use flatwire_model::{CircuitTable, Credential, DirectedLinkId, NodeId, RelayId, Schedule};
+use flatwire_model::{
+    CircuitTable, Credential, DirectedLinkId, MAX_CLIENT_LATENCY_NS, NodeId, RelayId, Schedule,
+};
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{Flow, PlanArguments, Scenario};
 use flatwire_setup::create_certificate;
@@ -52,7 +54,7 @@ pub struct BundleArguments {
     /// latency is then emulated, which would take up to 0.8 cores of a relay's host
     #[arg(long)]
     pub no_added_latency: bool,
-    /// Lower limit of the one-way latency between two hosts
+    /// Lower limit of the one-way latency between two hosts, for links and for clients
     #[arg(long, value_name = "US", default_value_t = 0)]
     pub network_min_latency_us: u32,
     /// Upper limit of the one-way latency of the fastest cells between two hosts
@@ -135,6 +137,11 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
     );
     let mut relay_hosts = assign_relays(network, &hosts);
     let network_latency_ns = u64::from(arguments.network_latency_us) * 1_000;
+    let min_latency_ns =
+        (u64::from(arguments.network_min_latency_us) * 1_000).min(network_latency_ns);
+    for relay in &mut network.relays {
+        relay.min_client_latency_ns = min_latency_ns.min(MAX_CLIENT_LATENCY_NS);
+    }
     for link in &mut network.links {
         let [first_host, second_host] = link.relays.map(|relay| relay_hosts[relay.to_index()]);
         if first_host == second_host {
@@ -145,8 +152,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
             let fiber_ns = if arguments.no_added_latency { 0 } else { link.latency_ns };
             link.latency_ns = fiber_ns.max(network_latency_ns);
             declare_min_latency(link, network_latency_ns);
-            link.min_latency_ns +=
-                (u64::from(arguments.network_min_latency_us) * 1_000).min(network_latency_ns);
+            link.min_latency_ns += min_latency_ns;
             let emulated_ns = link.latency_ns - network_latency_ns;
             link.floor_latency_ns = (arguments.network_floor_latency_us)
                 .map(|floor_us| emulated_ns + u64::from(floor_us) * 1_000)

@@ -36,7 +36,7 @@ struct Packet {
 pub(super) struct Peer {
     address: SocketAddrV4,
     pub is_reference: bool,
-    /// Whether it runs a neighbor of a local relay, or a home relay of a local endpoint.
+    /// Whether it runs a neighbor of a local relay, a home relay of a local client, or a client of a local relay.
     pub is_neighbor: bool,
     /// When the request of the latest successful exchange was sent.
     reached_ns: Option<u64>,
@@ -60,7 +60,7 @@ impl Peer {
 
 pub(super) struct EchoService {
     threads: ThreadGroup<anyhow::Result<RoundTrips>>,
-    /// The best sample so far of each reference host.
+    /// For each reference host, the sample that gives its clock's current offset best.
     pub best_samples: watch::Receiver<BTreeMap<usize, ClockSample>>,
 }
 
@@ -180,7 +180,7 @@ impl Echo {
         let is_first_reply = peer.reached_ns.is_none();
         peer.reached_ns = peer.reached_ns.max(Some(sent_ns));
         if peer.is_neighbor && sent_ns >= self.start_ns {
-            for record in peer.round_trips.add_exchange(index, sent_ns..now_ns) {
+            for record in peer.round_trips.add_exchange(index, sent_ns..now_ns, remote_ns) {
                 self.journal.append_record(&record)?;
             }
         }
@@ -197,9 +197,7 @@ impl Echo {
         if is_first_reply {
             self.journal.append_record(&Record::Clock { peer: index, sample })?;
         }
-        let keep_better = |best: &mut ClockSample| {
-            *best = std::cmp::min_by_key(*best, sample, |sample| sample.round_trip_ns)
-        };
+        let keep_better = |best: &mut ClockSample| *best = best.select_better(sample);
         keep_better(peer.best_sample.get_or_insert(sample));
         self.best_samples
             .send_modify(|samples| keep_better(samples.entry(index).or_insert(sample)));

@@ -34,8 +34,9 @@ use crate::threads::ThreadGroup;
 
 /// Preparation ends this long before the start time, which covers the difference between clocks.
 const PREPARATION_MARGIN_NS: u64 = NS_PER_S;
-/// The relays outlive the recording by this long, so that no other host records their stop as a fault.
-const STOP_DELAY: Duration = Duration::from_secs(2);
+/// The endpoints outlive the recording by this long, and the relays the endpoints, so that no other
+/// host records their stop as a fault.
+const STOP_DELAY: Duration = Duration::from_secs(1);
 const SYNC_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The options of `lab host`.
@@ -208,15 +209,18 @@ impl<'a> HostRun<'a> {
             .iter_directions()
             .filter(|&direction| self.is_local(network.get_sender(direction)));
         let neighbors = outgoing.map(|direction| network.get_receiver(direction));
-        let endpoints = network
-            .endpoints
-            .iter()
-            .zip(&bundle.layout.endpoint_hosts)
-            .filter(|(_, host)| **host == self.host);
-        let homes = endpoints.flat_map(|(endpoint, _)| endpoint.home_relays.iter().copied());
-        let planners = self.list_local_planners().into_iter();
-        let homes = homes.chain(planners.map(|planner| network.planners[planner.to_index()].relay));
-        for host in neighbors.chain(homes).map(|relay| bundle.get_relay_host(relay)) {
+        let endpoints = network.endpoints.iter().zip(&bundle.layout.endpoint_hosts);
+        let homes = endpoints
+            .flat_map(|(endpoint, &host)| endpoint.home_relays.iter().map(move |&id| (host, id)));
+        let planners = network.planners.iter().enumerate().map(|(index, planner)| {
+            (bundle.get_node_host(NodeId::Planner(PlannerId::from_index(index))), planner.relay)
+        });
+        // A client's host sends no request while it stalls, so only the relay's requests show that.
+        let attached = homes.chain(planners).filter_map(|(host, relay)| match host == self.host {
+            true => Some(bundle.get_relay_host(relay)),
+            false => self.is_local(relay).then_some(host),
+        });
+        for host in neighbors.map(|relay| bundle.get_relay_host(relay)).chain(attached) {
             peers.entry(host).or_insert_with(|| create_peer(host)).is_neighbor = true;
         }
         peers.remove(&self.host);
@@ -319,6 +323,8 @@ impl<'a> HostRun<'a> {
         }
         options.is_local_endpoint =
             self.bundle.layout.endpoint_hosts.iter().map(|&host| host == self.host).collect();
+        options.detach_delay = STOP_DELAY;
+        options.has_precise_timers = cluster.get_local_relays().is_empty();
         if self.attempt > 0 {
             options.skipped_ns =
                 (read_clock_ns() + PREPARATION_MARGIN_NS).saturating_sub(self.agreed_start_ns);
@@ -334,12 +340,11 @@ impl<'a> HostRun<'a> {
     }
 
     /// Returns the start time on this host's clock. It is read on the first reference host's clock,
-    /// so that bursts coincide.
+    /// so that bursts coincide, and so it moves as the two clocks drift.
     fn get_local_start_ns(&self, echo: &EchoService) -> u64 {
         let samples = echo.best_samples.borrow();
-        samples.get(&self.bundle.list_reference_hosts()[0]).map_or(self.agreed_start_ns, |sample| {
-            self.agreed_start_ns + sample.local_ns - sample.remote_ns
-        })
+        let sample = samples.get(&self.bundle.list_reference_hosts()[0]);
+        sample.map_or(self.agreed_start_ns, |sample| sample.to_local_ns(self.agreed_start_ns))
     }
 
     /// Returns the interval in which all hosts request the initial flows. A flow that is requested
@@ -376,9 +381,9 @@ impl<'a> HostRun<'a> {
             _ => None,
         };
         sleep_until(deadline_ns).await;
-        let start_ns = self.get_local_start_ns(echo);
+        let get_start_ns = || self.get_local_start_ns(echo);
         let mut recording =
-            session.replay_from(start_ns, &self.output_directory.join("captures")).await?;
+            session.replay_from(get_start_ns, &self.output_directory.join("captures")).await?;
         let name = format!("host {} ready at the start time", self.arguments.host);
         let error = error.filter(|_| self.attempt == 0);
         recording.run_info.checks.extend(error.map(|detail| Check {

@@ -26,7 +26,8 @@ pub(super) struct Incarnation {
     /// The largest error of a time in `observations`.
     pub clock_error_ns: u64,
     pub outages: Vec<(usize, Range<u64>)>,
-    pub slow_exchanges: Vec<(usize, Range<u64>)>,
+    /// The peer, the interval, and the time of the answer on the peer's clock.
+    pub slow_exchanges: Vec<(usize, Range<u64>, Option<u64>)>,
     pub slow_intervals: Vec<(usize, Range<u64>)>,
     pub activity: Vec<(u64, Counters)>,
     /// Absent if the host was killed before the end.
@@ -126,8 +127,11 @@ impl Incarnation {
                 Record::Outage { peer, time_ns } => {
                     self.outages.push((peer, convert_range(time_ns)))
                 }
-                Record::SlowExchange { peer, time_ns } => {
-                    self.slow_exchanges.push((peer, convert_range(time_ns)))
+                Record::UntimedSlowExchange { peer, time_ns } => {
+                    self.slow_exchanges.push((peer, convert_range(time_ns), None))
+                }
+                Record::SlowExchange { peer, time_ns, remote_ns } => {
+                    self.slow_exchanges.push((peer, convert_range(time_ns), Some(remote_ns)))
                 }
                 Record::HighLatency { peer, time_ns } => {
                     self.slow_intervals.push((peer, convert_range(time_ns)))

@@ -48,8 +48,8 @@ pub(super) enum Record {
         peer: usize,
         time_ns: Range<u64>,
     },
-    /// An echo exchange with `peer` took the whole interval.
-    SlowExchange {
+    /// [`Self::SlowExchange`] as releases up to 0.11.0 wrote it.
+    UntimedSlowExchange {
         peer: usize,
         time_ns: Range<u64>,
     },
@@ -67,6 +67,12 @@ pub(super) enum Record {
     Activity {
         time_ns: u64,
         counters: Counters,
+    },
+    /// An echo exchange with `peer` took the whole interval. It answered at `remote_ns` on its own clock.
+    SlowExchange {
+        peer: usize,
+        time_ns: Range<u64>,
+        remote_ns: u64,
     },
 }
 

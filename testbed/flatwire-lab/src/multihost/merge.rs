@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -91,16 +92,20 @@ fn write_slow_exchanges(
     output_directory: &Path,
 ) -> Result<(), FileError> {
     let hosts = &bundle.layout.hosts;
+    let timebases = &BTreeMap::from_iter(
+        incarnations.iter().map(|incarnation| (incarnation.host, &incarnation.timebase)),
+    );
     let rows = incarnations.iter().flat_map(|incarnation| {
         let host = &hosts[incarnation.host].address;
-        incarnation
-            .slow_exchanges
-            .iter()
-            .map(move |(peer, time_ns)| (host, &hosts[*peer].address, time_ns.start, time_ns.end))
+        incarnation.slow_exchanges.iter().map(move |(peer, Range { start, end }, remote_ns)| {
+            let answered_ns = remote_ns.zip(timebases.get(peer));
+            let answered_ns = answered_ns.map(|(time_ns, clock)| clock.convert_time(time_ns));
+            (host, &hosts[*peer].address, start, end, answered_ns)
+        })
     });
     write_table(
         &output_directory.join("slow_exchanges.csv"),
-        &["host", "peer", "start_ns", "end_ns"],
+        &["host", "peer", "start_ns", "end_ns", "answered_ns"],
         rows,
     )
 }

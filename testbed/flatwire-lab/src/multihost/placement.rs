@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{HostPool, estimate_host_loads};
-use flatwire_model::{EndpointId, FlowClass, Network, RelayId, SiteId};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, Network, RelayId, SiteId};
 use flatwire_scenario::Scenario;
 
 use super::hosts::{Host, HostRole, list_host_indices};
@@ -66,47 +66,79 @@ pub(super) fn match_hosts_to_schedules(
     relay_hosts.iter_mut().for_each(|host| *host = replacements[host]);
 }
 
-/// Returns the load host of each site that has endpoints or a planner, or nothing without load hosts.
-/// A site stays whole, so each relay needs one attachment. The busiest sites get the most cores.
-fn assign_sites(scenario: &Scenario, hosts: &[Host]) -> BTreeMap<SiteId, usize> {
+/// Returns, by site, the load of the clients whose first home is each of its relays. A relay without
+/// an endpoint or a planner is absent.
+fn compute_client_weights(scenario: &Scenario) -> Vec<Vec<(RelayId, f64)>> {
     let network = &scenario.network;
     let homes = network.endpoints.iter().flat_map(|endpoint| &endpoint.home_relays);
-    let mut weights = BTreeMap::<SiteId, f64>::new();
-    for &relay in BTreeSet::from_iter(homes) {
-        *weights.entry(network.get_relay(relay).site).or_default() += MESSAGE_RATE_PER_ATTACHMENT;
-    }
+    let mut weights = BTreeMap::from_iter(homes.map(|&relay| (relay, MESSAGE_RATE_PER_ATTACHMENT)));
     for planner in &network.planners {
-        weights.entry(network.get_relay(planner.relay).site).or_default();
+        weights.entry(planner.relay).or_default();
     }
+    let mut add_weight = |spec: &FlowSpec, weight: f64| {
+        for &endpoint in std::iter::once(&spec.source).chain(&spec.destinations) {
+            *weights.entry(get_first_home(network, endpoint)).or_default() += weight;
+        }
+    };
     for message in &scenario.messages {
         let spec = &scenario.flows[message.flow_index as usize].spec;
-        for &endpoint in std::iter::once(&spec.source).chain(&spec.destinations) {
-            let site = network.get_relay(get_first_home(network, endpoint)).site;
-            *weights.entry(site).or_default() += 1.0 / scenario.manifest.duration_s;
-        }
+        add_weight(spec, 1.0 / scenario.manifest.duration_s);
     }
     // All alarms may fire at once, which the mean rate of messages does not show.
     for flow in scenario.flows.iter().filter(|flow| flow.spec.class == FlowClass::Alarm) {
-        for &endpoint in std::iter::once(&flow.spec.source).chain(&flow.spec.destinations) {
-            let site = network.get_relay(get_first_home(network, endpoint)).site;
-            *weights.entry(site).or_default() += MESSAGE_RATE_PER_ALARM_FLOW;
-        }
+        add_weight(&flow.spec, MESSAGE_RATE_PER_ALARM_FLOW);
     }
-    let mut sites = Vec::from_iter(weights);
-    sites.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let mut sites = BTreeMap::<SiteId, Vec<_>>::new();
+    for (relay, weight) in weights {
+        sites.entry(network.get_relay(relay).site).or_default().push((relay, weight));
+    }
+    sites.into_values().collect()
+}
+
+fn sum_weights(relays: &[(RelayId, f64)]) -> f64 {
+    relays.iter().map(|(_, weight)| weight).sum()
+}
+
+/// Returns one group for each site, and divides the busiest sites until there are `group_count`.
+/// A group's relays are consecutive, since a relay needs an attachment for each group that uses it.
+fn divide_sites(sites: &[Vec<(RelayId, f64)>], group_count: usize) -> Vec<&[(RelayId, f64)]> {
+    let mut parts = Vec::from_iter(sites.iter().map(|relays| (&relays[..], 1)));
+    for _ in sites.len()..group_count {
+        let compute_share = |(relays, count): &(&[_], usize)| sum_weights(relays) / *count as f64;
+        let divisible = parts.iter_mut().filter(|(relays, count)| *count < relays.len());
+        let busiest =
+            divisible.max_by(|left, right| compute_share(left).total_cmp(&compute_share(right)));
+        let Some((_, count)) = busiest else { break };
+        *count += 1;
+    }
+    let groups = parts.into_iter().flat_map(|(relays, count)| {
+        let get_start = move |index: usize| index * relays.len() / count;
+        (0..count).map(move |index| &relays[get_start(index)..get_start(index + 1)])
+    });
+    groups.collect()
+}
+
+/// Returns the load host of the clients whose first home is each relay, or nothing without load hosts.
+/// The busiest groups get the most cores.
+fn assign_load_hosts(scenario: &Scenario, hosts: &[Host]) -> BTreeMap<RelayId, usize> {
     let mut loads = Vec::from_iter(
         list_host_indices(hosts, HostRole::Load).into_iter().map(|host| (host, 0.0)),
     );
-    let assignments = sites.into_iter().filter_map(|(site, weight)| {
+    let sites = compute_client_weights(scenario);
+    let mut groups = divide_sites(&sites, loads.len());
+    groups.sort_by(|left, right| sum_weights(right).total_cmp(&sum_weights(left)));
+    let assignments = groups.into_iter().filter_map(|relays| {
+        let weight = sum_weights(relays);
         let compute_share =
             |&(host, load): &(usize, f64)| (load + weight) / f64::from(hosts[host].core_count);
         let (host, load) = loads
             .iter_mut()
             .min_by(|left, right| compute_share(left).total_cmp(&compute_share(right)))?;
         *load += weight;
-        Some((site, *host))
+        let host = *host;
+        Some(relays.iter().map(move |&(relay, _)| (relay, host)))
     });
-    assignments.collect()
+    assignments.flatten().collect()
 }
 
 fn get_first_home(network: &Network, endpoint: EndpointId) -> RelayId {
@@ -114,17 +146,16 @@ fn get_first_home(network: &Network, endpoint: EndpointId) -> RelayId {
 }
 
 /// Returns the host of each endpoint and of each planner. An endpoint runs on the load host of its
-/// first home's site, or else with that home. Without proxies, a planner runs with its relay.
+/// first home, or else with that home. Without proxies, a planner runs with its relay.
 pub(super) fn assign_clients(
     scenario: &Scenario,
     hosts: &[Host],
     relay_hosts: &[usize],
     has_proxies: bool,
 ) -> [Vec<usize>; 2] {
-    let (network, site_hosts) = (&scenario.network, assign_sites(scenario, hosts));
-    let get_client_host = |relay: RelayId| {
-        *site_hosts.get(&network.get_relay(relay).site).unwrap_or(&relay_hosts[relay.to_index()])
-    };
+    let (network, load_hosts) = (&scenario.network, assign_load_hosts(scenario, hosts));
+    let get_client_host =
+        |relay: RelayId| *load_hosts.get(&relay).unwrap_or(&relay_hosts[relay.to_index()]);
     let mut planner_hosts = list_host_indices(hosts, HostRole::Planner).into_iter().cycle();
     let planners = network.planners.iter().map(|planner| match has_proxies {
         true => planner_hosts.next().unwrap_or_else(|| get_client_host(planner.relay)),
@@ -170,6 +201,19 @@ mod tests {
         let [endpoint_hosts, planner_hosts] = assign_clients(&scenario, &hosts, &[0; 6], true);
         assert_eq!(endpoint_hosts, [1, 1, 2, 2, 3, 3, 1, 3]);
         assert_eq!(planner_hosts, [4, 5, 6]);
+    }
+
+    #[test]
+    fn further_load_hosts_divide_the_busiest_sites() {
+        let create_site = |weight| Vec::from_iter((0..5).map(|index| (RelayId(index), weight)));
+        let sites = [1.0, 2.5, 1.1].map(create_site);
+        let list_sizes = |group_count| {
+            Vec::from_iter(divide_sites(&sites, group_count).iter().map(|relays| relays.len()))
+        };
+        assert_eq!(list_sizes(2), [5, 5, 5]);
+        assert_eq!(list_sizes(5), [5, 1, 2, 2, 5]);
+        assert_eq!(list_sizes(6), [5, 1, 2, 2, 2, 3]);
+        assert_eq!(list_sizes(99), [1; 15]);
     }
 
     #[test]

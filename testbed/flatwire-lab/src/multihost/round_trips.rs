@@ -25,11 +25,13 @@ impl RoundTripLog {
         Self { declared_ns, samples_ns: Vec::new(), slow_interval: None }
     }
 
-    /// Adds an exchange with `peer` that took `time_ns`, and returns the records for the journal.
+    /// Adds an exchange with `peer` that took `time_ns` and was answered at `remote_ns`, and returns
+    /// the records for the journal.
     pub(crate) fn add_exchange(
         &mut self,
         peer: usize,
         time_ns: Range<u64>,
+        remote_ns: u64,
     ) -> impl Iterator<Item = Record> + use<> {
         let (sent_ns, round_trip_ns) = (time_ns.start, time_ns.end - time_ns.start);
         self.samples_ns.push(round_trip_ns);
@@ -40,7 +42,7 @@ impl RoundTripLog {
         let interval = self.slow_interval.get_or_insert(sent_ns..sent_ns);
         interval.end = interval.end.max(sent_ns);
         (excess_ns > MIN_RECORDED_EXCESS_NS)
-            .then_some(Record::SlowExchange { peer, time_ns })
+            .then_some(Record::SlowExchange { peer, time_ns, remote_ns })
             .into_iter()
     }
 
@@ -92,7 +94,7 @@ mod tests {
         let mut log = RoundTripLog::new(3 * NS_PER_MS);
         let exchanges = (0..).step_by(100).zip(round_trips_ms);
         Vec::from_iter(exchanges.flat_map(|(sent_ms, round_trip_ms)| {
-            log.add_exchange(7, sent_ms * NS_PER_MS..(sent_ms + round_trip_ms) * NS_PER_MS)
+            log.add_exchange(7, sent_ms * NS_PER_MS..(sent_ms + round_trip_ms) * NS_PER_MS, 9)
         }))
     }
 
@@ -107,7 +109,7 @@ mod tests {
 
     #[test]
     fn single_slow_exchange_is_recorded() {
-        let expected = Record::SlowExchange { peer: 7, time_ns: 0..6 * NS_PER_MS };
+        let expected = Record::SlowExchange { peer: 7, time_ns: 0..6 * NS_PER_MS, remote_ns: 9 };
         assert_eq!(collect_records(&[6, 3]), [expected]);
     }
 }

@@ -17,6 +17,24 @@ pub(super) struct ClockSample {
     pub round_trip_ns: u64,
 }
 
+impl ClockSample {
+    /// Returns the local time at which the remote clock reads `remote_ns`, if neither clock drifts.
+    pub(crate) fn to_local_ns(self, remote_ns: u64) -> u64 {
+        remote_ns + self.local_ns - self.remote_ns
+    }
+
+    /// Returns the largest error of the sample's offset at `local_ns`.
+    pub(crate) fn get_error_ns(self, local_ns: u64) -> u64 {
+        self.round_trip_ns.div_ceil(2)
+            + local_ns.abs_diff(self.local_ns) * 2 * CLOCK_DRIFT_PPM / 1_000_000
+    }
+
+    /// Returns the one of `self` and the later `sample` that has the smaller error now.
+    pub(crate) fn select_better(self, sample: Self) -> Self {
+        std::cmp::min_by_key(sample, self, |candidate| candidate.get_error_ns(sample.local_ns))
+    }
+}
+
 /// Interpolates linearly between samples. Without samples it is the identity.
 #[derive(Debug, Default)]
 pub(super) struct Timebase {
@@ -50,9 +68,10 @@ impl Timebase {
     /// Returns the largest error of [`Self::convert_time`] at `local_ns`.
     pub(crate) fn get_error_ns(&self, local_ns: u64) -> u64 {
         let Some([before, after]) = self.find_neighbors(local_ns) else { return 0 };
-        let extrapolated_ns = if before == after { local_ns.abs_diff(before.local_ns) } else { 0 };
-        before.round_trip_ns.max(after.round_trip_ns).div_ceil(2)
-            + extrapolated_ns * 2 * CLOCK_DRIFT_PPM / 1_000_000
+        match before == after {
+            true => before.get_error_ns(local_ns),
+            false => before.round_trip_ns.max(after.round_trip_ns).div_ceil(2),
+        }
     }
 
     /// Returns the samples around `local_ns`, or the nearest one twice.
@@ -70,6 +89,24 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn selected_sample_follows_a_drifting_clock_and_ignores_stalls() {
+        let read_remote = |local_ns: u64| local_ns + local_ns / 20_000 + 73 * NS_PER_MS;
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut selected: Option<ClockSample> = None;
+        for index in 0..1_000 {
+            let sent_ns = index * 320 * NS_PER_MS;
+            let stall_ns = if index % 10 < 5 { 0 } else { 20 * NS_PER_MS };
+            let [outward_ns, return_ns] = [(); 2].map(|()| rng.random_range(400_000..NS_PER_MS));
+            let round_trip_ns = outward_ns + stall_ns + return_ns;
+            let (local_ns, remote_ns) =
+                (sent_ns + round_trip_ns / 2, read_remote(sent_ns + outward_ns));
+            let sample = ClockSample { local_ns, remote_ns, round_trip_ns };
+            let best = *selected.insert(selected.map_or(sample, |best| best.select_better(sample)));
+            assert!(best.to_local_ns(read_remote(local_ns)).abs_diff(local_ns) < 500_000);
+        }
+    }
 
     #[test]
     fn stated_error_covers_offset_drift_and_asymmetric_delay() {

@@ -65,7 +65,7 @@ pub async fn replay_scenario(
 ) -> anyhow::Result<Recording> {
     let session = Session::start(cluster, LoadOptions::new(cluster), progress)?;
     let start_ns = session.wait_for_initial_flows().await?;
-    session.replay_from(start_ns, &output_directory.join("captures")).await
+    session.replay_from(|| start_ns, &output_directory.join("captures")).await
 }
 
 /// Creates `output_directory`, and removes the captures and logs of an earlier run from it.

@@ -1,5 +1,6 @@
 //! The phases of a replay on this host's share of a cluster.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -35,6 +36,16 @@ const PROBE_LEAD_NS: u64 = START_DELAY_NS;
 const CAPTURE_LEAD_NS: u64 = 200 * NS_PER_MS;
 /// Receivers stay attached this long after the last outcome, so that a late duplicate is seen.
 const LINGER_NS: u64 = 100 * NS_PER_MS;
+
+/// The most that time 0 moves in one poll interval, so that offers keep their traffic contracts.
+const MAX_START_STEP_NS: u64 = POLL_INTERVAL_NS / 2_000;
+
+/// The scenario's time 0 on this host's clock.
+struct StartTime<'a> {
+    current_ns: Cell<u64>,
+    /// Returns the value that `current_ns` follows.
+    get_target_ns: &'a dyn Fn() -> u64,
+}
 
 pub(crate) struct Session<'a> {
     cluster: &'a Cluster,
@@ -82,21 +93,22 @@ impl<'a> Session<'a> {
         Ok(read_clock_ns() + START_DELAY_NS)
     }
 
-    /// Replays the scenario with its time 0 at `start_ns`.
+    /// Replays the scenario with its time 0 at the result of `get_start_ns`, which may drift.
     pub(crate) async fn replay_from(
         mut self,
-        start_ns: u64,
+        get_start_ns: impl Fn() -> u64,
         capture_directory: &Path,
     ) -> anyhow::Result<Recording> {
-        let cluster = self.cluster;
-        let end_ns = start_ns + cluster.get_scenario().manifest.duration_ns();
+        let (cluster, start_ns) = (self.cluster, get_start_ns());
+        let start = StartTime { current_ns: start_ns.into(), get_target_ns: &get_start_ns };
+        let duration_ns = cluster.get_scenario().manifest.duration_ns();
         self.load.start_replay(start_ns);
         cluster.watch_replay_start().get_or_init(|| start_ns);
-        self.wait_until(start_ns, start_ns - PROBE_LEAD_NS).await;
+        self.wait_until(&start, |start_ns| start_ns - PROBE_LEAD_NS).await;
         let mut relay_timings = read_relay_cores(cluster);
         let probe = TimerProbe::start(&choose_probe_targets(cluster, &relay_timings))?;
         let run_queue_probe = RunQueueProbe::start(open_wait_logs(cluster, &relay_timings))?;
-        self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
+        self.wait_until(&start, |start_ns| start_ns - CAPTURE_LEAD_NS).await;
         let captures = cluster.start_captures_with_sockets(
             capture_directory,
             std::mem::take(&mut self.capture_sockets),
@@ -104,13 +116,13 @@ impl<'a> Session<'a> {
         cluster.take_emulator_statistics();
         let (initial_usage, usage_start_ns) = (cluster.read_usage(), read_clock_ns());
         let (initial_statuses, observations) =
-            tokio::join!(collect_relay_status(cluster), self.inject_faults(start_ns));
+            tokio::join!(collect_relay_status(cluster), self.inject_faults(&start));
         let mut observations = observations?;
-        self.wait_until(start_ns, end_ns).await;
+        self.wait_until(&start, |start_ns| start_ns + duration_ns).await;
         let processes =
             compute_process_usage(cluster, &initial_usage, read_clock_ns() - usage_start_ns);
         captures.finish()?;
-        self.wait_for_outcomes(end_ns).await;
+        self.wait_for_outcomes(start.current_ns.get() + duration_ns).await;
         let (core_probes, elapsed_ns) = (probe.finish(), read_clock_ns() - usage_start_ns);
         run_queue_probe.finish(&mut relay_timings);
         let statuses = collect_relay_status(cluster).await;
@@ -123,16 +135,18 @@ impl<'a> Session<'a> {
             retried_open_count: self.sum_progress(|shard| shard.retried_open_count),
             ..describe_run(cluster, &statuses)
         };
+        self.load.stop_recording();
+        tokio::time::sleep(self.options.detach_delay).await;
         observations.append(&mut self.load.finish()?);
         Ok(Recording { start_ns, observations, run_info })
     }
 
-    async fn inject_faults(&self, start_ns: u64) -> anyhow::Result<Vec<Observation>> {
+    async fn inject_faults(&self, start: &StartTime<'_>) -> anyhow::Result<Vec<Observation>> {
         let scenario = self.cluster.get_scenario();
         let mut observations = Vec::new();
         for fault in scenario.faults.iter().filter(|fault| fault.time_ns >= self.options.skipped_ns)
         {
-            self.wait_until(start_ns, start_ns + fault.time_ns).await;
+            self.wait_until(start, |start_ns| start_ns + fault.time_ns).await;
             let detail = fault.action.format_detail(&scenario.network);
             self.progress.println(format!("{:6.2} s  {detail}", fault.time_ns as f64 / 1e9));
             observations.push(Observation::from_fault(read_clock_ns(), detail));
@@ -144,11 +158,23 @@ impl<'a> Session<'a> {
         Ok(observations)
     }
 
-    /// Sleeps until `time_ns` while it updates the progress bar.
-    async fn wait_until(&self, start_ns: u64, time_ns: u64) {
+    /// Moves time 0 toward its target by one step, and returns it.
+    fn adjust_start_time(&self, start: &StartTime<'_>) -> u64 {
+        let previous_ns = start.current_ns.get();
+        let start_ns = (start.get_target_ns)()
+            .clamp(previous_ns - MAX_START_STEP_NS, previous_ns + MAX_START_STEP_NS);
+        if start.current_ns.replace(start_ns) != start_ns {
+            self.load.start_replay(start_ns);
+        }
+        start_ns
+    }
+
+    /// Sleeps until the time that `get_time_ns` derives from time 0, while it updates the progress bar.
+    async fn wait_until(&self, start: &StartTime<'_>, get_time_ns: impl Fn(u64) -> u64) {
         let manifest = &self.cluster.get_scenario().manifest;
         self.progress.set_length(manifest.duration_ns());
-        while read_clock_ns() < time_ns && !self.load.has_failed() {
+        while read_clock_ns() < get_time_ns(start.current_ns.get()) && !self.load.has_failed() {
+            let start_ns = self.adjust_start_time(start);
             let offset_ns = read_clock_ns().saturating_sub(start_ns);
             let is_storm = manifest.storm_ns().contains(&offset_ns)
                 || manifest.leak_blocks.get((offset_ns / NS_PER_S) as usize) == Some(&true);
@@ -156,7 +182,7 @@ impl<'a> Session<'a> {
             let delivered_count = self.sum_progress(|shard| shard.delivered_count);
             self.progress.set_position(offset_ns);
             self.progress.set_message(format!("{phase}, {delivered_count} messages delivered"));
-            sleep_until(time_ns.min(read_clock_ns() + POLL_INTERVAL_NS)).await;
+            sleep_until(get_time_ns(start_ns).min(read_clock_ns() + POLL_INTERVAL_NS)).await;
         }
     }
 
