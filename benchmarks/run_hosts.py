@@ -55,7 +55,7 @@ class Host:
         )
 
 
-def read_hosts(bundle: Path, result: Path) -> tuple[list[Host], dict[str, Host]]:
+def read_layout(bundle: Path) -> tuple[list[Host], dict[str, Host]]:
     """Returns the hosts, and the host of each relay and endpoint by its name."""
     layout = json.loads((bundle / "bundle.json").read_text())
     hosts = [
@@ -76,6 +76,12 @@ def read_hosts(bundle: Path, result: Path) -> tuple[list[Host], dict[str, Host]]
             hosts[index].labels.append(label)
     for planner_index, index in enumerate(layout["planner_hosts"]):
         hosts[index].labels.append(f"planner{planner_index}")
+    return hosts, node_hosts
+
+
+def read_hosts(bundle: Path, result: Path) -> tuple[list[Host], dict[str, Host]]:
+    """Returns the result of `read_layout`, with each host's samples."""
+    hosts, node_hosts = read_layout(bundle)
     read_samples({host.address: host for host in hosts}, result / "activity.jsonl")
     return hosts, node_hosts
 

@@ -186,3 +186,9 @@ The median trip is now within twice the limit. The tails and the control plane a
 3. **Setups take five times the limit,** 153 ms, with the leader's cores mostly idle. Repeat them with the larger frames before looking further.
 4. **Elections.** The cold start had four, and losing the leader's relay took 1.4 s where losing its process took 0.18.
 5. **The lab** should follow the reference clock during a long run, so that the burst stays within 1 ms.
+
+## Questions for release 0.12.0
+
+1. With the planners' larger frames, what remains of the setups' 153 ms on 100 hosts?
+2. Does the layout provoke the stalls of the load hosts? Each one alternates, in random order, between its usual state, cores that never halt, fewer cores, and further disk writes.
+3. Are the stalls of different hosts correlated, and does a probe predict them?
