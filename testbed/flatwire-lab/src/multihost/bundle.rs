@@ -32,7 +32,7 @@ pub(super) const LOAD_IDENTITY: &str = "load-driver";
 /// That of a proxy which serves only a planner. It has no endpoints, so its frames have no room for circuits.
 pub(super) const PLANNER_IDENTITY: &str = "planner-proxy";
 /// Every host measures its clock against this many, so that the run survives the restart of one.
-const REFERENCE_HOST_COUNT: usize = 2;
+pub(super) const REFERENCE_HOST_COUNT: usize = 2;
 const PORTS_PER_LINK: usize = 4;
 
 /// The options of `lab bundle`.

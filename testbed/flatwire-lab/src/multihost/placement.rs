@@ -7,12 +7,15 @@ use flatwire_admission::{HostPool, estimate_host_loads};
 use flatwire_model::{EndpointId, FlowClass, FlowSpec, Network, RelayId, SiteId};
 use flatwire_scenario::Scenario;
 
+use super::bundle::REFERENCE_HOST_COUNT;
 use super::hosts::{Host, HostRole, list_host_indices};
 
 /// The messages a second that cost a load host about as much as one paced attachment.
 const MESSAGE_RATE_PER_ATTACHMENT: f64 = 1_000.0;
 /// The same for one end of an alarm flow.
 const MESSAGE_RATE_PER_ALARM_FLOW: f64 = 3.0;
+/// The hosts whose clock queries cost a reference host about as much as one paced attachment.
+const HOST_COUNT_PER_ATTACHMENT: usize = 300;
 
 /// Returns the host of each relay. Sites stay whole unless there are more hosts than sites.
 pub(super) fn assign_relays(network: &Network, hosts: &[Host]) -> Vec<usize> {
@@ -124,6 +127,10 @@ fn assign_load_hosts(scenario: &Scenario, hosts: &[Host]) -> BTreeMap<RelayId, u
     let mut loads = Vec::from_iter(
         list_host_indices(hosts, HostRole::Load).into_iter().map(|host| (host, 0.0)),
     );
+    // Every host queries the clocks of these, so in a large run they take the lightest groups.
+    for (_, load) in loads.iter_mut().take(REFERENCE_HOST_COUNT) {
+        *load = (hosts.len() / HOST_COUNT_PER_ATTACHMENT) as f64 * MESSAGE_RATE_PER_ATTACHMENT;
+    }
     let sites = compute_client_weights(scenario);
     let mut groups = divide_sites(&sites, loads.len());
     groups.sort_by(|left, right| sum_weights(right).total_cmp(&sum_weights(left)));
@@ -201,6 +208,13 @@ mod tests {
         let [endpoint_hosts, planner_hosts] = assign_clients(&scenario, &hosts, &[0; 6], true);
         assert_eq!(endpoint_hosts, [1, 1, 2, 2, 3, 3, 1, 3]);
         assert_eq!(planner_hosts, [4, 5, 6]);
+    }
+
+    #[test]
+    fn reference_hosts_of_a_large_run_take_clients_last() {
+        let hosts = create_hosts(&[[Load; 8].as_slice(), &[Relays; 400]].concat());
+        let load_hosts = assign_load_hosts(&create_ladder_scenario(2), &hosts);
+        assert_eq!(BTreeSet::from_iter(load_hosts.into_values()), BTreeSet::from_iter(2..8));
     }
 
     #[test]
