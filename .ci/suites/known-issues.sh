@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the expected-failure test of each known issue on real processes. Needs root and ../shared/repro.
+# Runs the expected-failure test of each known issue on real processes. Needs root.
 # Arguments go to tests/known_issues/main.py.
 source "$(dirname "$0")/../suite.sh"
 

@@ -93,8 +93,7 @@ def run_case(case, options, core_sets):
     """Runs `case`, which is AREA/SCRIPT and its arguments. Returns whether its result is the expected one."""
     name, *arguments = case.split()
     script = DIRECTORY / f"{name}.py"
-    shared_script = options.repro_directory.resolve() / f"{name}.py"
-    environment = {**os.environ, "PYTHONPATH": str(shared_script.parent)}
+    environment = {**os.environ, "PYTHONPATH": str(DIRECTORY)}
     cores = core_sets.get()
     command = [
         *ISOLATION_COMMAND,
@@ -103,7 +102,7 @@ def run_case(case, options, core_sets):
         ",".join(map(str, cores)),
         sys.executable,
         "-B",
-        script if script.exists() else shared_script,
+        script,
         options.flatwire.resolve(),
         *arguments,
     ]
@@ -143,12 +142,6 @@ def main():
     )
     bugs = list(manifest["bugs"] | manifest["fixed_bugs"])
     parser.add_argument("--bugs", nargs="+", choices=bugs, default=bugs)
-    parser.add_argument(
-        "--repro-directory",
-        type=Path,
-        default="../shared/repro",
-        help="holds the harnesses, and the scripts that this directory lacks",
-    )
     options = parser.parse_args()
     options.timed_cases = manifest["timed_cases"]
     cases, options.regression_cases = (

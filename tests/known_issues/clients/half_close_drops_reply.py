@@ -8,7 +8,9 @@ import time
 from collections.abc import Iterator
 
 import grpc
-from cluster import IS_CONTROL, Cluster, run_case
+from cluster import Cluster, run_case
+
+from case import IS_CONTROL
 
 PROTOCOL_VERSION = 2
 REPLY_FIELD = 4
