@@ -4,7 +4,6 @@ import re
 import tomllib
 
 import pytest
-
 from main import DIRECTORY, RUN_COUNT, evaluate_case, evaluate_regression
 
 PASS, FAIL = (0, "PASS: delivered\n"), (1, "log\nFAIL: lost\n")

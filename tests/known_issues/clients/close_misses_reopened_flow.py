@@ -8,9 +8,8 @@ With --control, the operator sends no test message.
 import time
 
 import flatwire
-from cluster import run_case, send_and_wait
-
 from case import IS_CONTROL
+from cluster import run_case, send_and_wait
 
 
 def main(cluster):

@@ -4,9 +4,8 @@ The channel has gRPC's default options. With --control, it overrides the `:autho
 """
 
 import grpc
-from cluster import run_case
-
 from case import IS_CONTROL
+from cluster import run_case
 
 
 def main(cluster):

@@ -8,9 +8,8 @@ import time
 from collections.abc import Iterator
 
 import grpc
-from cluster import Cluster, run_case
-
 from case import IS_CONTROL
+from cluster import Cluster, run_case
 
 PROTOCOL_VERSION = 2
 REPLY_FIELD = 4

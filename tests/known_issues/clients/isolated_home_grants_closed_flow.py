@@ -7,9 +7,8 @@ The links of a1, the first home of a dual-homed endpoint, are cut; its API, a2 a
 import subprocess
 import time
 
-from cluster import LINKS, run_case
-
 from case import IS_CONTROL, run_shell
+from cluster import LINKS, run_case
 
 
 def main(cluster):

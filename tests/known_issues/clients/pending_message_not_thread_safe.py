@@ -7,9 +7,8 @@ With --control, the second thread starts after the first has ended.
 import time
 
 import flatwire
-from cluster import run_case
-
 from case import IS_CONTROL, start_thread
+from cluster import run_case
 
 
 def main(cluster):

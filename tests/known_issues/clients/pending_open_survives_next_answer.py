@@ -8,9 +8,8 @@ import threading
 import time
 
 import flatwire
-from cluster import run_case
-
 from case import IS_CONTROL
+from cluster import run_case
 
 
 def main(cluster):

@@ -7,9 +7,8 @@ import collections
 import subprocess
 
 import flatwire
-from cluster import run_case, send_and_wait
-
 from case import IS_CONTROL
+from cluster import run_case, send_and_wait
 
 
 def main(cluster):

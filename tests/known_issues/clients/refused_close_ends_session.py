@@ -4,9 +4,8 @@ With --control, the sender does not try to close the circuit.
 """
 
 import flatwire
-from cluster import run_case, send_and_wait
-
 from case import IS_CONTROL
+from cluster import run_case, send_and_wait
 
 FLOWS = (
     "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing\n"

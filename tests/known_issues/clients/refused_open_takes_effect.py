@@ -8,9 +8,8 @@ and the LAN has returned, it takes the first attempt's refusal for the third's. 
 import time
 
 import flatwire
-from cluster import StreamProxy, run_case
-
 from case import IS_CONTROL, start_thread
+from cluster import StreamProxy, run_case
 
 
 def main(cluster):

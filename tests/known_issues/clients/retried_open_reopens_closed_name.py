@@ -7,9 +7,8 @@ The library then reconnects. With --control, the connection fails after the repl
 import time
 
 import flatwire
-from cluster import StreamProxy, run_case, wait_until
-
 from case import IS_CONTROL, start_thread
+from cluster import StreamProxy, run_case, wait_until
 
 
 def main(cluster):

@@ -1,8 +1,7 @@
 """Quotas apply. The policy has max_flows = 1, and a source requests three trip flows. The trigger is that they are standing."""
 
-from deployment import FLOW_HEADER, POLICY_HEADER, TRIANGLE, run_case
-
 from case import IS_CONTROL, write_file
+from deployment import FLOW_HEADER, POLICY_HEADER, TRIANGLE, run_case
 
 
 def main(deployment):

@@ -4,9 +4,8 @@ One trip has an infeasible deadline. The trigger is 20 alarm rows on a spur, eac
 warning about its protection.
 """
 
-from deployment import FLOW_HEADER, TRIANGLE, run_case
-
 from case import IS_CONTROL, write_file
+from deployment import FLOW_HEADER, TRIANGLE, run_case
 
 
 def main(deployment):

@@ -3,10 +3,9 @@
 The trigger is planning on those rates. The control plans on 10 Gbit/s lines, and so shows that faster lines hold them.
 """
 
+from case import IS_CONTROL
 from deployment import read_rows, run_case
 from random_inventory import copy_with_rates, run_plan, write_random_inventory
-
-from case import IS_CONTROL
 
 
 def main(deployment):

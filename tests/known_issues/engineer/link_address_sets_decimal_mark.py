@@ -6,9 +6,8 @@ have three digits each, such as 192.168.100.101.
 
 import re
 
-from deployment import TRIANGLE, read_rows, run_case, write_rows
-
 from case import IS_CONTROL, read_file
+from deployment import TRIANGLE, read_rows, run_case, write_rows
 
 
 def main(deployment):

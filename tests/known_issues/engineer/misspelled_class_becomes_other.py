@@ -5,9 +5,8 @@ The trigger is the class `trips` in a standing row of flows.csv.
 
 import json
 
-from deployment import FLOW_HEADER, TRIANGLE, run_case
-
 from case import IS_CONTROL, write_file
+from deployment import FLOW_HEADER, TRIANGLE, run_case
 
 
 def main(deployment):

@@ -1,8 +1,7 @@
 """An unknown key is an error, and any edit invalidates network.toml. The trigger is a key added to a schedule."""
 
-from deployment import TRIANGLE, run_case
-
 from case import IS_CONTROL, read_file, write_file
+from deployment import TRIANGLE, run_case
 
 
 def main(deployment):

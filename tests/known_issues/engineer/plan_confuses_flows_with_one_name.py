@@ -4,9 +4,8 @@ A flow's name is unique only for its source. One flow has an infeasible deadline
 earlier row of another source has the same name.
 """
 
-from deployment import FLOW_HEADER, TRIANGLE, run_case
-
 from case import IS_CONTROL, write_file
+from deployment import FLOW_HEADER, TRIANGLE, run_case
 
 
 def main(deployment):

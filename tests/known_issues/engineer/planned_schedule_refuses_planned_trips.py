@@ -7,10 +7,9 @@ The trigger is the copy of schedule.csv. Without it, `configure` chooses the sam
 import re
 import shutil
 
+from case import IS_CONTROL, read_file
 from deployment import read_rows, run_case, write_rows
 from random_inventory import run_plan, write_random_inventory
-
-from case import IS_CONTROL, read_file
 
 
 def main(deployment):

@@ -1,8 +1,7 @@
 """`configure` ignores row order. The trigger is sorting policy.csv."""
 
-from deployment import POLICY_HEADER, TRIANGLE, run_case
-
 from case import IS_CONTROL, write_file
+from deployment import POLICY_HEADER, TRIANGLE, run_case
 
 
 def main(deployment):

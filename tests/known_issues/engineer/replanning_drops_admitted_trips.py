@@ -3,10 +3,9 @@
 The same inventory is planned twice. The trigger is `--previous` in the second run.
 """
 
+from case import IS_CONTROL
 from deployment import read_rows, run_case
 from random_inventory import run_plan, write_random_inventory
-
-from case import IS_CONTROL
 
 
 def main(deployment):

@@ -3,10 +3,9 @@
 A line's capacity_bps is lowered to just above its present cover. The trigger is `--previous`.
 """
 
+from case import IS_CONTROL, write_file
 from deployment import FLOW_HEADER, TRIANGLE, read_rows, run_case, write_rows
 from random_inventory import HEADER_BYTES, run_plan
-
-from case import IS_CONTROL, write_file
 
 
 def main(deployment):

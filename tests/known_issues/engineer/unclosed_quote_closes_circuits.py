@@ -7,9 +7,8 @@ The trigger is a missing closing quotation mark.
 import json
 import time
 
-from deployment import FLOW_HEADER, TRIANGLE, run_case
-
 from case import IS_CONTROL, wait_until, write_file
+from deployment import FLOW_HEADER, TRIANGLE, run_case
 
 
 def write_flows(first_note):

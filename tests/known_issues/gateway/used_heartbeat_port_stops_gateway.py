@@ -7,9 +7,9 @@ Control: it holds the port of a UDP service.
 import socket
 import time
 
-from testbed import enter_host, run_case
-
 from case import IS_CONTROL, read_file
+
+from testbed import enter_host, run_case
 
 TABLES = (
     '[redundancy]\nlisten = "127.0.0.1:9472"\npartner = "127.0.0.2:9472"\n'

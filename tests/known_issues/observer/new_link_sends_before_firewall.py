@@ -10,9 +10,8 @@ import os
 import re
 import time
 
-from mesh import Link, iter_packets, run_case, run_shell
-
 from case import IS_CONTROL, read_file, wait_until
+from mesh import Link, iter_packets, run_case, run_shell
 
 SCHEDULE = (1400, 1000, 1)
 

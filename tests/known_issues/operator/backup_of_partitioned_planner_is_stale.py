@@ -7,9 +7,8 @@ Control: no partition. The case passes if `backup` refuses, or if the restore ke
 import sys
 import time
 
-from deployment import Deployment, Receiver, Sender, create_spec, run_case
-
 from case import IS_CONTROL
+from deployment import Deployment, Receiver, Sender, create_spec, run_case
 
 
 def main(binary):

@@ -9,9 +9,8 @@ import subprocess
 import threading
 import time
 
-import flatwire
-
 import case
+import flatwire
 from case import (
     read_file,
     run_process,

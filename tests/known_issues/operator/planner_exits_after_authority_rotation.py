@@ -9,9 +9,8 @@ import json
 import sys
 import time
 
-from deployment import Deployment, run_case
-
 from case import IS_CONTROL, read_file, run_process, wait_until
+from deployment import Deployment, run_case
 
 
 def main(binary):

@@ -3,9 +3,8 @@
 Trigger: two rows of policy.csv for different sources are exchanged. Control: rows of endpoints.csv are.
 """
 
-from deployment import Deployment, run_case
-
 from case import IS_CONTROL
+from deployment import Deployment, run_case
 
 
 def main(binary):

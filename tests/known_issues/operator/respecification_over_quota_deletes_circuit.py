@@ -6,9 +6,8 @@ The case passes if `configure` or `publish` refuses the change, or if the previo
 
 import time
 
-from deployment import Deployment, Receiver, Sender, create_spec, run_case
-
 from case import IS_CONTROL
+from deployment import Deployment, Receiver, Sender, create_spec, run_case
 
 
 def main(binary):

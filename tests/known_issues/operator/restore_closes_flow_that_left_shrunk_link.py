@@ -8,9 +8,8 @@ Control: no further version.
 import sys
 import time
 
-from deployment import Deployment, Receiver, Sender, create_spec, run_case
-
 from case import IS_CONTROL
+from deployment import Deployment, Receiver, Sender, create_spec, run_case
 
 
 def main(binary):

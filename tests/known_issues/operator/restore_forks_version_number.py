@@ -9,9 +9,8 @@ import functools
 import operator
 import time
 
-from deployment import Deployment, Receiver, create_spec, run_case
-
 from case import IS_CONTROL, read_file, run_process, wait_until
+from deployment import Deployment, Receiver, create_spec, run_case
 
 
 def main(binary):

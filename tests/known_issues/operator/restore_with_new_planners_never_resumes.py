@@ -12,9 +12,8 @@ import signal
 import sys
 import time
 
-from deployment import Deployment, Receiver, create_spec, run_case
-
 from case import IS_CONTROL, run_process
+from deployment import Deployment, Receiver, create_spec, run_case
 
 
 def main(binary):

@@ -6,9 +6,8 @@ Trigger: `restore` runs before the local relay has started. Control: the local r
 
 import time
 
-from deployment import Deployment, create_spec, run_case
-
 from case import IS_CONTROL, run_process
+from deployment import Deployment, create_spec, run_case
 
 
 def main(binary):

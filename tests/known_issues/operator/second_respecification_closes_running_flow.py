@@ -8,9 +8,8 @@ With --online the sender runs an online flow, and the two versions add and then 
 import sys
 import time
 
-from deployment import Deployment, Receiver, Sender, create_spec, run_case
-
 from case import IS_CONTROL
+from deployment import Deployment, Receiver, Sender, create_spec, run_case
 
 
 def main(binary):

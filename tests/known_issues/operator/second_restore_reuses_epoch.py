@@ -11,9 +11,8 @@ import operator
 import time
 
 import flatwire
-from deployment import Deployment, Receiver, create_spec, run_case
-
 from case import IS_CONTROL, read_file, wait_until
+from deployment import Deployment, Receiver, create_spec, run_case
 
 
 def read_epoch(deployment):

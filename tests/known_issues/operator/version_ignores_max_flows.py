@@ -3,9 +3,8 @@
 The quota is 1, and the source has one online trip flow. Trigger: a version adds two trip circuits. Control: the quota is 3.
 """
 
-from deployment import Deployment, create_spec, run_case
-
 from case import IS_CONTROL
+from deployment import Deployment, create_spec, run_case
 
 
 def main(binary):

@@ -8,9 +8,8 @@ A source has the home relays a1 and a2. The links of a1 are cut. Through a2, `fl
 
 import time
 
-from mesh import run_case
-
 from case import IS_CONTROL
+from mesh import run_case
 
 OPEN_COMMAND = "flow open line --endpoint source --to target --class trip --deadline-ms 200 --protection none"
 

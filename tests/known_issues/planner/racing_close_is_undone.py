@@ -9,9 +9,8 @@ close reports that the flow was open, the name must be closed afterwards. No fau
 import threading
 import time
 
-from mesh import run_case
-
 from case import IS_CONTROL
+from mesh import run_case
 
 TRIAL_COUNT = 30
 

@@ -2,9 +2,8 @@
 
 import time
 
-from mesh import create_spec, run_case, start_stream
-
 from case import IS_CONTROL
+from mesh import create_spec, run_case, start_stream
 
 
 def main(mesh):

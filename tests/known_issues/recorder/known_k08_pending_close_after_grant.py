@@ -6,9 +6,8 @@ With --control, a process that starts later repeats it.
 
 import time
 
-from mesh import create_spec, run_case
-
 from case import IS_CONTROL
+from mesh import create_spec, run_case
 
 
 def main(mesh):

@@ -5,9 +5,8 @@ Trigger: all relays restart on empty disks, without a planner. With --control th
 
 import time
 
-from mesh import create_spec, get_outcomes, run_case
-
 from case import IS_CONTROL, run_shell
+from mesh import create_spec, get_outcomes, run_case
 
 
 def main(mesh):

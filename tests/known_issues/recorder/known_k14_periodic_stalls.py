@@ -6,9 +6,8 @@ Trigger: a2 stalls for 150 ms of every 500 ms; then every relay runs for only 10
 import collections
 import time
 
-from mesh import create_spec, run_case, wait_until
-
 from case import IS_CONTROL, start_thread
+from mesh import create_spec, run_case, wait_until
 
 
 def main(mesh):

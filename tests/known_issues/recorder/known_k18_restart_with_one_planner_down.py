@@ -5,9 +5,8 @@ Trigger: one planner is dead, and another restarts. With --control none restarts
 
 import time
 
-from mesh import create_spec, run_case
-
 from case import IS_CONTROL
+from mesh import create_spec, run_case
 
 
 def main(mesh):

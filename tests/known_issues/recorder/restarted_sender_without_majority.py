@@ -5,9 +5,8 @@ Trigger: the client's timeout_s is 3. With --control it is the default of 15.
 
 import time
 
-from mesh import create_spec, get_outcomes, run_case
-
 from case import IS_CONTROL
+from mesh import create_spec, get_outcomes, run_case
 
 
 def main(mesh):
