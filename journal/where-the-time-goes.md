@@ -192,3 +192,47 @@ The median trip is now within twice the limit. The tails and the control plane a
 1. With the planners' larger frames, what remains of the setups' 153 ms on 100 hosts?
 2. Does the layout provoke the stalls of the load hosts? Each one alternates, in random order, between its usual state, cores that never halt, fewer cores, and further disk writes.
 3. Are the stalls of different hosts correlated, and does a probe predict them?
+
+### Release 0.11.0 on 100 hosts
+
+Seed 12100, on 136 and then 154 hosts. Other tenants took 17 to 24% of all core time, against 7% in the run above. The floor before the first run had 0%, 0% and 0.16% over 40 ms on three ladders.
+
+| Run | Missed trips | Those with an endpoint's host over 30% stolen | Missed alarms | Setups p50 / p99, ms | Cold start, s |
+|---|---|---|---|---|---|
+| 40 s, 500 setups a second, 13 load hosts with four cores and 3 with eight | 7,994 of 43,000 | 7,135 | 22% | 136 / 2,050 | 3.5 |
+| 90 s, 2,000 setups a second, with the treatments below | 14,269 of 111,151 | 9,776 | 17% | 167 / 2,607 | 9.9 |
+| The same with eight cores on all load hosts, when 24% was stolen | 27,953 of 111,151 | 25,084 | 24% | 406 / 9,795 | 1.3 |
+
+**Wrong guess: the planners' frames.** Setups took as long with the larger ones.
+
+**The stalls are other tenants', and the layout changes little.** 39 hosts ran a constant probe while the other 115 alternated every 2 s between idling and five packets a millisecond. The probes lost the same time in both states.
+The stolen time comes in episodes of 5 to 60 s, which groups of three to eight hosts share, with correlations of 0.8 to 0.96; those are presumably on one machine.
+
+| Treatment of a load host, in random slots of 3 s | Its echoes over 20 ms, relative to none |
+|---|---|
+| A further 2 MB a second of synced writes | 1.05 |
+| No core halts | 0.79 |
+| The clients use three cores, which never halt | 0.55; 0.64 without the worst host |
+| On eight cores: the clients use four; those also never halt | 0.81; 0.78 |
+
+None gives the factor of 100 that the target needs, and spinning takes the cores from other tenants, so the lab does none of them.
+
+| A probe with two threads that work 20% of each millisecond | 95 hosts with 2 cores | 32 with 4 | 26 with 8 |
+|---|---|---|---|
+| Share of time in stalls over 2 ms, % | 4.4 | 2.7 | 1.5 |
+| Share of time beyond the first 8 ms of a stall, % | 0.096 | 0.060 | 0.015 |
+
+So the load hosts and the larger tenth of the relays now have eight cores, and a control center's clients have three hosts. The third run shows no such gain, but it had other neighbors.
+
+**A probe predicts one minute.** Its stolen time correlated with that of the next run's first seconds by 0.18 and 0.57, and with that of the whole run by 0.11 and 0.41. Between runs three minutes apart it was 0.15. Spare hosts are therefore not worth their cost in a run of 330 s.
+
+### Faults of the lab that were fixed
+
+| Fault | Fix |
+|---|---|
+| Drift spread the burst over 26 ms | Time 0 follows the reference clock by at most 0.5 ms a second, from the echo with the least error bound |
+| The runtime's timer offered up to 2 ms late, differently on each host | A load host uses a `timerfd` |
+| Flows went `down` when another host's driver stopped | Endpoints stay attached for 1 s after the recording |
+| The two reference hosts, which answer 1,500 queries a second, were the busiest load hosts | They take the lightest sites |
+| No relay declared its clients' least latency, which added 0.6 ms to every age | `lab bundle` declares it |
+| The floor was measured only before and after, and with one load host a ladder | `echo_floor.py` derives a lower limit for each message from the echoes of that moment |
