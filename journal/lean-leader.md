@@ -73,7 +73,7 @@ One run of each on 32 quiet cores, seed 61, without the last row above. The chan
 | 10,000 | 488 / 251 for each grant | 58% / 91% | 1,054 / 698 |
 
 Through a simulated leader crash on 2.5 cores, in a storm of 2 s, p50 / p99 fell from 77 / 272 to 68 / 213 ms. That is what earlier runs had with no CPU time at all.
-The [final figures](../docs/performance.md#setups-on-400-relays) are from other seeds.
+The [final figures](results-0.11.0.md#setups-on-400-relays) are from other seeds.
 
 The quiet host was twice as fast as the study's, so the search was a smaller part than expected. At 2,000 a second the rest is flat: the transport, the allocator,
 the kernel's wake-ups and the link tables each take 10 to 15%, mostly in cache misses.

@@ -5,7 +5,7 @@ The plan of the 400-host storm let one relay receive 87,500 cells a second under
 pays for slots first. This replaces the parts of [solving standing flows together](standing-plan.md) about margins, the cell rate cap and the order of solves.
 
 Tuning used `lab generate --relays 400 --seed 61`, and rings, spurs and slow sites of seeds 5 and 7. Cover is in Gbit/s between / within sites.
-[Performance](../docs/performance.md#cover-and-planning-time) has the held-out grids.
+[Performance](results-0.11.0.md#cover-and-planning-time) has the held-out grids.
 
 ## Trips first
 

@@ -90,13 +90,13 @@ Traced on an overloaded host, it made 27,000 system calls a second, two thirds o
 | At most 125 entries a second, after a burst of 8 | Every entry costs each planner a sync with 7 writes |
 | One runtime thread instead of four | 13 to 28% less on the leader (overloaded host). Not kept: a network version or a cold start's registrations would block the heartbeats. |
 
-The [present figures](../docs/performance.md#admission) are one run on an idle machine. Release 0.4.0 was not timed beside it, so the total gain is unknown.
+The [present figures](results-0.11.0.md#admission) are one run on an idle machine. Release 0.4.0 was not timed beside it, so the total gain is unknown.
 
 Deferring the confirmations exposed an older fault. One that committed while a reroute of its flow was in the log deleted that reroute's settling time, so
 the repair's second step waited for the whole hold time.
 
 ## A change of circuits
 
-Traffic follows the change, and not the table ([figures](../docs/performance.md#changing-circuits)). CPU time does not: the signature covers the whole
+Traffic follows the change, and not the table ([figures](results-0.11.0.md#changing-circuits)). CPU time does not: the signature covers the whole
 table, so each node encodes and verifies all of it, and each planner checks every flow against the new links. A signature over a hash tree would
 need a new file format.

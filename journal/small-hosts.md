@@ -10,7 +10,7 @@ neighboring virtual machines at the same time, and may have added to the stalls.
 | B1 | With spare copies; limit 1.95 ms | 14 of 101,700 | 16.7 / 27.6 | 1.0% | |
 | B2 | | 21 of 101,700 | 15.4 / 26.6 | 0.8% | One link was out of service for a moment |
 | B3 | | 23 of 33,900, and 8 of the 12 flows refused | 15.6 / 31.1 | 1.1% | One transit host had been lost before the run, and a second was lost during it |
-| C1 to C3 | 0623909, with two replacement hosts | 117, 0, 0 of 35,700 each | [Performance](../docs/performance.md#trips-on-27-small-hosts) | | |
+| C1 to C3 | 0623909, with two replacement hosts | 117, 0, 0 of 35,700 each | [Performance](results-0.11.0.md#trips-on-27-small-hosts) | | |
 
 The two lost hosts took their journals of B1 to B3 with them, and `lab merge` refuses a run without every journal. Neither had a client, so I merged those runs with a copy
 of another transit host's journal in their place. That leaves the trips' figures exact, and the probe's share approximate. The floor runs of that series could not be evaluated.

@@ -60,7 +60,7 @@ After these runs the padding was [sized from the relay's bookings](tick-budget.m
 ## The storm on 100 hosts
 
 Seed 7200 with 60 leak blocks, default settings, 3,000 slots a second and ten relays on four cores. The build had the pacer's waits restored. **It missed 10,702 of 111,145 trips**, and 6,220 of the 11,325 over 8 hops;
-[performance](../docs/performance.md#the-storm-on-separate-hosts) has the other figures. The floor, a minute later on 27 of the hosts, had 0.08% late slots, a median of 10.7 ms with clients, and no miss. So the stalls are of the product's own making.
+[performance](results-0.11.0.md#the-storm-on-separate-hosts) has the other figures. The floor, a minute later on 27 of the hosts, had 0.08% late slots, a median of 10.7 ms with clients, and no miss. So the stalls are of the product's own making.
 
 | Host | Cores | Packets received a second | Busy, in cores | Stolen | Late slots |
 |---|---|---|---|---|---|

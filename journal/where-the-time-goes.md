@@ -106,7 +106,7 @@ One lost 2.8 of its four cores while it ran 1.2. These episodes last from second
 
 ## The simulator at 1,000 relays
 
-Both runs replay `contended-a` with proxies and the planners' CPU time, on seed 11912. [Performance](../docs/performance.md#simulation) has the command.
+Both runs replay `contended-a` with proxies and the planners' CPU time, on seed 11912. [Performance](results-0.11.0.md#simulation) has the command.
 
 | Commit | Declared latency | Wall time | Missed trips | Of those, on refused flows | Setups, p99 | Protection, maximum |
 |---|---|---|---|---|---|---|
@@ -118,7 +118,7 @@ The first had a flow scale of 2.23, whose 100,350 circuits exceed the limit of a
 ## The whole run on 400 hosts
 
 The step of 100 hosts had failed again. This run was taken anyway, because the table is due after each big change, and only it has the full burst and 2,000 setups a second.
-Commit 1382d620, seed 11401, 300 leak blocks and then 30 s; the probe lasted 10 s. One run, of which [Performance](../docs/performance.md#the-storm-on-separate-hosts) has the targets.
+Commit 1382d620, seed 11401, 300 leak blocks and then 30 s; the probe lasted 10 s. One run, of which [Performance](results-0.11.0.md#the-storm-on-separate-hosts) has the targets.
 The floor took 13.7 ms before and 15.1 ms after, with 0.16% and 0.02% over 40 ms. The limits are those of the first table. Its hosts and seed were others, so the two tables are no paired comparison.
 
 It missed **13,182 of 1,704,643 trips** (0.77%, from 3.0%), and 4,239 of 829,005 alarms (0.51%, from 9.6%).

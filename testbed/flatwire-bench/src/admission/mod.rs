@@ -1,5 +1,5 @@
 //! `flatwire bench admission`: real clients open flows through real relays and three durable
-//! planners, with all control traffic inside cells. `docs/performance.md` has the figures.
+//! planners, with all control traffic inside cells. `journal/results-0.11.0.md` has the figures.
 
 mod affinity;
 mod clients;

@@ -78,7 +78,7 @@ async fn traffic_grows_with_the_change_and_not_with_the_table() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "a measurement; docs/performance.md has its command"]
+#[ignore = "a measurement; journal/results-0.11.0.md has its command"]
 async fn traffic_does_not_grow_with_a_table_of_18000_circuits() {
     compare_tables(1_000, 18_000).await;
 }
