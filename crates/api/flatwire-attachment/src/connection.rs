@@ -13,6 +13,7 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, socko
 use nix::sys::time::TimeSpec;
 use socket2::SockRef;
 
+use crate::arrival::ArrivalClock;
 use crate::frame::{FRAME_BYTES_RANGE, FRAME_HEADER_BYTES, FrameError, FrameHeader};
 use crate::frame_count::{FramePlan, compute_bytes_per_ms, count_default_frames};
 use crate::multiplexer::{Multiplexer, Service};
@@ -72,6 +73,8 @@ pub struct PacedConnection {
     peer_tick_ns: u64,
     /// The `echo_ns` of the next frame.
     echo_ns: [u64; 2],
+    /// Only the relay has one. A proxy reads a frame when it arrives.
+    arrival_clock: Option<ArrivalClock>,
     /// Only the proxy has one.
     offset_estimator: Option<OffsetEstimator>,
     /// One tick for each call of `seal_frames` since the last received frame. A stall of this end adds none.
@@ -112,6 +115,7 @@ impl PacedConnection {
             phase_step_ns: 0,
             peer_tick_ns: MAX_TICK_NS,
             echo_ns: [0; 2],
+            arrival_clock: frame_bytes.is_none().then(ArrivalClock::new).transpose()?,
             offset_estimator: frame_bytes.map(|_| OffsetEstimator::default()),
             silent_ns: 0,
         })
@@ -124,8 +128,11 @@ impl PacedConnection {
         read_clock_ns: impl FnOnce() -> u64,
         mut accept_stream: impl FnMut(Service, MessageStream),
     ) -> io::Result<usize> {
-        let byte_count = self.receive_bytes()?;
-        let read_ns = read_clock_ns();
+        let (byte_count, timestamp_ns) = self.receive_bytes()?;
+        let arrival_ns = match &mut self.arrival_clock {
+            Some(clock) => clock.measure_arrival_ns(timestamp_ns, read_clock_ns),
+            None => read_clock_ns(),
+        };
         self.has_unread_bytes = byte_count == self.read_buffer.len();
         let mut ciphertext = &self.read_buffer[..byte_count];
         loop {
@@ -147,14 +154,14 @@ impl PacedConnection {
             }
             let Some(frame) = remaining.split_off(..usize::from(frame_bytes)) else { break };
             // A pong in this frame must get limits that include it, or a pause could go unnoticed.
-            if let (Some(estimator), [sent_ns @ (1..), peer_read_ns]) =
+            if let (Some(estimator), [sent_ns @ (1..), peer_arrival_ns]) =
                 (&mut self.offset_estimator, header.echo_ns)
             {
                 estimator.add_sample(OffsetLimits::measure(
                     sent_ns,
-                    peer_read_ns,
+                    peer_arrival_ns,
                     header.send_ns,
-                    read_ns,
+                    arrival_ns,
                 ));
                 self.multiplexer.lock_state().offset_limits = estimator.get_limits();
             }
@@ -163,7 +170,7 @@ impl PacedConnection {
             self.peer_tick_ns = (u64::from(tick_us) * NS_PER_US).clamp(MIN_TICK_NS, MAX_TICK_NS);
             self.phase_step_ns =
                 wait_us.map_or(0, |wait_us| compute_phase_step_ns(wait_us, self.peer_tick_ns));
-            self.echo_ns = [header.send_ns, read_ns];
+            self.echo_ns = [header.send_ns, arrival_ns];
             self.silent_ns = 0;
             self.burst_frame_count += u64::from(header.is_burst);
             frame_count += 1;
@@ -177,23 +184,25 @@ impl PacedConnection {
         self.has_unread_bytes
     }
 
-    fn receive_bytes(&mut self) -> io::Result<usize> {
+    /// Returns the number of bytes, and the kernel's timestamp of the last of them.
+    fn receive_bytes(&mut self) -> io::Result<(usize, Option<u64>)> {
         let frame_bytes = usize::from(self.frame_bytes.unwrap_or(*FRAME_BYTES_RANGE.start()));
         self.read_buffer.resize(MAX_READ_FRAME_COUNT * frame_bytes, 0);
         let mut buffers = [IoSliceMut::new(&mut self.read_buffer)];
         let control = &mut self.control_buffer;
         let descriptor = self.socket.as_raw_fd();
         let message = recvmsg::<()>(descriptor, &mut buffers, Some(control), MsgFlags::empty())?;
+        let mut timestamp_ns = None;
         if let Some(ControlMessageOwned::ScmTimestampns(arrival)) = message.cmsgs()?.next() {
-            let wait_ns =
-                read_wall_time_ns().checked_sub(Duration::from(arrival).as_nanos() as u64);
+            let arrival_ns = *timestamp_ns.insert(Duration::from(arrival).as_nanos() as u64);
+            let wait_ns = read_wall_time_ns().checked_sub(arrival_ns);
             self.wait_us = wait_ns
                 .filter(|&wait_ns| wait_ns < self.peer_tick_ns)
                 .map(|wait_ns| (wait_ns / NS_PER_US) as u16);
         }
         match message.bytes {
             0 => Err(io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the connection")),
-            byte_count => Ok(byte_count),
+            byte_count => Ok((byte_count, timestamp_ns)),
         }
     }
 

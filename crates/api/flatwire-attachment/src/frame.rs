@@ -44,7 +44,7 @@ pub(crate) struct FrameHeader {
     pub tick_us: u16,
     /// A time on the sender's clock that is no later than the frame's departure.
     pub send_ns: u64,
-    /// The `send_ns` of the latest frame of the other direction, and when it had been read. Zeros before the first.
+    /// The `send_ns` of the latest frame of the other direction, and a time by which it had arrived. Zeros before the first.
     pub echo_ns: [u64; 2],
 }
 

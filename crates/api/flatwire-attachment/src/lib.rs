@@ -9,7 +9,7 @@
 //! | Part | Fields, with their bytes |
 //! |---|---|
 //! | Header | The frame's size (2), which the relay copies from the first frame; the wait in µs of the other direction's last frame (2), or 65,535, or 65,534 in a frame that release 0.11.0 adds for a burst; the tick in µs (2), which the proxy copies |
-//! | Times, in ns | No later than this frame's departure (8); that field of the other direction's last frame (8), or 0; when that frame had been read (8). From these the proxy adds `proxy_limits` to each `pong` |
+//! | Times, in ns | No later than this frame's departure (8); that field of the other direction's last frame (8), or 0; no earlier than that frame's arrival (8). From these the proxy adds `proxy_limits` to each `pong` |
 //! | Chunks | Kind (1), with 0x80 for urgent and 0x40 for an item's last chunk; stream (4); length (2); at most 512 bytes |
 //! | Padding | Zeros |
 //!
@@ -24,6 +24,7 @@
 //! The relay chooses the number of frames in a tick for each direction. It states the proxy's in its first
 //! frame and after each change, as a message of one byte on stream 4,294,967,295, which is never opened.
 
+mod arrival;
 mod connection;
 mod frame;
 mod frame_count;

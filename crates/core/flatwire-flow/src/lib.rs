@@ -13,5 +13,5 @@ pub mod timers;
 
 pub use bytes::Bytes;
 pub use endpoint::*;
-pub use offset_limits::{OffsetEstimator, OffsetLimits};
+pub use offset_limits::{OffsetEstimator, OffsetLimits, discount_wait_ns};
 pub use prefetch::{PREFETCH_BATCH_SIZE, prefetch_entries, prefetch_shared, prefetch_value};

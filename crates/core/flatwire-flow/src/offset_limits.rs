@@ -7,6 +7,11 @@ use crate::clock::compute_drift_ns;
 /// No limits of an [`OffsetEstimator`] rest on an older round trip.
 pub(crate) const ESTIMATOR_MEMORY_NS: u64 = 6 * NS_PER_S;
 
+/// Returns the least true length of a wait of `wall_wait_ns`. A time daemon can make the wall clock fast by a tenth.
+pub fn discount_wait_ns(wall_wait_ns: u64) -> u64 {
+    wall_wait_ns - wall_wait_ns.div_ceil(8)
+}
+
 /// An interval that contains `relay clock - client clock`. Delay only ever widens it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OffsetLimits {

@@ -18,3 +18,4 @@ pub mod tcp;
 pub mod thread;
 pub mod udp;
 pub mod vm_generation;
+pub mod wall_clock_steps;

@@ -1,6 +1,6 @@
 //! The limits on the clock offset that a proxy measures with its frames, and adds to each `Pong`.
 
-use flatwire_flow::{OffsetEstimator, OffsetLimits};
+use flatwire_flow::{OffsetEstimator, OffsetLimits, discount_wait_ns};
 use flatwire_model::timing::{FRAME_LEAD_NS, MAX_TICK_NS};
 
 use super::RelayHost;
@@ -45,8 +45,10 @@ impl RelayHost {
             if received_ns > now_ns {
                 return round_trips.estimator.get_limits();
             }
-            let [read_ns, write_ns] = [read_ns, write_ns].map(|ns| self.clock.to_local_ns(ns));
-            let sample = OffsetLimits::measure(sent_ns, read_ns, write_ns, received_ns);
+            let wait_ns = (read_ns - (sent_ns + delay_ns)).min(MAX_TICK_NS);
+            let [arrival_ns, write_ns] = [read_ns - discount_wait_ns(wait_ns), write_ns]
+                .map(|time_ns| self.clock.to_local_ns(time_ns));
+            let sample = OffsetLimits::measure(sent_ns, arrival_ns, write_ns, received_ns);
             round_trips.estimator.add_sample(sample);
             round_trips.measured_ns = tick_ns;
             let median_ns = round_trips.median_delay_ns;
