@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flatwire_host_trace::{ForwardingRule, HostTraces};
 use flatwire_model::{Link, NS_PER_US, RelayId, Schedule, Site};
-use flatwire_sim::{HostTiming, MessageReport, Simulation, SimulationResult};
+use flatwire_sim::{HostTiming, MessageReport, RelayInputMode, Simulation, SimulationResult};
 
 use crate::grid::{Grid, MS};
 
@@ -101,4 +101,19 @@ fn ages_on_contended_hosts_stay_tight_upper_bounds_at_the_drift_limit() {
     assert!(failures.iter().all(|(name, _)| name == "OwedMiss"), "{failures:?}");
     let overstatement = &result.messages.as_ref().unwrap().delivery_overstatement;
     assert!(overstatement.p99_ns < 13 * MS / 4, "{overstatement}");
+}
+
+#[test]
+fn proxies_tighten_the_ages_of_lone_trips_and_understate_none_at_the_drift_limit() {
+    let [tick_ns, proxy_ns] = [RelayInputMode::Tick, RelayInputMode::Proxy].map(|relay_input| {
+        let mut grid = create_ladder(5.0);
+        (grid.options.host_timing, grid.options.relay_input) = (HostTiming::Limit, relay_input);
+        // A stream of trips would take pings along, which measure the offset nearly as well.
+        grid.scenario.messages = grid.scenario.messages.into_iter().step_by(7).collect();
+        let result = simulate_on_contended_hosts(grid, "contended-a");
+        let failures = result.list_failures();
+        assert!(failures.iter().all(|(name, _)| name == "OwedMiss"), "{failures:?}");
+        result.messages.unwrap().delivery_overstatement.p50_ns
+    });
+    assert!(proxy_ns + MS / 3 < tick_ns, "proxy_ns = {proxy_ns}, tick_ns = {tick_ns}");
 }
