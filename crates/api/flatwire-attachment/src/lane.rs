@@ -28,6 +28,11 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
+    /// Sums the unsent bytes of `stream_id` behind its first item.
+    pub(crate) fn sum_later_bytes(&self, stream_id: u32) -> usize {
+        self.later_items.get(&stream_id).into_iter().flatten().map(|item| item.bytes.len()).sum()
+    }
+
     pub(crate) fn push_item(&mut self, stream_id: u32, item: Item) {
         self.unsent_bytes += item.bytes.len();
         match self.later_items.entry(stream_id) {

@@ -29,6 +29,8 @@ const IDLE_INBOX_CAPACITY: usize = 16;
 const MAX_PARTIAL_BYTES: usize = 256 << 20;
 /// A message with [`Priority::Bulk`] is dropped while this much waits in its lane: 50 ms of default frames.
 const MAX_BULK_BACKLOG_BYTES: usize = 128 << 10;
+/// A byte stream reads no further while this much of it waits, so that its source can reorder the rest.
+const MAX_BYTE_STREAM_BACKLOG_BYTES: usize = 32 << 10;
 const BULK_LANE_INDEX: usize = 2;
 /// Its messages set the proxy's frames in each tick. Release 0.11.0 ignores them, as those of any ended stream.
 const FRAME_COUNT_STREAM_ID: u32 = u32::MAX;
@@ -100,6 +102,8 @@ pub(crate) struct State {
     partial_items: FxHashMap<(u32, bool), Vec<u8>>,
     partial_bytes: usize,
     next_stream_id: u32,
+    /// The tasks in [`Self::poll_backlog`], by stream. The next frame wakes them.
+    backlog_wakers: FxHashMap<u32, Waker>,
     /// The relay's clock less the proxy's, as of the latest frame.
     pub offset_limits: Option<OffsetLimits>,
     /// The latest argument of the peer's [`Self::request_frame_count`].
@@ -171,6 +175,15 @@ impl State {
         window.is_bulk |= priority == Priority::Bulk;
         self.push_item(stream_id, ItemKind::Message, std::mem::take(message), priority);
         Poll::Ready(Ok(()))
+    }
+
+    /// Waits until the frames have taken most of the ordinary messages of `stream_id`.
+    pub(crate) fn poll_backlog(&mut self, context: &Context<'_>, stream_id: u32) -> Poll<()> {
+        if self.lanes[1].sum_later_bytes(stream_id) < MAX_BYTE_STREAM_BACKLOG_BYTES {
+            return Poll::Ready(());
+        }
+        self.backlog_wakers.insert(stream_id, context.waker().clone());
+        Poll::Pending
     }
 
     /// Takes the next message of `stream_id`, and then its final status once, unless that is `Ok`.
@@ -309,11 +322,12 @@ impl Multiplexer {
 
     /// Appends the unsent items, urgent ones first, and then padding, until `frame` has `length` bytes.
     pub fn fill_frame(&self, frame: &mut Vec<u8>, length: usize) {
-        let [urgent, other, bulk] = &mut self.lock_state().lanes;
+        let State { lanes: [urgent, other, bulk], backlog_wakers, .. } = &mut *self.lock_state();
         urgent.append_chunks(frame, length, true);
         other.append_chunks(frame, length, false);
         bulk.append_chunks(frame, length, false);
         frame.resize(length, 0);
+        backlog_wakers.drain().for_each(|(_, waker)| waker.wake());
     }
 
     /// Applies what the peer's [`Self::fill_frame`] appended, and passes each new stream to `accept_stream`.

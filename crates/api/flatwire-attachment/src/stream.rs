@@ -40,6 +40,8 @@ impl MessageStream {
                     std::future::pending::<()>().await;
                 }
                 buffer.reserve(READ_BYTES / 4);
+                let MessageSender { multiplexer, stream_id, .. } = &sender;
+                poll_fn(|context| multiplexer.lock_state().poll_backlog(context, *stream_id)).await;
             }
             Ok(())
         };

@@ -164,3 +164,25 @@ fn bulk_stream_takes_only_the_padding_and_drops_what_would_wait_long() {
     };
     assert_eq!(count_ticks(200), count_ticks(0));
 }
+
+#[tokio::test]
+async fn byte_stream_reads_its_socket_at_the_rate_of_the_frames() {
+    const BYTE_COUNT: usize = 1 << 20;
+    let mut attachment = Attachment::new();
+    let [proxy_end, mut relay_end] = attachment.open_stream();
+    let (near_end, mut far_end) = tokio::io::duplex(4_096);
+    tokio::spawn(proxy_end.forward_bytes(near_end));
+    let (mut written_count, mut received_count) = (0, 0);
+    while received_count < BYTE_COUNT {
+        for _ in 0..10 {
+            let write = tokio::io::AsyncWriteExt::write(&mut far_end, &[0; 4_096]);
+            written_count += write.now_or_never().map_or(0, Result::unwrap);
+            tokio::task::yield_now().await;
+        }
+        attachment.run_ticks(1);
+        let messages = take_messages(&mut relay_end);
+        let byte_count: usize = messages.into_iter().map(|message| message.unwrap().len()).sum();
+        received_count += byte_count;
+        assert!(written_count - received_count < 64 << 10, "received_count = {received_count}");
+    }
+}

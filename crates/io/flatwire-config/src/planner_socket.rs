@@ -9,6 +9,8 @@
 //! relay refuses one below that of its network, which keeps a planner that was not upgraded out of the
 //! Raft group. The second connection always has version 8, since a network states its own format.
 
+mod datagram_queue;
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -23,6 +25,7 @@ use tokio::sync::watch;
 use tokio_util::bytes::Bytes;
 use tokio_util::codec::LengthDelimitedCodec;
 
+use self::datagram_queue::DatagramQueue;
 use crate::file::MAX_FILE_BYTES;
 use crate::{CommitProof, SignedNetwork};
 
@@ -33,6 +36,10 @@ pub const VERSION_CHANNEL: u8 = u8::MAX;
 /// The protocol version of [`ClusterVersion::V1`]. Each later cluster version has the next.
 const FIRST_PROTOCOL_VERSION: u8 = 8;
 const MAX_FRAME_BYTES: usize = 4_096;
+/// Most datagrams in one write. No later datagram overtakes them.
+const WRITE_DATAGRAM_COUNT: usize = 64;
+/// The planner's socket buffer, in which no datagram overtakes another. Linux doubles the value.
+const SEND_BUFFER_BYTES: usize = 32 << 10;
 /// A connection that ends within this time counts as refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause between two attempts to reach the relay.
@@ -55,9 +62,9 @@ pub fn connect_to_relay(
             let result = async {
                 let version = *versions.peek().expect("the planner's version is supported");
                 let stream = open_stream(&relay_socket, version, planner.0).await?;
-                let start = Instant::now();
-                let result =
-                    exchange_datagrams(LocalStream::new(stream)?, &mut outbound, &inbound).await;
+                let (stream, start) = (LocalStream::new(stream)?, Instant::now());
+                stream.set_send_buffer_bytes(SEND_BUFFER_BYTES)?;
+                let result = exchange_datagrams(stream, &mut outbound, &inbound).await;
                 versions.next_if(|_| start.elapsed() < REFUSAL_TIMEOUT);
                 result
             };
@@ -206,9 +213,9 @@ pub async fn exchange_datagrams(
         Ok(())
     };
     let write_datagrams = async {
-        let mut batch = Vec::new();
-        while outbound.recv_many(&mut batch, 256).await > 0 {
-            for datagram in batch.drain(..) {
+        let mut queue = DatagramQueue::default();
+        while queue.receive_datagrams(outbound).await {
+            for datagram in std::iter::from_fn(|| queue.pop_datagram()).take(WRITE_DATAGRAM_COUNT) {
                 writer
                     .feed(Bytes::from(postcard::to_vec(&datagram).map_err(io::Error::other)?))
                     .await?;

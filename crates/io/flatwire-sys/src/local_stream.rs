@@ -31,6 +31,11 @@ impl LocalStream {
         let socket = register_socket(stream.into_std()?.into(), Interest::READABLE)?;
         Ok(Self { socket, blocked_writer: None })
     }
+
+    /// Limits the bytes that the peer has not read, with `SO_SNDBUF`.
+    pub fn set_send_buffer_bytes(&self, byte_count: usize) -> io::Result<()> {
+        self.socket.get_ref().set_send_buffer_size(byte_count)
+    }
 }
 
 impl AsyncRead for LocalStream {
