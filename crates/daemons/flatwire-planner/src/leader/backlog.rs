@@ -1,4 +1,7 @@
 //! Refuses new opens while those in progress wait too long, whichever stage is the bottleneck.
+//!
+//! Opens that wait for a stalled relay or for a link's return delay no other. So an open is refused only
+//! if one of its own stages is slow: the search and commit, which all share, or one of its home relays.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -17,25 +20,58 @@ const MAX_OVERLOAD_DELAY_NS: u64 = 400 * NS_PER_MS;
 /// An overload ends after this time without a refusal.
 const OVERLOAD_HOLD_NS: u64 = NS_PER_S;
 
-/// The opens that have started and have no result yet.
+/// The opens that have started and have not finished some stage.
 #[derive(Default)]
-pub(super) struct Backlog {
+struct StageQueue {
     /// The set is never iterated.
     requesters: HashSet<Requester>,
-    /// The time and `result_count` at each start. Each result removes the earliest, as if opens
+    /// The time and `finished_count` at each start. Each finished open removes the earliest, as if opens
     /// finished in order, so a few that wait for a link or a silent egress are no delay of all.
     starts: VecDeque<(u64, u64)>,
-    result_count: u64,
+    finished_count: u64,
+}
+
+impl StageQueue {
+    fn add_open(&mut self, now_ns: u64, requester: Requester) {
+        if self.requesters.insert(requester) {
+            self.starts.push_back((now_ns, self.finished_count));
+        }
+    }
+
+    fn remove_open(&mut self, requester: Requester) {
+        if self.requesters.remove(&requester) {
+            self.starts.pop_front();
+            self.finished_count += 1;
+        }
+    }
+
+    /// Divides the number of opens by the rate at which opens have finished since the earliest of them started.
+    fn estimate_delay_ns(&self, now_ns: u64, min_observation_ns: u64) -> Option<u64> {
+        let &(start_ns, earlier_count) = self.starts.front()?;
+        let (age_ns, finished_count) = (now_ns - start_ns, self.finished_count - earlier_count);
+        (age_ns >= min_observation_ns)
+            .then(|| self.starts.len() as u64 * age_ns / finished_count.max(1))
+    }
+}
+
+/// The opens in progress.
+#[derive(Default)]
+pub(super) struct Backlog {
+    unanswered: StageQueue,
+    /// Those of them that await their first search or their commit.
+    uncommitted: StageQueue,
     overload_end_ns: u64,
 }
 
 impl Backlog {
-    /// Adds the open of `requester`, unless the delay is too long for its `class`.
-    pub(crate) fn add_open(
+    /// Adds the open of `requester`, unless the delay is too long for its `class`. `relay_delay_ns` is the
+    /// age of the oldest request that one of its home relays has not answered.
+    fn add_open(
         &mut self,
         now_ns: u64,
         requester: Requester,
         class: FlowClass,
+        relay_delay_ns: u64,
     ) -> Result<(), Refusal> {
         let is_overloaded = now_ns < self.overload_end_ns;
         let (min_observation_ns, max_delay_ns) = match class {
@@ -43,50 +79,51 @@ impl Backlog {
             _ if is_overloaded => (0, MAX_OVERLOAD_DELAY_NS),
             _ => (MIN_OBSERVATION_NS, MAX_BURST_DELAY_NS),
         };
-        if self.estimate_delay_ns(now_ns, min_observation_ns) > Some(max_delay_ns) {
+        // If this open would exceed the limit, one of its two stages would take half of that.
+        if self.unanswered.starts.len() >= MIN_OPEN_COUNT
+            && self.unanswered.estimate_delay_ns(now_ns, min_observation_ns) > Some(max_delay_ns)
+            && self.uncommitted.estimate_delay_ns(now_ns, 0).max(Some(relay_delay_ns))
+                > Some(max_delay_ns / 2)
+        {
             self.overload_end_ns = now_ns + OVERLOAD_HOLD_NS;
             return Err(Refusal::Overloaded);
         }
-        if self.requesters.insert(requester) {
-            self.starts.push_back((now_ns, self.result_count));
-        }
+        self.unanswered.add_open(now_ns, requester);
+        self.uncommitted.add_open(now_ns, requester);
         Ok(())
     }
 
-    /// Divides the number of opens by the rate of results since the earliest of them started.
-    fn estimate_delay_ns(&self, now_ns: u64, min_observation_ns: u64) -> Option<u64> {
-        let &(start_ns, earlier_result_count) = self.starts.front()?;
-        let (age_ns, result_count) = (now_ns - start_ns, self.result_count - earlier_result_count);
-        (self.starts.len() >= MIN_OPEN_COUNT && age_ns >= min_observation_ns)
-            .then(|| self.starts.len() as u64 * age_ns / result_count.max(1))
+    /// Records that the open of `requester` is committed or postponed, and so delays no later open.
+    pub(crate) fn finish_shared_stages(&mut self, requester: Requester) {
+        self.uncommitted.remove_open(requester);
     }
 
     /// Removes the open of `requester`, if it has one.
     pub(crate) fn remove_open(&mut self, requester: Requester) {
-        if self.requesters.remove(&requester) {
-            self.starts.pop_front();
-            self.result_count += 1;
-        }
+        self.unanswered.remove_open(requester);
+        self.uncommitted.remove_open(requester);
     }
 }
 
 impl Leader {
-    /// Refuses a flow that would add to the instructions for a congested relay. A refusal takes a
-    /// few bytes of that relay's links, so it arrives quickly.
-    pub(super) fn check_congestion(
-        &self,
+    /// Adds an open to the backlog, unless that is too long or the flow would add to the instructions for
+    /// a congested relay. A refusal takes a few bytes of that relay's links, so it arrives quickly.
+    pub(super) fn enter_backlog(
+        &mut self,
         context: &Context,
+        requester: Requester,
         spec: &FlowSpec,
     ) -> Result<(), Refusal> {
-        let network = context.state.get_network();
+        let (network, now_ns) = (context.state.get_network(), context.now_ns);
         let endpoints = spec.destinations.iter().chain([&spec.source]);
-        let mut relays =
-            endpoints.flat_map(|&endpoint| &network.get_endpoint(endpoint).home_relays);
-        let is_refused = spec.class > FlowClass::Alarm
-            && relays.any(|&relay| {
-                !context.outages.relays.contains(&relay)
-                    && self.outbox.is_congested(context.now_ns, relay)
-            });
-        if is_refused { Err(Refusal::Overloaded) } else { Ok(()) }
+        let relays = endpoints.flat_map(|&endpoint| &network.get_endpoint(endpoint).home_relays);
+        let mut relay_delay_ns = 0;
+        for &relay in relays.filter(|relay| !context.outages.relays.contains(relay)) {
+            if spec.class > FlowClass::Alarm && self.outbox.is_congested(now_ns, relay) {
+                return Err(Refusal::Overloaded);
+            }
+            relay_delay_ns = relay_delay_ns.max(self.outbox.get_answer_delay_ns(now_ns, relay));
+        }
+        self.outbox.backlog.add_open(now_ns, requester, spec.class, relay_delay_ns)
     }
 }

@@ -310,6 +310,11 @@ impl Leader {
                     self.propose_write(create_flow_key(&grant), revision, Some(Arc::new(grant)));
                 }
                 SearchResult::Refused(open, mut refusal) => {
+                    if let Some(write) =
+                        self.pending_writes.get(&(open.spec.source, open.name.clone()))
+                    {
+                        self.outbox.backlog.finish_shared_stages(write.get_requester());
+                    }
                     if matches!(refusal, Refusal::NoRoute { .. }) {
                         refusal = context.check_destinations(&open.spec).err().unwrap_or(refusal);
                     }

@@ -207,8 +207,7 @@ impl Leader {
                 false => Ok(()),
             })
             .and_then(|()| self.sequencer.check_queue_length(spec.class))
-            .and_then(|()| self.check_congestion(context, &spec))
-            .and_then(|()| self.outbox.backlog.add_open(context.now_ns, requester, spec.class));
+            .and_then(|()| self.enter_backlog(context, requester, &spec));
         if let Err(refusal) = verdict {
             return self.start_refusal(context, key, refusal);
         }
@@ -251,6 +250,7 @@ impl Leader {
             self.sequencer.release_reservations([Reservation { grant: grant.clone(), routes }]);
         }
         let requester = self.pending_writes[&write.key].request.requester;
+        self.outbox.backlog.finish_shared_stages(requester);
         match (result, write.closed_flow, &write.grant) {
             (Err(Rejection::Refused(refusal)), ..) => {
                 return self.finish_refusal(context, &write.key, refusal);

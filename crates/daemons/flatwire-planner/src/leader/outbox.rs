@@ -184,13 +184,18 @@ impl Outbox {
         self.last_acknowledgement_ns.get(&relay).copied().unwrap_or(0)
     }
 
+    /// Returns the age of the oldest request for setups that `relay` has not answered, or 0.
+    pub(crate) fn get_answer_delay_ns(&self, now_ns: u64, relay: RelayId) -> u64 {
+        let queue = self.queues.get(&(relay, ControlPriority::Setup));
+        queue.and_then(|queue| queue.in_flight.front()).map_or(0, |(sent_ns, _)| now_ns - sent_ns)
+    }
+
     /// Returns whether `relay` answers more slowly than setups add instructions for it.
     pub(crate) fn is_congested(&self, now_ns: u64, relay: RelayId) -> bool {
         let Some(queue) = self.queues.get(&(relay, ControlPriority::Setup)) else { return false };
-        let is_old = |time_ns| now_ns >= time_ns + CONGESTION_DELAY_NS;
         let sent_count: usize = queue.in_flight.iter().map(|(_, count)| count).sum();
-        queue.in_flight.front().is_some_and(|(sent_ns, _)| is_old(*sent_ns))
-            && sent_count + queue.flows.len() >= CONGESTION_INSTRUCTION_COUNT
+        sent_count + queue.flows.len() >= CONGESTION_INSTRUCTION_COUNT
+            && self.get_answer_delay_ns(now_ns, relay) >= CONGESTION_DELAY_NS
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {

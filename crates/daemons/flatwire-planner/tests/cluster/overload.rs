@@ -6,7 +6,7 @@ use flatwire_control::activity::Activity;
 use flatwire_control::messages::{OperationResult, PlannerReply, PlannerRequest, decode, encode};
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_model::{FlowClass, FlowSpec, NS_PER_S, NodeId, Refusal};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, NS_PER_S, NodeId, Refusal};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -123,4 +123,22 @@ async fn open_does_not_wait_for_the_telemetry_repairs_of_a_link_outage() {
     flows.push(expect_grant(cluster.results[&token].clone()));
     cluster.assert_converged(flows).await;
     assert_eq!(count_affected(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn opens_that_wait_for_a_silent_relay_get_no_other_open_refused() {
+    let mut cluster = start_cluster(1).await;
+    cluster.advance_time(1_000).await;
+    cluster.partitioned.insert(NodeId::Relay(EGRESS));
+    let spec = FlowSpec { deadline_ns: NS_PER_S, ..create_spec(FlowClass::Control) };
+    for index in 0..600 {
+        cluster.submit_operation(INGRESS, create_open_with_spec(&index.to_string(), spec.clone()));
+    }
+    let other_spec = FlowSpec { destinations: vec![EndpointId(3)], ..spec };
+    for index in 0..20 {
+        cluster.advance_time(100).await;
+        let open = create_open_with_spec(&format!("other-{index}"), other_spec.clone());
+        expect_grant(cluster.run_operation(INGRESS, open).await);
+    }
+    assert_eq!(cluster.results.len(), 20, "the opens to EGRESS no longer wait");
 }
