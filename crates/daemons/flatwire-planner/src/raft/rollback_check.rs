@@ -4,7 +4,7 @@
 //! relays which entries they have applied before it votes, and before it follows a leader after a gap in
 //! their contact. Those entries are committed, so every candidate that Raft can elect has them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,6 +87,8 @@ pub(crate) struct RollbackCheck {
     lost_planners: BTreeSet<PlannerId>,
     last_contact: Mutex<Option<LastContact>>,
     last_poll: Mutex<Option<RelayPoll>>,
+    /// The epoch and time at which each planner last lacked an entry that a relay has applied.
+    rejections: Mutex<BTreeMap<PlannerId, (u32, Instant)>>,
     /// Held during a check.
     lock: tokio::sync::Mutex<()>,
 }
@@ -103,12 +105,20 @@ impl RollbackCheck {
             lost_planners,
             last_contact: Mutex::default(),
             last_poll: Mutex::default(),
+            rejections: Mutex::default(),
             lock: Default::default(),
         }
     }
 
-    pub(super) fn is_running(&self) -> bool {
-        self.lock.try_lock().is_err()
+    /// Returns whether a campaign for `vote` may start. One that must fail this check would raise the term
+    /// again and again, and could keep it ahead of the only planner that has all entries.
+    pub(super) fn allows_campaign(&self, raft: &Raft, vote: Vote) -> bool {
+        let rejection = self.rejections.lock().get(&vote.leader_id.node_id).copied();
+        self.lock.try_lock().is_ok()
+            && rejection.is_none_or(|(epoch, time)| {
+                epoch != epoch::from_term(vote.leader_id.term)
+                    || time.elapsed() >= to_duration(raft, POLL_LIFETIME_INTERVAL_COUNT)
+            })
     }
 
     /// Notes an accepted request with `vote` and `outage_count`.
@@ -206,6 +216,8 @@ impl RollbackCheck {
             result = &mut check_relays => if result.is_ok() || check_voters.await { Ok(()) } else { result },
         };
         if let Err(Some(relay)) = &result {
+            let LeaderId { term, node_id } = vote.leader_id;
+            self.rejections.lock().insert(node_id, (epoch::from_term(term), Instant::now()));
             tracing::warn!(
                 relay,
                 planner = %vote.leader_id.node_id,

@@ -119,9 +119,10 @@ impl PeerServer {
             }
             (Some(PeerRequest::PreVote(request)), Some(raft)) if self.may_support(&request) => {
                 // Raft answers only after the write of a vote that is in progress.
-                let response = raft.pre_vote(request).await.ok();
+                let (vote, response) = (request.vote, raft.pre_vote(request).await.ok());
                 encode(&response.filter(|_| {
-                    self.failover.election_delay.has_expired() && !self.rollback_check.is_running()
+                    self.failover.election_delay.has_expired()
+                        && self.rollback_check.allows_campaign(&raft, vote)
                 }))
             }
             (Some(PeerRequest::Snapshot(chunk)), Some(_)) => {
