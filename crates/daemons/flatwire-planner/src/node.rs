@@ -27,8 +27,8 @@ use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
     ElectionDelay, Failover, LogStore, PeerServer, Raft, RollbackCheck, Runtime, SharedReplica,
-    StateMachine, VersionKeys, compute_heartbeat_interval_ms, list_members,
-    wait_for_changed_round_trip, wait_for_read_barrier, wait_for_slower_network,
+    StateMachine, VersionKeys, compute_heartbeat_interval_ms, list_members, wait_for_read_barrier,
+    wait_for_slower_network,
 };
 use crate::rpc::{RpcClient, RpcDriver};
 use crate::service::{IncomingRequest, KnownVersion, Resources, Service, SharedKnownVersion};
@@ -340,22 +340,19 @@ async fn run_consensus(
     let mut raft =
         boot::start_raft(&poller, &gate, &storage, log_store.clone(), state_machine).await?;
     let mut network_version = poller.network.version;
-    let mut planned_interval_ms = compute_heartbeat_interval_ms(&poller.network);
+    let mut interval_ms = compute_heartbeat_interval_ms(&poller.network);
     loop {
         let participate = async {
             boot::wait_until_trusted(&poller, &gate, &raft).await?;
             Ok(reconcile_membership(raft.clone(), replica.clone()).await)
         };
-        let interval_ms = tokio::select! {
+        let network = tokio::select! {
             biased;
             error = wait_for_raft_failure(&raft) => return Err(error),
             result = participate => return result,
-            network = wait_for_slower_network(planned_interval_ms, &replica, network_version) => {
-                (network_version, planned_interval_ms) = (network.version, compute_heartbeat_interval_ms(&network));
-                planned_interval_ms
-            }
-            interval_ms = wait_for_changed_round_trip(&raft, &poller.rpc, planned_interval_ms) => interval_ms,
+            network = wait_for_slower_network(interval_ms, &replica, network_version) => network,
         };
+        (network_version, interval_ms) = (network.version, compute_heartbeat_interval_ms(&network));
         tracing::info!(interval_ms, "restarting Raft with another heartbeat interval");
         raft.shutdown().await.map_err(PlannerError::from_consensus)?;
         state_machine = successor.await;

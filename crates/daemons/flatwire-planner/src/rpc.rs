@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::boot::Watermark;
 use crate::clock::Clock;
 use crate::raft::transfer_timeout::TransferTimeouts;
-use crate::raft::{QuorumContact, VersionKeys};
+use crate::raft::{LatestHeartbeats, QuorumContact, VersionKeys};
 
 /// Most inputs of one kind that are handled before datagrams are sent.
 const MAX_INPUT_BATCH_COUNT: usize = 256;
@@ -49,6 +49,7 @@ pub(crate) struct RpcClient {
     pub is_restart_recorded: Arc<AtomicBool>,
     /// The latest known version. The ledger of a restarted planner can have a much earlier one.
     pub network: Arc<Mutex<Arc<Network>>>,
+    pub latest_heartbeats: LatestHeartbeats,
     pub quorum_contact: QuorumContact,
     pub version_keys: VersionKeys,
     pub watermark: Watermark,
@@ -129,6 +130,7 @@ impl RpcDriver {
             transfer_timeouts: transfer_timeouts.clone(),
             last_chunk_time: Arc::default(),
             is_restart_recorded: Arc::default(),
+            latest_heartbeats: LatestHeartbeats::default(),
             quorum_contact: QuorumContact::default(),
             version_keys: version_keys.clone(),
             watermark: Watermark::default(),

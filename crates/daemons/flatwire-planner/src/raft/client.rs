@@ -122,6 +122,7 @@ impl From<PeerError> for RPCError<Types> {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct PeerClient {
     pub rpc: RpcClient,
     pub peer: PlannerId,
@@ -155,7 +156,7 @@ impl PeerClient {
         reply.ok_or(PeerError::Unavailable)
     }
 
-    async fn send_entries(
+    pub(super) async fn send_entries(
         &self,
         request: AppendEntriesRequest<Types>,
         is_pipelined: bool,
@@ -231,7 +232,7 @@ impl RaftNetworkV2<Types> for PeerClient {
     fn stream_append<'a, S>(
         &'a mut self,
         requests: S,
-        _option: RPCOption,
+        option: RPCOption,
     ) -> BoxFuture<
         'a,
         Result<BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>,
@@ -239,9 +240,13 @@ impl RaftNetworkV2<Types> for PeerClient {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let client: &Self = self;
-        let calls =
-            requests.enumerate().map(|(index, request)| client.send_entries(request, index > 0));
+        let (client, interval): (&Self, _) = (self, option.hard_ttl());
+        let calls = requests.enumerate().map(move |(index, request)| async move {
+            match client.priority {
+                ControlPriority::Consensus => client.send_heartbeat(request, interval).await,
+                _ => client.send_entries(request, index > 0).await,
+            }
+        });
         Box::pin(std::future::ready(Ok(calls.buffered(PIPELINE_DEPTH as usize).boxed())))
     }
 

@@ -4,6 +4,7 @@ mod client;
 mod election_delay;
 mod failover;
 mod handover;
+mod heartbeat;
 mod log_store;
 pub(crate) mod membership;
 mod quorum_contact;
@@ -34,15 +35,14 @@ pub(crate) use client::{PeerClient, PeerRequest};
 pub(crate) use election_delay::ElectionDelay;
 pub(crate) use failover::{Failover, FailureHint, HintKind};
 pub(crate) use handover::Reachability;
+pub(crate) use heartbeat::LatestHeartbeats;
 pub(crate) use log_store::LogStore;
 pub(crate) use quorum_contact::QuorumContact;
 pub(crate) use read_barrier::wait_for_read_barrier;
 pub(crate) use rollback_check::RollbackCheck;
 pub(crate) use server::PeerServer;
 pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};
-pub(crate) use timing::{
-    compute_heartbeat_interval_ms, wait_for_changed_round_trip, wait_for_slower_network,
-};
+pub(crate) use timing::{compute_heartbeat_interval_ms, wait_for_slower_network};
 pub(crate) use version_keys::VersionKeys;
 
 use crate::ledger::Batch;
