@@ -302,6 +302,8 @@ pub enum RelayRequest {
         /// The term of the requesting leader.
         term: u64,
     },
+    /// Queries the relay of this planner, from cluster version 3 on. Answered with [`RelayReply::SocketClosed`].
+    CheckPlannerSocket(PlannerId),
 }
 
 /// A relay's answer to a [`RelayRequest`].
@@ -334,6 +336,8 @@ pub enum RelayReply {
     /// Like `Applied`, but the frames of a proxy cannot carry these flows of the batch, so the leader
     /// aborts those that it has not granted. Sent from cluster version 3 on.
     Declined(Vec<FlowId>),
+    /// Whether the relay has no socket to the planner, and so drops its datagrams.
+    SocketClosed(bool),
 }
 
 /// The flows that a relay holds from earlier epochs.

@@ -145,6 +145,11 @@ impl RelayCore {
         self.control.handle_planner_disconnect(now_ns, planner);
     }
 
+    /// See [`RelayControl::set_planner_socket_open`].
+    pub fn set_planner_socket_open(&mut self, planner: flatwire_model::PlannerId, is_open: bool) {
+        self.control.set_planner_socket_open(planner, is_open);
+    }
+
     /// Supplies the static key that the next [`Self::handle_network`] lists for this relay.
     pub fn set_private_key(&mut self, private_key: PrivateKey) {
         self.key_exchange.add_private_key(private_key.clone());

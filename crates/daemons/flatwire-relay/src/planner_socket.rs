@@ -86,7 +86,10 @@ async fn exchange_frames(
     let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     let (inbound_sender, mut inbound) = mpsc::channel(MAX_BATCH_DATAGRAM_COUNT);
     // Dropping the previous sender ends the planner's previous connection.
-    driver.lock().planners.insert(planner, (outbound_sender, identity));
+    driver.update(|driver| {
+        driver.planners.insert(planner, (outbound_sender, identity));
+        driver.core.set_planner_socket_open(planner_id, true);
+    });
     let forward_datagrams = async {
         let mut batch: Vec<ControlDatagram> = Vec::new();
         while inbound.recv_many(&mut batch, MAX_BATCH_DATAGRAM_COUNT).await > 0 {
@@ -102,7 +105,11 @@ async fn exchange_frames(
         result = exchange_datagrams(stream, &mut outbound, &inbound_sender) => result,
         () = forward_datagrams => Ok(()),
     };
-    driver
-        .update(|driver| driver.core.handle_planner_disconnect(driver.clock.now_ns(), planner_id));
+    outbound.close();
+    driver.update(|driver| {
+        let is_open = driver.planners.get(&planner).is_some_and(|(sender, _)| !sender.is_closed());
+        driver.core.set_planner_socket_open(planner_id, is_open);
+        driver.core.handle_planner_disconnect(driver.clock.now_ns(), planner_id);
+    });
     Ok(result?)
 }

@@ -64,9 +64,13 @@ impl RelayHost {
         };
         match input {
             RelayInput::Planner(datagram) => {
+                if let flatwire_model::NodeId::Planner(planner) = datagram.source {
+                    process.core.set_planner_socket_open(planner, true);
+                }
                 process.core.handle_planner_datagram(local_ns, datagram)
             }
             RelayInput::PlannerDisconnect(planner) => {
+                process.core.set_planner_socket_open(planner, false);
                 process.core.handle_planner_disconnect(local_ns, planner)
             }
             RelayInput::Client(ReplayOutput::Connect(connection)) => {

@@ -122,7 +122,6 @@ fn restore_keeps_flows_on_the_routes_that_they_got_after_the_backup() {
 }
 
 #[test]
-#[should_panic(expected = "known issue X16")]
 fn throttled_relays_refuse_no_setup_and_leave_nothing_booked() {
     let mut grid = Grid::create_ring(FAST, 2.5);
     (grid.options.throttled_relays, grid.options.disk_write_us) = (Some(6), 3_000);
@@ -133,6 +132,5 @@ fn throttled_relays_refuse_no_setup_and_leave_nothing_booked() {
     assert_eq!(result.list_failures(), []);
     assert_eq!(result.admissions.iter().find(|row| row.bound_us.is_none()), None);
     let gap_ms = measure_admission_gap_ms(&result, 1_000);
-    assert!(gap_ms <= 240, "gap_ms = {gap_ms}");
-    assert!(gap_ms <= 200, "known issue X16");
+    assert!(gap_ms <= 200, "gap_ms = {gap_ms}");
 }

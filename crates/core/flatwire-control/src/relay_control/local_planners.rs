@@ -21,6 +21,8 @@ pub(super) struct LocalPlanners {
     pub watermarks: BTreeMap<NodeId, ControlDatagram>,
     /// The planners whose socket has closed since their latest watermark.
     stopped: BTreeSet<NodeId>,
+    /// The planners that have had a socket, and have none now.
+    pub closed_sockets: BTreeSet<PlannerId>,
     /// The time at which each probe ends.
     probes: BTreeMap<PlannerId, u64>,
 }

@@ -124,6 +124,15 @@ impl RelayControl {
         self.local_planners.handle_disconnect(now_ns, planner, &mut self.agent.transport);
     }
 
+    /// Records whether the owner has a socket on which it delivers datagrams to the local `planner`. A
+    /// disconnect does not show that, since another socket may have replaced the closed one.
+    pub fn set_planner_socket_open(&mut self, planner: PlannerId, is_open: bool) {
+        match is_open {
+            true => self.local_planners.closed_sockets.remove(&planner),
+            false => self.local_planners.closed_sockets.insert(planner),
+        };
+    }
+
     /// See [`Transport::set_private_key`].
     pub fn set_private_key(&mut self, private_key: PrivateKey) {
         self.agent.transport.set_private_key(private_key);
@@ -353,6 +362,11 @@ impl RelayControl {
                     handle,
                     encode(&RelayReply::FinalWatermark(bytes)),
                 );
+            }
+            (Some(RelayRequest::CheckPlannerSocket(planner)), NodeId::Planner(_)) => {
+                let is_closed = self.local_planners.closed_sockets.contains(&planner);
+                let reply = RelayReply::SocketClosed(is_closed);
+                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
             (Some(RelayRequest::RereadFlows { sequence }), NodeId::Planner(_)) => {
                 self.agent.reread_flows(sequence);

@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId, TokenBucket};
+use flatwire_control::messages::{RelayReply, RelayRequest, decode, encode};
+use flatwire_model::{ClusterVersion, ControlPriority, NS_PER_S, NodeId, PlannerId, TokenBucket};
 use futures_util::future::ready;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use openraft::async_runtime::WatchReceiver;
@@ -145,14 +147,30 @@ impl Failover {
         {
             let client = self.create_client(leader);
             let reply = timeout(round_trip, client.call_peer::<MemberReport>(PeerRequest::Report));
-            if matches!(reply.await, Ok(Ok(_))) {
-                return None;
+            tokio::select! {
+                biased;
+                reply = reply => if matches!(reply, Ok(Ok(_))) { return None },
+                true = self.check_socket_closed(leader, round_trip) => {}
             }
             *last_silence = Some((vote, Instant::now()));
         }
         drop(last_silence);
         let report = self.gate.read_report().await?.report;
         report.last_log_id.filter(|_| report.vote == Some(vote.leader_id))
+    }
+
+    /// Returns whether the relay of `leader` has no socket to it. The query follows a probe, so that relay
+    /// has then dropped the probe, and waiting for its timeout could not change the result.
+    async fn check_socket_closed(&self, leader: PlannerId, timeout: Duration) -> bool {
+        let network = self.rpc.network.lock().clone();
+        let Some(planner) = network.planners.get(leader.to_index()) else { return false };
+        if network.cluster_version < ClusterVersion::V3 {
+            return false;
+        }
+        let (relay, priority) = (NodeId::Relay(planner.relay), ControlPriority::Consensus);
+        let body = encode(&RelayRequest::CheckPlannerSocket(leader));
+        let reply = self.rpc.call_node(relay, priority, body, timeout).await;
+        reply.ok().and_then(|body| decode(&body)) == Some(RelayReply::SocketClosed(true))
     }
 
     pub(super) fn create_client(&self, peer: PlannerId) -> PeerClient {

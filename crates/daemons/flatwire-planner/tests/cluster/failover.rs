@@ -37,6 +37,41 @@ async fn opens_in_progress_are_granted_within_100_ms_of_a_leader_exit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn probe_ends_early_only_if_the_relay_has_no_socket_to_the_leader() {
+    for is_socket_open in [false, true] {
+        let (mut cluster, leader) = start_stable_cluster(3, 7).await;
+        // The timeout of a probe follows this delay.
+        cluster.planner_delays_ms.insert(leader, 120);
+        cluster.advance_time(2_000).await;
+        let host = cluster.network.planners[leader.to_index()].relay;
+        let control = &mut cluster.relays.get_mut(&host).unwrap().control;
+        control.set_planner_socket_open(leader, is_socket_open);
+        cluster.partitioned.insert(NodeId::Planner(leader));
+        report_disconnect(&mut cluster, leader);
+        cluster.advance_time(100).await;
+        let has_successor = cluster
+            .planners
+            .iter()
+            .any(|(id, planner)| *id != leader && planner.handle.is_leader());
+        assert_eq!(has_successor, !is_socket_open);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_heartbeat_replies_cause_no_election_and_stop_no_commit() {
+    let (mut cluster, leader) = start_stable_cluster(3, 8).await;
+    let get_term = |cluster: &Cluster| cluster.planners[&leader].handle.get_status().version.term;
+    let expected_term = get_term(&cluster);
+    cluster.planner_delays_ms.insert(leader, 120);
+    for index in 0..5 {
+        cluster.advance_time(500).await;
+        let token = cluster.submit_operation(INGRESS, create_open(&index.to_string()));
+        cluster.wait_until(400, |cluster| cluster.results.contains_key(&token)).await;
+        assert_eq!((cluster.find_leader(), get_term(&cluster)), (Some(leader), expected_term));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_is_replaced_within_100_ms_of_the_link_state_of_its_relay() {
     let (mut cluster, leader) = start_stable_cluster(3, 1).await;
     cluster.crash_relay(cluster.network.planners[leader.to_index()].relay);
