@@ -14,3 +14,26 @@ That weakened a promise.
 | The largest count everywhere | 180 Mbit/s each way for each attachment, where most need 24 |
 | Frames that grow with the online flows | A storm of setups would show |
 | A count from the endpoints that are connected | A client that connects in a storm would show |
+
+A direction's *need* is the least rate that carries all peak rates, and each burst within half of its bound. The frames carry twice the circuits' need, so a circuit's burst takes a quarter of its bound, and online flows have as much again.
+The relay states the proxy's count on a stream that is never opened, which release 0.11.0 ignores. A proxy that gets no count sends 8 KB a millisecond.
+
+| 1,100 alarms at once, six times, on two relays behind proxies; one run each on four shared cores | Frames a tick, toward / against the alarms | Missed | Alarms, p50 / slowest, ms | Slowest trip, ms |
+|---|---|---|---|---|
+| Release 0.11.0 | 1 in calm and 8 in the burst / 1 | 0 of 6,600 | 11.3 / 17.1 | 4.4 |
+| Constant frames | 7 / 1 | 0 | 11.9 / 16.0 | 5.7 |
+
+The price is bytes: such an attachment takes 160 Mbit/s in one direction, all the time. A relay with under about 90 alarm circuits of 40 ms keeps one frame.
+
+## Refusing what does not fit
+
+The ledger does not know which endpoint is behind which proxy, nor the frames' size, and the signed network does not say.
+
+| Option | Assessment |
+|---|---|
+| **The relay marks the put, or its reply to the installation, and the leader refuses (chosen)** | It covers all four homes, adds no round trip, and uses the leader's existing abort |
+| The source's home refuses by itself | Wrong if an earlier attempt through the other home was granted, and blind to the destination, where a burst is largest |
+| Frames in the signed network, and in the ledger's test | It would also cover a client that attaches later. But each change of a proxy would need a new network version |
+
+**What is left.** A flow that was opened before its client attached is counted and not refused. The leader never aborts a replacement, so only the submitting home can refuse one.
+The wait for frames, like that for the event loop, is no term of the bound's proof.
