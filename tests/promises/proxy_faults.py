@@ -23,8 +23,6 @@ from relay_faults import start_alarms
 from versions import Version, publish_version
 
 TLS_PORT = 7461
-# A fifth of the default, so that the bursts of a Python sender queue for frames.
-FRAME_BYTES = 560
 
 
 def start_proxies(cluster: Cluster) -> None:
@@ -42,9 +40,9 @@ def start_proxies(cluster: Cluster) -> None:
                 f'\n[api.tls]\nlisten_address = "127.0.0.1:{TLS_PORT}"\n'
                 f'certificate_file = "{certificate}"\nprivate_key_file = "{key}"\n'
             )
-        option = f"--frame-bytes={FRAME_BYTES}"
+        options = []
         if relay in centers:
-            option = f"--planner-socket={directory}/{relay}-planner.sock"
+            options = [f"--planner-socket={directory}/{relay}-planner.sock"]
             path = Path(cluster.nodes[f"planner-{relay}"]["config_file"])
             line = f'relay_socket = "{directory}/{relay}-planner.sock"'
             path.write_text(re.sub("relay_socket = .*", line, path.read_text()))
@@ -57,7 +55,7 @@ def start_proxies(cluster: Cluster) -> None:
             f"--certificate={certificate}",
             f"--private-key={key}",
             f"--socket={directory}/{relay}.sock",
-            option,
+            *options,
         ]
         cluster.start_node(f"proxy-{relay}")
     cluster.summary["endpoints"] = {
