@@ -45,7 +45,10 @@ const SEGMENTATION_COST_NS: u64 = 500;
 const MAX_READ_OVERRUN_NS: u64 = 150 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
-const GAP_RANGE_NS: u64 = 8 * NS_PER_US;
+const GAP_RANGE_NS: u64 = 16 * NS_PER_US;
+/// With more than eight links, the gaps share this range, down to the least one. The secret order then masks more.
+const TOTAL_GAP_RANGE_NS: u64 = 7 * GAP_RANGE_NS;
+const MIN_GAP_RANGE_NS: u64 = 8 * NS_PER_US;
 /// A longer call varies more, so the range grows by this much for each cell of a mean slot.
 const GAP_CELL_RANGE_NS: u64 = NS_PER_US;
 const MAX_GAP_RANGE_NS: u64 = 24 * NS_PER_US;
@@ -131,8 +134,10 @@ impl Window {
             estimate_send_ns(outbound) * period_ns / outbound.period_ns()
         });
         let cell_count = sum_links(&|[outbound, _]| outbound.cells_per_slot.into());
+        let least_range_ns = (TOTAL_GAP_RANGE_NS / (schedules.len() as u64 - 1).max(1))
+            .clamp(MIN_GAP_RANGE_NS, GAP_RANGE_NS);
         let gap_range_ns = (cell_count * GAP_CELL_RANGE_NS / schedules.len() as u64)
-            .clamp(GAP_RANGE_NS, MAX_GAP_RANGE_NS);
+            .clamp(least_range_ns, MAX_GAP_RANGE_NS);
         let mean_gap_ns = gap_range_ns * 3 / 5;
         let mean_gaps_ns =
             sum_links(&|[outbound, _]| mean_gap_ns * period_ns / outbound.period_ns())
@@ -280,12 +285,12 @@ mod tests {
     #[test]
     fn a_quiet_relay_has_all_masking_and_sleeps_for_over_half_of_the_time() {
         let schedule = Schedule { cell_bytes: 1_400, ..Schedule::default() };
-        for (link_count, max_fraction) in [(4, 0.32), (9, 0.44)] {
+        for (link_count, max_fraction, gap_range_ns) in [(4, 0.33, 16_000), (9, 0.47, 14_000)] {
             let window = Window::new(&vec![[schedule; 2]; link_count]);
             assert!((0.2..max_fraction).contains(&window.busy_fraction), "{window:?}");
             assert_eq!(
                 [window.shift_range_ns, window.dither_range_ns, window.gap_range_ns],
-                [SHIFT_RANGE_NS, DITHER_RANGE_NS, GAP_RANGE_NS]
+                [SHIFT_RANGE_NS, DITHER_RANGE_NS, gap_range_ns]
             );
             assert_eq!(window.guard_ns, MIN_GUARD_NS);
         }

@@ -457,7 +457,7 @@ fn masking_delays_are_bounded_and_differ_between_links() {
     let first_delays_ns = Vec::from_iter(slots().map(|slot| slot[0]));
     let spans_ns = Vec::from_iter(slots().map(|slot| slot[LINK_COUNT - 1] - slot[0]));
     let ranges_ns = [compute_range_ns(&first_delays_ns), compute_range_ns(&spans_ns)];
-    assert!(ranges_ns[0] > 100 * NS_PER_US && ranges_ns[1] > 40 * NS_PER_US, "{ranges_ns:?}");
+    assert!(ranges_ns[0] > 100 * NS_PER_US && ranges_ns[1] > 100 * NS_PER_US, "{ranges_ns:?}");
 }
 
 #[test]
