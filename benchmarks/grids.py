@@ -40,6 +40,9 @@ BURST_CONTRACT = ("alarm", 100, 96, 1, 2)
 BURST_OFFSETS_S = (0.05, 0.8)
 TRANSIENT_CONTRACT = ("control", 300, 32, 1, 1)
 TRANSIENT_LIFETIME_S = 0.1
+# The source and destination of each bulk transfer
+TRANSFERS = {"upload": ("s1-e0", "s4-e0"), "download": ("s2-e0", "s0-e0")}
+TRANSFER_CONTRACT = ("other", 1000, 64, 1, 1)
 
 Row = Sequence[object]
 
@@ -154,6 +157,7 @@ def write_leak_scenario(
     calm_message_rate: int,
     setup_rate: int,
     burst_count: int,
+    transfer_rate: int,
 ) -> None:
     links = write_ladder(directory, 5, 2, (0, 2, 4), LAN_LATENCIES_MS, LEAK_MTU)
     write_table(
@@ -206,6 +210,21 @@ def write_leak_scenario(
         "storm_end_s": block_count,
         "leak_blocks": blocks,
     }
+    if transfer_rate:
+        intervals_s = [
+            (block, block + 1) for block, is_storm in enumerate(blocks) if is_storm
+        ]
+        flows += [
+            (name, *ends, *TRANSFER_CONTRACT, 0, "") for name, ends in TRANSFERS.items()
+        ]
+        manifest["transfers"] = [
+            {
+                "flow": name,
+                "bytes_per_second": transfer_rate,
+                "intervals_s": intervals_s,
+            }
+            for name in TRANSFERS
+        ]
     messages.sort(key=lambda message: message[0])
     write_load(directory, endpoints, flows, messages, manifest)
 
@@ -222,6 +241,12 @@ def main() -> None:
     parser.add_argument("--calm-messages-per-second", type=int, default=100)
     parser.add_argument("--setups-per-second", type=int, default=500)
     parser.add_argument("--burst-alarms", type=int, default=400)
+    parser.add_argument(
+        "--transfer-bytes-per-second",
+        type=int,
+        default=0,
+        help="adds bulk transfers to the storms; 3000000 saturates their links",
+    )
     arguments = parser.parse_args()
     random.seed(arguments.seed)
     directory = arguments.output_directory
@@ -235,6 +260,7 @@ def main() -> None:
             arguments.calm_messages_per_second,
             arguments.setups_per_second,
             arguments.burst_alarms,
+            arguments.transfer_bytes_per_second,
         )
 
 

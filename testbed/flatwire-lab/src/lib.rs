@@ -46,6 +46,7 @@ mod probe;
 mod receive;
 mod run;
 mod threads;
+mod transfers;
 mod wiring;
 
 pub use capture::Captures;

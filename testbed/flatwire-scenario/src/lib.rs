@@ -18,6 +18,6 @@ pub use flatwire_inventory::{
     FileError, Flow, Inventory, LinkAddress, PlanArguments, create_forecast, read_schedule_file,
     resolve_protection, table, write_plan,
 };
-pub use manifest::Manifest;
+pub use manifest::{Manifest, Transfer};
 pub use messages::Message;
 pub use scenario::{Scenario, plan_schedules};

@@ -24,6 +24,20 @@ pub struct Manifest {
     /// For the leak test: whether each of the replay's first seconds is a storm, in random order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leak_blocks: Vec<bool>,
+    /// Only runs on real processes send them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub transfers: Vec<Transfer>,
+}
+
+/// Bulk packets beside a flow, as an IP service sends them, through each home of its source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The name of a flow of the class `other`.
+    pub flow: String,
+    /// What each home is offered.
+    pub bytes_per_second: u32,
+    /// The start and end of each interval in which it runs, in time order.
+    pub intervals_s: Vec<[f64; 2]>,
 }
 
 impl Manifest {
@@ -41,7 +55,7 @@ impl Manifest {
         let path = directory.join(FILE_NAME);
         let manifest: Self = serde_json::from_str(&read_text(&path)?)
             .map_err(|error| FileError::new(&path, error))?;
-        let Self { duration_s, storm_start_s, storm_end_s, ref leak_blocks } = manifest;
+        let Self { duration_s, storm_start_s, storm_end_s, ref leak_blocks, .. } = manifest;
         if ![0.0, storm_start_s, storm_end_s, duration_s, MAX_TIME_S].is_sorted() {
             return Err(FileError::new(
                 &path,

@@ -65,7 +65,7 @@ pub(crate) fn write_stalls<'a>(
 }
 
 pub(crate) fn create_windows(manifest: &Manifest, start_ns: u64) -> Vec<WindowRow> {
-    let Manifest { duration_s, storm_start_s, storm_end_s, ref leak_blocks } = *manifest;
+    let Manifest { duration_s, storm_start_s, storm_end_s, ref leak_blocks, .. } = *manifest;
     let origin_s = start_ns as f64 / 1e9;
     let blocks = (0..)
         .zip(leak_blocks)

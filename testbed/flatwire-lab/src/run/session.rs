@@ -23,6 +23,7 @@ use crate::clock::{read_clock_ns, sleep_until};
 use crate::cluster::{Cluster, ProcessUsage};
 use crate::load::{LoadDriver, LoadOptions};
 use crate::probe::TimerProbe;
+use crate::transfers::TransferDriver;
 
 const POLL_INTERVAL_NS: u64 = 50 * NS_PER_MS;
 /// Opening the initial flows fails if nothing advances for this long.
@@ -103,6 +104,7 @@ impl<'a> Session<'a> {
         let start = StartTime { current_ns: start_ns.into(), get_target_ns: &get_start_ns };
         let duration_ns = cluster.get_scenario().manifest.duration_ns();
         self.load.start_replay(start_ns);
+        let transfers = TransferDriver::start(cluster.get_scenario(), &self.options, start_ns)?;
         cluster.watch_replay_start().get_or_init(|| start_ns);
         self.wait_until(&start, |start_ns| start_ns - PROBE_LEAD_NS).await;
         let mut relay_timings = read_relay_cores(cluster);
@@ -127,7 +129,7 @@ impl<'a> Session<'a> {
         run_queue_probe.finish(&mut relay_timings);
         let statuses = collect_relay_status(cluster).await;
         set_slot_counts(&mut relay_timings, [&initial_statuses, &statuses], elapsed_ns);
-        let run_info = RunInfo {
+        let mut run_info = RunInfo {
             timer_probe: Some(core_probes.iter().map(|probe| probe.result.clone()).sum()),
             core_probes,
             relay_timings,
@@ -137,6 +139,7 @@ impl<'a> Session<'a> {
         };
         self.load.stop_recording();
         tokio::time::sleep(self.options.detach_delay).await;
+        run_info.details["transfers"] = serde_json::to_value(&*transfers.finish())?;
         observations.append(&mut self.load.finish()?);
         Ok(Recording { start_ns, observations, run_info })
     }

@@ -197,6 +197,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
         blocks::draw_blocks(options.leak_block_count.into(), NS_PER_S, &mut random.clone());
     let lead_s = blocks.len() as f64;
     let manifest = Manifest {
+        transfers: Vec::new(),
         duration_s: lead_s + options.duration_s,
         storm_start_s: lead_s + options.duration_s * 2.0 / 5.0,
         storm_end_s: lead_s + options.duration_s * 4.0 / 5.0,

@@ -46,6 +46,9 @@ pub(crate) struct Arguments {
     /// Flow requests a second in a storm block
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(10..=5_000))]
     setups_per_second: u32,
+    /// Add bulk transfers to the storms, which offer N bytes a second to each home. 2500000 saturates their links
+    #[arg(long, value_name = "N")]
+    transfer_bytes_per_second: Option<u32>,
     /// Give each watched relay further links with N cells of 512 bytes a second each way, which a storm fills
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     cells_per_second: Option<u64>,
@@ -117,6 +120,11 @@ pub(crate) fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<E
         anyhow::bail!("interrupted");
     };
     ensure_storm_was_carried(&history)?;
+    anyhow::ensure!(
+        arguments.transfer_bytes_per_second.is_none()
+            || run_info.details["transfers"]["delivered_bytes"] != 0,
+        "no packet of the transfers was delivered"
+    );
     let fill_fractions = compute_fill_fractions(&feeder_counts)?;
     let audit = audit_capture_files(
         &list_captures(&output_directory.join("captures"))?,
@@ -176,6 +184,7 @@ fn describe_conditions(
     let probe = run_info.timer_probe.unwrap_or_default();
     serde_json::json!({
         "seed": seed,
+        "transfers": run_info.details["transfers"],
         "offered_count": sum_classes(|class| class.offered_count),
         "delivered_count": sum_classes(|class| class.latency.sample_count),
         "grant_count": history.setup_latency.sample_count,

@@ -7,9 +7,12 @@ use clap::ValueEnum;
 use flatwire_audit::capture::Window;
 use flatwire_bench::feeders::FeederGroup;
 use flatwire_lab::ClusterOptions;
-use flatwire_model::{DirectedLinkId, EndpointId, Link, NS_PER_MS, NS_PER_S, Network, RelayId};
+use flatwire_model::{
+    DirectedLinkId, EndpointId, FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network,
+    Protection, RelayId,
+};
 use flatwire_scenario::generate::{GenerateOptions, generate_block_load, generate_scenario};
-use flatwire_scenario::{Fault, FaultAction, Scenario};
+use flatwire_scenario::{Fault, FaultAction, Flow, Scenario, Transfer};
 use flatwire_sys::thread::{get_affinity, set_affinity};
 
 use super::Arguments;
@@ -102,6 +105,9 @@ pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Res
         arguments.block_s * NS_PER_S,
     );
     scenario.faults = create_outages(&scenario.network, &blocks);
+    if let Some(bytes_per_second) = arguments.transfer_bytes_per_second {
+        add_transfers(&mut scenario, &blocks, bytes_per_second)?;
+    }
     let network = &scenario.network;
     let watched_directions = arguments.watch.iter().flat_map(|role| {
         let ports = &network.get_relay(role.to_relay()).ports;
@@ -232,4 +238,48 @@ fn create_outages(network: &Network, blocks: &[Window]) -> Vec<Fault> {
             })
         });
     outages.collect()
+}
+
+/// Adds transfers in the storms: from the ingress relay's site past the transit relay, and from the watched
+/// control center back to that site.
+fn add_transfers(
+    scenario: &mut Scenario,
+    blocks: &[Window],
+    bytes_per_second: u32,
+) -> anyhow::Result<()> {
+    let storms = blocks.iter().filter(|block| block.is_storm);
+    let intervals_s = Vec::from_iter(
+        storms.map(|block| [block.start_ns, block.end_ns].map(|time_ns| time_ns as f64 / 1e9)),
+    );
+    let mut add_endpoint = |site: u16| {
+        scenario
+            .network
+            .add_endpoint(&format!("transfers-{site}"), &[2 * site, 2 * site + 1].map(RelayId))
+    };
+    let [ingress, center, far_center] = [add_endpoint(1)?, add_endpoint(2)?, add_endpoint(4)?];
+    for (source, destination) in [(ingress, far_center), (center, ingress)] {
+        let spec = FlowSpec {
+            source,
+            destinations: vec![destination],
+            class: FlowClass::Other,
+            deadline_ns: NS_PER_S,
+            max_message_bytes: 64,
+            burst_messages: 1,
+            message_interval_ns: NS_PER_S,
+            protection: Protection::Relay,
+        };
+        let name = format!("transfer-{source}");
+        let transfer =
+            Transfer { flow: name.clone(), bytes_per_second, intervals_s: intervals_s.clone() };
+        scenario.manifest.transfers.push(transfer);
+        scenario.flows.push(Flow {
+            name,
+            spec,
+            has_explicit_protection: true,
+            open_time_ns: 0,
+            close_time_ns: None,
+            is_standing: false,
+        });
+    }
+    Ok(())
 }
