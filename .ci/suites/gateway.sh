@@ -5,8 +5,8 @@
 source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
-    install_packages iproute2 nftables
-    create_environment pytest==9.2.0 dpkt==1.9.8 pyiec61850-ng==1.6.3.1 c104==2.2.1 dnp3py==0.6.0
+    install_packages iproute2 nftables iputils-ping openssh-client openssh-server curl chrony
+    create_environment pytest==9.2.0 dpkt==1.9.8 pyiec61850-ng==1.6.3.1 c104==2.2.1 dnp3py==0.6.0 pyftpdlib==2.2.0
 }
 
 run_suite() {

@@ -15,6 +15,7 @@ mod frame_load;
 pub mod grant;
 pub mod health;
 pub mod ids;
+pub mod ip_service;
 pub mod network;
 pub mod policy;
 pub mod put;

@@ -4,11 +4,16 @@ use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::ip_service::{
+    MulticastSelection, validate_group, validate_ip_contract, validate_prefixes,
+};
 use crate::{
-    FlowOverhead, MAX_DESTINATION_COUNT, MAX_MESSAGE_BYTES, MIN_SERVICE_MESSAGE_BYTES, Network,
-    NetworkError, Profile, Protocol, ServiceContract, validate_name,
+    ClusterVersion, FlowOverhead, MAX_DESTINATION_COUNT, MAX_MESSAGE_BYTES,
+    MIN_SERVICE_MESSAGE_BYTES, Network, NetworkError, Profile, Protocol, ServiceContract,
+    validate_name,
 };
 
 /// Most services in a network.
@@ -48,6 +53,10 @@ pub enum Transport {
     Udp { listen: SocketAddr, connect: SocketAddr },
     /// Connections from the source's `listen` address to the destination's device.
     Tcp { listen: SocketAddr, connect: SocketAddr },
+    /// Datagrams from the source's LAN to the same group on that of each destination. It requires cluster version 3.
+    Multicast(MulticastSelection),
+    /// Packets between the subnets of the two gateways. It requires cluster version 3.
+    Ip { source_prefixes: Vec<IpNet>, destination_prefixes: Vec<IpNet> },
 }
 
 /// One kind of device traffic between gateways.
@@ -58,7 +67,7 @@ pub struct Service {
     pub name: String,
     /// The endpoint of the gateway at the publisher or at the clients.
     pub source: String,
-    /// The endpoints of the other gateways. Only GOOSE has several.
+    /// The endpoints of the other gateways. Only GOOSE and multicast have several.
     pub destinations: Vec<String>,
     /// The name of the flow from the source, and of the one back to it. Services may share it.
     pub flow: String,
@@ -76,9 +85,9 @@ impl Service {
         self.source == endpoint || self.destinations.iter().any(|name| name == endpoint)
     }
 
-    /// Iterates over the endpoints that send on its `flow`. GOOSE has no flow back to its source.
+    /// Iterates over the endpoints that send on its `flow`.
     pub fn iter_senders(&self) -> impl Iterator<Item = &str> {
-        let has_return_flow = self.transport.get_protocol() != Protocol::Goose;
+        let has_return_flow = !self.transport.get_protocol().is_one_way();
         let destinations = self.destinations.iter().filter(move |_| has_return_flow);
         destinations.chain([&self.source]).map(String::as_str)
     }
@@ -97,10 +106,15 @@ impl Service {
         let Self { name, source, destinations, flow, contract, transport, .. } = self;
         (validate_name("service", name).and_then(|()| validate_name("flow", flow)))
             .map_err(|error| error.to_string())?;
-        let is_goose = matches!(transport, Transport::Goose(_));
-        let max_count = if is_goose { MAX_DESTINATION_COUNT } else { 1 };
+        let protocol = transport.get_protocol();
+        if (self.profile == Profile::Ip) != (protocol == Protocol::Ip) {
+            return Err(format!("profile {} does not go with protocol {protocol}", self.profile));
+        } else if protocol == Protocol::Ip {
+            validate_ip_contract(contract.class, contract.max_message_bytes)?;
+        }
+        let max_count = if protocol.is_one_way() { MAX_DESTINATION_COUNT } else { 1 };
         let names = BTreeSet::from_iter(destinations.iter().chain([source]));
-        let header_bytes = FlowOverhead::new(transport.get_protocol(), contract.class).header_bytes;
+        let header_bytes = FlowOverhead::new(protocol, contract.class).header_bytes;
         let size_range = MIN_SERVICE_MESSAGE_BYTES..=MAX_MESSAGE_BYTES - header_bytes;
         let rate_range = 1..=contract.peak_messages_per_second;
         if !(1..=max_count).contains(&destinations.len()) {
@@ -134,6 +148,8 @@ impl Transport {
             Self::Goose(_) => Protocol::Goose,
             Self::Udp { .. } => Protocol::Udp,
             Self::Tcp { .. } => Protocol::Tcp,
+            Self::Multicast(_) => Protocol::Multicast,
+            Self::Ip { .. } => Protocol::Ip,
         }
     }
 
@@ -148,15 +164,22 @@ impl Transport {
             {
                 Err(format!("control_block exceeds the limit of {MAX_CONTROL_BLOCK_BYTES} bytes"))
             }
-            Self::Goose(selection)
-                if exceeds(&selection.source_interface, MAX_INTERFACE_NAME_BYTES)
-                    || exceeds(&selection.destination_interface, MAX_INTERFACE_NAME_BYTES) =>
+            Self::Goose(GooseSelection { source_interface, destination_interface, .. })
+            | Self::Multicast(MulticastSelection {
+                source_interface, destination_interface, ..
+            }) if exceeds(source_interface, MAX_INTERFACE_NAME_BYTES)
+                || exceeds(destination_interface, MAX_INTERFACE_NAME_BYTES) =>
             {
                 Err(format!(
                     "an interface name exceeds the limit of {MAX_INTERFACE_NAME_BYTES} bytes"
                 ))
             }
             Self::Goose(_) => Ok(()),
+            Self::Multicast(selection) => validate_group(selection.group, selection.publisher),
+            Self::Ip { source_prefixes, destination_prefixes } => validate_prefixes([
+                ("source_prefixes", source_prefixes),
+                ("destination_prefixes", destination_prefixes),
+            ]),
             Self::Udp { listen, connect } | Self::Tcp { listen, connect } => {
                 if listen.ip().to_canonical().is_multicast() {
                     Err(format!("listen must be a unicast address, but {listen} is multicast"))
@@ -181,9 +204,15 @@ impl Network {
         let mut names = BTreeSet::new();
         self.services.iter().try_for_each(|service| {
             let mut endpoints = service.destinations.iter().chain([&service.source]);
+            let protocol = service.transport.get_protocol();
+            let is_too_new = matches!(protocol, Protocol::Multicast | Protocol::Ip)
+                && self.cluster_version < ClusterVersion::V3;
             let result = match endpoints.find(|name| self.find_endpoint(name).is_none()) {
                 Some(name) => Err(format!("endpoint {name:?} is not defined")),
                 None if !names.insert(&service.name) => Err("the name is already defined".into()),
+                None if is_too_new => Err(format!(
+                    "protocol {protocol} requires cluster version 3; finish the upgrade first"
+                )),
                 None => service.validate(),
             };
             result.map_err(|cause| NetworkError::InvalidService(service.name.clone(), cause))

@@ -8,6 +8,8 @@ use crate::{FlowClass, Protection};
 pub const MIN_SERVICE_MESSAGE_BYTES: u32 = 16;
 /// The most that a gateway adds to a datagram.
 pub const DATAGRAM_HEADER_BYTES: u32 = 18;
+/// What a gateway adds to a multicast datagram, or to an IP packet on its flow.
+const PACKET_HEADER_BYTES: u32 = 5;
 /// The rate at which a gateway probes each of its flows.
 pub const PROBES_PER_SECOND: u32 = 2;
 /// The rate of the probes that a trip flow books, and that a test of its circuit uses.
@@ -29,6 +31,17 @@ pub enum Protocol {
     Udp,
     /// Connections.
     Tcp,
+    /// Datagrams to a group.
+    Multicast,
+    /// Routed packets.
+    Ip,
+}
+
+impl Protocol {
+    /// Returns whether a row of `services.csv` has up to 16 destinations, and no flow back to its source.
+    pub fn is_one_way(self) -> bool {
+        matches!(self, Self::Goose | Self::Multicast)
+    }
 }
 
 /// A protocol of the devices, which selects the default [`ServiceContract`].
@@ -56,6 +69,8 @@ pub enum Profile {
     Mms,
     /// SSH or HTTP to a host.
     Management,
+    /// The booked share of a routed IP service.
+    Ip,
 }
 
 /// What one service may send in each of its directions.
@@ -92,11 +107,12 @@ impl Profile {
             Self::Modbus => (Control, 100, 274, 4, 50, 3),
             Self::Mms => (Control, 250, 1_024, 8, 100, 3),
             Self::Management => (Other, 1_000, 1_024, 8, 50, 3),
+            Self::Ip => (Other, 1_000, 1_500, 8, 10, 10),
         };
         ServiceContract {
             class,
             deadline_ms,
-            max_message_bytes: if protocol == Protocol::Udp {
+            max_message_bytes: if matches!(protocol, Protocol::Udp | Protocol::Multicast) {
                 MAX_DATAGRAM_BYTES
             } else {
                 message_bytes
@@ -146,6 +162,9 @@ impl FlowOverhead {
         match protocol {
             Protocol::Goose => probes,
             Protocol::Udp => Self { header_bytes: DATAGRAM_HEADER_BYTES, ..probes },
+            Protocol::Multicast | Protocol::Ip => {
+                Self { header_bytes: PACKET_HEADER_BYTES, ..probes }
+            }
             Protocol::Tcp => Self::default(),
         }
     }

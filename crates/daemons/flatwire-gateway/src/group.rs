@@ -100,7 +100,7 @@ impl RunningGroup {
     pub(crate) fn start(entry: &GroupEntry, endpoint: Arc<str>, alarms: Arc<Alarms>) -> Arc<Self> {
         let group = &entry.group;
         // A file does not say whether the peers send.
-        let is_receiver = group.flow.is_none() || group.protocol != Protocol::Goose;
+        let is_receiver = group.flow.is_none() || !group.protocol.is_one_way();
         let running = Arc::new(Self {
             flow: OutgoingFlow::new(group.clone(), alarms.clone()),
             supervision: Supervision::new(&group.peers, group.is_published && is_receiver),
@@ -230,6 +230,8 @@ impl RunningGroup {
             }
             Message::Segment(id, body) => (Protocol::Tcp, Some(id), body),
             Message::Datagram(id, body) => (Protocol::Udp, Some(id), body),
+            Message::Multicast(id, body) => (Protocol::Multicast, Some(id), body),
+            Message::Packet(id, body) => (Protocol::Ip, Some(id), body),
         };
         ensure!(protocol == group.protocol, "its protocol is {protocol}, not {}", group.protocol);
         let service = id.and_then(|id| self.find_service(id));

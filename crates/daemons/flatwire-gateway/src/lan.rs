@@ -521,6 +521,10 @@ impl LanMonitor {
                 );
                 return Ok(Some(interface));
             }
+            Device::Multicast(ref group) => return Ok(Some(&group.interface)),
+            Device::Ip(ref subnets) => {
+                return Ok(subnets.iter_local_addresses(table).next().map(|(_, name)| name));
+            }
             Device::Udp { listen, connect } => (listen, connect),
             Device::TcpListen(address) => (Some(address), None),
             Device::TcpConnect(address) => (None, Some(address)),

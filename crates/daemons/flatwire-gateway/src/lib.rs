@@ -1,4 +1,4 @@
-//! Adapters that carry GOOSE, UDP and TCP devices over flows.
+//! Adapters that carry GOOSE, UDP, TCP and IP traffic over flows.
 
 // These macros panic if the log's device is full.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
@@ -22,6 +22,7 @@ mod gateway;
 mod goose;
 mod group;
 mod handover;
+mod ip;
 mod lan;
 mod message;
 mod monitor;

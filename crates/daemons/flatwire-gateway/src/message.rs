@@ -18,6 +18,8 @@ pub(crate) const CLIENT_BYTES: usize = 8;
 const VERSION_ID: ServiceId = 0;
 const SEGMENT_TYPE: u8 = 2;
 const DATAGRAM_TYPE: u8 = 4;
+const MULTICAST_TYPE: u8 = 6;
+const PACKET_TYPE: u8 = 8;
 
 /// The [`hash_text`] of a service's name.
 pub(crate) type ServiceId = u32;
@@ -40,6 +42,9 @@ pub(crate) enum Message {
     Segment(ServiceId, Bytes),
     /// The bytes are an envelope and a datagram.
     Datagram(ServiceId, Bytes),
+    Multicast(ServiceId, Bytes),
+    /// The bytes are an IP packet.
+    Packet(ServiceId, Bytes),
     Probe(Probe),
 }
 
@@ -52,6 +57,8 @@ impl Message {
             Self::Frame(frame) => frame,
             Self::Segment(service, body) => add_header(SEGMENT_TYPE, service, body),
             Self::Datagram(service, body) => add_header(DATAGRAM_TYPE, service, body),
+            Self::Multicast(service, body) => add_header(MULTICAST_TYPE, service, body),
+            Self::Packet(service, body) => add_header(PACKET_TYPE, service, body),
             Self::Probe(Probe { sequence, digest, table_version, clients }) => {
                 let version = table_version.map(|version| (VERSION_ID, version));
                 let words = [(sequence, digest)]
@@ -85,6 +92,8 @@ impl Message {
         match message_type {
             SEGMENT_TYPE => Some(Self::Segment(service, body)),
             DATAGRAM_TYPE => Some(Self::Datagram(service, body)),
+            MULTICAST_TYPE => Some(Self::Multicast(service, body)),
+            PACKET_TYPE => Some(Self::Packet(service, body)),
             _ => None,
         }
     }
@@ -119,6 +128,8 @@ mod tests {
         for (message, expected) in [
             (Message::Frame(body.clone()), &b"\x01body"[..]),
             (Message::Segment(service, body.clone()), b"\x02\x3b\x52\x6b\x8e\x01body"),
+            (Message::Multicast(service, body.clone()), b"\x06\x3b\x52\x6b\x8e\x01body"),
+            (Message::Packet(service, body.clone()), b"\x08\x3b\x52\x6b\x8e\x01body"),
             (Message::Datagram(service, body), b"\x04\x3b\x52\x6b\x8e\x01body"),
             (
                 Message::Probe(Probe { table_version: Some(5), clients: Vec::new(), ..probe }),
@@ -130,6 +141,6 @@ mod tests {
             assert_eq!((&bytes[..], Message::decode(&bytes)), (expected, Some(message)));
             (0..bytes.len()).for_each(|length| fuzz_gateway_message(&bytes[..length]));
         }
-        assert_eq!(Message::decode(&Bytes::from_static(b"\x06unknown")), None);
+        assert_eq!(Message::decode(&Bytes::from_static(b"\x7eunknown")), None);
     }
 }

@@ -13,12 +13,13 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, Service};
 use crate::flow::OutgoingFlow;
 use crate::goose::GooseAdapter;
+use crate::ip::IpAdapter;
 use crate::lan::LanStatus;
 use crate::presence::PresenceMonitor;
 use crate::receipt::Injection;
 use crate::recent::{HISTORY_DURATION, RecentMessages};
 use crate::tcp::{Role, TcpAdapter, TcpInjector, open_listener};
-use crate::udp::UdpAdapter;
+use crate::udp::{MulticastAdapter, UdpAdapter};
 use crate::uplink::Uplink;
 
 /// Longest time between two checks of a socket, or two attempts to open it.
@@ -112,7 +113,10 @@ impl RunningService {
         };
         let injection = adapter.inject_message(message, &flow.source, expiry, &self.lan);
         if !matches!(injection, Injection::Complete(false))
-            && matches!(self.uplink.service.device, Device::Goose { .. } | Device::Udp { .. })
+            && matches!(
+                self.uplink.service.device,
+                Device::Goose { .. } | Device::Udp { .. } | Device::Multicast(_)
+            )
         {
             self.lock_injected_messages().record_message(Instant::now(), message.clone());
         }
@@ -194,6 +198,8 @@ async fn open_adapter(
             tasks.spawn(adapter.forward_datagrams());
             adapter
         }
+        Device::Multicast(group) => MulticastAdapter::start(group, uplink.clone(), tasks)?,
+        Device::Ip(subnets) => IpAdapter::start(endpoint, subnets, uplink.clone(), tasks).await?,
         Device::TcpListen(address) => {
             let listener = open_listener(*address)
                 .await

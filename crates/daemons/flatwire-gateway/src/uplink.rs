@@ -114,6 +114,10 @@ impl Uplink {
         self.standby_frames.lock().expect("no holder of the lock panics")
     }
 
+    pub(crate) fn get_alarms(&self) -> &Arc<Alarms> {
+        &self.alarms
+    }
+
     pub(crate) fn get_device(&self) -> Arc<str> {
         self.device.clone()
     }

@@ -45,13 +45,16 @@ impl ServiceGroup {
     /// Returns the digest of this gateway's probes, and the one that it expects in those of its peers.
     /// Each is a sum over the services, of the name and of what the sender does with the devices.
     pub(crate) fn compute_digests(&self) -> [u32; 2] {
-        let [goose, udp, listen, connect] = ["goose", "udp", "listen", "connect"].map(hash_text);
+        let [goose, udp, listen, connect, multicast, ip] =
+            ["goose", "udp", "listen", "connect", "multicast", "ip"].map(hash_text);
         self.services.iter().fold([0u32; 2], |digests, service| {
             let roles = match service.device {
                 Device::Goose { .. } => [goose; 2],
                 Device::Udp { .. } => [udp; 2],
                 Device::TcpListen(_) => [listen, connect],
                 Device::TcpConnect(_) => [connect, listen],
+                Device::Multicast(_) => [multicast; 2],
+                Device::Ip(_) => [ip; 2],
             };
             [0, 1].map(|index| digests[index].wrapping_add(service.id ^ roles[index]))
         })

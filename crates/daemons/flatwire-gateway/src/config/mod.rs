@@ -4,6 +4,7 @@ mod flow_table;
 mod group;
 mod profile;
 mod published;
+mod routed;
 mod service;
 
 use std::fmt;
@@ -19,6 +20,7 @@ use toml::Spanned;
 pub(crate) use self::group::ServiceGroup;
 #[cfg(test)]
 pub(crate) use self::profile::FlowOverrides;
+use self::routed::{IpTable, MulticastTable, check_conflict};
 pub(crate) use self::service::{Device, Service};
 use self::service::{GooseTable, TcpTable, UdpTable};
 
@@ -37,7 +39,7 @@ struct ConfigFile {
     /// One or two socket paths, or tables with `address`, `relay_certificate_file`, `certificate_file`
     /// and `private_key_file`.
     relays: Spanned<Vec<RelayAddress>>,
-    /// The LAN of the GOOSE rows of `services.csv`.
+    /// The LAN of the GOOSE and multicast rows of `services.csv`.
     interface: Option<String>,
     /// Serves `/metrics`, `/alarms` and `/probes/NAME`, without authentication. The default is
     /// `127.0.0.1:9471`.
@@ -55,6 +57,12 @@ struct ConfigFile {
     /// An array of tables, one for each TCP service.
     #[serde(default)]
     tcp: Vec<Spanned<TcpTable>>,
+    /// An array of tables, one for each multicast group.
+    #[serde(default)]
+    multicast: Vec<Spanned<MulticastTable>>,
+    /// An array of tables, one for each peer of the routed IP service.
+    #[serde(default)]
+    ip: Vec<Spanned<IpTable>>,
 }
 
 /// The UDP addresses between which a redundant pair exchanges heartbeats.
@@ -72,7 +80,7 @@ pub(crate) struct RedundancyConfig {
 pub struct GatewayConfig {
     pub(crate) endpoint: String,
     pub(crate) relays: Vec<RelayAddress>,
-    /// The LAN of the published GOOSE services that name none.
+    /// The LAN of the published GOOSE and multicast services that name none.
     pub(crate) interface: Option<String>,
     pub(crate) monitor_address: SocketAddr,
     pub(crate) syslog_socket: PathBuf,
@@ -120,21 +128,23 @@ impl GatewayConfig {
             ],
         });
         paths.for_each(|path| *path = directory.join(&path));
-        config.add_services(file.goose)?;
-        config.add_services(file.udp)?;
-        config.add_services(file.tcp)?;
+        config.add_services(file.goose, Service::try_from)?;
+        config.add_services(file.udp, Service::try_from)?;
+        config.add_services(file.tcp, Service::try_from)?;
+        config.add_services(file.multicast, Service::try_from)?;
+        let relays = config.relays.clone();
+        config.add_services(file.ip, |table| table.into_service(&relays))?;
         Ok(config)
     }
 
-    fn add_services<T: TryInto<Service, Error = String>>(
+    fn add_services<T>(
         &mut self,
         tables: Vec<Spanned<T>>,
+        convert_table: impl Fn(T) -> Result<Service, String>,
     ) -> Result<(), LocatedError> {
         tables.into_iter().try_for_each(|table| {
             let offset = table.span().start;
-            table
-                .into_inner()
-                .try_into()
+            convert_table(table.into_inner())
                 .and_then(|service| self.add_service(service))
                 .map_err(|cause| (offset, cause))
         })
@@ -151,6 +161,7 @@ impl GatewayConfig {
             if other.name == service.name {
                 return Err(format!("service name {:?} is already defined", service.name));
             }
+            check_conflict(&service, other)?;
             if let (
                 Device::Goose { interface, filter },
                 Device::Goose { interface: other_interface, filter: other_filter },

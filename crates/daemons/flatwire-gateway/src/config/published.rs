@@ -8,6 +8,8 @@ use flatwire_model::{Service as Row, ServiceContract, Transport, combine_contrac
 
 use super::{Device, GatewayConfig, Service, ServiceGroup};
 use crate::goose::FrameFilter;
+use crate::ip::Subnets;
+use crate::udp::MulticastGroup;
 
 impl GatewayConfig {
     /// Returns the groups of the file and of `rows`. `report_row` gets each row that cannot run, and the cause.
@@ -56,6 +58,11 @@ impl GatewayConfig {
         let (is_source, peers) =
             (row.source == self.endpoint, row.list_peers(&self.endpoint).to_vec());
         let mut incoming = None;
+        let select_interface = |source: &Option<String>, destination: &Option<String>| {
+            let interface = if is_source { source } else { destination };
+            (interface.clone().or_else(|| self.interface.clone()))
+                .ok_or("neither its row nor the gateway's file states an interface")
+        };
         let device = match (&row.transport, is_source) {
             (&Transport::Tcp { listen, .. }, true) => Device::TcpListen(listen),
             (&Transport::Tcp { connect, .. }, false) => Device::TcpConnect(connect),
@@ -76,20 +83,30 @@ impl GatewayConfig {
                     ..FrameFilter::default()
                 };
                 incoming = (!is_source).then(|| std::mem::take(&mut filter));
-                let interface = if is_source {
-                    &selection.source_interface
-                } else {
-                    &selection.destination_interface
-                };
-                let interface = interface.as_ref().or(self.interface.as_ref());
-                let interface = interface
-                    .ok_or("neither its row nor the gateway's file states an interface")?;
-                Device::Goose { interface: interface.clone(), filter }
+                let interface = select_interface(
+                    &selection.source_interface,
+                    &selection.destination_interface,
+                )?;
+                Device::Goose { interface, filter }
+            }
+            (Transport::Multicast(selection), _) => Device::Multicast(MulticastGroup {
+                address: selection.group,
+                interface: select_interface(
+                    &selection.source_interface,
+                    &selection.destination_interface,
+                )?,
+                publisher: selection.publisher,
+                max_time_ms: selection.max_time_ms,
+            }),
+            (Transport::Ip { source_prefixes: local, destination_prefixes: peer }, true)
+            | (Transport::Ip { source_prefixes: peer, destination_prefixes: local }, false) => {
+                Device::Ip(Subnets::new(&row.name, local.clone(), peer.clone(), &self.relays))
             }
         };
+        let is_receive_only = !is_source && row.transport.get_protocol().is_one_way();
         let flow = convert_contract(row.contract, &peers);
         let service =
-            Service::new(row.name.clone(), peers, flow, incoming.is_some(), row.profile, device)?;
+            Service::new(row.name.clone(), peers, flow, is_receive_only, row.profile, device)?;
         Ok(Service { incoming, ..service })
     }
 }

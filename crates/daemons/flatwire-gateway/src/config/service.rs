@@ -13,7 +13,9 @@ use serde::Deserialize;
 
 use super::profile::FlowOverrides;
 use crate::goose::FrameFilter;
+use crate::ip::Subnets;
 use crate::message::{ServiceId, hash_text};
+use crate::udp::MulticastGroup;
 
 /// Limits the size of the kernel's packet filter.
 const MAX_GROUP_COUNT: usize = 256;
@@ -40,6 +42,8 @@ pub(crate) enum Device {
     Udp { listen: Option<SocketAddr>, connect: Option<SocketAddr> },
     TcpListen(SocketAddr),
     TcpConnect(SocketAddr),
+    Multicast(MulticastGroup),
+    Ip(Subnets),
 }
 
 impl Device {
@@ -48,6 +52,8 @@ impl Device {
             Self::Goose { .. } => Protocol::Goose,
             Self::Udp { .. } => Protocol::Udp,
             Self::TcpListen(_) | Self::TcpConnect(_) => Protocol::Tcp,
+            Self::Multicast(_) => Protocol::Multicast,
+            Self::Ip(_) => Protocol::Ip,
         }
     }
 }
@@ -60,6 +66,8 @@ impl fmt::Display for Device {
                 connect.or(*listen).map_or(Ok(()), |address| address.fmt(formatter))
             }
             Self::TcpListen(address) | Self::TcpConnect(address) => address.fmt(formatter),
+            Self::Multicast(group) => group.address.fmt(formatter),
+            Self::Ip(subnets) => subnets.interface.fmt(formatter),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod clients;
 mod envelope;
+mod multicast;
 mod requests;
 mod socket;
 mod streams;
@@ -23,6 +24,7 @@ use tokio::task::JoinSet;
 use self::clients::{ClientTable, MAX_CLIENT_COUNT, REPLY_TIMEOUT};
 pub(crate) use self::envelope::Envelope;
 use self::envelope::{CONFIGURED_DEVICE, ClientId, Destination};
+pub(crate) use self::multicast::{MulticastAdapter, MulticastGroup};
 use self::requests::{AmbiguousReply, REMEDY, Requests};
 use self::socket::DatagramSocket;
 use self::streams::{Sender, StreamMonitor};

@@ -9,7 +9,7 @@ use crate::uplink::Uplink;
 /// Datagrams in one direction that make a stream. Fewer are in flight when a command stops it.
 const MIN_STREAM_COUNT: u32 = 25;
 const MAX_FRAME_INTERVAL: Duration = Duration::from_secs(1);
-const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, strum::Display)]
 pub(super) enum Sender {

@@ -1,9 +1,11 @@
 //! The pairs of rows that cannot both work.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::net::SocketAddr;
 
 use flatwire_gateway::hash_text;
 use flatwire_model::{GooseSelection, Protocol, Service, Transport};
+use ipnet::IpNet;
 
 /// The services so far. The maps hold indices into `services`.
 #[derive(Default)]
@@ -18,6 +20,10 @@ pub(super) struct ServiceIndex {
     listeners: HashMap<(String, Protocol, u16), Vec<usize>>,
     /// By group address and APPID. A row without an APPID overlaps all others of its group.
     selections: HashMap<[u8; 6], HashMap<Option<u16>, Vec<usize>>>,
+    /// By source and multicast group.
+    groups: HashMap<(String, SocketAddr), Vec<usize>>,
+    /// For each gateway, the prefixes of its peers, without those that another contains.
+    routes: HashMap<String, BTreeMap<IpNet, usize>>,
 }
 
 impl ServiceIndex {
@@ -69,11 +75,67 @@ impl ServiceIndex {
                 }
                 listeners.push(index);
             }
+            Transport::Multicast(selection) => {
+                let indices =
+                    self.groups.entry((service.source.clone(), selection.group)).or_default();
+                for other in indices.iter().map(|&index| &self.services[index]) {
+                    if let Transport::Multicast(used) = &other.transport
+                        && used.source_interface == selection.source_interface
+                        && used
+                            .publisher
+                            .zip(selection.publisher)
+                            .is_none_or(|(first, second)| first == second)
+                        && let Some(name) = service
+                            .destinations
+                            .iter()
+                            .find(|name| other.destinations.contains(name))
+                    {
+                        return Err(format!(
+                            "service {:?} already carries these datagrams to {name:?}",
+                            other.name
+                        ));
+                    }
+                }
+                indices.push(index);
+            }
+            Transport::Ip { source_prefixes, destination_prefixes } => {
+                self.insert_routes(&service.source, destination_prefixes, index)?;
+                self.insert_routes(&service.destinations[0], source_prefixes, index)?;
+            }
         }
         self.names.insert(service.name.clone());
         self.flows.entry(service.flow.clone()).or_insert(index);
         self.identifiers.insert(identifier, index);
         self.services.push(service);
+        Ok(())
+    }
+
+    /// Fails if `gateway` has another service for an address of `prefixes`, since that peer could then send from it.
+    fn insert_routes(
+        &mut self,
+        gateway: &str,
+        prefixes: &[IpNet],
+        index: usize,
+    ) -> Result<(), String> {
+        let routes = self.routes.entry(gateway.to_owned()).or_default();
+        let is_contained = |prefix: &&IpNet| {
+            prefixes.iter().any(|other| other != *prefix && other.contains(*prefix))
+        };
+        for prefix in prefixes.iter().filter(|prefix| !is_contained(prefix)) {
+            // The routes are disjoint, so only a neighbor in their order can overlap.
+            let neighbors = [routes.range(..prefix).next_back(), routes.range(prefix..).next()];
+            if let Some((used, &other)) = neighbors
+                .into_iter()
+                .flatten()
+                .find(|(used, _)| used.contains(prefix) || prefix.contains(*used))
+            {
+                let name = &self.services[other].name;
+                return Err(format!(
+                    "{prefix} overlaps {used}, which {gateway:?} routes through service {name:?}"
+                ));
+            }
+            routes.insert(*prefix, index);
+        }
         Ok(())
     }
 }
@@ -82,7 +144,7 @@ fn can_share_flow(first: &Service, second: &Service) -> bool {
     let describe_flow = |Service { source, destinations, contract, transport, .. }: &Service| {
         let protocol = transport.get_protocol();
         let endpoints = BTreeSet::from_iter(destinations.iter().chain([source]).cloned());
-        let publisher = (protocol == Protocol::Goose).then(|| source.clone());
+        let publisher = protocol.is_one_way().then(|| source.clone());
         (protocol, publisher, endpoints, contract.class, contract.protection)
     };
     describe_flow(first) == describe_flow(second)

@@ -125,7 +125,10 @@ fn derive_rules(network: &Network, flows: &[Flow]) -> Vec<FlowRule> {
         .for_each(|flow| *flow_counts.entry((flow.spec.source, flow.spec.class)).or_default() += 1);
     let get_name = |id: &EndpointId| &network.get_endpoint(*id).name;
     let create_pattern = |id: &EndpointId| NamePattern::new(&get_name(id).replace('*', "?"));
-    let derive_rule = |Flow { spec, .. }: &Flow| {
+    let ip_services =
+        network.services.iter().filter(|service| service.transport.get_protocol() == Protocol::Ip);
+    let ip_flows = HashSet::<_>::from_iter(ip_services.map(|service| &service.flow));
+    let derive_rule = |Flow { name, spec, .. }: &Flow| {
         let own_rules = network.policy.rules.iter().filter(|rule| {
             rule.classes.contains(&spec.class)
                 && rule.sources.iter().any(|pattern| pattern.matches(get_name(&spec.source)))
@@ -140,7 +143,9 @@ fn derive_rules(network: &Network, flows: &[Flow]) -> Vec<FlowRule> {
                 .map(|count| count.saturating_add(flow_counts[&(spec.source, spec.class)])),
             max_message_bytes: Some(spec.max_message_bytes),
             max_burst_messages: Some(spec.burst_messages),
-            max_messages_per_second: Some(NS_PER_S.div_ceil(spec.message_interval_ns + 1) as u32),
+            // A quota on the rate would forbid the use of idle padding.
+            max_messages_per_second: (!ip_flows.contains(name))
+                .then(|| NS_PER_S.div_ceil(spec.message_interval_ns + 1) as u32),
         }
     };
     flows.iter().map(derive_rule).collect()

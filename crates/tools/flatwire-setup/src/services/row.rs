@@ -1,25 +1,30 @@
 //! One row of `services.csv`.
 
 use std::net::SocketAddr;
+use std::str::FromStr;
 
 use flatwire_gateway::hash_text;
 use flatwire_inventory::FileError;
 use flatwire_inventory::table::{Row, normalize_keyword};
+use flatwire_model::ip_service::MulticastSelection;
 use flatwire_model::{
     GooseSelection, MAX_NAME_BYTES, Network, Profile, Protocol, Service, ServiceContract, Transport,
 };
 use macaddr::MacAddr6;
 
-const GOOSE_COLUMNS: [&str; 6] = [
-    "group",
-    "app_id",
-    "control_block",
-    "max_time_ms",
-    "source_interface",
-    "destination_interface",
+/// The columns that only some protocols use.
+const PROTOCOL_COLUMNS: [(&[&str], &[Protocol]); 5] = [
+    (&["listen", "connect"], &[Protocol::Udp, Protocol::Tcp]),
+    (
+        &["group", "max_time_ms", "source_interface", "destination_interface"],
+        &[Protocol::Goose, Protocol::Multicast],
+    ),
+    (&["app_id", "control_block"], &[Protocol::Goose]),
+    (&["publisher"], &[Protocol::Multicast]),
+    (&["source_prefixes", "destination_prefixes"], &[Protocol::Ip]),
 ];
-const SOCKET_COLUMNS: [&str; 2] = ["listen", "connect"];
-const PROFILE_NAMES: &str = "goose, goose_compact, iec104, dnp3, modbus, mms, c37118 or management";
+const PROFILE_NAMES: &str =
+    "goose, goose_compact, iec104, dnp3, modbus, mms, c37118, management or ip";
 
 pub(super) fn parse_service(row: &Row<'_>, network: &Network) -> Result<Service, FileError> {
     let resolve_endpoint = |name: &str| {
@@ -33,9 +38,15 @@ pub(super) fn parse_service(row: &Row<'_>, network: &Network) -> Result<Service,
     destinations.sort();
     let profile = parse_keyword::<Profile>(row, "profile", PROFILE_NAMES)?;
     let profile = profile.ok_or_else(|| row.create_error("profile is empty"))?;
-    let is_goose = matches!(profile, Profile::Goose | Profile::GooseCompact);
-    let protocol = parse_keyword(row, "protocol", "goose, udp or tcp")?;
-    let protocol = protocol.unwrap_or(if is_goose { Protocol::Goose } else { Protocol::Tcp });
+    let protocol = parse_keyword(row, "protocol", "goose, udp, tcp, multicast or ip")?;
+    let has_ip_group =
+        row.get_optional_text("group").is_some_and(|text| text.parse::<SocketAddr>().is_ok());
+    let protocol = protocol.unwrap_or(match profile {
+        Profile::Ip => Protocol::Ip,
+        _ if has_ip_group => Protocol::Multicast,
+        Profile::Goose | Profile::GooseCompact => Protocol::Goose,
+        _ => Protocol::Tcp,
+    });
     let contract = parse_contract(row, profile.to_contract(protocol), protocol)?;
     let flow = match row.get_optional_text("flow") {
         Some(flow) => flow.to_owned(),
@@ -45,7 +56,7 @@ pub(super) fn parse_service(row: &Row<'_>, network: &Network) -> Result<Service,
     Ok(Service { name, source, destinations, flow, profile, contract, transport })
 }
 
-/// UDP and TCP services have a flow in each direction, so either gateway may be their source.
+/// UDP, TCP and IP services have a flow in each direction, so either gateway may be their source.
 fn derive_flow_name(
     protocol: Protocol,
     contract: &ServiceContract,
@@ -54,7 +65,7 @@ fn derive_flow_name(
 ) -> String {
     let mut endpoints =
         Vec::from_iter([source].into_iter().chain(destinations.iter().map(|name| &**name)));
-    if protocol != Protocol::Goose {
+    if !protocol.is_one_way() {
         endpoints.sort_unstable();
     }
     let protection = contract.protection.map(|protection| format!("-{protection}"));
@@ -66,7 +77,7 @@ fn derive_flow_name(
 }
 
 /// Parses the field of `column`, in any letter case and spacing, as one of `expected`.
-fn parse_keyword<T: std::str::FromStr>(
+fn parse_keyword<T: FromStr>(
     row: &Row<'_>,
     column: &str,
     expected: &str,
@@ -116,19 +127,25 @@ fn parse_contract(
 
 fn parse_transport(row: &Row<'_>, protocol: Protocol) -> Result<Transport, FileError> {
     let unused_columns =
-        if protocol == Protocol::Goose { &SOCKET_COLUMNS[..] } else { &GOOSE_COLUMNS };
-    if let Some(column) =
-        unused_columns.iter().find(|column| row.get_optional_text(column).is_some())
-    {
+        PROTOCOL_COLUMNS.iter().filter(|(_, protocols)| !protocols.contains(&protocol));
+    let mut unused_columns = unused_columns.flat_map(|(columns, _)| *columns);
+    if let Some(column) = unused_columns.find(|column| row.get_optional_text(column).is_some()) {
         return Err(row.create_error(format!("{column} must be empty for protocol {protocol}")));
     }
     let parse_address = |column| {
-        let text = row.get_text(column)?;
-        text.parse::<SocketAddr>().map_err(|_| {
-            row.create_error(format!(
-                "{column} {text:?} is not an IP address and a port, such as 192.0.2.1:2404"
-            ))
-        })
+        parse_value(
+            row,
+            column,
+            row.get_text(column)?,
+            "an IP address and a port, such as 192.0.2.1:2404",
+        )
+    };
+    let parse_prefixes = |column| {
+        let items = row.iter_items(column).flat_map(|item| item.split([',', ' ']));
+        let items = items.filter(|item| !item.is_empty());
+        items
+            .map(|text| parse_value(row, column, text, "a prefix such as 192.0.2.0/24"))
+            .collect::<Result<_, _>>()
     };
     Ok(match protocol {
         Protocol::Goose => Transport::Goose(parse_selection(row)?),
@@ -138,6 +155,33 @@ fn parse_transport(row: &Row<'_>, protocol: Protocol) -> Result<Transport, FileE
         Protocol::Tcp => {
             Transport::Tcp { listen: parse_address("listen")?, connect: parse_address("connect")? }
         }
+        Protocol::Multicast => Transport::Multicast(parse_multicast(row)?),
+        Protocol::Ip => Transport::Ip {
+            source_prefixes: parse_prefixes("source_prefixes")?,
+            destination_prefixes: parse_prefixes("destination_prefixes")?,
+        },
+    })
+}
+
+fn parse_value<T: FromStr>(
+    row: &Row<'_>,
+    column: &str,
+    text: &str,
+    expected: &str,
+) -> Result<T, FileError> {
+    text.parse().map_err(|_| row.create_error(format!("{column} {text:?} is not {expected}")))
+}
+
+fn parse_multicast(row: &Row<'_>) -> Result<MulticastSelection, FileError> {
+    let get_text = |column| row.get_optional_text(column).map(str::to_owned);
+    let parse_publisher = |text| parse_value(row, "publisher", text, "an IP address");
+    let expected = "a multicast address and a port, such as 239.1.1.1:102";
+    Ok(MulticastSelection {
+        group: parse_value(row, "group", row.get_text("group")?, expected)?,
+        publisher: row.get_optional_text("publisher").map(parse_publisher).transpose()?,
+        max_time_ms: parse_count(row, "max_time_ms")?,
+        source_interface: get_text("source_interface"),
+        destination_interface: get_text("destination_interface"),
     })
 }
 

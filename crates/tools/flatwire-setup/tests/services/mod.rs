@@ -1,5 +1,6 @@
 //! `services.csv`, and its import from SCL files.
 
+mod routed;
 mod scl;
 
 use flatwire_model::{Circuit, Network};

@@ -1,0 +1,201 @@
+//! UDP datagrams to a multicast group, one message each.
+//!
+//! This host does not get the datagrams that it sends to a group, so a peer's datagram never returns to the overlay.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use flatwire_client::Bytes;
+use flatwire_model::Profile;
+use nix::net::if_::if_nametoindex;
+use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
+use tokio::task::JoinSet;
+
+use super::socket::DatagramSocket;
+use super::streams::STREAM_TIMEOUT;
+use crate::alarm::AlarmKind;
+use crate::arrival::ArrivalClock;
+use crate::departure::confirm_departure;
+use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
+use crate::lan::{LanStatus, TIME_TO_LIVE_MARGIN};
+use crate::message::Message;
+use crate::receipt::Injection;
+use crate::service::{Adapter, SILENT_SENDER_CAUSE};
+use crate::silence::{FIRST_MESSAGE_TIMEOUT, SilenceMonitor};
+use crate::uplink::Uplink;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct MulticastGroup {
+    pub address: SocketAddr,
+    pub interface: String,
+    /// `None` selects the datagrams of every source.
+    pub publisher: Option<IpAddr>,
+    pub max_time_ms: Option<u32>,
+}
+
+impl MulticastGroup {
+    /// Returns a socket that has joined the group on the interface with `interface_index`.
+    fn open_listener(&self, interface_index: u32) -> std::io::Result<Socket> {
+        let socket = Socket::new(Domain::for_address(self.address), Type::DGRAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind_device(Some(self.interface.as_bytes()))?;
+        socket.bind(&self.address.into())?;
+        match self.address.ip() {
+            IpAddr::V4(group) => socket
+                .join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface_index))?,
+            IpAddr::V6(group) => socket.join_multicast_v6(&group, interface_index)?,
+        }
+        Ok(socket)
+    }
+
+    fn open_injector(&self, uplink: &Uplink) -> std::io::Result<DatagramSocket> {
+        let wildcard: IpAddr = if self.address.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let service = &uplink.service;
+        let injector =
+            DatagramSocket::bind((wildcard, 0).into(), &service.name, service.is_urgent())?;
+        let socket = injector.socket.get_socket();
+        socket.bind_device(Some(self.interface.as_bytes()))?;
+        match wildcard {
+            IpAddr::V4(_) => socket.set_multicast_loop_v4(false)?,
+            IpAddr::V6(_) => socket.set_multicast_loop_v6(false)?,
+        }
+        Ok(injector)
+    }
+
+    /// Returns the time after which a publisher of `profile` is silent, if it sends at regular intervals.
+    fn compute_timeout(&self, profile: Profile) -> Option<Duration> {
+        match (self.max_time_ms, profile) {
+            (Some(time_ms), _) => {
+                Some(2 * Duration::from_millis(time_ms.into()) + TIME_TO_LIVE_MARGIN)
+            }
+            (None, Profile::C37118) => Some(STREAM_TIMEOUT),
+            (None, Profile::Goose | Profile::GooseCompact) => Some(FIRST_MESSAGE_TIMEOUT),
+            (None, _) => None,
+        }
+    }
+}
+
+pub(crate) struct MulticastAdapter {
+    group: MulticastGroup,
+    interface_index: u32,
+    /// `None` if the service only receives.
+    listener: Option<DeviceSocket>,
+    injector: DatagramSocket,
+    /// Has the group's address while the listener expects a datagram.
+    silence: Mutex<SilenceMonitor<SocketAddr>>,
+    uplink: Arc<Uplink>,
+}
+
+impl MulticastAdapter {
+    /// Opens the sockets, and adds the task that reads the group to `tasks`.
+    pub(crate) fn start(
+        group: &MulticastGroup,
+        uplink: Arc<Uplink>,
+        tasks: &mut JoinSet<()>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (service, MulticastGroup { address, interface, .. }) = (&uplink.service, group);
+        let describe_failure = || format!("cannot use group {address} on interface {interface:?}");
+        let interface_index = if_nametoindex(interface.as_str()).with_context(describe_failure)?;
+        let listener = (service.flow.is_some())
+            .then(|| DeviceSocket::new(group.open_listener(interface_index)?, service.is_urgent()));
+        let adapter = Arc::new(Self {
+            group: group.clone(),
+            interface_index,
+            listener: listener.transpose().with_context(describe_failure)?,
+            injector: group.open_injector(&uplink).with_context(describe_failure)?,
+            silence: Mutex::default(),
+            uplink,
+        });
+        tasks.spawn(adapter.clone().forward_datagrams());
+        Ok(adapter)
+    }
+
+    fn lock_silence(&self) -> MutexGuard<'_, SilenceMonitor<SocketAddr>> {
+        self.silence.lock().expect("no holder of the lock panics")
+    }
+
+    async fn forward_datagrams(self: Arc<Self>) {
+        let Some(listener) = &self.listener else { return };
+        let (service, group) = (&self.uplink.service, &self.group);
+        let expect_datagram = |min_timeout: Duration| {
+            if let Some(timeout) = group.compute_timeout(service.profile) {
+                self.lock_silence()
+                    .expect_message(group.address, Instant::now() + timeout.max(min_timeout));
+            }
+        };
+        expect_datagram(FIRST_MESSAGE_TIMEOUT);
+        let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
+        loop {
+            let info = listener.receive_packet(&mut buffer, &mut clock).await;
+            let is_selected =
+                |source: &SocketAddr| group.publisher.is_none_or(|address| address == source.ip());
+            if let Some(source) = info.source.filter(is_selected) {
+                let datagram = Bytes::copy_from_slice(&buffer[..info.length]);
+                self.uplink.send_datagram(
+                    Message::Multicast(service.id, datagram).encode(),
+                    info.age,
+                    source,
+                );
+                expect_datagram(Duration::ZERO);
+            }
+        }
+    }
+
+    /// Returns the datagram's number.
+    fn send_datagram(
+        &self,
+        datagram: &[u8],
+        expiry: Instant,
+        lan: &LanStatus,
+    ) -> anyhow::Result<u32> {
+        lan.check_carrier()?;
+        ensure!(Instant::now() < expiry, "its bound has ended");
+        Ok(self.injector.send_datagram(datagram, None, self.group.address)?)
+    }
+}
+
+impl Adapter for MulticastAdapter {
+    fn inject_message(
+        self: Arc<Self>,
+        datagram: &Bytes,
+        _: &str,
+        expiry: Instant,
+        lan: &LanStatus,
+    ) -> Injection {
+        let uplink = self.uplink.clone();
+        match self.send_datagram(datagram, expiry, lan) {
+            Ok(number) => confirm_departure(
+                lan,
+                expiry,
+                move || self.injector.find_departure(number, self.group.address.ip()),
+                move |cause| {
+                    uplink.raise_alarm(AlarmKind::DeviceError, format_args!("a datagram {cause}"))
+                },
+            ),
+            Err(error) => {
+                uplink.raise_alarm(
+                    AlarmKind::DeviceError,
+                    format_args!("cannot send a datagram: {error}"),
+                );
+                Injection::Complete(false)
+            }
+        }
+    }
+
+    /// A socket belongs to an interface's index, which is another once the interface is created again.
+    fn check_socket(&self, _: &LanStatus) -> bool {
+        self.listener.iter().for_each(|listener| listener.report_losses(&self.uplink));
+        self.lock_silence().report_changes(&self.uplink, |_| "no datagram to the group arrives");
+        if_nametoindex(self.group.interface.as_str()) == Ok(self.interface_index)
+    }
+
+    fn find_sender_fault(&self) -> Option<&'static str> {
+        self.lock_silence().has_silent_sender().then_some(SILENT_SENDER_CAUSE)
+    }
+}
