@@ -12,6 +12,7 @@ const SETUP_INTERVAL_MS: usize = 50;
 pub(crate) fn create_loaded_scenario() -> Scenario {
     let mut scenario = create_ladder_scenario(2);
     scenario.manifest = Manifest {
+        transfers: Vec::new(),
         duration_s: 3.0,
         storm_start_s: 1.0,
         storm_end_s: 2.0,
