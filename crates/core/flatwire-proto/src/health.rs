@@ -6,20 +6,12 @@
 use flatwire_model::{NS_PER_MS, NS_PER_S, Schedule};
 
 use crate::LinkState;
-use crate::clock_filter::SampleVerdict;
 
 /// Busy hosts stall for tens of milliseconds, and protection is to be restored within 250 ms.
 const MIN_SILENCE_TIMEOUT_NS: u64 = 100 * NS_PER_MS;
 const SILENCE_TIMEOUT_PERIODS: u64 = 8;
 /// How long every cell must exceed the latency limit to take a link out of service.
 const HIGH_LATENCY_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
-/// A slot that is this late shows a stall of its host. Such a host also delays cells in its network stack.
-const MIN_STALL_NS: u64 = 5 * NS_PER_MS;
-/// How long after a stall the host may be the cause of a delay. A CPU quota stalls it every 100 ms.
-const STALL_EFFECT_NS: u64 = 200 * NS_PER_MS;
-/// Multiplies [`HIGH_LATENCY_TIMEOUT_NS`] for such delays. Nine in ten ended within that time
-/// (journal/control-on-contended-hosts.md).
-const STALL_TIMEOUT_FACTOR: u64 = 4;
 const MIN_HOLD_DOWN_NS: u64 = 50 * NS_PER_MS;
 const MAX_HOLD_DOWN_NS: u64 = 1_600 * NS_PER_MS;
 /// Time in service after which the hold-down returns to its minimum.
@@ -48,8 +40,6 @@ pub(crate) struct LinkHealth {
     /// For how long cells have arrived since the latest timely one. Silence does not count.
     delayed_ns: u64,
     has_timely_cell: bool,
-    /// The active time until which a stall of either end may delay cells.
-    stall_effect_end_ns: u64,
     /// Doubles with each failure; zero until the first.
     hold_down_ns: u64,
     loss_window_start_ns: u64,
@@ -64,33 +54,14 @@ impl LinkHealth {
         self.active_ns += elapsed_ns;
     }
 
-    /// Notes that either end has sent a slot `lateness_ns` after its time.
-    pub(crate) fn record_lateness(&mut self, lateness_ns: u64) {
-        if lateness_ns >= MIN_STALL_NS {
-            self.stall_effect_end_ns = self.active_ns + STALL_EFFECT_NS;
-        }
-    }
-
     /// Notes a fresh, authentic cell of `schedule` that follows `lost_count` missing ones.
-    pub(crate) fn record_cell(
-        &mut self,
-        schedule: Schedule,
-        lost_count: u64,
-        verdict: SampleVerdict,
-    ) {
-        let SampleVerdict { is_timely, estimated_latency_ns, .. } = verdict;
+    pub(crate) fn record_cell(&mut self, schedule: Schedule, lost_count: u64, is_timely: bool) {
         // A gap as long as the silence timeout is an outage, which the hold-down handles.
         let lost_slot_count = lost_count / u64::from(schedule.cells_per_slot).max(1);
         let is_outage = lost_slot_count.saturating_mul(schedule.period_ns())
             >= compute_silence_timeout_ns(schedule.period_ns());
         self.has_timely_cell |= is_timely;
-        let mut gap_ns = (self.active_ns - self.last_cell_ns).min(MIN_SILENCE_TIMEOUT_NS);
-        // A longer stall makes the link silent, so it explains no longer delay.
-        if self.active_ns < self.stall_effect_end_ns
-            && estimated_latency_ns < MIN_SILENCE_TIMEOUT_NS
-        {
-            gap_ns /= STALL_TIMEOUT_FACTOR;
-        }
+        let gap_ns = (self.active_ns - self.last_cell_ns).min(MIN_SILENCE_TIMEOUT_NS);
         self.delayed_ns = if is_timely { 0 } else { self.delayed_ns + gap_ns };
         self.last_cell_ns = self.active_ns;
         self.window_received_count += 1;

@@ -148,8 +148,7 @@ impl Link {
         self.statistics.received_cells += 1;
         self.backlog.record_cell();
         self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
-        self.health.record_lateness(send_delay_ns);
-        self.health.record_cell(schedule, lost_count, verdict);
+        self.health.record_cell(schedule, lost_count, verdict.is_timely);
         Ok(slot_time_ns)
     }
 

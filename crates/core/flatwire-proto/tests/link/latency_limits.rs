@@ -222,36 +222,6 @@ fn a_sender_that_is_late_for_seconds_is_not_taken_for_a_slow_link() {
     assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
 }
 
-/// Delays each cell from relay 0 by `latency_ms`, while `stalled_relay` stalls for 20 ms of every 100.
-/// Returns the time in ms after which the link has left service, if that is within 3 s.
-fn measure_detection_ms(stalled_relay: usize, latency_ms: u64) -> Option<u64> {
-    let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
-    for time_ms in (0..3_000).step_by(10) {
-        // A step would also be a silence.
-        set_latency(&mut harness, 0, 1, 1_000 * latency_ms.min(5 + 4 * time_ms));
-        if time_ms % 100 == 0 {
-            harness.nodes[stalled_relay].paused_until_ns = harness.now_ns + 20 * MS;
-        }
-        harness.run_for(10 * MS);
-        if harness.nodes.iter().any(|node| !node.state_changes.is_empty()) {
-            assert_eq!(harness.nodes[1].state_changes[0].1, LinkState::HighLatency);
-            return Some(time_ms);
-        }
-    }
-    None
-}
-
-#[test]
-fn delays_beside_stalls_of_either_host_take_the_link_out_of_service_after_2_s() {
-    for stalled_relay in 0..2 {
-        let detection_ms = measure_detection_ms(stalled_relay, 10).unwrap();
-        // The timers of a stalled relay do not run.
-        assert!((1_900..2_600).contains(&detection_ms), "detection_ms = {detection_ms}");
-        let detection_ms = measure_detection_ms(stalled_relay, 120).unwrap();
-        assert!(detection_ms < 750, "detection_ms = {detection_ms}");
-    }
-}
-
 #[test]
 fn silence_between_two_delayed_cells_is_not_high_latency() {
     let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
