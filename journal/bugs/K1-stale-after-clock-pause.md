@@ -53,7 +53,7 @@ The plan is unchanged, and CI now runs three clusters at a time in place of four
 
 ### Reproduced in virtual time
 
-The record of that run is gone, so the attribution rests on its five printed lines and on this reproduction. One link's latency is redrawn each millisecond, and the receiver's clock pauses once.
+That attribution was probably wrong: a repeat with a full record showed [another bug](low-ages-after-a-correction.md), of the same size and at the same relay. The hidden pause exists too. In this test one link's latency is redrawn each millisecond, and the receiver's clock pauses once.
 
 | Range of the latency | Ages too low by: no pause | 1 ms | 2 ms | 3 ms |
 |---|---|---|---|---|
@@ -62,8 +62,8 @@ The record of that run is gone, so the attribution rests on its five printed lin
 | 5 ms | 0 | 0.85 ms | 1.85 ms | 0 |
 | 7 ms | 0 | 0.33 ms | 1.33 ms | 2.33 ms |
 
-Jitter alone lowers no age, and no error exceeds the pause. Delays like that run's hide its pause of 2 ms by as much as it saw. `pause_within_twice_the_jitter_is_added_to_every_age` is the expected failure.
+Jitter alone lowers no age, and no error exceeds the pause. `pause_within_twice_the_jitter_is_added_to_every_age` is the expected failure.
 **Wrong guess:** ages seemed too low without any pause, but my link was faster than its declared least latency.
 
 So the check `age` asserted more than the promise does on a stalling host. It is unchanged, but is now a timing check. The safety check `age_without_stall` excuses an error only after a pause of at most 5 ms that
-real-time stalls of twice its length surround within 50 ms, only up to that length, less what the filters have absorbed since, and never a stale message.
+real-time stalls of twice its length surround within 50 ms, only up to that length, less what the filters have absorbed since, and never a stale message. It reported all 21 ages of that other bug.

@@ -262,6 +262,9 @@ impl ClockFilter {
         self.check_floor();
         if stated_ns > 0 || echoed_ns > 0 {
             self.clear_round_trips();
+            // A correction raises a minimum up to a late cell. Ages would count that delay as serialization.
+            let floor_ns = self.floor.get_floor_ns().unwrap_or(i64::MAX);
+            self.least_round_trip_ns = self.least_round_trip_ns.min(floor_ns);
         }
         let max_round_trip_ns = self.declared.max_round_trip_ns() as u64;
         match &mut self.round_trip_limit {

@@ -593,6 +593,50 @@ fn pause_within_twice_the_jitter_is_added_to_every_age() {
     assert_eq!(measure_hidden_pause_ns(5 * MS, 2 * MS), 0, "known issue K1");
 }
 
+/// Lists the milliseconds since a pause of `pause_ns` and the error of each age that is too low. The line
+/// serializes faster than its capacity and delays many cells, and both relays stall.
+fn list_low_ages_on_policed_line(seed: u64, pause_ns: u64) -> Vec<(u64, u64)> {
+    let schedule = Schedule { cell_bytes: 884, period_us: 2_000, cells_per_slot: 1 };
+    let mut network = create_line(2, schedule, 4_000_000);
+    (network.links[0].min_latency_ns, network.links[0].latency_ns) = (0, MS / 10);
+    let (mut harness, mut rng) = (Harness::new(network), ChaCha8Rng::seed_from_u64(seed));
+    harness.verifies_ages = false;
+    let max_delay_ns = rng.random_range(MS..6 * MS) as i64;
+    for time_ms in 0..900 {
+        for (sender, receiver) in [(0, 1), (1, 0)] {
+            let channel = harness.get_channel(sender, receiver);
+            let is_late = time_ms > 300 && rng.random_ratio(1 + seed as u32 % 7, 8);
+            channel.rate_bps = Some(1_000_000_000);
+            channel.extra_latency_ns = i64::from(is_late) * rng.random_range(0..max_delay_ns);
+        }
+        match time_ms {
+            500 => harness.pause_with_clock(1, pause_ns),
+            510.. if time_ms % 2 == 1 && rng.random_ratio(1, 8) => {
+                let node = &mut harness.nodes[rng.random_range(0..2)];
+                node.paused_until_ns =
+                    node.paused_until_ns.max(harness.now_ns + rng.random_range(0..8 * MS));
+            }
+            540.. if time_ms % 2 == 0 => _ = harness.send_record(&[0, 1], 10 * MS, time_ms, 32),
+            _ => {}
+        }
+        harness.run_for(MS);
+    }
+    let deliveries = harness.nodes[1].deliveries.iter();
+    let low_ages = deliveries.filter(|record| record.reported_age_ns < record.true_age_ns);
+    low_ages.map(|record| (record.tag - 500, record.true_age_ns - record.reported_age_ns)).collect()
+}
+
+/// Seed 125 has a pause that jitter hides, as in `pause_within_twice_the_jitter_is_added_to_every_age`.
+#[test]
+fn correction_credits_no_serialization_that_a_policed_line_lacks() {
+    for pause_ns in [2 * MS, 30 * MS] {
+        for seed in 0..100 {
+            let low_ages = list_low_ages_on_policed_line(seed, pause_ns);
+            assert_eq!(low_ages, [], "pause_ns = {pause_ns}, seed = {seed}");
+        }
+    }
+}
+
 #[test]
 fn neighbors_pause_that_arrives_during_a_longer_local_one_cancels_none_of_it() {
     // The local pause covers the time from 20 to 30 ms, in which the neighbor's cells are missing.
