@@ -554,7 +554,7 @@ Every hunk from `1d1f84c` to `362aacd` that removes a line of a test or a checke
 ## Check of 0.11.0
 
 A further model, which wrote none of the product, added the seven plans from `lost-proposals` to `mixed-releases`, and four checks, for the code that this release changed.
-It wrote the fix of the first finding itself. CI runs none of these plans, since each takes 1.5 to 4 minutes on eight cores.
+It wrote the fix of the first finding itself. Each takes 1.5 to 4 minutes on eight cores, so CI runs only `udp-polls`, which found a wrong answer.
 
 ### Findings
 
@@ -566,7 +566,7 @@ It wrote the fix of the first finding itself. CI runs none of these plans, since
 | Just after all flows have closed, the grid can admit as few as 44 of its 66 probe flows | `capacity_leak` in 10 of 51 runs on a quiet machine, also after faults of planners alone | [Fixed](bugs/X18-cached-routes.md) in 0.12.0. No reservation was listed. In the two runs that probed again, every link was in service, the routes avoided `t2` wholly or partly, and 66 flows fitted 12 s later. So it is no lasting leak. The cause was not traced, and 0.10.0 was not compared |
 
 In the repeat of `availability`, each outage or gap began and ended within 0.5 s of the lost trips, and a `complete` row counted them and at most 6 more. The exception is a loss of only the source's incoming cells:
-the circuit is `down` and 172 trips are unconfirmed, although all arrive. The first form of `reported_outages` failed for that, and now permits deliveries while a circuit is `down`.
+the circuit is `down` and 172 trips are unconfirmed, although all arrive. The first form of `reported_outages` failed for that, and now permits deliveries while a circuit is `down` in that one fault.
 
 ### Runs
 

@@ -10,7 +10,7 @@ prepare_suite() {
 
 run_suite() {
     tests/promises/run.sh --run --safety-only \
-        --plans clock-pauses setup-storm short-power-loss late-restore circuits repaired-restore short first-boot "$@"
+        --plans setup-storm clock-pauses udp-polls circuits short-power-loss short late-restore repaired-restore first-boot "$@"
 }
 
 dispatch_suite "$@"
