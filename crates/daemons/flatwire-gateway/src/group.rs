@@ -187,7 +187,8 @@ impl RunningGroup {
         let (Member { service, tasks, .. }, protocol) = (member, self.flow.get_group().protocol);
         let socket_stage = match service.uplink.service.device {
             _ if service.uplink.service.selects_frames() => Stage::Standby,
-            Device::Goose { .. } | Device::Udp { .. } => Stage::Overlap,
+            Device::Multicast(_) if service.uplink.service.flow.is_some() => Stage::Standby,
+            Device::Goose { .. } | Device::Udp { .. } | Device::Multicast(_) => Stage::Overlap,
             _ => Stage::Active,
         };
         if is_entered(Stage::Active) {

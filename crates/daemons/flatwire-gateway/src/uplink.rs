@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use flatwire_client::{Bytes, FlowSender, Outcome, PendingMessage, Rejection};
@@ -27,6 +27,7 @@ pub(crate) struct Uplink {
     sent_count: Counter,
     /// The selected frames that the partner should be carrying. `None` once this gateway is active.
     standby_frames: Mutex<Option<RecentMessages>>,
+    activation_time: OnceLock<Instant>,
 }
 
 impl Uplink {
@@ -52,6 +53,7 @@ impl Uplink {
             policer,
             sent_count,
             standby_frames: Mutex::new(Some(RecentMessages::default())),
+            activation_time: OnceLock::new(),
         })
     }
 
@@ -104,8 +106,23 @@ impl Uplink {
         frames.is_some()
     }
 
+    /// Like [`Self::record_standby_frame`], for the `message` of a multicast datagram.
+    pub(crate) fn record_standby_message(&self, message: &Bytes) -> bool {
+        let mut messages = self.lock_standby_frames();
+        messages
+            .as_mut()
+            .map(|messages| messages.record_message(Instant::now(), message.clone()))
+            .is_some()
+    }
+
+    /// Returns for how long this gateway has been active, which is zero on standby.
+    pub(crate) fn get_active_duration(&self) -> Duration {
+        self.activation_time.get().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
     /// Reports the frames of the last `gap_duration`, in which no gateway may have been active.
     pub(crate) fn end_standby(&self, gap_duration: Duration) {
+        self.activation_time.get_or_init(Instant::now);
         let mut frames = self.lock_standby_frames().take().unwrap_or_default();
         self.report_ranges(frames.take_ranges(Instant::now(), gap_duration), "the takeover");
     }

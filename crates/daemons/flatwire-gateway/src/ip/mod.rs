@@ -156,16 +156,23 @@ impl Adapter for IpAdapter {
         for (Refusals { count, addresses }, (kind, article)) in
             refusals.into_iter().flatten().zip(causes)
         {
-            let detail = match addresses {
+            let (device, detail) = match addresses {
                 _ if count == 0 => continue,
-                Some([source, destination]) => {
+                Some([source, destination]) => (
+                    source.to_string(),
                     format!(
                         "{article} packet from {source} to {destination} is outside the service's prefixes"
-                    )
-                }
-                None => format!("{article} packet has no valid IP header"),
+                    ),
+                ),
+                None => (String::new(), format!("{article} packet has no valid IP header")),
             };
-            self.uplink.raise_counted_alarm(kind, count, detail);
+            self.uplink.get_alarms().raise_with_count(
+                &self.uplink.service.name,
+                kind,
+                count,
+                device,
+                detail,
+            );
         }
         !self.incoming.is_closed()
     }

@@ -1,6 +1,7 @@
 //! UDP datagrams to a multicast group, one message each.
 //!
 //! This host does not get the datagrams that it sends to a group, so a peer's datagram never returns to the overlay.
+//! The other gateway of a pair does get them, and recognizes them by their source port, which derives from the group.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -13,18 +14,23 @@ use nix::net::if_::if_nametoindex;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 use tokio::task::JoinSet;
 
-use super::socket::DatagramSocket;
+use super::socket::{DatagramSocket, iter_derived_ports};
 use super::streams::STREAM_TIMEOUT;
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::departure::confirm_departure;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
+use crate::handover::PacketIdentity;
 use crate::lan::{LanStatus, TIME_TO_LIVE_MARGIN};
 use crate::message::Message;
 use crate::receipt::Injection;
 use crate::service::{Adapter, SILENT_SENDER_CAUSE};
 use crate::silence::{FIRST_MESSAGE_TIMEOUT, SilenceMonitor};
 use crate::uplink::Uplink;
+
+/// How long after a takeover the partner may still send to a group. From then on every source port is
+/// selected, since a device may have chosen a gateway's by chance.
+const PARTNER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct MulticastGroup {
@@ -56,9 +62,8 @@ impl MulticastGroup {
         } else {
             Ipv6Addr::UNSPECIFIED.into()
         };
-        let service = &uplink.service;
-        let injector =
-            DatagramSocket::bind((wildcard, 0).into(), &service.name, service.is_urgent())?;
+        let (label, is_urgent) = (self.address.to_string(), uplink.service.is_urgent());
+        let injector = DatagramSocket::bind((wildcard, 0).into(), &label, is_urgent)?;
         let socket = injector.socket.get_socket();
         socket.bind_device(Some(self.interface.as_bytes()))?;
         match wildcard {
@@ -131,19 +136,27 @@ impl MulticastAdapter {
         };
         expect_datagram(FIRST_MESSAGE_TIMEOUT);
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
-        loop {
-            let info = listener.receive_packet(&mut buffer, &mut clock).await;
-            let is_selected =
-                |source: &SocketAddr| group.publisher.is_none_or(|address| address == source.ip());
-            if let Some(source) = info.source.filter(is_selected) {
-                let datagram = Bytes::copy_from_slice(&buffer[..info.length]);
-                self.uplink.send_datagram(
-                    Message::Multicast(service.id, datagram).encode(),
-                    info.age,
-                    source,
-                );
-                expect_datagram(Duration::ZERO);
+        let gateway_ports = Vec::from_iter(iter_derived_ports(&group.address.to_string()));
+        let is_selected = |source: &SocketAddr| match group.publisher {
+            Some(address) => address == source.ip(),
+            None => {
+                !gateway_ports.contains(&source.port())
+                    || self.uplink.get_active_duration() >= PARTNER_TIMEOUT
             }
+        };
+        loop {
+            let mut info = listener.receive_packet(&mut buffer, &mut clock).await;
+            let Some(source) = info.source.filter(is_selected) else { continue };
+            let datagram = &buffer[..info.length];
+            let identify_datagram =
+                || PacketIdentity::new(service.id, source.to_string().as_bytes(), datagram);
+            let message = Message::Multicast(service.id, Bytes::copy_from_slice(datagram)).encode();
+            if self.uplink.flow.gate.admit_packet(&mut info.age, identify_datagram).await
+                && !self.uplink.record_standby_message(&message)
+            {
+                self.uplink.send_datagram(message, info.age, source);
+            }
+            expect_datagram(Duration::ZERO);
         }
     }
 
@@ -191,7 +204,10 @@ impl Adapter for MulticastAdapter {
     /// A socket belongs to an interface's index, which is another once the interface is created again.
     fn check_socket(&self, _: &LanStatus) -> bool {
         self.listener.iter().for_each(|listener| listener.report_losses(&self.uplink));
-        self.lock_silence().report_changes(&self.uplink, |_| "no datagram to the group arrives");
+        if !self.uplink.is_standby() {
+            self.lock_silence()
+                .report_changes(&self.uplink, |_| "no datagram to the group arrives");
+        }
         if_nametoindex(self.group.interface.as_str()) == Ok(self.interface_index)
     }
 

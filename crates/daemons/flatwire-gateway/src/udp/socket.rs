@@ -33,6 +33,14 @@ const TIMESTAMPING_FLAGS: u32 = libc::SOF_TIMESTAMPING_SOFTWARE
     | libc::SOF_TIMESTAMPING_OPT_ID
     | libc::SOF_TIMESTAMPING_OPT_TSONLY;
 
+/// Iterates over the ports that a socket with `label` tries, in order.
+pub(super) fn iter_derived_ports(label: &str) -> impl Iterator<Item = u16> {
+    (0..PORT_CANDIDATE_COUNT).map(move |index| {
+        let offset = hash_text(&format!("{label}/{index}")) % DERIVED_PORTS.len() as u32;
+        DERIVED_PORTS.start() + offset as u16
+    })
+}
+
 /// The contents of the socket's error queue.
 #[derive(Default)]
 struct Reports {
@@ -52,12 +60,9 @@ pub(super) struct DatagramSocket {
 impl DatagramSocket {
     /// If `address` has no port, `label` selects one, so that a device can keep sending to it after a restart.
     pub(super) fn bind(address: SocketAddr, label: &str, is_urgent: bool) -> io::Result<Self> {
-        let derive_address = |index| {
-            let offset = hash_text(&format!("{label}/{index}")) % DERIVED_PORTS.len() as u32;
-            SocketAddr::new(address.ip(), DERIVED_PORTS.start() + offset as u16)
-        };
-        let candidate_count = if address.port() == 0 { PORT_CANDIDATE_COUNT } else { 0 };
-        let addresses = Vec::from_iter((0..candidate_count).map(derive_address).chain([address]));
+        let ports = iter_derived_ports(label).filter(|_| address.port() == 0);
+        let addresses =
+            Vec::from_iter(ports.map(|port| SocketAddr::new(address.ip(), port)).chain([address]));
         let socket = UdpSocket::bind(&addresses[..])?;
         setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
         let is_wildcard = address.ip().is_unspecified();

@@ -21,6 +21,9 @@ class Host:
         wait_until(lambda: not os.path.samefile(self.namespace, "/proc/self/ns/net"))
         self.prefix = ["nsenter", f"--net={self.namespace}"]
         self.run_ip("link set lo up")
+        self.run_command(
+            "sh", "-c", "echo 0 >/proc/sys/net/ipv6/conf/default/accept_dad"
+        )
 
     def start_process(self, *command: object, **options: Any) -> subprocess.Popen[Any]:
         """Start `command`, with the `options` of Popen."""
@@ -66,56 +69,82 @@ class Host:
         return result
 
 
+class Router(Host):
+    """A host that forwards packets, and whose monitor address the suite's namespace reaches."""
+
+    def __init__(self, stack: contextlib.ExitStack) -> None:
+        super().__init__(stack)
+        port = next(PORTS)
+        subnet = "10.{}.{}.".format(*port.to_bytes(2))
+        self.monitor_ip = f"{subnet}2"
+        run_ip(
+            f"link add monitor{port} up type veth peer name monitor netns {self.pid}",
+            f"address add {subnet}1/24 dev monitor{port}",
+        )
+        self.run_ip(
+            f"address add {self.monitor_ip}/24 dev monitor", "link set monitor up"
+        )
+        for name in ["ipv4/ip_forward", "ipv6/conf/all/forwarding"]:
+            self.run_command("sh", "-c", f"echo 1 >/proc/sys/net/{name}")
+
+    def start_gateway(self, cluster: Cluster, endpoint: str, tables: str) -> Gateway:
+        """Start a gateway on this host."""
+        gateway = Gateway(cluster, endpoint, tables, *self.prefix, host=self.monitor_ip)
+        self.stack.callback(gateway.close)
+        return gateway
+
+
 class Site:
     """The LAN `10.INDEX.0.0/24` and `fd00:INDEX::/64`. The router has address 1, and the device 2 and 3."""
 
     def __init__(self, stack: contextlib.ExitStack, endpoint: str, index: int) -> None:
         self.stack, self.endpoint = stack, endpoint
-        self.router, self.device = Host(stack), Host(stack)
+        self.router, self.device = Router(stack), Host(stack)
         self.subnet, self.ipv6_subnet = f"10.{index}.0.", f"fd00:{index}::"
         self.prefixes = [f"{self.subnet}0/24", f"{self.ipv6_subnet}/64"]
         self.device_ip = f"{self.subnet}2"
-        port = next(PORTS)
-        self.monitor_subnet = "10.{}.{}.".format(*port.to_bytes(2))
-        run_ip(
-            f"link add monitor{port} up type veth peer name monitor netns {self.router.pid}",
-            f"address add {self.monitor_subnet}1/24 dev monitor{port}",
-        )
-        self.router.run_ip(
-            f"address add {self.monitor_subnet}2/24 dev monitor", "link set monitor up"
-        )
-        for host in [self.router, self.device]:
-            host.run_command(
-                "sh", "-c", "echo 0 >/proc/sys/net/ipv6/conf/default/accept_dad"
-            )
-        for name in ["ipv4/ip_forward", "ipv6/conf/all/forwarding"]:
-            self.router.run_command("sh", "-c", f"echo 1 >/proc/sys/net/{name}")
-        self.create_lan()
-
-    def create_lan(self) -> None:
-        """Join the router and the device with their interfaces `lan`."""
-        self.router.run_ip(
-            f"link add lan type veth peer name lan netns {self.device.pid}"
-        )
-        for host, number in [(self.router, 1), (self.device, 2), (self.device, 3)]:
-            host.run_ip(
-                f"address add {self.subnet}{number}/24 dev lan",
-                f"address add {self.ipv6_subnet}{number}/64 dev lan",
-                "link set lan up",
-            )
+        self.device.run_ip("link add lan up type bridge mcast_snooping 0")
+        for number in [2, 3]:
+            self.add_addresses(self.device, number)
+        self.connect_router(self.router, 1)
         self.device.run_ip(
             f"route add default via {self.subnet}1",
             f"route add default via {self.ipv6_subnet}1",
         )
 
+    def add_addresses(self, host: Host, number: int) -> None:
+        """Give the interface `lan` of `host` the addresses that end in `number`."""
+        host.run_ip(
+            f"address add {self.subnet}{number}/24 dev lan",
+            f"address add {self.ipv6_subnet}{number}/64 dev lan",
+        )
+
+    def connect_router(self, router: Router, number: int) -> None:
+        """Join the interface `lan` of `router` to the device's bridge."""
+        self.device.run_ip(
+            f"link add port{number} up master lan type veth peer name lan netns {router.pid}"
+        )
+        self.add_addresses(router, number)
+        router.run_ip("link set lan up")
+
     def start_gateway(self, cluster: Cluster, tables: str) -> Gateway:
         """Start a gateway on the router."""
-        host = f"{self.monitor_subnet}2"
-        gateway = Gateway(
-            cluster, self.endpoint, tables, *self.router.prefix, host=host
-        )
-        self.stack.callback(gateway.close)
-        return gateway
+        return self.router.start_gateway(cluster, self.endpoint, tables)
+
+    def start_pair(self, cluster: Cluster, tables: str) -> list[Gateway]:
+        """Return an active gateway on the router, and its standby on a further router with address 4."""
+        routers, gateways = [self.router, Router(self.stack)], []
+        self.connect_router(routers[1], 4)
+        addresses = [f"{self.subnet}{number}:9000" for number in [1, 4]]
+        for router, listen, partner, is_active in zip(
+            routers, addresses, addresses[::-1], [1, 0]
+        ):
+            header = format_table("[redundancy]", listen=listen, partner=partner)
+            gateways.append(
+                router.start_gateway(cluster, self.endpoint, header + tables)
+            )
+            wait_until(lambda: gateways[-1].read_metric("active") == is_active)  # noqa: B023
+        return gateways
 
     def join_group(self, group: str, port: int) -> socket.socket:
         """Return a socket of the device that gets the datagrams of other hosts to `group`."""

@@ -235,3 +235,16 @@ def test_rows_of_services_csv_join_subnets_and_carry_a_group_without_a_further_p
         subscriber = east.join_group("239.1.1.1", 4713)
         west.device.open_socket(west.device_ip).sendto(b"phasor", ("239.1.1.1", 4713))
         assert subscriber.recv(100) == b"phasor"
+
+
+def test_standby_takes_no_packet_until_it_has_taken_over(sites: Sites) -> None:
+    west, east = sites.west, sites.east
+    east.start_gateway(sites.cluster, east.format_ip_table(west, SERVICE))
+    active, standby = west.start_pair(
+        sites.cluster, west.format_ip_table(east, SERVICE)
+    )
+    wait_for_padding(west, east, active)
+    assert count_padding_packets(standby) == 0
+    active.process.kill()
+    west.device.run_ip(f"route replace default via {west.subnet}4")
+    wait_for_padding(west, east, standby)

@@ -1,8 +1,11 @@
 """Multicast UDP, as R-GOOSE and synchrophasors use it."""
 
 import contextlib
+import functools
 import os
+import signal
 import socket
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -25,9 +28,7 @@ def sites(cluster: Cluster) -> Iterator[list[Site]]:
         cluster.close_flow(endpoint, SERVICE)
 
 
-def start_service(
-    cluster: Cluster, site: Site, peers: list[str], group: str, **values: object
-) -> Gateway:
+def format_service(peers: list[str], group: str, **values: object) -> str:
     """The long deadline keeps a stall of the host from failing a datagram."""
     address = f"[{group}]:{PORT}" if ":" in group else f"{group}:{PORT}"
     table = format_table(
@@ -39,8 +40,13 @@ def start_service(
         group=address,
         **values,
     )
-    flow = "flow = { deadline_ms = 2000, peak_messages_per_second = 50 }\n"
-    return site.start_gateway(cluster, table + flow)
+    return table + "flow = { deadline_ms = 2000, peak_messages_per_second = 50 }\n"
+
+
+def start_service(
+    cluster: Cluster, site: Site, peers: list[str], group: str, **values: object
+) -> Gateway:
+    return site.start_gateway(cluster, format_service(peers, group, **values))
 
 
 def count_messages(gateway: Gateway, direction: str) -> int | None:
@@ -103,7 +109,7 @@ def test_only_the_publisher_is_carried_and_each_fault_raises_an_alarm(
     destination.read_alarm("lan_down")
     publisher.sendto(b"lost", (group, PORT))
     source.read_alarm("message_failed", west.device_ip)
-    east.create_lan()
+    east.connect_router(east.router, 1)
     subscriber = east.join_group(group, PORT)
     subscriber.settimeout(0.2)
 
@@ -114,3 +120,38 @@ def test_only_the_publisher_is_carried_and_each_fault_raises_an_alarm(
         return False
 
     wait_until(is_carried)
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_pair_loses_no_datagram_in_a_handover_and_reports_those_of_a_takeover(
+    cluster: Cluster, sites: list[Site], stop_signal: signal.Signals
+) -> None:
+    """Both sites publish, so the standby also hears what its partner sends to the group."""
+    west, east, _ = sites
+    group, indices = "239.1.1.1", range(50)
+    peer = start_service(cluster, east, ["west"], group)
+    active, standby = west.start_pair(cluster, format_service(["east"], group))
+    devices = [site.join_group(group, PORT) for site in [west, east]]
+    for gateway in [peer, active]:
+        wait_for_health(gateway)
+
+    def publish_index(index: int) -> None:
+        for site_index, device in enumerate(devices):
+            device.sendto(bytes([site_index, index]), (group, PORT))
+        time.sleep(0.025)
+
+    for index in indices:
+        publish_index(index)
+        if index == 20:
+            active.process.send_signal(stop_signal)
+    wait_for_health(standby)
+    publish_index(len(indices))
+    for site_index, device in enumerate(devices[::-1]):
+        last = bytes([site_index, len(indices)])
+        received = list(iter(functools.partial(device.recv, 2), last))
+        expected = [bytes([site_index, index]) for index in indices]
+        assert received == [datagram for datagram in expected if datagram in received]
+        lost_count = len(expected) - len(received)
+        sender = [standby, peer][site_index]
+        wait_until(lambda: lost_count <= sender.count_alarms("message"))  # noqa: B023
+        assert lost_count == 0 or stop_signal == signal.SIGKILL
