@@ -4,7 +4,7 @@
 - **Cause.** No capacity leaked. The [route cache](../lean-leader.md#reusing-routes) reused one pair of routes until its links were full, starting with the pair of the last earlier flow.
   The plans' grid has three transit relays. After the pairs (t1, t3) and (t3, t1), only t2 is left, which is no disjoint pair: 44 flows where 66 fit. One counter for all opens also sent an arbitrary one to a search.
 - **Fix.** An open gets a search if the cached links are idle, or if the utilization of their fullest has changed by a tenth since the last search. Each entry counts its own 63 reuses. An emptied grid then makes the choices of a new one.
-- **Tests.** `emptied_grid_admits_as_many_flows_as_a_new_one` and `detour_that_is_still_in_use_is_not_reused_until_it_is_full`.
+- **Tests.** `emptied_grid_admits_as_many_flows_as_a_new_one` and `detour_that_is_still_in_use_is_not_reused_until_it_is_full`. Without the two rules, both count 44 flows.
 
 ## Options
 
