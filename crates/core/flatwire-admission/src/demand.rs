@@ -79,7 +79,13 @@ impl Traffic {
     /// Returns the shortest window in which more than `record_count` records pass the policer.
     #[inline]
     fn compute_span_ns(&self, record_count: u64) -> u64 {
-        let message_count = record_count / self.records_per_message * self.path_count + 1;
+        self.compute_message_span_ns(record_count / self.records_per_message)
+    }
+
+    /// Like [`Self::compute_span_ns`], for more than `path_message_count` messages.
+    #[inline]
+    fn compute_message_span_ns(&self, path_message_count: u64) -> u64 {
+        let message_count = path_message_count * self.path_count + 1;
         let refill_count = message_count.saturating_sub(self.burst_messages);
         refill_count.saturating_mul(self.message_interval_ns).saturating_sub(POLICING_TOLERANCE_NS)
     }
@@ -151,9 +157,15 @@ impl HopDemand {
     /// Returns the shortest window that holds more than `record_count` nominal starts.
     #[inline]
     pub(crate) fn compute_span_ns(&self, record_count: u64) -> u64 {
+        let fragment_count = self.traffic.records_per_message;
+        // Most messages have one record, and then need no division.
+        let (message_count, fragment_index) = match fragment_count {
+            1 => (record_count, 0),
+            _ => (record_count / fragment_count, record_count % fragment_count),
+        };
         let spaced_ns = record_count.saturating_mul(self.spacing_ns);
-        let fragment_ns = record_count % self.traffic.records_per_message * self.spacing_ns;
-        let policed_ns = self.traffic.compute_span_ns(record_count).saturating_add(fragment_ns);
+        let policed_ns = (self.traffic.compute_message_span_ns(message_count))
+            .saturating_add(fragment_index * self.spacing_ns);
         let ingress_ns = spaced_ns.max(policed_ns);
         (ingress_ns.saturating_mul(self.scale_ppm) / PPM).saturating_sub(self.variation_ns)
     }

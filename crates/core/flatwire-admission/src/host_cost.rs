@@ -52,6 +52,17 @@ pub enum HostPool {
 }
 
 impl HostPool {
+    /// Returns the core count of the largest host.
+    pub(crate) fn get_max_core_count(&self) -> u32 {
+        match self {
+            Self::Unknown => SMALL_HOST_CORE_COUNT,
+            Self::Reference => LARGE_HOST_CORE_COUNT,
+            Self::Given(core_counts) => {
+                core_counts.iter().copied().fold(SMALL_HOST_CORE_COUNT, u32::max)
+            }
+        }
+    }
+
     /// Returns the core count of each relay, given their `loads`: the busiest get the most cores.
     pub fn assign_core_counts(&self, loads: &[HostLoad]) -> Vec<u32> {
         let mut pool = match self {

@@ -1,13 +1,13 @@
 //! The network as a graph for route search, and what is out of service in it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::{Arc, OnceLock};
 
 use flatwire_model::{
     AdminState, DirectedLinkId, EndpointId, MAX_HOP_COUNT, Network, Protection, Refusal, RelayId,
     Route,
 };
-use pathfinding::directed::dijkstra::dijkstra_all;
 
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::link::LinkLedger;
@@ -165,24 +165,36 @@ impl Topology {
 
     /// Returns the distance from each relay to `target`, computed on first use.
     pub(crate) fn get_distances(&self, target: RelayId) -> &[Distance] {
-        let find_costs = |get_cost: fn(&GraphEdge) -> u64| {
-            dijkstra_all(&target, |&relay| {
-                self.network.get_relay(relay).ports.iter().map(move |port| {
-                    let edge = &self.edges[port.to_reverse().to_index()];
-                    (edge.sender, get_cost(edge))
-                })
-            })
-        };
         self.distances[target.to_index()].get_or_init(|| {
-            let mut distances = vec![Distance::UNREACHABLE; self.network.relays.len()];
-            let hop_counts = find_costs(|_| 1);
-            for (relay, (_, delay_ns)) in find_costs(|edge| edge.least_delay_ns) {
-                let hop_count = hop_counts[&relay].1 as usize;
-                distances[relay.to_index()] = Distance { delay_ns, hop_count };
-            }
-            distances[target.to_index()] = Distance { delay_ns: 0, hop_count: 0 };
-            distances
+            let delays_ns = self.compute_costs(target, |edge| edge.least_delay_ns);
+            let to_distance = |(delay_ns, hop_count)| match delay_ns {
+                u64::MAX => Distance::UNREACHABLE,
+                _ => Distance { delay_ns, hop_count: hop_count as usize },
+            };
+            delays_ns.into_iter().zip(self.compute_costs(target, |_| 1)).map(to_distance).collect()
         })
+    }
+
+    /// Returns the least summed `get_cost` from each relay to `target`, or `u64::MAX`. A search on hash maps takes
+    /// five times as long, and every new ledger repeats it for each target.
+    fn compute_costs(&self, target: RelayId, get_cost: impl Fn(&GraphEdge) -> u64) -> Vec<u64> {
+        let mut costs = vec![u64::MAX; self.network.relays.len()];
+        costs[target.to_index()] = 0;
+        let mut frontier = BinaryHeap::from([Reverse((0, target))]);
+        while let Some(Reverse((cost, relay))) = frontier.pop() {
+            if cost > costs[relay.to_index()] {
+                continue;
+            }
+            for port in &self.network.get_relay(relay).ports {
+                let edge = &self.edges[port.to_reverse().to_index()];
+                let sender_cost = cost + get_cost(edge);
+                if sender_cost < costs[edge.sender.to_index()] {
+                    costs[edge.sender.to_index()] = sender_cost;
+                    frontier.push(Reverse((sender_cost, edge.sender)));
+                }
+            }
+        }
+        costs
     }
 
     /// Returns whether new routes may pass through `relay`.

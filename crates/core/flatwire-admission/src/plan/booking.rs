@@ -32,6 +32,7 @@ const MAX_TRIP_BOOKING_COUNT: usize = 16;
 const ONLINE_SPARE_RATE: f64 = 1_200_000.0;
 
 /// The result for one of the optimizer's flows.
+#[derive(Clone)]
 pub(super) struct Booking {
     pub forecast_index: usize,
     pub role: Role,

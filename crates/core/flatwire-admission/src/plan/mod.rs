@@ -21,6 +21,7 @@ mod periods;
 mod problem;
 mod replacement_paths;
 mod replacements;
+mod replanning;
 mod rounds;
 mod serialization;
 mod setup_margin;
@@ -177,5 +178,6 @@ pub fn choose_schedules(
 ) -> Result<Plan, PlanError> {
     let network = hosts::apply_default_limits(network, options);
     let problem = Problem::new(&network, forecast, options);
-    problem.improve_plan(problem.find_plan(true)?)
+    // A caller outside the pool would sleep and be woken at each of the thousands of batches.
+    rayon::scope(|_| problem.improve_plan(problem.find_plan(true)?))
 }

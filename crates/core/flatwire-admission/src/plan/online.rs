@@ -101,7 +101,7 @@ pub(super) fn replay_setups(
             ledger.release_routes(&forecast[index].spec, &routes);
         }
         let proposals: Vec<_> =
-            batch.par_iter().with_min_len(8).map(|&index| search(&ledger, index)).collect();
+            batch.par_iter().with_min_len(2).map(|&index| search(&ledger, index)).collect();
         for (&index, proposal) in batch.iter().zip(proposals) {
             let ForecastFlow { spec, close_ns, .. } = &forecast[index];
             let outcome = proposal.and_then(|mut placement| {

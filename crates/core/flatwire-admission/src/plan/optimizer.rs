@@ -21,6 +21,7 @@ use super::periods::{PeriodChooser, PeriodPath};
 use super::problem::Problem;
 use super::rounds::Attempt;
 use super::slots::{CellLimit, SlotRule};
+use super::transition::SerializationLimits;
 use crate::bound::compute_leg_delay_ns;
 use crate::ledger::Ledger;
 use crate::link::Share;
@@ -28,8 +29,8 @@ use crate::link::Share;
 /// A sweep has this many batches. The legs of a batch are fitted in parallel to one state of the
 /// links, so a plan does not depend on the number of cores.
 pub(super) const BATCH_COUNT: usize = 256;
-/// Waking threads costs more than fitting this many legs.
-pub(super) const MIN_TASK_SIZE: usize = 6;
+/// The fewest legs of a task. Their fits differ tenfold in time, so larger tasks leave cores idle.
+pub(super) const MIN_TASK_SIZE: usize = 2;
 pub(super) const DEFAULT_SLOT_MARGIN: f64 = 1.02;
 /// The most times that slots grow after the last sweep.
 const MAX_SETTLING_COUNT: usize = 12;
@@ -68,12 +69,16 @@ pub(super) struct Optimizer<'a> {
     pub retired_indices: BTreeSet<usize>,
     /// For each direction, the largest slot payload that the guaranteed flows allow.
     pub slot_caps: Vec<u64>,
+    /// Empty unless the attempt is seamless.
+    pub serialization_limits_ns: SerializationLimits,
     pub baseline: Option<Baseline>,
     /// By forecast index, how often each flow of `baseline` has been refused.
     pub loss_counts: BTreeMap<usize, usize>,
     /// The forecast indices of the flows that have restricted slots in an earlier round.
     pub binding_indices: BTreeSet<usize>,
     pub min_period_us: u32,
+    /// Whether the lines are too slow for some trip of the forecast.
+    pub has_refused_trips: bool,
     /// Whether a full direction keeps no room for replacement routes.
     pub spares_full_links: bool,
     pub attempt: Attempt,
@@ -120,10 +125,15 @@ impl<'a> Optimizer<'a> {
             rules,
             network: problem.network.clone(),
             slot_caps: vec![u64::MAX; links.len()],
+            has_refused_trips: flows.iter().any(|flow| flow.is_trip() && !flow.is_active),
             links,
             flows,
             slot_margin: DEFAULT_SLOT_MARGIN,
             retired_indices: BTreeSet::new(),
+            serialization_limits_ns: match attempt.is_seamless {
+                true => problem.compute_serialization_limits_ns(),
+                false => SerializationLimits::new(),
+            },
             baseline: None,
             loss_counts: BTreeMap::new(),
             binding_indices: BTreeSet::new(),

@@ -251,6 +251,11 @@ fn choose_budgets(options: &[BudgetOptions], unit_count: usize) -> (f64, Hops<u8
     for (hop_index, options) in options[..options.len() - 1].iter().enumerate() {
         let (previous, next) = table[hop_index * width..][..2 * width].split_at_mut(width);
         next.fill(f64::INFINITY);
+        if hop_index == 0 {
+            options.iter().for_each(|option| next[usize::from(option.unit_count)] = option.cost);
+            (1..width).for_each(|index| next[index] = next[index].min(next[index - 1]));
+            continue;
+        }
         for option in options {
             let next = &mut next[option.unit_count.into()..];
             let previous = &previous[..next.len()];

@@ -65,11 +65,17 @@ pub(super) struct Problem<'a> {
     pub is_trial: bool,
 }
 
+/// Returns how many ends of `direction` have leased links.
+pub(super) fn count_gateways(network: &Network, direction: DirectedLinkId) -> usize {
+    let is_gateway = |&&relay: &&RelayId| {
+        network.get_relay(relay).ports.iter().any(|&id| is_leased(network, id))
+    };
+    network.get_link(direction).relays.iter().filter(is_gateway).count()
+}
+
 /// Returns whether `direction` is inside a site, between two relays that have leased links.
 pub(super) fn joins_gateways(network: &Network, direction: DirectedLinkId) -> bool {
-    let is_gateway =
-        |&relay| network.get_relay(relay).ports.iter().any(|&id| is_leased(network, id));
-    !is_leased(network, direction) && network.get_link(direction).relays.iter().all(is_gateway)
+    !is_leased(network, direction) && count_gateways(network, direction) == 2
 }
 
 impl<'a> Problem<'a> {

@@ -11,7 +11,7 @@ use super::optimizer::{DEFAULT_SLOT_MARGIN, Optimizer, Sweep};
 use super::periods::{BASE_PERIOD_US, MAX_WAIT_SHARE};
 use super::problem::Problem;
 use super::slots::SlotRule;
-use super::solution::Solution;
+use super::solution::{Admissions, Solution};
 use super::{LARGE_FLOW_COUNT, PlanError};
 
 /// The slot margins of the later rounds, in turn. The large ones leave room for refused flows.
@@ -33,6 +33,8 @@ pub(super) struct Attempt {
     pub has_only_trips: bool,
     /// Whether periods may be below the base period from the first round on.
     pub has_short_periods: bool,
+    /// Whether slots grow only as far as the routes of the previous circuits keep their bounds.
+    pub is_seamless: bool,
 }
 
 impl Attempt {
@@ -42,6 +44,7 @@ impl Attempt {
             is_thorough,
             has_only_trips: false,
             has_short_periods: false,
+            is_seamless: false,
         }
     }
 }
@@ -99,11 +102,15 @@ impl<'a> Problem<'a> {
         let round_limit = ROUND_COUNTS.iter().find(|limit| flows.len() < limit.0);
         let mut round_count = round_limit.map_or(0, |limit| limit.1);
         let requests = self.list_requests(attempt.has_only_trips);
+        // Such requests count only in the last field of the admissions, so most comparisons need no replay.
+        let defers_replay = requests.iter().all(|index| {
+            self.forecast[*index].spec.class > FlowClass::Alarm
+                && !self.kept_indices.contains(index)
+        });
         let has_placeholders = flows.iter().any(|flow| flow.role == Role::Online);
-        let skips_trips =
-            !attempt.has_only_trips && flows.iter().any(|flow| flow.is_trip() && !flow.is_active);
         let flows = sort_by_priority(self.network, flows);
         let mut optimizer = Optimizer::new(self, flows, rules.clone(), attempt, baseline)?;
+        let skips_trips = !attempt.has_only_trips && optimizer.has_refused_trips;
         let mut sweeps = if attempt.has_only_trips {
             create_sweeps(&[8, 8, 16, 16, 32, 64, 128], [0b110_0000, 0b011_1000, 0, 0])
         } else if optimizer.has_host_prices() {
@@ -121,15 +128,18 @@ impl<'a> Problem<'a> {
         let mut best: Option<Solution> = None;
         for round in 0.. {
             optimizer.run_sweeps(&sweeps)?;
-            let solution = optimizer.find_solution(&requests)?;
+            let mut solution =
+                optimizer.find_solution(if defers_replay { &[] } else { &requests })?;
             let is_short =
                 |booking: &Booking| booking.role != Role::Margin && booking.lacks_capacity();
-            let (admits_all, lacks_capacity) = (
-                solution.admits_all(),
+            let lacks_capacity =
                 solution.bookings.iter().zip(&optimizer.flows).any(|(booking, flow)| {
                     is_short(booking) && !(skips_trips && flow.is_trip() && !flow.is_guaranteed)
-                }),
-            );
+                });
+            if !lacks_capacity || solution.admits_all() {
+                solution.replay_requests(self, &requests);
+            }
+            let admits_all = solution.admits_all();
             let refused = solution.iter_refused().filter(|&i| !self.forecast[i].is_standing);
             let refused = select_peak_flows(self.network, self.forecast, refused);
             let trip_count = solution.admissions.trip_count;
@@ -142,6 +152,12 @@ impl<'a> Problem<'a> {
                 // The next round keeps these trips, and wins back the flows that this one has lost.
                 round_count = round_count.max(round + usize::from(gains_trips));
                 optimizer.raise_baseline(self, &solution);
+            }
+            let get_rank =
+                |solution: &Solution| Admissions { flow_count: 0, ..solution.admissions };
+            if let Some(best) = best.as_mut().filter(|best| get_rank(best) == get_rank(&solution)) {
+                best.replay_requests(self, &requests);
+                solution.replay_requests(self, &requests);
             }
             best = best.into_iter().chain([solution]).reduce(Solution::select_better);
             if admits_all
@@ -172,7 +188,9 @@ impl<'a> Problem<'a> {
                 sweeps = create_sweeps(&[64, 128], [0, 0, 0b11, 0]);
             }
         }
-        Ok(best.expect("there is at least one round"))
+        let mut best = best.expect("there is at least one round");
+        best.replay_requests(self, &requests);
+        Ok(best)
     }
 
     /// Returns the shortest period of the first round of `attempt`.
@@ -186,7 +204,8 @@ impl Optimizer<'_> {
     /// Books the flows and replays `requests`, again after each step for a lost online trip.
     fn find_solution(&mut self, requests: &[usize]) -> Result<Solution, PlanError> {
         loop {
-            let solution = Solution::new(self, requests)?;
+            let mut solution = Solution::new(self)?;
+            solution.replay_requests(self.problem, requests);
             let lost_indices = self.baseline.as_ref().map(|base| base.list_lost_setups(&solution));
             let lost_indices = lost_indices.unwrap_or_default();
             // A replay is slow, so a large forecast skips the intermediate steps.

@@ -3,6 +3,7 @@
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::{DirectedLinkId, NS_PER_S, Network, Schedule, compute_record_bytes};
 
+use super::LARGE_FLOW_COUNT;
 use super::candidates::Choice;
 use super::flows::{FlowState, Role};
 use super::optimizer::Optimizer;
@@ -10,6 +11,8 @@ use super::rounds::SMALL_FLOW_COUNT;
 
 /// A circuit leaves at most this fraction of its bound for the growth of its slots.
 const GROWTH_MARGIN_DIVISOR: u64 = 64;
+/// The growth of their slots that the circuits of a large forecast allow for.
+const SLOT_GROWTH_PERCENT: u64 = 10;
 
 /// Returns the time that one slot of `schedule` takes on the line of `direction`.
 pub(super) fn compute_serialization_ns(
@@ -27,13 +30,14 @@ impl Optimizer<'_> {
     }
 
     /// Returns the slack that a circuit leaves for the larger slots of a later plan, which would otherwise
-    /// have to replace it. A large forecast leaves none, since one more flow hardly changes its slots.
+    /// have to replace it. In a forecast of medium size it leaves none, since one more flow hardly changes its slots
+    /// and a search for other routes is quick. Nor does it in a large one whose trips need all capacity.
     pub(crate) fn compute_growth_margin_ns(&self, flow: &FlowState, choice: &Choice) -> u64 {
+        let flow_count = self.problem.forecast.len();
+        let has_margin = flow_count < SMALL_FLOW_COUNT
+            || flow_count >= LARGE_FLOW_COUNT && !self.has_refused_trips;
         // A trip leaves as much for a longer partner anyway.
-        if flow.role != Role::Standing
-            || flow.is_trip()
-            || self.problem.forecast.len() >= SMALL_FLOW_COUNT
-        {
+        if flow.role != Role::Standing || flow.is_trip() || !has_margin {
             return 0;
         }
         let compute_growth_ns = |&id: &DirectedLinkId| {
@@ -42,7 +46,11 @@ impl Optimizer<'_> {
                 link.cell_limit.create_schedule(link.schedule.period_us, link.max_slot_bytes);
             let [largest_ns, present_ns] = [largest, link.schedule]
                 .map(|schedule| compute_serialization_ns(&self.network, id, schedule));
-            largest_ns.saturating_sub(present_ns)
+            let growth_ns = largest_ns.saturating_sub(present_ns);
+            match flow_count < SMALL_FLOW_COUNT {
+                true => growth_ns,
+                false => growth_ns.min(present_ns * SLOT_GROWTH_PERCENT / 100),
+            }
         };
         let growths_ns =
             choice.iter().map(|path| path.directions.iter().map(compute_growth_ns).sum());
@@ -130,6 +138,20 @@ impl Optimizer<'_> {
                 }
             }
         }
+        self.cut_delaying_slots(&mut limits_bytes);
         limits_bytes
+    }
+
+    /// Lowers `limits_bytes` until the routes of the previous circuits keep their bounds, if the attempt is seamless.
+    fn cut_delaying_slots(&self, limits_bytes: &mut [u64]) {
+        let get_previous_bytes = |id| self.problem.network.get_schedule(id).slot_payload_bytes();
+        for (path, max_ns) in &self.serialization_limits_ns {
+            let excess_ns = self.sum_serialization_ns(path).saturating_sub(*max_ns);
+            if excess_ns > 0 {
+                for (index, bytes) in self.cut_slowest_slots(path, excess_ns, get_previous_bytes) {
+                    limits_bytes[index] = limits_bytes[index].min(bytes);
+                }
+            }
+        }
     }
 }

@@ -15,7 +15,7 @@ use super::flows::Role;
 use super::load::{Curve, combine_curves};
 use super::online::{Group, find_group, find_peak, get_booked_ns};
 use super::optimizer::Optimizer;
-use super::problem::Problem;
+use super::problem::{Problem, count_gateways};
 use crate::demand::Traffic;
 use crate::link::RESERVED_PERCENT;
 use crate::topology::is_leased;
@@ -24,6 +24,9 @@ use crate::topology::is_leased;
 const RESERVE_FACTOR: f64 = 1.3;
 /// The standard deviations of a Poisson load by which a link's requests may exceed the forecast's peak.
 const DEVIATION_COUNT: f64 = 1.3;
+/// The same between a gateway and another relay of its site, in a plan for small hosts. Once a gateway has failed, a
+/// protected setup needs both links that are left.
+const ACCESS_DEVIATION_COUNT: f64 = 3.0;
 /// The load of a link is sampled at the times of this many requests, and at as many peaks of groups.
 const SAMPLE_COUNT: usize = 128;
 
@@ -201,8 +204,15 @@ impl Optimizer<'_> {
             }
         }
         let reserved_ratio = RESERVED_PERCENT as f64 / (100 - RESERVED_PERCENT) as f64;
-        let inputs = crossings.par_iter().zip(&loads.home_peak_rates);
-        self.links.par_iter_mut().zip(inputs).for_each(|(link, (crossings, &home_peak_rate))| {
+        let has_host_prices = self.has_host_prices();
+        let deviation_counts = Vec::from_iter(problem.network.iter_directions().map(|id| {
+            match count_gateways(problem.network, id) {
+                1 if has_host_prices => ACCESS_DEVIATION_COUNT,
+                _ => DEVIATION_COUNT,
+            }
+        }));
+        let inputs = (&mut self.links, &crossings, &loads.home_peak_rates, deviation_counts);
+        inputs.into_par_iter().for_each(|(link, crossings, &home_peak_rate, deviation_count)| {
             let placed_rate: f64 = crossings.group_rates.values().sum();
             let peak_rate = loads.estimate_peak_rate(crossings).max(home_peak_rate);
             let budget_ns = match placed_rate > 0.0 {
@@ -223,7 +233,7 @@ impl Optimizer<'_> {
             } else {
                 0.0
             };
-            let spread_rate = DEVIATION_COUNT * crossings.square_sum.sqrt();
+            let spread_rate = deviation_count * crossings.square_sum.sqrt();
             let setup_rate =
                 usual_rate + peak_rate - placed_rate + spread_rate + RESERVE_FACTOR * reserved_rate;
             // Flows with shorter budgets set the rate of many links, and leave their longer windows free.

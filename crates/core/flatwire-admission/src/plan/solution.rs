@@ -37,6 +37,7 @@ pub(super) struct Admissions {
 }
 
 /// Schedules, with routes that pass the admission test together.
+#[derive(Clone)]
 pub(super) struct Solution {
     pub network: Network,
     pub bookings: Vec<Booking>,
@@ -49,55 +50,64 @@ pub(super) struct Solution {
 }
 
 impl Solution {
-    /// Books the flows of `optimizer`, and then admits the flows at `online_indices` as a planner would.
-    pub(crate) fn new(
-        optimizer: &mut Optimizer,
-        online_indices: &[usize],
-    ) -> Result<Self, PlanError> {
-        let Problem { forecast, .. } = *optimizer.problem;
-        let (network, bookings, gaps, receipt_shortfall_count) = optimizer.book_flows()?;
-        let is_circuit = |booking: &Booking| booking.role == Role::Standing && booking.legs.is_ok();
-        let pricing = Pricing::new(&network, bookings.iter().any(is_circuit));
-        let mut ledger = Ledger::with_pricing(Arc::new(network.clone()), pricing);
-        if !online_indices.is_empty() {
-            ledger.receipt_loads.build_trees(&network);
-        }
-        // The network does not list the new circuits yet.
-        let circuits =
-            bookings.iter().filter(|booking| is_circuit(booking) && !online_indices.is_empty());
-        ledger.topology.reserves.get_or_init(|| {
-            compute_reserves(circuits.map(|booking| {
-                (forecast[booking.forecast_index].spec.clone(), booking.replacements.clone())
-            }))
-        });
-        let mut outcomes = BTreeMap::new();
-        for booking in bookings.iter().filter(|booking| booking.role == Role::Standing) {
-            let spec = &forecast[booking.forecast_index].spec;
-            let bound_ns = Traffic::new(spec, 1).bound_ns;
-            let outcome = booking.legs.clone().map(|legs| Placement { bound_ns, legs });
-            if let (Ok(placement), false) = (&outcome, online_indices.is_empty()) {
-                (ledger.overbook_routes(spec, placement.iter_routes()))
-                    .expect("the routes were booked on the same links");
-            }
-            outcomes.insert(booking.forecast_index, outcome);
-        }
+    /// Books the flows of `optimizer`. The online flows have no outcomes until [`Self::replay_requests`].
+    pub(crate) fn new(optimizer: &mut Optimizer) -> Result<Self, PlanError> {
         let problem = optimizer.problem;
-        // A trip must not depend on the order of the requests, so it needs room of its own.
-        for booking in bookings.iter().filter(|booking| booking.role == Role::Online) {
-            if let (Err(refusal), FlowClass::Trip) =
-                (&booking.legs, forecast[booking.forecast_index].spec.class)
-            {
-                outcomes.insert(booking.forecast_index, Err(refusal.clone()));
-            }
-        }
-        let online_indices = Vec::from_iter(
-            online_indices.iter().copied().filter(|index| !outcomes.contains_key(index)),
-        );
-        let report =
-            |count| problem.report_progress("replaying setups", count, online_indices.len());
-        outcomes.extend(replay_setups(ledger, forecast, &online_indices, report));
+        let (network, bookings, gaps, receipt_shortfall_count) = optimizer.book_flows()?;
+        let outcomes = BTreeMap::from_iter(bookings.iter().filter_map(|booking| {
+            let spec = &problem.forecast[booking.forecast_index].spec;
+            // A trip must not depend on the order of the requests, so it needs room of its own.
+            let is_refused_trip = booking.role == Role::Online
+                && spec.class == FlowClass::Trip
+                && booking.legs.is_err();
+            (booking.role == Role::Standing || is_refused_trip).then(|| {
+                let bound_ns = Traffic::new(spec, 1).bound_ns;
+                (
+                    booking.forecast_index,
+                    booking.legs.clone().map(|legs| Placement { bound_ns, legs }),
+                )
+            })
+        }));
         let admissions = problem.count_admissions(&network, &outcomes);
         Ok(Self { network, bookings, outcomes, gaps, admissions, receipt_shortfall_count })
+    }
+
+    /// Admits the online flows at `requests` that have no outcome yet, as a planner would.
+    pub(crate) fn replay_requests(&mut self, problem: &Problem, requests: &[usize]) {
+        let Self { network, bookings, outcomes, .. } = self;
+        let requests =
+            Vec::from_iter(requests.iter().copied().filter(|index| !outcomes.contains_key(index)));
+        if requests.is_empty() {
+            return;
+        }
+        let circuits = bookings.iter().filter(|booking| booking.role == Role::Standing).filter_map(
+            |booking| {
+                Some((
+                    &problem.forecast[booking.forecast_index].spec,
+                    booking.legs.as_ref().ok()?,
+                    &booking.replacements,
+                ))
+            },
+        );
+        let pricing = Pricing::new(network, circuits.clone().next().is_some());
+        let mut ledger = Ledger::with_pricing(Arc::new(network.clone()), pricing);
+        ledger.receipt_loads.build_trees(network);
+        // The network does not list the new circuits yet.
+        ledger.topology.reserves.get_or_init(|| {
+            compute_reserves(
+                circuits
+                    .clone()
+                    .map(|(spec, _, replacements)| (spec.clone(), replacements.clone())),
+            )
+        });
+        for (spec, legs, _) in circuits {
+            (ledger.overbook_routes(spec, legs.iter().flat_map(|leg| &leg.routes)))
+                .expect("the routes were booked on the same links");
+        }
+        let report = |count| problem.report_progress("replaying setups", count, requests.len());
+        outcomes.extend(replay_setups(ledger, problem.forecast, &requests, report));
+        // Only the circuits decide those checks.
+        self.admissions = problem.count_outcomes(self.admissions.transition_checks, outcomes);
     }
 
     /// Iterates over the forecast indices of the flows that are refused for a link.
@@ -172,6 +182,14 @@ impl Problem<'_> {
         planned: &Network,
         outcomes: &BTreeMap<usize, Outcome>,
     ) -> Admissions {
+        self.count_outcomes(self.check_transition(planned, outcomes), outcomes)
+    }
+
+    fn count_outcomes(
+        &self,
+        transition_checks: [bool; 2],
+        outcomes: &BTreeMap<usize, Outcome>,
+    ) -> Admissions {
         let admitted = outcomes.iter().filter(|entry| entry.1.is_ok()).map(|entry| *entry.0);
         let iter_specs = |class| {
             let specs = admitted.clone().map(|index| &self.forecast[index].spec);
@@ -182,7 +200,7 @@ impl Problem<'_> {
         let kept = admitted.clone().filter(|index| self.kept_indices.contains(index));
         let permanent = kept.clone().filter(|&index| self.forecast[index].close_ns.is_none());
         Admissions {
-            transition_checks: self.check_transition(planned, outcomes),
+            transition_checks,
             kept_counts: [permanent.count(), kept.count()],
             trip_count: iter_specs(FlowClass::Trip).count(),
             alarm_site_count: BTreeSet::from_iter(alarm_sites).len(),

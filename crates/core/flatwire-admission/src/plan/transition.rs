@@ -14,8 +14,14 @@ use super::load::list_hop_loads;
 use super::optimizer::{Optimizer, keeps_bound};
 use super::periods::{BASE_PERIOD_US, PERIOD_STEP_US};
 use super::problem::Problem;
+use super::serialization::compute_serialization_ns;
 use super::slots::{MAX_CAPACITY_PERCENT, compute_guaranteed_rate};
+use crate::bound::{PathDelay, compute_delay_limit_ns};
+use crate::demand::Traffic;
 use crate::ledger::Ledger;
+
+/// The longest summed serialization time of the slots on each path.
+pub(super) type SerializationLimits = BTreeMap<Vec<DirectedLinkId>, u64>;
 
 /// A circuit of the previous plan.
 pub(super) struct PreviousCircuit {
@@ -65,6 +71,36 @@ impl Problem<'_> {
                 || !keeps_circuit_bound(self.network, circuit)
         });
         [check_joint_supply(planned, previous.chain(added)).is_ok(), keeps_bounds]
+    }
+
+    /// Returns, for each path of the previous circuits, the longest time that its slots may take on their lines
+    /// without breaking a bound that holds now.
+    pub(crate) fn compute_serialization_limits_ns(&self) -> SerializationLimits {
+        let (network, mut limits_ns) = (self.network, SerializationLimits::new());
+        let circuits = self.previous.iter().map(|previous| &previous.circuit);
+        for circuit in circuits.filter(|circuit| keeps_circuit_bound(network, circuit)) {
+            let bound_ns = Traffic::new(&circuit.spec, 1).bound_ns;
+            let routes = circuit
+                .legs
+                .iter()
+                .flat_map(|leg| leg.routes.iter().map(move |route| (leg, route)));
+            for (leg, route) in routes {
+                for path in &route.paths {
+                    let delay = PathDelay::new(network, &circuit.spec, leg, route, path);
+                    let slack_ns = compute_delay_limit_ns(bound_ns, path.hops.len())
+                        .saturating_sub(
+                            delay.spacing_delay_ns + delay.hops_ns + delay.uncertainty_ns,
+                        );
+                    let directions = Vec::from_iter(path.hops.iter().map(|hop| hop.direction));
+                    let present_ns: u64 = (directions.iter())
+                        .map(|&id| compute_serialization_ns(network, id, network.get_schedule(id)))
+                        .sum();
+                    let limit_ns = limits_ns.entry(directions).or_insert(u64::MAX);
+                    *limit_ns = (*limit_ns).min(present_ns + slack_ns);
+                }
+            }
+        }
+        limits_ns
     }
 
     /// Returns whether no schedule of `planned` breaks the bound of a previous circuit's routes.

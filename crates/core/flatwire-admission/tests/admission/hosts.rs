@@ -9,6 +9,7 @@ use flatwire_model::*;
 
 use crate::planning::{count_admitted, create_flows, replan};
 use crate::routes::create_parallel_paths;
+use crate::support::create_network;
 
 fn plan_flows(network: &Network, forecast: &[ForecastFlow]) -> Plan {
     choose_schedules(network, forecast, &PlanOptions::default()).unwrap()
@@ -120,6 +121,27 @@ fn periods_keep_the_hosts_of_a_pool_within_their_capacity() {
     assert!(small_load < capacity && capacity < free_load, "{small_load} {free_load}");
     // A larger host spends its further time on shorter periods for the trips.
     assert!(small_load < large_load && large_load < compute_host_capacity(4), "{large_load}");
+}
+
+#[test]
+fn periods_below_one_millisecond_avoid_the_busiest_host() {
+    // Relay 3 is on the trip's path, and has twelve further links.
+    let links = (0..4).map(|relay| (relay, relay + 1, 0)).chain((5..17).map(|relay| (3, relay, 0)));
+    let network = create_network(&Vec::from_iter(links));
+    let mut forecast = create_flows(FlowClass::Trip, [0, 4], 1);
+    (forecast[0].spec.deadline_ns, forecast[0].spec.protection) =
+        (12_400 * NS_PER_US, Protection::None);
+    let list_short_senders = |host_pool| {
+        let options = PlanOptions { host_pool, ..Default::default() };
+        let plan = choose_schedules(&network, &forecast, &options).unwrap();
+        assert_eq!(count_admitted(&plan), 1);
+        let short =
+            network.iter_directions().filter(|&id| plan.network.get_schedule(id).period_us < 1_000);
+        Vec::from_iter(short.map(|id| network.get_sender(id).0))
+    };
+    assert!(list_short_senders(HostPool::Unknown).contains(&3));
+    let senders = list_short_senders(HostPool::Reference);
+    assert!(!senders.is_empty() && !senders.contains(&3), "{senders:?}");
 }
 
 #[test]

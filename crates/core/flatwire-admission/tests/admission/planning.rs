@@ -1,9 +1,9 @@
 //! The choice of schedules and upgrades.
 
 use flatwire_admission::{
-    FailureHeadroom, ForecastFlow, Outages, Plan, PlanOptions, Purpose, ScheduleOrigin,
-    check_bound, choose_schedules, compute_least_cover_bps, find_planned_repair, find_upgrades,
-    list_host_excesses, needs_repair,
+    FailureHeadroom, ForecastFlow, LARGE_FLOW_COUNT, Outages, Plan, PlanOptions, Purpose,
+    ScheduleOrigin, check_bound, choose_schedules, compute_least_cover_bps, find_planned_repair,
+    find_upgrades, keeps_circuit_bound, list_host_excesses, needs_repair,
 };
 use flatwire_model::*;
 
@@ -166,6 +166,31 @@ fn replanning_touches_only_the_circuits_that_must_change() {
         first.network.circuits.iter_circuits().chain(changed.map(|entry| entry.to_circuit()))
     {
         ledger.book_routes(&circuit.spec, circuit.iter_routes(), Purpose::Restoration).unwrap();
+    }
+}
+
+#[test]
+fn replanning_a_large_forecast_keeps_the_routes_and_bounds_of_its_circuits() {
+    let mut forecast = create_forecast(FlowClass::Alarm, LARGE_FLOW_COUNT * 13 / 10);
+    for (flow, index) in forecast.iter_mut().zip(0..) {
+        flow.spec.deadline_ns += index % 1_000 * NS_PER_US;
+    }
+    let mut network = create_parallel_paths(3);
+    network.links.iter_mut().for_each(|link| link.capacity_bps = 1_000_000_000);
+    let first = choose_schedules(&network, &forecast[..LARGE_FLOW_COUNT], &PlanOptions::default());
+    let first = first.unwrap().network;
+    let list_periods_us = |network: &Network| {
+        Vec::from_iter(network.iter_directions().map(|id| network.get_schedule(id).period_us))
+    };
+    for (flow_count, keeps_periods) in
+        [(LARGE_FLOW_COUNT * 105 / 100, true), (forecast.len(), false)]
+    {
+        let next = replan(&first, &forecast[..flow_count]);
+        assert_eq!(count_admitted(&next), flow_count);
+        let changed_count = next.network.circuits.iter_changed_entries(&first.circuits).count();
+        assert_eq!(changed_count, flow_count - LARGE_FLOW_COUNT);
+        assert!(first.circuits.iter_circuits().all(|old| keeps_circuit_bound(&next.network, &old)));
+        assert_eq!(list_periods_us(&next.network) == list_periods_us(&first), keeps_periods);
     }
 }
 

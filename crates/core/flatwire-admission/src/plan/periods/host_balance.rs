@@ -4,7 +4,7 @@
 //! waits grow. Each move lowers the sum of both harms. The weight of the hosts rises in stages, so that the
 //! periods that matter least to the flows are lengthened first.
 
-use flatwire_model::{AdminState, DirectedLinkId, RelayId};
+use flatwire_model::{AdminState, DirectedLinkId, Network, RelayId};
 
 use super::{BASE_PERIOD_US, PeriodChooser, PeriodPath};
 use crate::host_cost::{HostLoad, HostPool, SMALL_HOST_CORE_COUNT, estimate_fixed_loads};
@@ -24,7 +24,7 @@ const MAX_ACCESS_PERIOD_US: u32 = 8_000;
 const RATE_HEADROOM_FACTOR: f64 = 1.25;
 
 /// The state of the hosts in one search.
-struct Hosts {
+pub(super) struct Hosts {
     /// By relay, as are the next two fields.
     core_counts: Vec<u32>,
     fixed_loads: Vec<f64>,
@@ -37,6 +37,24 @@ struct Hosts {
 }
 
 impl Hosts {
+    /// Gives each relay of `network` a host with `core_count` cores.
+    pub(super) fn new(network: &Network, core_count: u32) -> Self {
+        let is_present =
+            |port: &DirectedLinkId| network.get_link(*port).state != AdminState::Removed;
+        let ports = network.relays.iter().map(|relay| relay.ports.iter().copied());
+        let get_max_period_us = |id| match is_leased(network, id) || joins_gateways(network, id) {
+            true => MAX_TRANSIT_PERIOD_US,
+            false => MAX_ACCESS_PERIOD_US,
+        };
+        Self {
+            core_counts: vec![core_count; network.relays.len()],
+            fixed_loads: estimate_fixed_loads(network),
+            ports: ports.map(|ports| ports.filter(is_present).collect()).collect(),
+            max_periods_us: network.iter_directions().map(get_max_period_us).collect(),
+            factor: 1.0,
+        }
+    }
+
     fn compute_harm(&self, relay: RelayId, load: HostLoad) -> f64 {
         self.factor * compute_host_harm(load, self.core_counts[relay.to_index()])
     }
@@ -45,27 +63,38 @@ impl Hosts {
 impl PeriodChooser<'_> {
     /// Changes periods until no move lowers the summed harm, and returns the cores that `pool` gives each relay.
     pub(super) fn balance_hosts(&mut self, pool: &HostPool) -> Vec<u32> {
-        let network = self.network;
-        let is_present =
-            |port: &DirectedLinkId| network.get_link(*port).state != AdminState::Removed;
-        let ports = network.relays.iter().map(|relay| relay.ports.iter().copied());
-        let get_max_period_us = |id| match is_leased(network, id) || joins_gateways(network, id) {
-            true => MAX_TRANSIT_PERIOD_US,
-            false => MAX_ACCESS_PERIOD_US,
-        };
-        let mut hosts = Hosts {
-            core_counts: vec![SMALL_HOST_CORE_COUNT; network.relays.len()],
-            fixed_loads: estimate_fixed_loads(network),
-            ports: ports.map(|ports| ports.filter(is_present).collect()).collect(),
-            max_periods_us: network.iter_directions().map(get_max_period_us).collect(),
-            factor: 0.0,
-        };
+        let mut hosts = Hosts::new(self.network, SMALL_HOST_CORE_COUNT);
         // The relays that stay the busiest on small hosts get the large ones.
         self.run_stages(&mut hosts, &STAGE_FACTORS[..3]);
         let loads = self.iter_relays().map(|relay| self.estimate_load(&hosts, relay));
         hosts.core_counts = pool.assign_core_counts(&Vec::from_iter(loads));
         self.run_stages(&mut hosts, &STAGE_FACTORS);
         hosts.core_counts
+    }
+
+    /// Returns the harm to the two hosts of `port` for each nanosecond that its shorter format at `format_index` saves.
+    pub(super) fn compute_step_harm(
+        &self,
+        hosts: &Hosts,
+        port: DirectedLinkId,
+        format_index: usize,
+    ) -> f64 {
+        let direction = &self.directions[port.to_index()];
+        let (old, new) = (direction.get_format(), direction.formats[format_index]);
+        let compute_harm = |relay: RelayId, schedule| {
+            let get_schedule = |id: DirectedLinkId| match id == port {
+                true => schedule,
+                false => self.directions[id.to_index()].get_format().schedule,
+            };
+            let fixed_load = hosts.fixed_loads[relay.to_index()];
+            hosts.compute_harm(
+                relay,
+                HostLoad::estimate(self.network, relay, fixed_load, get_schedule),
+            )
+        };
+        let added_harms = (self.network.get_link(port).relays)
+            .map(|relay| compute_harm(relay, new.schedule) - compute_harm(relay, old.schedule));
+        added_harms.iter().sum::<f64>() / (old.delay.total_ns() - new.delay.total_ns())
     }
 
     fn iter_relays(&self) -> impl Iterator<Item = RelayId> + use<> {

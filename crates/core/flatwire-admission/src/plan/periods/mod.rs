@@ -9,6 +9,7 @@ mod host_balance;
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::{DirectedLinkId, NS_PER_S, Network, Schedule};
 
+use self::host_balance::Hosts;
 use super::PlanError;
 use super::hosts::create_smallest_schedule;
 use super::link_model::LinkModel;
@@ -271,9 +272,12 @@ impl<'a> PeriodChooser<'a> {
     /// lengthen one.
     pub(crate) fn choose_periods_us(mut self, saves_slots: bool) -> Result<Vec<u32>, PlanError> {
         let problem = self.problem;
-        (0..self.paths.len()).for_each(|path_index| self.shorten_path(path_index));
-        while saves_slots && self.lengthen_periods() {}
         let pool = &problem.options.host_pool;
+        // A relay with a period below the base period is among the busiest, and gets a large host.
+        let hosts = (*pool != HostPool::Unknown)
+            .then(|| Hosts::new(self.network, pool.get_max_core_count()));
+        (0..self.paths.len()).for_each(|path_index| self.shorten_path(path_index, hosts.as_ref()));
+        while saves_slots && self.lengthen_periods() {}
         let core_counts =
             (saves_slots && *pool != HostPool::Unknown).then(|| self.balance_hosts(pool));
         for limit in &problem.host_limits {
@@ -316,8 +320,9 @@ impl<'a> PeriodChooser<'a> {
         }
     }
 
-    /// Shortens the longest periods of a working path until its waits fit its slack.
-    fn shorten_path(&mut self, path_index: usize) {
+    /// Shortens the longest periods of a working path until its waits fit its slack. Below the base period, it
+    /// shortens those that harm `hosts` least.
+    fn shorten_path(&mut self, path_index: usize, hosts: Option<&Hosts>) {
         let path = &self.paths[path_index];
         while !path.is_replacement
             && self.path_delays[path_index].compute_wait_share(path.slack_ns)
@@ -334,13 +339,18 @@ impl<'a> PeriodChooser<'a> {
                         format.delay.total_ns() < delay.total_ns()
                             && (may_be_short || format.schedule.period_us >= BASE_PERIOD_US)
                     })?;
-                Some((schedule.period_us, id.to_index(), format_index))
+                Some((schedule.period_us, *id, format_index))
             };
-            let Some((_, index, format_index)) = path.directions.iter().filter_map(find_step).max()
-            else {
-                return;
+            let steps = path.directions.iter().filter_map(find_step);
+            let Some(longest) = steps.clone().max() else { return };
+            let (_, id, format_index) = match hosts.filter(|_| longest.0 <= BASE_PERIOD_US) {
+                Some(hosts) => (steps
+                    .map(|step| (self.compute_step_harm(hosts, step.1, step.2), step)))
+                .min_by(|left, right| left.0.total_cmp(&right.0))
+                .map_or(longest, |(_, step)| step),
+                None => longest,
             };
-            self.set_format(index, format_index);
+            self.set_format(id.to_index(), format_index);
         }
     }
 
