@@ -23,7 +23,7 @@ on seven plans, and `upgrades.sh` on three. *Timing* checks need a host that run
 | P2 | No protection is granted while one of two homes is dead | `failed_homes` | timing |
 | P2 | Booked payload fits each link | `booked_rate` | safety |
 | P3 | No duplicate, reordering or corruption, also across sessions | `duplicates`, `order`, `integrity` | safety |
-| P3 | Nothing older than its bound is delivered; a reported age is an upper limit | `age_without_stall`; `age` | safety; timing |
+| P3 | Nothing older than its bound is delivered; a reported age is an upper limit | `age` | safety |
 | P3 | `confirmed` was delivered; `rejected` and `not_delivered` were not | `outcomes` | safety |
 | P3 | Each message gets a result | `silent_loss` | safety |
 | P3 | It comes within the bound plus 1 s | `result_delay` | timing |

@@ -65,5 +65,5 @@ That attribution was probably wrong: a repeat with a full record showed [another
 Jitter alone lowers no age, and no error exceeds the pause. `pause_within_twice_the_jitter_is_added_to_every_age` is the expected failure.
 **Wrong guess:** ages seemed too low without any pause, but my link was faster than its declared least latency.
 
-So the check `age` asserted more than the promise does on a stalling host. It is unchanged, but is now a timing check. The safety check `age_without_stall` excuses an error only after a pause of at most 5 ms that
-real-time stalls of twice its length surround within 50 ms, only up to that length, less what the filters have absorbed since, and never a stale message. It reported all 21 ages of that other bug.
+For a while, the check `age` therefore excused an error after a pause of at most 5 ms that real-time stalls surround. The review [restored it](../changed-checks.md): its one failure was probably that other bug,
+and no run on real processes has shown a hidden pause. So `clock-pauses` can fail for this issue on a host that stalls for milliseconds; the errors then start at the pause.

@@ -13,12 +13,6 @@ TOLERANCE_S = 0.25
 MIN_STALLED_FRACTION = 0.25
 DEFAULT_BURST_MESSAGES = 3
 LONG_LIVED_FLOWS = PERMANENT_FLOWS | ALARM_FLOWS | CIRCUITS | GRPC_FLOWS
-# A relay detects a longer pause of its clock on any one link.
-MAX_HIDDEN_PAUSE_S = 0.005
-# The cells of this time before and after a pause decide whether a relay detects it.
-JITTER_WINDOW_S = 0.05
-# The least rate at which the neighbors' clock filters absorb an undetected pause.
-FILTER_RISE_RATE = 250e-6
 
 
 def index_messages(events: list[Event], kind: str) -> dict[str, Event]:
@@ -79,52 +73,17 @@ def check_order(events: list[Event]) -> Iterator[str]:
             latest[key] = offer["time"]
 
 
-def iterate_wrong_ages(events: list[Event]) -> Iterator[tuple[str, float, float]]:
-    """Yield (violation, delivery time, seconds by which the age is too low), with infinity for a stale message.
-
-    The time from the return of `send` to the call of `receive` is a lower limit of the age.
-    """
+def check_age(events: list[Event]) -> Iterator[str]:
+    """The time from the return of `send` to the call of `receive` is a lower limit of the age."""
     offers, results = index_messages(events, "offer"), index_messages(events, "result")
     for delivery in select_events(events, "delivery"):
         if result := results.get(delivery["message"]):
-            age_s, least_age_s = delivery["age_s"], delivery["start"] - result["sent"]
-            bound_s = offers[delivery["message"]]["bound_s"]
-            if not least_age_s <= age_s <= bound_s:
-                is_stale = max(age_s, least_age_s) > bound_s
-                yield (
-                    f"{delivery} has {least_age_s=:.6f} and {bound_s=}",
-                    delivery["time"],
-                    float("inf") if is_stale else least_age_s - age_s,
-                )
-
-
-def check_age(events: list[Event]) -> Iterator[str]:
-    for line, _, _ in iterate_wrong_ages(events):
-        yield line
-
-
-def check_age_without_stall(events: list[Event]) -> Iterator[str]:
-    """The part of `check_age` that holds under stalls, whose jitter can hide a short clock pause (known issue K1).
-
-    That requires real-time stalls of twice the pause's length around it. It excuses no stale message.
-    """
-    stalls = Stalls(events, "host_stall")
-    hidden_pauses = [
-        (pause["time"], pause["duration_s"])
-        for pause in select_events(events, "clock_pause")
-        if pause["duration_s"] <= MAX_HIDDEN_PAUSE_S
-        and 2 * pause["duration_s"]
-        <= stalls.sum_stalled_time(
-            pause["time"] - JITTER_WINDOW_S, pause["time"] + JITTER_WINDOW_S
-        )
-    ]
-    for line, time, error_s in iterate_wrong_ages(events):
-        if error_s > sum(
-            max(0, duration_s - FILTER_RISE_RATE * (time - pause_time))
-            for pause_time, duration_s in hidden_pauses
-            if pause_time <= time
-        ):
-            yield line
+            least_age_s, bound_s = (
+                delivery["start"] - result["sent"],
+                offers[delivery["message"]]["bound_s"],
+            )
+            if not least_age_s <= delivery["age_s"] <= bound_s:
+                yield f"{delivery} has {least_age_s=:.6f} and {bound_s=}"
 
 
 def check_outcomes(events: list[Event]) -> Iterator[str]:

@@ -247,8 +247,6 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("order", "offer:4", {"time": 6}),
     ("age", "delivery:5", {"age_s": 0.41}),
     ("age", "delivery:5", {"start": 5.2}),
-    ("age_without_stall", "delivery:5", {"age_s": 0.41}),
-    ("age_without_stall", "delivery:5", {"start": 5.2}),
     ("outcomes", "delivery:5", None),
     ("outcomes", "result:5", {"outcomes": ["not_delivered"]}),
     ("outcomes", "result:5", {"rejection": "no route"}),
@@ -312,32 +310,6 @@ def test_only_a_stall_within_a_short_bound_excuses_a_miss(
     for core in range(8):
         record[f"core_stall:{core}"] = {"start": start, "time": end}
     assert is_excused != any(CHECKS["owed_delivery"](list_events(record)))
-
-
-@pytest.mark.parametrize(
-    ("pause_time", "pause_s", "stall_s", "error_s", "is_excused"),
-    [
-        (4.9, 0.002, 0.005, 0.0013, True),
-        (4.9, 0.002, 0.003, 0.0013, False),
-        (4.9, 0.002, 0.005, 0.0021, False),
-        (4.9, 0.01, 0.03, 0.0013, False),
-        (0.1, 0.002, 0.005, 0.0013, False),
-        (5.2, 0.002, 0.005, 0.0013, False),
-    ],
-)
-def test_only_stalls_around_a_short_clock_pause_excuse_a_low_age(
-    pause_time: float, pause_s: float, stall_s: float, error_s: float, is_excused: bool
-) -> None:
-    record = create_record() | {
-        "clock_pause": {"time": pause_time, "duration_s": pause_s},
-        "host_stall": {"start": pause_time - stall_s, "time": pause_time},
-    }
-    delivery, sent = record["delivery:5"], record["result:5"]["sent"]
-    delivery["start"] = sent + delivery["age_s"] + error_s
-    assert any(CHECKS["age"](list_events(record)))
-    assert is_excused != any(CHECKS["age_without_stall"](list_events(record)))
-    record["offer:5"]["bound_s"] = delivery["age_s"]
-    assert any(CHECKS["age_without_stall"](list_events(record)))
 
 
 def test_only_a_loss_of_the_sources_input_permits_deliveries_while_down() -> None:
