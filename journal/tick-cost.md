@@ -118,8 +118,8 @@ On 100 hosts, nearly all remaining misses fell in seconds in which an endpoint's
 Now the reader, which wakes in every tick anyway, writes a frame that is 0.3 ms overdue. A test stops the writer's thread and has a trip confirmed. The gain on real hosts was not measured alone.
 
 **Arrival times, not released.** The relay times a proxy's frame when its tick reads it, and the phase lock makes the fastest frames wait longest. So a receiver's ages include more than the uplink's least latency.
-A [patch](frame-arrival-times.patch) uses the kernel's timestamp instead. With a delay of 0.3 to 1.7 ms each way, the median overstatement of three runs fell from 0.90 to 0.95 ms to 0.74 to 0.76; I had expected a gain of 0.5 to 0.8 on the cluster.
-It can understate an age if the wall clock steps and steps back between two reads, and it had no independent review, so it was left out.
+Commit 5066b1a9 uses the kernel's timestamp instead. With a delay of 0.3 to 1.7 ms each way, the median overstatement of three runs fell from 0.90 to 0.95 ms to 0.74 to 0.76; I had expected a gain of 0.5 to 0.8 on the cluster.
+It can understate an age if the wall clock steps and steps back between two reads, and it had no independent review, so it was left out. [Release 0.12.0](client-hops.md#ages) closes that hole.
 
 ## Not built
 
