@@ -50,6 +50,9 @@ pub struct SchedulingArguments {
     /// Run the relays and planners from this flatwire binary, such as that of another release
     #[arg(long, value_name = "FILE", value_parser = parse_existing_path)]
     pub node_executable: Option<PathBuf>,
+    /// The padding.work_us of each relay [default: the relay's own choice]
+    #[arg(long, value_name = "US")]
+    pub padding_work_us: Option<u32>,
 }
 
 fn parse_existing_path(text: &str) -> std::io::Result<PathBuf> {
@@ -59,7 +62,11 @@ fn parse_existing_path(text: &str) -> std::io::Result<PathBuf> {
 impl SchedulingArguments {
     /// Returns the options of a loopback cluster that runs the current executable.
     pub fn create_options(&self) -> std::io::Result<ClusterOptions> {
+        let work_us = self.padding_work_us;
         Ok(ClusterOptions {
+            edit_relay: Arc::new(move |_, config| {
+                config.padding.work_us = work_us.or(config.padding.work_us)
+            }),
             has_exclusive_cores: !self.share_cores,
             allows_realtime: !self.share_cores,
             node_executable: self.node_executable.clone(),

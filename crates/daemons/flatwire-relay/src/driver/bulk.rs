@@ -1,5 +1,5 @@
 //! When bulk packets are sealed and opened: only in time that no other work needs. What does not fit stays
-//! in the edge's bounded queues, so no amount of bulk traffic lengthens a padded tick.
+//! in the edge's bounded queues, so only reading and writing them, which the frames limit, can overrun a padded tick.
 
 use flatwire_model::NS_PER_US;
 use flatwire_model::timing::MIN_TICK_NS;

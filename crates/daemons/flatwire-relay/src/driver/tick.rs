@@ -226,6 +226,10 @@ impl TickWork for RelayWork<'_> {
         self.driver.lock().recorder.format_row()
     }
 
+    fn run_bulk_work(&mut self, end_ns: u64) {
+        self.driver.lock().run_bulk_work(end_ns);
+    }
+
     fn spin_until(&mut self, time_ns: u64) {
         self.spin_ns += time_ns.saturating_sub(self.now_ns());
         while self.now_ns() < time_ns {}

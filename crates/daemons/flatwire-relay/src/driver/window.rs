@@ -50,6 +50,8 @@ pub(super) trait TickWork {
     fn seal_frames(&mut self, send_ns: u64);
     /// Formats one row of the event log. Returns whether there was one.
     fn format_row(&mut self) -> bool;
+    /// Handles the bulk packets that are due, until `end_ns`.
+    fn run_bulk_work(&mut self, _end_ns: u64) {}
     fn spin_until(&mut self, time_ns: u64);
     /// Writes to each attachment's socket once.
     fn write_frames(&mut self);
@@ -170,9 +172,10 @@ impl TickWindow {
     }
 }
 
-/// Spends the time until `end_ns` on the event log, and then on spinning.
+/// Spends the time until `end_ns` on the event log, then on bulk packets, and then on spinning.
 fn pad_phase(work: &mut impl TickWork, end_ns: u64) {
     while work.now_ns() + ROW_MARGIN_NS < end_ns && work.format_row() {}
+    work.run_bulk_work(end_ns - ITEM_MARGIN_NS);
     work.spin_until(end_ns);
 }
 
