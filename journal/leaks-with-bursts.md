@@ -11,6 +11,38 @@ One machine cannot answer these, since relays that share it leak each other's lo
 2. One-core relays, and relays with local clients only, do not pad their ticks. Is that their channel?
 3. Does a real gateway on the relay's host leak as the lab's endpoints do?
 
+## Pilots
+
+Each row is one grid of `benchmarks/grids.py leak`, with 10 relay hosts and 200 blocks. A storm block has 2,000 messages, 500 setups and one burst of 400 alarms, and trips have a bound of 60 ms.
+Environment variables selected the variants ([patch](leaks-with-bursts.patch), on commit 42b6c03c). Letters name the same hosts. The z-scores are those of the summed feature, the summed detectors and the strongest capture.
+The first run on each set of hosts had gaps of 8 µs, unless the row says otherwise, and later ones had 16. The hosts were contended: 3 to 22% of the ticks behind proxies overran, mostly by stalls.
+
+| Hosts | Layout | z | p | Missed trips, of 19,092 | Setups granted |
+|---|---|---|---|---|---|
+| A | Two cores, behind proxies | −2.5, 0.3, 2.6 | 0.87 | 66 | All |
+| B | The same with gaps of 16 µs | −2.7, 0.5, 2.8 | 0.53 | 12 | All |
+| C | One core, padded as two cores are; 42 of 52 captures | 3.1, 0.0, 2.9 | 0.44 | **6,339** | **12%** |
+| C | One core, not padded (the default) | −7.8, 18.5, 14.7 | **0.001** | 1,023 | 94% |
+| C | One core, padded to 80 µs | 7.0, 13.0, 13.5 | **0.001** | 417 | 95% |
+| D | Real gateways on four relays' hosts | −3.8, 9.4, 12.4 | **0.002** | | |
+| D | The same with a padded tick of 1 ms | 3.1, 4.3, 6.7 | **0.004** | | |
+| E | The lab's endpoints on the relays' hosts, all ticks padded | 9.1, 21.0, 14.9 | **0.001** | 251 | 96% |
+| E | **Positive control:** no proxies | 8.7, 20.7, 19.8 | **0.001** | 7 | All |
+| E | The lab's endpoints on the relays' hosts, defaults | −10.2, 22.8, 15.7 | **0.001** | 10 | All |
+
+In the gateways' grid, a device on another host sent 100 UDP datagrams a second in calm and 2,000 in storm through two pairs of gateways, with no setups and no burst. Two hosts of the first one-core run had not reduced their captures when I fetched the results.
+
+- **One core: the channel is the event loop's unpadded work, and closing it costs the trips.** The strongest captures were at the far ends of the busiest relays' links, so the interface's process probably waits for the one core.
+  Full padding showed no leak, but missed a third of the trips, and its storm lost most setups. Padding of 80 µs overran in 14 to 66% of the ticks and leaked. I left one-core relays unpadded.
+- **Local clients: the channel is their own work and packets.** Padding the tick changed nothing for the lab's endpoints. For a real gateway it halved z, in one run each, and the leak stayed plain: the host still gets 1,600 more packets a second, and the gateway wakes for each.
+  A relay cannot pad another process, so that padding was left out too. **My wrong guess** was that a gateway, which does far less than the lab's driver, might pass with it.
+- **The event log still follows the load** on the relay's disk: 300 kB a second against 120, and 1.4 ms of CPU time. No capture showed it.
+
+## The gaps
+
+Release 0.11.0 had lowered the limit of `masking_delays_are_bounded_and_differ_between_links` from 100 µs to 40. A range of 16 µs meets the former limit, for 0.005 cores a link; the 40 µs of release 0.10.0 would cost 0.02.
+Beyond eight links the gaps share 112 µs, so no relay pays more than 0.034 cores. The planned busy fraction with four links rose from 0.311 to 0.325, so its test's limits rose too.
+
 ## The final run
 
 Chosen after the pilot, and before it ran: two grids with default settings and gaps of 16 µs, so 20 two-core hosts, with seeds 311 and 312 and 1,500 blocks. One pooled test at 1% over both ends of all links decides.
