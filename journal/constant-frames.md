@@ -35,5 +35,6 @@ The ledger does not know which endpoint is behind which proxy, nor the frames' s
 | The source's home refuses by itself | Wrong if an earlier attempt through the other home was granted, and blind to the destination, where a burst is largest |
 | Frames in the signed network, and in the ledger's test | It would also cover a client that attaches later. But each change of a proxy would need a new network version |
 
-**What is left.** A flow that was opened before its client attached is counted and not refused. The leader never aborts a replacement, so only the submitting home can refuse one.
+**Flows that cannot be refused** are those from before their client attached, from before cluster version 3, and replacements at another home than the submitting one. My first version only counted them.
+A review showed that an upgrade then cut their bursts from 22 KB a millisecond to 2.7, without any report. Now the frames rise to carry them, and never fall while the proxy is attached. That one step shows on the LAN, but no message does.
 The wait for frames, like that for the event loop, is no term of the bound's proof.

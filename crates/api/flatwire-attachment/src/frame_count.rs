@@ -1,4 +1,4 @@
-//! How many frames each end sends in a tick. That follows static settings alone, so it shows no load
+//! How many frames each end sends in a tick. That follows the flows that it must carry, and no message
 //! (`journal/constant-frames.md`).
 
 use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
@@ -15,23 +15,23 @@ const DEFAULT_BYTES_PER_MS: u64 = 8_000;
 /// The settings from which a relay derives the frames of an attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FramePlan {
-    /// The least rates of the circuits that the attachment may carry.
-    pub circuit_bytes_per_ms: FrameDirections<u64>,
+    /// The least rates of the circuits that the attachment may carry, and of any admitted flows that exceeded its frames.
+    pub required_bytes_per_ms: FrameDirections<u64>,
     /// From 1 to [`MAX_TICK_FRAME_COUNT`].
     pub max_frame_count: u8,
 }
 
 impl Default for FramePlan {
     fn default() -> Self {
-        let circuit_bytes_per_ms = FrameDirections::default();
-        Self { circuit_bytes_per_ms, max_frame_count: MAX_TICK_FRAME_COUNT }
+        let required_bytes_per_ms = FrameDirections::default();
+        Self { required_bytes_per_ms, max_frame_count: MAX_TICK_FRAME_COUNT }
     }
 }
 
 impl FramePlan {
     /// Returns the number of frames in a tick of `tick_ns`.
     pub(crate) fn count_frames(self, frame_bytes: u16, tick_ns: u64) -> FrameDirections<u8> {
-        self.circuit_bytes_per_ms.map_values(|bytes_per_ms| {
+        self.required_bytes_per_ms.map_values(|bytes_per_ms| {
             count_frames(bytes_per_ms.saturating_mul(RESERVE_FACTOR), frame_bytes, tick_ns)
                 .min(self.max_frame_count)
         })
@@ -69,8 +69,8 @@ mod tests {
             (9_000, 2_800, 1_000, 2, 2),
             (u64::MAX, 2_800, 1_000, 8, 8),
         ] {
-            let circuit_bytes_per_ms = FrameDirections { to_relay: 0, to_proxy };
-            let plan = FramePlan { circuit_bytes_per_ms, max_frame_count };
+            let required_bytes_per_ms = FrameDirections { to_relay: 0, to_proxy };
+            let plan = FramePlan { required_bytes_per_ms, max_frame_count };
             assert_eq!(
                 plan.count_frames(frame_bytes, tick_us * 1_000),
                 FrameDirections { to_relay: 1, to_proxy: expected_count }

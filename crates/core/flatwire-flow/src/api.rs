@@ -89,6 +89,8 @@ impl SessionRank {
 pub enum Priority {
     /// May overtake the items of the other priorities, because it depends on none of them.
     Urgent,
+    /// Like `Normal`, and a proxy of release 0.11.0 sends further frames for a burst of these.
+    Alarm,
     /// Is written in order, without delay.
     Normal,
     /// Keeps its order among the `Normal` items, but may wait a few milliseconds to share a write.
@@ -101,6 +103,7 @@ impl From<FlowClass> for Priority {
     fn from(class: FlowClass) -> Self {
         match class {
             FlowClass::Trip => Self::Urgent,
+            FlowClass::Alarm => Self::Alarm,
             _ => Self::Normal,
         }
     }

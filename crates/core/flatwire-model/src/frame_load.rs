@@ -31,6 +31,21 @@ impl<T> FrameDirections<T> {
     }
 }
 
+impl FrameDirections<u64> {
+    /// Returns whether either value is above that of `limit`.
+    pub fn exceeds_limit(self, limit: Self) -> bool {
+        self.to_relay > limit.to_relay || self.to_proxy > limit.to_proxy
+    }
+
+    /// Returns the larger value of each direction.
+    pub fn select_maxima(self, other: Self) -> Self {
+        Self {
+            to_relay: self.to_relay.max(other.to_relay),
+            to_proxy: self.to_proxy.max(other.to_proxy),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Demand {
     burst_bytes: u64,

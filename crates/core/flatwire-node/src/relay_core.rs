@@ -125,6 +125,13 @@ impl RelayCore {
         self.edge.handle_request(now_ns, connection, request);
     }
 
+    /// Returns what the flows need of each frame limit, if one of them may have become or ceased to be too low.
+    pub fn take_required_frame_rates(
+        &mut self,
+    ) -> Option<Vec<flatwire_model::FrameDirections<u64>>> {
+        self.control.take_required_frame_rates()
+    }
+
     /// Replaces the capacities of the paced attachments, beyond which online flows are refused.
     pub fn set_frame_limits(&mut self, limits: Vec<flatwire_control::FrameLimit>) {
         self.control.set_frame_limits(limits);

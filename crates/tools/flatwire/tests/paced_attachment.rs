@@ -387,6 +387,25 @@ async fn online_flow_that_the_frames_cannot_carry_is_refused_in_each_direction()
 }
 
 #[tokio::test]
+async fn online_flow_from_before_the_attachment_gets_constant_frames_for_its_burst() {
+    let site = Site::start(Role::Endpoint).await;
+    let direct = site.ring.connect_sender("breaker").await;
+    let flow = open_flow(&direct, "burst", create_burst_options("scada")).await;
+    let (tap_address, sizes) = start_tap(site.get_relay_address()).await;
+    let _proxy = site.start_proxy("scada", tap_address, &["--frame-bytes=256"]);
+    let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
+    let proxied = connect_client(options.enable_receiving()).await;
+    let _deliveries = collect_deliveries(&proxied);
+    retry_until_ok(async || {
+        let rates = measure_frame_rates(&sizes, tokio::time::sleep(Duration::from_secs(1))).await;
+        let outcomes = join_all((0..60).map(|_| flow.send_and_wait(vec![0; 4_096]))).await;
+        let is_confirmed = outcomes.iter().all(|result| *result == Ok(vec![Outcome::Confirmed]));
+        (is_confirmed && rates.map(f64::round) == [1.0, 7.0]).then_some(()).ok_or(rates)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn frames_that_cannot_carry_the_circuits_are_a_fault_until_a_version_removes_those() {
     let options = FlowOptions { burst_messages: 200, ..create_burst_options("breaker") };
     let circuits = vec![create_circuit("burst", "scada", options)];

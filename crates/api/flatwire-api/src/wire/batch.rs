@@ -40,6 +40,8 @@ struct EncodedBatch {
 struct BatchFlags {
     #[prost(bool, tag = "2")]
     is_urgent: bool,
+    #[prost(bool, tag = "3")]
+    has_alarm: bool,
     #[prost(bool, tag = "4")]
     is_bulk: bool,
 }
@@ -47,11 +49,12 @@ struct BatchFlags {
 /// Returns the encoded `RequestBatch` with the flag of `priority`, if that has one.
 pub(crate) fn mark_batch_priority(batch: Bytes, priority: Priority) -> Bytes {
     let (is_urgent, is_bulk) = (priority == Priority::Urgent, priority == Priority::Bulk);
-    if !is_urgent && !is_bulk {
+    let has_alarm = priority == Priority::Alarm;
+    if !is_urgent && !has_alarm && !is_bulk {
         return batch;
     }
     let mut bytes = Vec::from(batch);
-    BatchFlags { is_urgent, is_bulk }.encode(&mut bytes).expect("a Vec grows as needed");
+    BatchFlags { is_urgent, has_alarm, is_bulk }.encode(&mut bytes).expect("a Vec grows as needed");
     bytes.into()
 }
 
@@ -59,6 +62,7 @@ pub(crate) fn mark_batch_priority(batch: Bytes, priority: Priority) -> Bytes {
 pub fn read_batch_priority(batch: &Bytes) -> Priority {
     match BatchFlags::decode(&batch[..]) {
         Ok(BatchFlags { is_urgent: true, .. }) => Priority::Urgent,
+        Ok(BatchFlags { has_alarm: true, .. }) => Priority::Alarm,
         Ok(BatchFlags { is_bulk: true, .. }) => Priority::Bulk,
         _ => Priority::Normal,
     }
@@ -127,12 +131,12 @@ mod tests {
     fn flags_state_the_priority_and_leave_the_items() {
         let (ping, mut bytes) = (ClientRequest::Ping { client_ns: 300 }, Vec::new());
         append_item(&mut bytes, ping.clone());
-        for priority in [Priority::Urgent, Priority::Normal, Priority::Bulk] {
+        for priority in [Priority::Urgent, Priority::Alarm, Priority::Normal, Priority::Bulk] {
             let batch = mark_batch_priority(bytes.clone().into(), priority);
-            let is_urgent = proto::RequestBatch::decode(batch.clone()).unwrap().is_urgent;
+            let has_alarm = proto::RequestBatch::decode(batch.clone()).unwrap().has_alarm;
             assert_eq!(
-                (read_batch_priority(&batch), is_urgent),
-                (priority, priority == Priority::Urgent)
+                (read_batch_priority(&batch), has_alarm),
+                (priority, priority == Priority::Alarm)
             );
             assert_eq!(decode_batch(batch), Ok(vec![ping.clone()]));
         }

@@ -2,6 +2,7 @@
 //!
 //! Only the relay knows its attachments, and only the leader can refuse an open, since an earlier
 //! attempt may have been granted. So the relay marks the put or its reply to the installation.
+//! A flow that stays although it does not fit, such as one from before the attachment, gets more frames.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,8 +40,12 @@ pub(crate) struct FrameAdmission {
     limits: Vec<FrameLimit>,
     bookings: BTreeMap<FlowKey, (Owner, FlowSpec)>,
     keys: BTreeMap<Owner, FlowKey>,
-    /// The installed flows that did not fit at their installation.
+    /// The installed flows that did not fit at their installation, and that the leader will abort.
     declined_flows: BTreeSet<FlowId>,
+    /// Whether the latest result of [`Self::take_required_rates`] had a rate above its limit.
+    is_overbooked: bool,
+    /// Whether a further call may have such a rate, or may be the first without one.
+    is_report_due: bool,
 }
 
 impl FrameAdmission {
@@ -51,6 +56,7 @@ impl FrameAdmission {
             }
         }
         self.limits = limits;
+        self.is_report_due = true;
     }
 
     /// Returns whether `spec` fits. If so, and its name has no booking, it has one until the result of `token`.
@@ -77,25 +83,62 @@ impl FrameAdmission {
         let owner = Owner::Flow(flow);
         match instruction {
             _ if flow.is_circuit() => {}
-            Instruction::Install { .. } if self.keys.contains_key(&owner) => {}
-            Instruction::Install { grant, .. } => {
+            Instruction::Install { grant, is_ingress_enabled }
+                if self.keys.contains_key(&owner) =>
+            {
+                let is_granted = *is_ingress_enabled || grant.version > 1;
+                self.is_report_due |= is_granted && self.declined_flows.remove(&flow);
+            }
+            Instruction::Install { grant, is_ingress_enabled } => {
                 let key = (grant.spec.source, grant.name.clone());
                 self.keys.insert(owner, key.clone());
                 let previous = self.bookings.insert(key, (owner, grant.spec.clone()));
+                // The leader aborts no replacement.
+                let is_granted = *is_ingress_enabled
+                    || grant.version > 1
+                    || matches!(previous, Some((Owner::Flow(_), _)));
                 let previous = previous.as_ref().map(|(_, spec)| spec);
                 if !replace_load(&mut self.limits, previous, Some(&grant.spec)) {
-                    self.declined_flows.insert(flow);
+                    self.declined_flows.extend((!is_granted).then_some(flow));
+                    self.is_report_due = true;
                 }
             }
             Instruction::Remove(_) => {
                 self.declined_flows.remove(&flow);
                 self.release_booking(owner);
+                self.is_report_due |= self.is_overbooked;
             }
         }
     }
 
     pub(crate) fn is_declined(&self, flow: FlowId) -> bool {
         self.declined_flows.contains(&flow)
+    }
+
+    /// Records that the leader learns of none of the declined flows, so they stay.
+    pub(crate) fn keep_declined_flows(&mut self) {
+        self.is_report_due |= !std::mem::take(&mut self.declined_flows).is_empty();
+    }
+
+    /// Returns what each attachment must carry without the declined flows, if that may have changed
+    /// to or from a rate above its limit.
+    pub(crate) fn take_required_rates(&mut self) -> Option<Vec<FrameDirections<u64>>> {
+        std::mem::take(&mut self.is_report_due).then_some(())?;
+        let declined = self.declined_flows.iter().map(|&flow| Owner::Flow(flow));
+        let declined = declined.filter_map(|owner| {
+            self.bookings.get(self.keys.get(&owner)?).filter(|(current, _)| *current == owner)
+        });
+        let rates =
+            Vec::from_iter(self.limits.iter().map(|FrameLimit { endpoints, load, .. }| {
+                let mut load = load.clone();
+                declined
+                    .clone()
+                    .for_each(|(_, spec)| load.subtract_flow(spec, |id| endpoints.contains(id)));
+                load.compute_bytes_per_ms()
+            }));
+        self.is_overbooked = (rates.iter().zip(&self.limits))
+            .any(|(rates, limit)| rates.exceeds_limit(limit.bytes_per_ms));
+        Some(rates)
     }
 
     fn release_booking(&mut self, owner: Owner) {
@@ -188,5 +231,11 @@ mod tests {
         admission.handle_instruction(&Instruction::Remove(FlowId(1)));
         admission.handle_instruction(&create_installation(3, "second", alarm));
         assert_eq!([2, 3].map(|flow| admission.is_declined(FlowId(flow))), [false, true]);
+        assert_eq!(admission.take_required_rates().unwrap()[0].to_proxy, 800);
+        assert_eq!(admission.take_required_rates(), None);
+        admission.keep_declined_flows();
+        assert_eq!(admission.take_required_rates().unwrap()[0].to_proxy, 1_300);
+        admission.handle_instruction(&Instruction::Remove(FlowId(3)));
+        assert_eq!(admission.take_required_rates().unwrap()[0].to_proxy, 800);
     }
 }

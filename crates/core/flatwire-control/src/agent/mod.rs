@@ -250,6 +250,9 @@ impl Agent {
                 .requeue_tokens(results.iter().map(|&(token, _)| token).collect());
         };
         self.emit_leader_instructions(now_ns, instructions);
+        if !self.may_decline_flows() {
+            self.frames.keep_declined_flows();
+        }
         for (token, result) in results {
             match result {
                 // The submission to the later leader may yet take effect.
@@ -263,8 +266,7 @@ impl Agent {
             }
         }
         if let Some(handle) = handle {
-            declined_flows
-                .retain(|&flow| self.may_decline_flows() && self.frames.is_declined(flow));
+            declined_flows.retain(|&flow| self.frames.is_declined(flow));
             self.submit_answer(now_ns, Answer::Applied { handle, declined_flows }, sending_flows);
         }
     }

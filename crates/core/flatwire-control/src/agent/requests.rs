@@ -168,6 +168,7 @@ impl Agent {
             return self.leader.handle_failure(now_ns, planner, None);
         };
         self.emit_leader_instructions(now_ns, instructions);
+        self.frames.keep_declined_flows();
         self.registration.last_read_flow = last_flow.or(after);
         if !has_more {
             let instructions =

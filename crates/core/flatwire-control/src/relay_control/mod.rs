@@ -175,6 +175,13 @@ impl RelayControl {
         self.agent.submit_operation(now_ns, token, operation);
     }
 
+    /// Returns what the flows need of each frame limit, if one of them may have become or ceased to be too low.
+    pub fn take_required_frame_rates(
+        &mut self,
+    ) -> Option<Vec<flatwire_model::FrameDirections<u64>>> {
+        self.agent.frames.take_required_rates()
+    }
+
     /// Replaces the capacities of the paced attachments, beyond which online flows are refused.
     pub fn set_frame_limits(&mut self, limits: Vec<crate::FrameLimit>) {
         self.agent.frames.set_limits(limits);

@@ -46,6 +46,8 @@ struct PacedAttachment {
     circuit_load: Option<FrameLoad>,
     /// What the frames carry, once their size is known.
     bytes_per_ms: Option<FrameDirections<u64>>,
+    /// The most that its flows have needed while that exceeded `bytes_per_ms`. It never falls.
+    raised_bytes_per_ms: FrameDirections<u64>,
     /// The endpoints that have attached through it.
     endpoints: BTreeSet<EndpointId>,
 }
@@ -79,16 +81,34 @@ impl PacedAttachment {
         Some(FrameLimit { endpoints: self.endpoints.clone(), load, bytes_per_ms })
     }
 
-    /// Returns the resource and the cause of a fault if the frames cannot carry the circuits.
-    fn find_fault(&self) -> Option<(String, String)> {
+    fn update_plan(&mut self, padding: PaddingConfig) {
+        let circuit_rates = self.circuit_load.as_ref().map(FrameLoad::compute_bytes_per_ms);
+        self.connection.set_plan(FramePlan {
+            required_bytes_per_ms: self
+                .raised_bytes_per_ms
+                .select_maxima(circuit_rates.unwrap_or_default()),
+            max_frame_count: padding.max_frame_count.map_or(MAX_TICK_FRAME_COUNT, u8::from),
+        });
+    }
+
+    /// Adds frames if the admitted flows need more than they carry, since those keep their bounds. Returns the
+    /// resource and the cause of a fault if they still lack some.
+    fn carry_flows(
+        &mut self,
+        required: FrameDirections<u64>,
+        padding: PaddingConfig,
+        tick_ns: u64,
+    ) -> Option<(String, String)> {
+        required.exceeds_limit(self.bytes_per_ms?).then_some(())?;
+        self.raised_bytes_per_ms = self.raised_bytes_per_ms.select_maxima(required);
+        self.update_plan(padding);
+        let available = self.connection.compute_bytes_per_ms(tick_ns)?;
         let (required, available) =
-            (self.circuit_load.as_ref()?.compute_bytes_per_ms(), self.bytes_per_ms?);
-        let pairs =
-            [(required.to_relay, available.to_relay), (required.to_proxy, available.to_proxy)];
-        let (required, available) =
-            pairs.into_iter().find(|(required, available)| required > available)?;
+            [(required.to_relay, available.to_relay), (required.to_proxy, available.to_proxy)]
+                .into_iter()
+                .find(|(required, available)| required > available)?;
         let cause = format!(
-            "its circuits need {required} bytes a millisecond, and its frames carry {available}; raise the proxy's --frame-bytes"
+            "its flows need {required} bytes a millisecond, and its frames carry {available}; raise the proxy's --frame-bytes"
         );
         Some((format!("paced attachment {}", self.peer_address), cause))
     }
@@ -120,6 +140,7 @@ impl PacedAttachments {
             gate,
             circuit_load: None,
             bytes_per_ms: None,
+            raised_bytes_per_ms: FrameDirections::default(),
             endpoints: BTreeSet::new(),
         });
         Ok(())
@@ -150,11 +171,8 @@ impl PacedAttachments {
                 && let Ok(principal) = access.get_principal(attachment.identity)
             {
                 let load = sum_circuit_load(core.get_network(), core.get_relay_id(), &principal);
-                attachment.connection.set_plan(FramePlan {
-                    circuit_bytes_per_ms: load.compute_bytes_per_ms(),
-                    max_frame_count: padding.max_frame_count.map_or(MAX_TICK_FRAME_COUNT, u8::from),
-                });
                 (attachment.circuit_load, attachment.bytes_per_ms) = (Some(load), None);
+                attachment.update_plan(padding);
             }
             let bytes_per_ms = attachment.connection.compute_bytes_per_ms(tick_ns);
             if std::mem::replace(&mut attachment.bytes_per_ms, bytes_per_ms) != bytes_per_ms {
@@ -164,11 +182,19 @@ impl PacedAttachments {
             }
         }
         if std::mem::take(&mut self.is_changed) {
-            let faults = self.attachments.iter().filter_map(PacedAttachment::find_fault);
-            self.faults.replace_faults(BTreeMap::from_iter(faults));
             core.set_frame_limits(
                 self.attachments.iter().filter_map(PacedAttachment::to_limit).collect(),
             );
+        }
+        if let Some(rates) = core.take_required_frame_rates() {
+            let limited = self
+                .attachments
+                .iter_mut()
+                .filter(|item| item.circuit_load.is_some() && item.bytes_per_ms.is_some());
+            let faults = limited
+                .zip(rates)
+                .filter_map(|(item, rates)| item.carry_flows(rates, padding, tick_ns));
+            self.faults.replace_faults(BTreeMap::from_iter(faults));
         }
     }
 

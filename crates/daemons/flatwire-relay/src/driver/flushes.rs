@@ -41,7 +41,7 @@ impl FlushQueue {
     pub(crate) fn push_connection(&mut self, connection: ConnectionId, priority: Priority) {
         let queue = match priority {
             Priority::Urgent | Priority::Bulk => return,
-            Priority::Normal => &mut self.normal,
+            Priority::Alarm | Priority::Normal => &mut self.normal,
             Priority::Deferrable => &mut self.deferrable,
         };
         if queue.members.insert(connection) {
