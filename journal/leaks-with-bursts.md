@@ -47,3 +47,28 @@ Beyond eight links the gaps share 112 µs, so no relay pays more than 0.034 core
 
 Chosen after the pilot, and before it ran: two grids with default settings and gaps of 16 µs, so 20 two-core hosts, with seeds 311 and 312 and 1,500 blocks. One pooled test at 1% over both ends of all links decides.
 The positive control is a further grid with `--no-proxies`, seed 304 and 200 blocks.
+
+It ran commit 42b6c03c with the gaps set by the patch. Other grids came and went in the same cluster meanwhile.
+
+| Grids | z | p | Setups granted | Missed trips, of 143,184 each | Missed alarms, of 1.7 million each |
+|---|---|---|---|---|---|
+| **Both: 20 hosts, 104 captures** | 6.4, 5.3, 9.8 | **0.002** | | | |
+| Seed 311 | 5.7, 4.8, 9.8 | **0.002** | 99.9% | 2,757 | 2,512 |
+| Seed 312 | 3.5, 3.1, 4.6 | 0.021 | 99.8% | 548 | 559 |
+
+**The test found a leak, so the target is missed.** It would have detected a shift of 1 µs, or 0.2 further stalls a second. The storm was heavier than in the run of release 0.11.0, which had no burst and granted 72% of its setups,
+so the two runs do not show that either release leaks more.
+
+- **Where.** The nine strongest captures (z 3.3 to 9.8) are all of cells that arrive at the hosts of site 1, which has three quarters of the senders, and all have one feature: the entropy of the arrival times at 4 µs.
+  No capture at a sender exceeded 3.0. That repeats the lead of the former run, the far end of the busiest ingress.
+- **The probable channel is the length of that relay's ticks.** An arriving cell waits for the interface's process, which waits for the tick. At the strongest host the event loop took 258 ms a second in storm and 253 in calm,
+  and skipped 2% more ticks, so its storm overran by more than later ticks repaid. I did not test that cause. These captures are taken behind that wait, inside the receiving host, so a tap on the line itself may see less.
+- **The gaps.** Their feature was not significant in the pooled test, but was still the strongest sum of the second grid (z 3.5, p 0.18).
+- **The setups.** Earlier grids granted as few as 45%. These did not, with twice the links' capacity, which suggests that the links were full.
+
+**Next,** in this order: end each tick at a secret, wandering time, as the pacer's windows do; let a backlog of setups wait for longer than 10 ms before it takes the whole core; and `work_us = 400`, which showed no such feature in an earlier pilot.
+Each needs a run of 1,500 blocks, since 200 blocks found nothing on the same hosts. None is released, because the first and the last delay trips for a gain that no run has shown.
+
+## Not changed
+
+Late slots and the pacer's CPU time were not improved, and the gaps add 0.014 cores with four links and about 0.02 with ten, by the plan of the window. [What stands in the way](short-window.md#the-final-run) is as before.
