@@ -25,6 +25,9 @@ The relay states the proxy's count on a stream that is never opened, which relea
 
 The price is bytes: such an attachment takes 160 Mbit/s in one direction, all the time. A relay with under about 90 alarm circuits of 40 ms keeps one frame.
 
+**My wrong guess** was that the other direction could keep one frame. On 100 hosts, a control center's uplinks then refused 1,800 of 84,000 setups, while closes lagged behind the opens.
+Each direction now has at least half the frames of the other, which the table's run predates. That gives those uplinks 2.5 times the room for online flows.
+
 ## Refusing what does not fit
 
 The ledger does not know which endpoint is behind which proxy, nor the frames' size, and the signed network does not say.

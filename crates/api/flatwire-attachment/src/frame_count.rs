@@ -31,10 +31,13 @@ impl Default for FramePlan {
 impl FramePlan {
     /// Returns the number of frames in a tick of `tick_ns`.
     pub(crate) fn count_frames(self, frame_bytes: u16, tick_ns: u64) -> FrameDirections<u8> {
-        self.required_bytes_per_ms.map_values(|bytes_per_ms| {
+        let counts = self.required_bytes_per_ms.map_values(|bytes_per_ms| {
             count_frames(bytes_per_ms.saturating_mul(RESERVE_FACTOR), frame_bytes, tick_ns)
                 .min(self.max_frame_count)
-        })
+        });
+        // A relay with many circuits in one direction also has many online flows in the other.
+        let least_count = counts.to_relay.max(counts.to_proxy).div_ceil(2);
+        counts.map_values(|count| count.max(least_count))
     }
 }
 
@@ -73,7 +76,10 @@ mod tests {
             let plan = FramePlan { required_bytes_per_ms, max_frame_count };
             assert_eq!(
                 plan.count_frames(frame_bytes, tick_us * 1_000),
-                FrameDirections { to_relay: 1, to_proxy: expected_count }
+                FrameDirections {
+                    to_relay: u8::div_ceil(expected_count, 2),
+                    to_proxy: expected_count
+                }
             );
         }
     }

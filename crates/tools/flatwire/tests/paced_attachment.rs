@@ -400,7 +400,7 @@ async fn online_flow_from_before_the_attachment_gets_constant_frames_for_its_bur
         let rates = measure_frame_rates(&sizes, tokio::time::sleep(Duration::from_secs(1))).await;
         let outcomes = join_all((0..60).map(|_| flow.send_and_wait(vec![0; 4_096]))).await;
         let is_confirmed = outcomes.iter().all(|result| *result == Ok(vec![Outcome::Confirmed]));
-        (is_confirmed && rates.map(f64::round) == [1.0, 7.0]).then_some(()).ok_or(rates)
+        (is_confirmed && rates.map(f64::round) == [4.0, 7.0]).then_some(()).ok_or(rates)
     })
     .await;
 }
