@@ -1,12 +1,14 @@
 //! Faults of relays, sites and clocks.
 
+use std::ops::Range;
+
 use flatwire_audit::Quantiles;
 use flatwire_flow::api::Rejection;
 use flatwire_model::FlowState::{Degraded, Down, Protected};
 use flatwire_model::{FlowClass, Protection, Schedule, SiteId};
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::PlannerTarget;
-use flatwire_sim::HostTiming;
+use flatwire_sim::{HostTiming, SimulationResult};
 
 use crate::grid::{FAST, Grid, MEDIUM, MS, finish_checked};
 use crate::results::{
@@ -138,29 +140,40 @@ fn alarm_keeps_its_standby_route_only_while_the_home_may_have_stalled() {
     }
 }
 
+/// Spare copies may deliver every alarm, so only a flow of another class must have an outage.
+fn assert_losses_within(result: &SimulationResult, class: FlowClass, interval_ms: Range<u64>) {
+    if class != FlowClass::Alarm || !list_unconfirmed_times_ms(result, 1).is_empty() {
+        assert_outage_within(result, 1, interval_ms);
+    }
+}
+
 #[test]
 fn site_loss_reroutes_flows_that_crossed_it_twice() {
-    let mut grid = Grid::create_ring(MEDIUM, 2.5);
-    grid.add_flow("d", "f", 5);
-    grid.add_flow("a", "c", 5).spec.class = FlowClass::Control;
-    grid.add_fault(500, CrashSite(SiteId(1)));
-    let result = grid.run_checked();
-    assert_no_missed_trip(&result);
-    assert_outage_within(&result, 1, 460..1_500);
-    assert_eq!(get_states(&result, 1, [1_500]), [Protected]);
+    for class in [FlowClass::Alarm, FlowClass::Control] {
+        let mut grid = Grid::create_ring(MEDIUM, 2.5);
+        grid.add_flow("d", "f", 5);
+        grid.add_flow("a", "c", 5).spec.class = class;
+        grid.add_fault(500, CrashSite(SiteId(1)));
+        let result = grid.run_checked();
+        assert_no_missed_trip(&result);
+        assert_losses_within(&result, class, 460..1_500);
+        assert_eq!(get_states(&result, 1, [1_500]), [Protected]);
+    }
 }
 
 #[test]
 fn paused_relay_costs_protected_flows_nothing_and_delivers_nothing_stale() {
     for (name, pause_ms) in [("d0", 300), ("e0", 60), ("e0", 300), ("f0", 300)] {
-        let mut grid = Grid::create_ring(MEDIUM, 2.0);
-        grid.add_flow("d", "f", 5);
-        let spec = &mut grid.add_flow("d0", "f0", 5).spec;
-        (spec.class, spec.protection) = (FlowClass::Control, Protection::None);
-        grid.add_fault(200, PauseRelayMs(grid.get_relay(name), pause_ms as f64));
-        let result = grid.run_checked();
-        assert_no_missed_trip(&result);
-        assert_outage_within(&result, 1, 160..1_200 + pause_ms);
+        for class in [FlowClass::Alarm, FlowClass::Control] {
+            let mut grid = Grid::create_ring(MEDIUM, 2.0);
+            grid.add_flow("d", "f", 5);
+            let spec = &mut grid.add_flow("d0", "f0", 5).spec;
+            (spec.class, spec.protection) = (class, Protection::None);
+            grid.add_fault(200, PauseRelayMs(grid.get_relay(name), pause_ms as f64));
+            let result = grid.run_checked();
+            assert_no_missed_trip(&result);
+            assert_losses_within(&result, class, 160..1_200 + pause_ms);
+        }
     }
 }
 
