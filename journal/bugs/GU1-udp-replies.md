@@ -46,8 +46,6 @@ Release 0.10.0 called three cases unknowable. Two were not: the gateway cannot a
 | A fixed-port device sends a second datagram for one request, or an event just before its reply | An event after the reply |
 | Several peers that all have `connect` ask a device that does not show whom it answers | One master that polls several devices |
 
-`test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client` is the expected failure.
-
 ## A repeated request
 
 The [independent check](../independent-check.md#check-of-0110) found that the device counted as idle after its first reply, however many requests it had. A client that repeated
@@ -56,4 +54,26 @@ its request after a timeout gets two replies, and the second went to the first c
 **Cost.** A repeated request that the device ignores now stays unanswered, like any other. The next client's poll then fails with an alarm, for up to 2 s.
 Expiring such a request 1 s after the last reply was rejected: the reply may wait that long in the socket of a stalled gateway.
 
-**Not fixed.** A `connect` device's reply to a fixed port is taken for an event if its gateway has restarted since the request. Refusing the first datagram would lose an event of every well-behaved device.
+## Continued replies, and restarts with `connect`
+
+The argument above shows that the gateway cannot know the addressee. It does not show that the gateway must guess silently, so 0.12.0 prefers a failure with an alarm.
+
+| Case | Rule | Test, which fails on 0.11.0 |
+|---|---|---|
+| A second datagram for one request, or an event just before the reply | For 0.1 s after a reply, the device's datagrams go to the same client. If a first client thereby misses one, `message_failed` says so | `test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client`, formerly the expected failure |
+| Another client's request falls between the two datagrams | A device that has continued a reply in the last minute gets no other client's request during that time, unless others have been refused for 1 s | `device_that_has_continued_a_reply_gets_no_other_request_while_it_may_again` |
+| A `connect` device's reply to a fixed port, after a restart of its gateway | The first datagram at `listen` is marked, also if a new request seems to explain it (tag 5). The clients' gateway refuses it if another client awaits a reply. With several peers nobody can tell, so it fails | `test_reply_to_a_fixed_port_after_a_restart_goes_to_no_other_client` |
+
+**Costs.** An event within 0.1 s after another client's reply no longer reaches the first client.
+With several peers that lack `connect`, the first datagram within 10 s after a start fails. Each of these raises an alarm, and none concerns a device's replies to the port that asked.
+
+| Rejected | Why |
+|---|---|
+| My first version: 1 s in place of 0.1, and no limit on the exclusion | A model reviewer showed that a client which polls once a second would take every event, and shut out the others for good |
+| One client at a time for the full 10 s of the reply timeout | It is sound, but two masters could no longer poll a device that answers each request once, which works today |
+| Failing every reply while two clients are active, once a device has continued one | One stray datagram would stop both masters |
+| Dropping the second datagram | The client that asked would lose it too |
+
+**What remains, for any gateway.** Let A ask, the device send x, B ask, and the device send y. If the device answers once, y is B's and must reach B. If it answers twice, y is A's.
+The gateway's inputs are equal in both runs, so it misdirects y in one or fails it in both. The same holds for an event and a continuation that is later than any fixed timeout.
+`first_continuation_that_follows_another_request_reaches_no_other_client` is the expected failure.

@@ -177,10 +177,10 @@ impl ClientTable {
         Ok(*client)
     }
 
-    /// Returns whether a client other than the first may still get a reply.
-    pub(super) fn has_further_requester(&self, now: Instant) -> bool {
+    /// Returns whether a client other than `recipient`, or else than the first, may still get a reply.
+    pub(super) fn has_other_requester(&self, now: Instant, recipient: Option<u32>) -> bool {
         self.clients.iter().any(|(&key, client)| {
-            Some(key) != self.first_key
+            Some(key) != recipient.or(self.first_key)
                 && client.unanswered_count > 0
                 && now < client.request_time + REPLY_TIMEOUT
         })

@@ -7,6 +7,7 @@ const FIRST_CLIENT_TAG: u8 = 1;
 const ADDRESSED_TAG: u8 = 2;
 const RESTART_TAG: u8 = 3;
 const SHARED_RESTART_TAG: u8 = 4;
+const ADDRESSED_RESTART_TAG: u8 = 5;
 
 /// The `client` of a gateway's `connect` device. Any other is the hash of the client's address.
 pub(super) const CONFIGURED_DEVICE: u32 = 0;
@@ -27,6 +28,8 @@ pub(crate) enum Destination {
     AfterRestart { has_several_peers: bool },
     /// Only this client.
     Client(ClientId),
+    /// Like `Client`, but it may instead answer a request from before its gateway started. From cluster version 3 on.
+    ClientAfterRestart(ClientId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,10 +46,10 @@ impl Envelope {
             Destination::AllPeers { is_first: true } => (FIRST_CLIENT_TAG, None),
             Destination::AfterRestart { has_several_peers: false } => (RESTART_TAG, None),
             Destination::AfterRestart { has_several_peers: true } => (SHARED_RESTART_TAG, None),
-            Destination::Client(id) => {
-                (ADDRESSED_TAG, Some([id.endpoint, id.client].map(u32::to_be_bytes)))
-            }
+            Destination::Client(id) => (ADDRESSED_TAG, Some(id)),
+            Destination::ClientAfterRestart(id) => (ADDRESSED_RESTART_TAG, Some(id)),
         };
+        let addressee = addressee.map(|id| [id.endpoint, id.client].map(u32::to_be_bytes));
         let addressee = addressee.as_slice().as_flattened().as_flattened();
         [&[tag][..], &self.source.to_be_bytes(), addressee, datagram].concat().into()
     }
@@ -68,6 +71,10 @@ impl Envelope {
             ADDRESSED_TAG => {
                 Destination::Client(ClientId { endpoint: take_word()?, client: take_word()? })
             }
+            ADDRESSED_RESTART_TAG => Destination::ClientAfterRestart(ClientId {
+                endpoint: take_word()?,
+                client: take_word()?,
+            }),
             _ => return None,
         };
         Some((Self { source, destination }, rest))
@@ -80,13 +87,15 @@ mod tests {
 
     #[test]
     fn each_envelope_has_its_documented_bytes_and_fits_the_booking() {
-        let addressee = Destination::Client(ClientId { endpoint: 7, client: 9 });
+        let id = ClientId { endpoint: 7, client: 9 };
+        let addressee = Destination::Client(id);
         for (destination, expected) in [
             (Destination::AllPeers { is_first: false }, &b"\0\0\0\0\x05value"[..]),
             (Destination::AllPeers { is_first: true }, b"\x01\0\0\0\x05value"),
             (Destination::AfterRestart { has_several_peers: false }, b"\x03\0\0\0\x05value"),
             (Destination::AfterRestart { has_several_peers: true }, b"\x04\0\0\0\x05value"),
             (addressee, b"\x02\0\0\0\x05\0\0\0\x07\0\0\0\x09value"),
+            (Destination::ClientAfterRestart(id), b"\x05\0\0\0\x05\0\0\0\x07\0\0\0\x09value"),
         ] {
             let envelope = Envelope { source: 5, destination };
             assert_eq!(envelope.encode(b"value"), expected);

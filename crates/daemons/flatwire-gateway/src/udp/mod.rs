@@ -16,9 +16,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use flatwire_client::Bytes;
-use flatwire_model::Profile;
+use flatwire_model::{ClusterVersion, Profile};
 use tokio::task::JoinSet;
 
 use self::clients::{ClientTable, MAX_CLIENT_COUNT, REPLY_TIMEOUT};
@@ -45,6 +45,9 @@ use crate::uplink::Uplink;
 const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(3);
 const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
+const RESTART_CAUSE: &str =
+    "it is the first since the device's gateway restarted, and may answer another client";
+
 /// The socket through which one of the peers' clients reaches the `connect` device.
 struct Session {
     socket: Arc<DatagramSocket>,
@@ -67,6 +70,8 @@ struct State {
     sessions: BTreeMap<ClientId, Session>,
     /// The requests to the `connect` device, until it sends to the socket of a session.
     fixed_port_requests: Option<Requests>,
+    /// Whether the latest of them came from the only client that gets the device's events.
+    is_requester_first: bool,
     /// Until this time, the first datagram at `listen` may answer a request that an earlier gateway passed on.
     restart_end: Option<Instant>,
     /// The peers from which a datagram has come.
@@ -94,6 +99,13 @@ impl State {
             }
             _ => Ok(destination),
         }
+    }
+
+    /// Returns whether such a datagram counts as the rest of a reply, so that a first client misses it.
+    fn may_divert_event(&self, now: Instant, destination: Destination) -> bool {
+        matches!(destination, Destination::AllPeers { .. })
+            && !self.is_requester_first
+            && self.fixed_port_requests.as_ref().is_some_and(|requests| requests.is_answered(now))
     }
 }
 
@@ -198,6 +210,12 @@ impl UdpAdapter {
             }
             Some(device) if device.ip().to_canonical() == source.ip().to_canonical() => {
                 state.reply_address = info.local_address;
+                if state.may_divert_event(now, destination) {
+                    let detail = format_args!(
+                        "a datagram that followed a reply went only to that client, also if it was an event; {REMEDY}"
+                    );
+                    self.uplink.raise_device_alarm(AlarmKind::MessageFailed, source, detail);
+                }
                 let destination = state.address_reply(now, destination).map_err(Into::into);
                 destination.map(|destination| Envelope { source: CONFIGURED_DEVICE, destination })
             }
@@ -207,21 +225,21 @@ impl UdpAdapter {
             }
             Some(_) => return,
         };
-        let mut envelope = match envelope {
+        let may_follow_restart = state.restart_end.take().is_some_and(|end| now < end)
+            && matches!(destination, Destination::AllPeers { .. });
+        let envelope = envelope.and_then(|envelope| match may_follow_restart {
+            true => {
+                Ok(Envelope { destination: self.mark_restart(envelope.destination)?, ..envelope })
+            }
+            false => Ok(envelope),
+        });
+        let envelope = match envelope {
             Ok(envelope) => envelope,
             Err(error) => {
                 let detail = format_args!("cannot pass on a datagram: {error}");
                 return self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
             }
         };
-        if state.restart_end.take().is_some_and(|end| now < end)
-            && envelope.destination == (Destination::AllPeers { is_first: true })
-            && self.connect.is_none()
-            && !self.uplink.precedes_version(flatwire_model::ClusterVersion::V2)
-        {
-            let has_several_peers = self.uplink.service.peers.len() > 1;
-            envelope.destination = Destination::AfterRestart { has_several_peers };
-        }
         if !has_flow {
             return;
         }
@@ -239,6 +257,23 @@ impl UdpAdapter {
         }
     }
 
+    /// Returns the destination of the first datagram at `listen`, which may answer a request that an earlier gateway passed on.
+    fn mark_restart(&self, destination: Destination) -> anyhow::Result<Destination> {
+        let has_several_peers = self.uplink.service.peers.len() > 1;
+        Ok(match destination {
+            Destination::AllPeers { is_first: true }
+                if !self.uplink.precedes_version(ClusterVersion::V2) =>
+            {
+                Destination::AfterRestart { has_several_peers }
+            }
+            Destination::Client(_) if has_several_peers => bail!(RESTART_CAUSE),
+            Destination::Client(id) if !self.uplink.precedes_version(ClusterVersion::V3) => {
+                Destination::ClientAfterRestart(id)
+            }
+            destination => destination,
+        })
+    }
+
     /// Returns the recipient of a datagram of `peer`, or `None` if it is for another gateway's client.
     fn select_recipient(
         self: &Arc<Self>,
@@ -247,31 +282,40 @@ impl UdpAdapter {
     ) -> anyhow::Result<Option<Recipient>> {
         let (mut state, now, service) = (self.lock_state(), Instant::now(), &self.uplink.service);
         let was_heard = !state.heard_peers.insert(hash_text(peer));
+        let is_configured = envelope.source == CONFIGURED_DEVICE;
         let (key, is_first) = match envelope.destination {
-            Destination::Client(id) if id.endpoint != self.endpoint_hash => return Ok(None),
+            Destination::Client(id) | Destination::ClientAfterRestart(id)
+                if id.endpoint != self.endpoint_hash =>
+            {
+                return Ok(None);
+            }
+            Destination::ClientAfterRestart(id) => {
+                ensure!(!state.clients.has_other_requester(now, Some(id.client)), RESTART_CAUSE);
+                (Some(id.client), false)
+            }
             Destination::Client(id) => (Some(id.client), false),
             Destination::AllPeers { is_first } => (None, is_first),
             Destination::AfterRestart { has_several_peers } => {
                 // No request reaches a device without `connect` before that has sent a datagram.
-                let is_ambiguous =
-                    was_heard && (has_several_peers || state.clients.has_further_requester(now));
-                ensure!(
-                    !is_ambiguous || self.connect.is_some(),
-                    "it is the first since the peer's gateway restarted, and may answer another client"
-                );
+                let is_ambiguous = (was_heard || is_configured)
+                    && (has_several_peers || state.clients.has_other_requester(now, None));
+                ensure!(!is_ambiguous || self.connect.is_some(), RESTART_CAUSE);
                 (None, true)
             }
         };
-        let is_configured = envelope.source == CONFIGURED_DEVICE;
         let source = ClientId { endpoint: hash_text(peer), client: envelope.source };
         let may_be_request = service.flow.is_some() && !self.is_published && !is_configured;
         if let Some(address) = self.connect {
-            let requests =
-                state.fixed_port_requests.as_mut().filter(|_| may_be_request && key.is_none());
-            ensure!(
-                requests.is_none_or(|requests| requests.admit_request(now, source)),
-                "the device has yet to answer another client; {REMEDY}"
-            );
+            if let Some(requests) = &mut state.fixed_port_requests
+                && may_be_request
+                && key.is_none()
+            {
+                ensure!(
+                    requests.admit_request(now, source),
+                    "the device has yet to answer another client; {REMEDY}"
+                );
+                state.is_requester_first = is_first && service.peers.len() == 1;
+            }
             // The service's own socket has no client, so what the device sends there is for all peers.
             let needs_no_session = match service.peers.len() {
                 _ if service.flow.is_none() || key.is_some() => true,

@@ -2,7 +2,8 @@
 //! set or because it replies to a fixed port.
 //!
 //! Only the order of the datagrams shows whom it answers. A datagram is therefore passed on only if
-//! every unanswered request came from one client.
+//! every unanswered request came from one client. A reply may have several datagrams, or follow an event, so
+//! whatever the device sends within [`CONTINUATION_TIMEOUT`] after it goes to the same client.
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,10 @@ use super::envelope::ClientId;
 
 /// How long a device that answers has for it, before the request of another client is admitted.
 const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long after a reply a further datagram may belong to it. The first client misses the events of that time.
+const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long after such a datagram the device is expected to continue other replies too.
+const CONTINUATION_MEMORY: Duration = Duration::from_secs(60);
 /// A device that sends only after more requests than these does not answer them, like a collector.
 const MAX_OVERLAP_COUNT: u32 = 4;
 /// Ends the alarms about such a device.
@@ -22,6 +27,8 @@ enum State {
     #[default]
     Idle,
     Pending(Pending),
+    /// Each request has had a reply, which may continue until this time.
+    Answered(Instant),
     /// Until this time, further answers to the requests of several clients may follow.
     Draining(Instant),
 }
@@ -52,6 +59,10 @@ pub(super) struct Requests {
     state: State,
     /// Whether the device's latest datagram after a request looked like an answer.
     is_answering: bool,
+    /// Until this time, [`State::Answered`] excludes other clients.
+    continuation_end: Option<Instant>,
+    /// When that state first refused a request, since the requester last changed.
+    refusal_time: Option<Instant>,
 }
 
 impl Requests {
@@ -59,7 +70,8 @@ impl Requests {
     pub(super) fn admit_request(&mut self, now: Instant, id: ClientId) -> bool {
         let end = now + REPLY_TIMEOUT;
         self.state = State::Pending(match self.get_state(now) {
-            State::Idle => Pending {
+            State::Answered(_) if self.defer_request(now, id) => return false,
+            State::Idle | State::Answered(_) => Pending {
                 first_time: now,
                 end,
                 unanswered_count: 1,
@@ -87,8 +99,18 @@ impl Requests {
             }
             State::Draining(_) => return false,
         });
-        self.requester = Some(id);
+        if self.requester.replace(id) != Some(id) {
+            self.refusal_time = None;
+        }
         true
+    }
+
+    /// Returns whether a request of `id` must wait for the rest of a reply. A client that polls rapidly
+    /// excludes the others for no longer than [`EXCLUSIVE_TIMEOUT`].
+    fn defer_request(&mut self, now: Instant, id: ClientId) -> bool {
+        self.requester != Some(id)
+            && self.continuation_end > Some(now)
+            && now < *self.refusal_time.get_or_insert(now) + EXCLUSIVE_TIMEOUT
     }
 
     /// Returns the client for which a datagram of the device is, if any has sent a request.
@@ -98,6 +120,10 @@ impl Requests {
     ) -> Result<Option<ClientId>, AmbiguousReply> {
         let pending = match self.get_state(now) {
             State::Idle => return Ok(self.requester),
+            State::Answered(_) => {
+                self.continuation_end = Some(now + CONTINUATION_MEMORY);
+                return Ok(self.requester);
+            }
             State::Draining(_) => return Err(AmbiguousReply),
             State::Pending(pending) => pending,
         };
@@ -108,7 +134,7 @@ impl Requests {
                 State::Draining(now + EXCLUSIVE_TIMEOUT)
             }
             Pending { is_mixed: true, .. } => State::Pending(pending),
-            Pending { unanswered_count: 1, .. } => State::Idle,
+            Pending { unanswered_count: 1, .. } => State::Answered(now + CONTINUATION_TIMEOUT),
             Pending { unanswered_count: count, .. } => {
                 State::Pending(Pending { unanswered_count: count - 1, ..pending })
             }
@@ -121,9 +147,18 @@ impl Requests {
         !matches!(self.get_state(now), State::Idle)
     }
 
+    /// Returns whether it would be taken for the continuation of one.
+    pub(super) fn is_answered(&self, now: Instant) -> bool {
+        matches!(self.get_state(now), State::Answered(_))
+    }
+
     fn get_state(&self, now: Instant) -> State {
         match self.state {
-            State::Pending(Pending { end, .. }) | State::Draining(end) if now >= end => State::Idle,
+            State::Pending(Pending { end, .. }) | State::Answered(end) | State::Draining(end)
+                if now >= end =>
+            {
+                State::Idle
+            }
             state => state,
         }
     }
@@ -157,6 +192,48 @@ mod tests {
         assert!(requests.is_reply_due(now) && !requests.admit_request(now, second));
         assert_eq!(requests.record_reply(now), Ok(Some(first)));
         assert!(requests.admit_request(now, second));
+    }
+
+    #[test]
+    fn device_that_has_continued_a_reply_gets_no_other_request_while_it_may_again() {
+        let (mut requests, start, [first, second]) = (Requests::default(), Instant::now(), CLIENTS);
+        for (index, [id, other]) in [(0, [first, second]), (1, [second, first])] {
+            let now = start + CONTINUATION_TIMEOUT * index;
+            assert!(requests.admit_request(now, id));
+            assert_eq!(requests.record_reply(now), Ok(Some(id)));
+            assert!(index == 0 || !requests.admit_request(now, other));
+            assert!(requests.is_reply_due(now));
+            assert_eq!(requests.record_reply(now), Ok(Some(id)));
+        }
+        let now = start + CONTINUATION_TIMEOUT + CONTINUATION_MEMORY;
+        assert!(!requests.is_reply_due(now) && requests.admit_request(now, first));
+        assert_eq!(requests.record_reply(now), Ok(Some(first)));
+        assert!(requests.admit_request(now, second));
+    }
+
+    #[test]
+    fn rapid_poller_of_a_device_that_continues_replies_excludes_others_for_a_limited_time() {
+        let (mut requests, start, [first, second]) = (Requests::default(), Instant::now(), CLIENTS);
+        let admission_ms = (0..5_000).step_by(50).find(|&elapsed_ms| {
+            let now = start + Duration::from_millis(elapsed_ms);
+            assert!(requests.admit_request(now, first));
+            assert_eq!(
+                [(); 2].map(|()| requests.record_reply(now)),
+                [Ok(Some(first)), Ok(Some(first))]
+            );
+            requests.admit_request(now, second)
+        });
+        assert_eq!(admission_ms, Some(1_000));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue GU1")]
+    fn first_continuation_that_follows_another_request_reaches_no_other_client() {
+        let (mut requests, now, [first, second]) = (Requests::default(), Instant::now(), CLIENTS);
+        assert!(requests.admit_request(now, first));
+        assert_eq!(requests.record_reply(now), Ok(Some(first)));
+        requests.admit_request(now, second);
+        assert_ne!(requests.record_reply(now), Ok(Some(second)), "known issue GU1");
     }
 
     #[test]

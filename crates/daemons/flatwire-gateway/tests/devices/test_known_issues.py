@@ -1,7 +1,6 @@
 """Expected failures for the gateway's rows of docs/known-issues.md."""
 
 import hashlib
-import select
 import socket
 import subprocess
 import time
@@ -13,11 +12,9 @@ from test_datagrams import EAST_GROUP, WEST_GROUP, format_goose
 from test_lan_faults import format_udp, wait_for_lan
 from test_pairs import isolate_standby
 from test_silence import PACKET_QDISC_BYPASS
-from test_udp_clients import open_device, poll_in_turn, start_clients
 
 from testbed import (
     FLATWIRE,
-    PORTS,
     SOL_PACKET,
     Cluster,
     build_frame,
@@ -117,19 +114,3 @@ def test_unplugged_bridge_port_without_a_subscriber_raises_no_alarm(
     time.sleep(3)
     if east.count_alarms("lan_down"):
         raise KnownIssueError("a port that leads to no device raised lan_down")
-
-
-@pytest.mark.xfail(reason="known issue GU1", raises=KnownIssueError, strict=True)
-def test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client(
-    start_gateway: StartGateway,
-) -> None:
-    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
-    table = format_udp("west", connect=connect, listen="{}:{}".format(*listen))
-    start_gateway("east", table).wait_until_protected()
-    clients = start_clients(start_gateway, ["west", "west"])
-    poll_in_turn(clients, device, listen)
-    device.sendto(b"second part", listen)
-    first_master = clients[0][0]
-    while select.select([first_master], [], [], 5)[0]:
-        if first_master.recv(16) == b"second part":
-            raise KnownIssueError("the first client got a part of another's reply")

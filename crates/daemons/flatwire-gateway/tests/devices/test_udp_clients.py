@@ -8,7 +8,7 @@ from conftest import StartGateway
 from device_host import DeviceHost
 from test_lan_faults import format_udp
 
-from testbed import PORTS, wait_until
+from testbed import PORTS, Gateway, wait_until
 
 Address = tuple[str, int]
 
@@ -292,3 +292,63 @@ def test_replies_to_a_repeated_request_go_only_to_the_client_that_asked(
         device.sendto(b"reply", listen)
     while select.select([first], [], [], 1)[0]:
         assert first.recv(16) != b"reply"
+
+
+def collect_datagrams(receiver: socket.socket, timeout_s: float) -> list[bytes]:
+    """Return the datagrams that arrive until none has for `timeout_s`."""
+    datagrams = []
+    while select.select([receiver], [], [], timeout_s)[0]:
+        datagrams.append(receiver.recv(16))
+    return datagrams
+
+
+def start_fixed_port_device(
+    start_gateway: StartGateway, endpoints: list[str]
+) -> tuple[Gateway, socket.socket, Address, str]:
+    """Return the gateway of a `connect` device, the device, its gateway's `listen` address and the service."""
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    table = format_device_service(
+        endpoints, connect=connect, listen="{}:{}".format(*listen)
+    )
+    east = start_gateway("east", table)
+    east.wait_until_protected()
+    return east, device, listen, table
+
+
+@pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
+def test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client(
+    start_gateway: StartGateway, endpoints: list[str]
+) -> None:
+    east, device, listen, _ = start_fixed_port_device(start_gateway, endpoints)
+    clients = start_clients(start_gateway, endpoints)
+    (first, _), (second, second_address) = clients
+    poll_in_turn(clients, device, listen)
+    second.sendto(b"poll", second_address)
+    assert device.recv(16) == b"poll"
+    for part in [b"first part", b"second part"]:
+        device.sendto(part, listen)
+    east.read_alarm("message_failed", "followed a reply")
+    assert b"second part" not in collect_datagrams(first, 0.5)
+    assert collect_datagrams(second, 0.2)[-2:] == [b"first part", b"second part"]
+    device.sendto(b"event", listen)
+    assert first.recv(16) == b"event"
+
+
+@pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
+@pytest.mark.parametrize("has_next_request", [False, True])
+def test_reply_to_a_fixed_port_after_a_restart_goes_to_no_other_client(
+    start_gateway: StartGateway, endpoints: list[str], has_next_request: bool
+) -> None:
+    east, device, listen, table = start_fixed_port_device(start_gateway, endpoints)
+    clients = start_clients(start_gateway, endpoints)
+    (first, first_address), (second, second_address) = clients
+    poll_in_turn(clients, device, listen)
+    exchange_datagram(second, second_address, device, b"poll")
+    east.close()
+    east = start_gateway("east", table)
+    east.wait_until_protected()
+    if has_next_request:
+        exchange_datagram(first, first_address, device, b"other poll")
+    device.sendto(b"value", listen)
+    wait_until(lambda: east.count_alarms("message"))
+    assert b"value" not in collect_datagrams(first, 0.3)
