@@ -20,3 +20,19 @@ The open cases were rejected by argument:
 Going back to 2.5 s would bring back the false alarm. A spare repeats as often as the device that it replaces, so the unlisted frame's own `timeAllowedToLive` now sets the deadline, from 2.5 to 10 s.
 A new state has a short one, so every lost trip is named from 2.5 s on. The false alarm remains only if a faster source shares the group of a slow publisher, and `max_time_ms` removes it.
 The test is `frame_of_a_spare_device_is_reported_after_its_own_time_to_live_and_at_least_2_500_ms`.
+
+**Fixed in 0.12.0: a neighbor was taken for a spare.** Rows of `services.csv` often share a group. While one row's publisher was silent, each frame of the other rows' publishers raised `message_rejected`,
+although their own services carried them. A source that any service lists is now no spare. `test_publisher_of_another_service_is_not_taken_for_a_spare_device` fails on 0.11.0.
+
+## The rest holds for any gateway
+
+Each open case is a pair of runs with equal inputs, in one of which another promise requires the alarm.
+
+| Healthy run | Faulty run with the same inputs | What requires the alarm |
+|---|---|---|
+| An unused bridge port is unplugged | The port of a subscriber that never sends is unplugged | A frame that misses its device is not confirmed silently |
+| A publisher's first frame comes after over 10 s | It is absent | A silent publisher is named within 10 s |
+| The same after 2.5 s, beside an unlisted source | That source is its spare | A spare's frames are named from 2.5 s on |
+
+Only the configuration can separate the runs, which `interface` and `max_time_ms` do. Naming only a spare's *new* states before 10 s would remove the third alarm for steady sources.
+It was left out, since a trip from just before the gateway's start would then be named 7.5 s later than today.

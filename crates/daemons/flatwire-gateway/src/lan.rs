@@ -176,6 +176,13 @@ impl LanStatus {
             .any(|(name, filter)| name == interface && filter.matches(frame))
     }
 
+    /// Returns whether such a service also lists the source of `frame` among its `publishers`.
+    pub(crate) fn is_publisher_listed(&self, interface: &str, frame: &[u8]) -> bool {
+        let lists_source =
+            |filter: &FrameFilter| !filter.publishers.is_empty() && filter.matches(frame);
+        self.filters.borrow().iter().any(|(name, filter)| name == interface && lists_source(filter))
+    }
+
     pub(crate) fn is_host_address(&self, address: &[u8; 6]) -> bool {
         self.host_addresses.borrow().values().any(|other| other == address)
     }

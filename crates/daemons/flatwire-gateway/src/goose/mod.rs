@@ -136,6 +136,7 @@ impl GooseAdapter {
                     self.report_unlisted_frame(
                         frame,
                         start + start.elapsed().saturating_sub(info.age),
+                        &lan,
                     );
                 }
                 continue;
@@ -201,12 +202,14 @@ impl GooseAdapter {
     }
 
     /// Reports a frame that `publishers` excludes, if it may come from the spare of a listed device.
-    fn report_unlisted_frame(&self, frame: &[u8], arrival: Instant) {
+    /// A source that another service lists is a device of its own.
+    fn report_unlisted_frame(&self, frame: &[u8], arrival: Instant, lan: &LanStatus) {
         if let Some(FrameSummary { control_block, .. }) = parse_frame(frame)
             && self.filter.groups.contains(&control_block.group)
             && !self.uplink.is_standby()
             && let Some(missing) =
                 self.lock_publishers().find_missing_publisher(arrival, parse_time_to_live(frame))
+            && !lan.is_publisher_listed(&self.interface, frame)
         {
             let detail = format_args!(
                 "the source is not among publishers, and publisher {} is silent",

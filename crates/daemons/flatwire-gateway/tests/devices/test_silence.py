@@ -1,6 +1,7 @@
 """Devices and publishers that are replaced, or fall silent."""
 
 import socket
+import time
 
 import pytest
 from conftest import SERVICE, StartGateway
@@ -12,6 +13,7 @@ from test_udp_clients import exchange_datagram, open_device
 from testbed import (
     PORTS,
     SOL_PACKET,
+    Cluster,
     build_frame,
     create_lan,
     format_table,
@@ -96,6 +98,32 @@ def test_unheard_group_spare_device_and_silent_publisher_raise_alarms(
     assert PUBLISHER in east.read_alarm("device_silent", "from the peers")["device"]
     raw.send(frame)
     assert PUBLISHER in west.read_alarm("device_found", "APPID")["device"]
+
+
+def test_publisher_of_another_service_is_not_taken_for_a_spare_device(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    interface, device = create_lan(2)
+    table = format_goose(interface, ["east"], WEST_GROUP) + LONG_DEADLINE
+    silent_service = table + 'publishers = ["02:00:00:00:00:08"]\n'
+    other_service = table.replace(SERVICE, "other") + f'publishers = ["{PUBLISHER}"]\n'
+    west = start_gateway("west", silent_service + other_service)
+    west.wait_until_protected()
+    raw, frame = open_raw_socket(device), build_frame(WEST_GROUP, 0)
+
+    def count_rejections() -> int:
+        return west.read_metric(f'alarms_total.*"{SERVICE}".*"message_rejected"') or 0
+
+    wait_until(
+        lambda: raw.send(frame[:11] + b"\x09" + frame[12:]) and count_rejections()
+    )
+    time.sleep(0.3)
+    expected = count_rejections()
+    raw.send(frame)
+    wait_until(lambda: west.read_metric('messages_total.*"other".*"sent"'))
+    assert count_rejections() == expected
+    west.close()
+    cluster.close_flow("west", "other")
 
 
 def test_local_publisher_that_linux_hides_raises_an_alarm(
