@@ -18,6 +18,8 @@ Known from the journal entry `gateway-faults`. **Partly fixed.** `test_known_iss
 - **Cost.** A receipt for TCP data comes 10 ms later, plus the device's delay; the data itself is not delayed. The event log's `age_us` of a TCP service with class `trip` includes that time.
   Outcomes leave in their order, since receipts are booked for runs of messages, so a silent device delays those of its service's other connections by up to that wait.
 
+A planned restart loses nothing since 0.12.0: the gateway [hands over](../gateway-handover.md).
+
 ## What a gateway cannot know
 
 - **Frames and datagrams.** Cut the cable between the switch and a device that only listens. The gateway's inputs are those of a run without the cut, for any length of time, so it confirms in both runs or in neither.

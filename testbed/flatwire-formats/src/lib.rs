@@ -16,7 +16,15 @@ use serde_json::Value;
 
 /// Panics unless each recorded value of `name` decodes as a `T` with the same meaning, and encodes to the same bytes.
 pub fn assert_recorded<T: Serialize + DeserializeOwned>(name: &str) {
-    for version in ClusterVersion::OLDEST.iter_to_latest() {
+    assert_recorded_since::<T>(ClusterVersion::OLDEST, name)
+}
+
+/// Like [`assert_recorded`], for a format that the release of `first_version` has added.
+pub fn assert_recorded_since<T: Serialize + DeserializeOwned>(
+    first_version: ClusterVersion,
+    name: &str,
+) {
+    for version in first_version.iter_to_latest() {
         let path = get_recorded_path(version, &format!("{name}.txt"));
         if is_recording(version) {
             write_recording(&path, version.with_encoding(format_samples::<T>).as_bytes());

@@ -22,6 +22,7 @@
 //! | Client API | A new protobuf field. Send a new kind of request or event only to a peer that has announced it in `Attach` or `Attached` | |
 //! | Management API, event log | JSON with a new command, or a new optional field. Write a new value of an enum only from the new version on | |
 //! | Gateway messages and heartbeats | A new kind of message, sent only once `ServicePage` has the new version | |
+//! | Gateway handover | A new prefix. Both gateways keep the previous one for a release | `handover` of the gateway |
 //!
 //! The tests named `recorded_formats` fail on any change that is not gated. When a release raises
 //! [`ClusterVersion::OLDEST`], it deletes the code that writes earlier versions. The code that reads

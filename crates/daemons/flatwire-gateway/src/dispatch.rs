@@ -159,6 +159,11 @@ impl Services {
         lists.filter(|(_, packets)| !packets.is_empty()).collect()
     }
 
+    /// Unlike dropping the services, this lets the outcomes of the last deliveries still be reported.
+    pub(crate) fn close_sockets(&self) {
+        self.iter_running().for_each(|group| group.stop_services());
+    }
+
     /// Opens the sockets of [`Stage::Overlap`], in which the packets then wait.
     pub(crate) async fn start_overlap(&self) {
         for group in self.iter_running() {

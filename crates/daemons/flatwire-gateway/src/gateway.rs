@@ -102,6 +102,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
             _ = terminate.recv() => {
                 if hand_over_role(&mut partner, &mut services, &client).await {
                     alarms.raise(AlarmKind::Standby, "stopping; the partner continues the sessions");
+                    services.close_sockets();
                     sleep(LINGER_DURATION).await;
                 }
                 return Ok(());

@@ -26,7 +26,7 @@ use self::gate::MAX_ARRIVAL_SKEW;
 pub(crate) use self::gate::{PacketGate, PacketIdentity, PacketList};
 use crate::redundancy::{HEARTBEAT_INTERVAL, Partner, TAKEOVER_TIMEOUT};
 
-/// A change of any encoding in this module needs another prefix.
+/// A change of any encoding in this module needs another prefix, beside which this one stays for a release.
 const MESSAGE_PREFIX: &[u8] = b"flatwire-handover 1 ";
 /// How long the predecessor waits for the first answer. A standby that has just started needs its key first.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -216,5 +216,19 @@ impl Partner {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod recorded_formats {
+    use flatwire_formats::assert_recorded_since;
+    use flatwire_model::ClusterVersion;
+
+    use super::*;
+
+    #[test]
+    fn messages_and_state_keep_their_encoding() {
+        assert_recorded_since::<HandoverMessage>(ClusterVersion::V3, "handover-message");
+        assert_recorded_since::<HandoverState>(ClusterVersion::V3, "handover-state");
     }
 }
