@@ -230,3 +230,9 @@ fn backup_of_cluster_version_1_has_the_bytes_that_release_0_10_0_writes() {
     let bytes = read_fixture("release-0.10.0.backup");
     assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
 }
+
+#[test]
+fn backup_of_cluster_version_2_has_the_bytes_that_release_0_11_0_writes() {
+    let bytes = read_fixture("release-0.11.0.backup");
+    assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
+}
