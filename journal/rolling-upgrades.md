@@ -81,8 +81,24 @@ In the mesh, 11,567 of the 12,000 endpoints have one home, so their relay's rest
 | 1, on a host that stalled 5% of the time | 17 | 7,760; 0 | 3.9 s | 6; 8 to 10 | 176 s |
 
 - **Restarting an active gateway loses the trips of about 160 ms**, at 50 a second, with an alarm. The standby needs 120 ms of silence, and then a new session. A handover without a loss needs two receivers of one
-  endpoint to overlap, which the session protocol forbids. My first procedure restarted gateways with their relays, and lost 0.5 to 1.2 s on a starved host.
+  endpoint to overlap, which the session protocol forbids. ([That was wrong](gateway-handover.md).) My first procedure restarted gateways with their relays, and lost 0.5 to 1.2 s on a starved host.
 - The 0.97 s had no election: all of the test's ten threads were idle or waiting on opens toward a relay that had just stopped. The check now has one limit for any answer of the leader, and one for grants.
 - The third run failed the first form of that check. Stalls of 5 to 20 ms made the links of a home relay flap as `HighLatency`, from before its restart, so opens were refused or pending. The leader
   answered at least every 0.46 s.
 - On 4 cores the grid starves, with stalls of 0.9 s, and loses messages with or without a restart. Those two runs are no evidence either way.
+
+## From 0.11.0 to 0.12.0
+
+Release 0.12.0 still runs cluster version 1. Dropping it would have made a grid that never finalized 0.11.0 do so first. CI runs the plan from both versions: the step from 2 to 3 is the usual one,
+and the step from 1 changes the Noise pattern and the ledger's rules. Two homes have proxies, which change their release only after all relays, so both mixed pairs run.
+
+**Where admission pauses.** The senders' own gaps could not show that, since each of their threads waits for its open. `admission_probe.py` starts opens at a fixed rate. Three runs on 8 cores gave:
+
+| Situation | Longest time without a decision | Cause |
+|---|---|---|
+| The leader or its relay stops | 0.31 s | The election |
+| Another relay stops | 0.20 s | Its neighbors notice the silence after 100 ms, and requests that crossed it are repeated |
+| A home of the probe's destination starts | 0.55 s, only for opens that end there | The ledger lists the flows at once, and their opens complete together when that relay is ready. Opens elsewhere are granted meanwhile |
+
+I had expected only the first two, and the new check failed on the third. It also explains the 0.97 s above: protected opens wait through the home's whole restart. The check now has probes that need only one of two homes,
+with limits of 0.3 s, and 0.6 s in an election. A stopping relay could withdraw its links first, which would remove the second row; that was not built.

@@ -26,7 +26,7 @@ prepare_suite() {
 run_suite() {
     rm -rf "$suite_directory/output"
     export FLATWIRE_OLD_CLIENT=$source_directory/client
-    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans rolling-upgrade upgrade-restore downgrade \
+    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans rolling-upgrade rolling-upgrade-from-1 upgrade-restore downgrade \
         --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
 }
 

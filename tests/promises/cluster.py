@@ -62,7 +62,9 @@ class Cluster:
         seed: int,
         initial_binary: str,
         has_gateways: bool = False,
+        cluster_version: int | None = None,
     ) -> None:
+        """Without `cluster_version`, the network has the latest one of `initial_binary`."""
         self.directory, self.seed = directory, seed
         self.initial_binary = initial_binary
         self.record = Record(directory)
@@ -74,11 +76,16 @@ class Cluster:
             f"--schedule={directory}/scenario/schedule.csv",
             "--max-relay-cell-rate=4000",
         ]
+        if cluster_version:
+            options += [
+                f"--cluster-version={cluster_version}",
+                f"--node-executable={initial_binary}",
+            ]
         with (directory / "lab.log").open("w") as log:
             self.lab = subprocess.Popen(
                 [
                     *SUPERVISOR,
-                    initial_binary,
+                    BINARY if cluster_version else initial_binary,
                     "lab",
                     "up",
                     f"{directory}/scenario",

@@ -206,7 +206,7 @@ class Endpoint:
         )
 
     def run_churn(self, thread_index: int) -> None:
-        """Open, use and close flows. The deadline identifies each generation."""
+        """Open, use and close flows. The deadline identifies each flow of a name."""
         prefix = f"churn-{self.session}-{thread_index}"
         rng = random.Random(f"{self.seed}/{prefix}")
         for deadline_ms in itertools.count(150):

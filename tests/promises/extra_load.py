@@ -51,7 +51,7 @@ def run_setups(endpoint: Endpoint, thread_index: int) -> None:
         if endpoint.stop.is_set():
             return
         name = f"setup-{thread_index}-{index % 8 if thread_index % 2 else index}"
-        # The deadline identifies each generation of a name.
+        # The deadline identifies each flow of a name.
         spec = create_spec(
             [destination], flow_class, 1000 + index / 8, 16, protection, 1
         )

@@ -6,8 +6,9 @@ import socket
 import subprocess
 import threading
 import time
+from urllib.request import urlopen
 
-from cluster import SUPERVISOR, Cluster, wait_until_empty
+from cluster import BINARY, SUPERVISOR, Cluster, wait_until_empty
 from grid import GATEWAY_HOMES
 
 SEND_INTERVAL_S = 0.02
@@ -33,6 +34,11 @@ class Gateways:
         self.device.bind(create_address())
         self.listen_addresses: list[tuple[str, int]] = []
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        # The executable of each running process.
+        self.binaries: dict[str, str] = {}
+        self.monitor_addresses = {
+            relay: create_address() for relay in self.list_hosts()
+        }
         self.send_times: list[float] = []
         self.received_indices: list[int] = []
         self.stop = threading.Event()
@@ -68,7 +74,7 @@ class Gateways:
                     format_version = 1
                     endpoint = "{endpoint}"
                     relays = {json.dumps(self.cluster.summary["endpoints"][endpoint])}
-                    monitor_address = {format_address(create_address())}
+                    monitor_address = {format_address(self.monitor_addresses[relay])}
                     syslog_socket = "{self.cluster.directory}/no-syslog"
                     [redundancy]
                     listen = {format_address(heartbeat_addresses[index])}
@@ -84,15 +90,35 @@ class Gateways:
         """Start the gateway on the host of `relay`, with that relay's release."""
         directory = self.cluster.directory
         command = ["gateway", f"--config={directory}/gateway-{relay}.toml"]
+        self.binaries[relay] = self.cluster.binaries[relay]
         with (directory / "logs" / f"gateway-{relay}.log").open("a") as log:
             self.processes[relay] = subprocess.Popen(
-                [*SUPERVISOR, self.cluster.binaries[relay], *command], stderr=log
+                [*SUPERVISOR, self.binaries[relay], *command], stderr=log
             )
 
+    def is_active(self, relay: str) -> bool:
+        host, port = self.monitor_addresses[relay]
+        try:
+            with urlopen(f"http://{host}:{port}/metrics") as response:
+                return b"\nflatwire_gateway_active 1\n" in response.read()
+        except OSError:
+            return False
+
+    def list_active_hosts(self) -> list[str]:
+        return list(filter(self.is_active, self.list_hosts()))
+
     def restart_gateways(self, relays: list[str]) -> None:
-        for relay in self.processes.keys() & relays:
+        """Do what `systemctl restart` does. Only two gateways of this release can hand over."""
+        for relay in sorted(self.processes.keys() & relays):
             assert self.processes[relay].poll() is None, f"gateway at {relay} exited"
-            self.cluster.record.append_event("gateway_restart", relay=relay)
+            [pair] = [homes for homes in GATEWAY_HOMES.values() if relay in homes]
+            can_hand_over = all(self.binaries[host] == BINARY for host in pair)
+            change = "handover" if can_hand_over else "takeover"
+            self.cluster.record.append_event(
+                "gateway_restart",
+                relay=relay,
+                change=change if self.is_active(relay) else None,
+            )
             self.processes[relay].terminate()
             self.processes[relay].wait()
             self.start_gateway(relay)

@@ -24,14 +24,14 @@ def get_key_directory(cluster: Cluster, relay: str) -> Path:
     return path.parent / tomllib.loads(path.read_text())["node"]["key_directory"]
 
 
-def publish_keys(cluster: Cluster, generation: int) -> None:
+def publish_keys(cluster: Cluster, key_index: int) -> None:
     """Create a key for each link, copy it to both ends, and publish the identifiers."""
     network = tomllib.loads(Path(cluster.summary["network_file"]).read_text())[
         "network"
     ]
     identifiers = {}
     for a, b in (link["relays"] for link in network["links"]):
-        path = get_key_directory(cluster, a) / f"{a}-{b}-{generation}.psk"
+        path = get_key_directory(cluster, a) / f"{a}-{b}-{key_index}.psk"
         output = run_command(BINARY, "key", "pre-shared", path, a, b)
         identifiers[frozenset([a, b])] = output.strip()
         shutil.copy(path, get_key_directory(cluster, b))
@@ -45,13 +45,13 @@ def plan_pre_shared_keys(cluster: Cluster) -> Plan:
     yield Fault("first keys", ALL_ENDPOINTS)
     yield None
     methods = rng.sample(["kill", "pause", "partition", "wipe", "loss"], 5)
-    for generation, method in enumerate(methods, 1):
+    for key_index, method in enumerate(methods, 1):
         relay = rng.choice([*EDGE_RELAYS, "t3"])
         undo_fault = apply_fault(cluster, method, [relay])
         start_leader = apply_fault(
-            cluster, "kill", sort_planners(cluster)[: generation % 2]
+            cluster, "kill", sort_planners(cluster)[: key_index % 2]
         )
-        publish_keys(cluster, generation)
+        publish_keys(cluster, key_index)
         yield Fault(f"rotate during {method} {relay}", DUAL_HOMED, duration_s=0.5)
         undo_fault()
         start_leader()

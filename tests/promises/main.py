@@ -20,7 +20,7 @@ import check_states
 import rolling_upgrade
 from cluster import BINARY
 from core_sets import split_cores
-from plans import PLANS, ROLLING_PLAN, UPGRADE_PLANS
+from plans import PLANS, ROLLING_PLANS, UPGRADE_PLANS
 from record import Record, select_events
 from recorder import record_reference_capacity, record_run
 from stalls import Stalls, probe_cores
@@ -56,6 +56,7 @@ SAFETY_CHECKS = [
     check_messages.check_recovery,
     check_states.check_listed_health,
     rolling_upgrade.check_admission_gaps,
+    rolling_upgrade.check_admission_pauses,
     rolling_upgrade.check_gateway_trips,
 ]
 TIMING_CHECKS = [
@@ -116,7 +117,7 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     for check in SAFETY_CHECKS + TIMING_CHECKS:
         if violations := list(check(events)):
             is_ignored = options.safety_only and check in TIMING_CHECKS
-            is_ignored &= plan_name != ROLLING_PLAN or check not in ROLLING_CHECKS
+            is_ignored &= plan_name not in ROLLING_PLANS or check not in ROLLING_CHECKS
             has_passed &= is_ignored
             lines += [
                 f"{check.__name__}: {len(violations)} violations"

@@ -26,14 +26,16 @@ PlanTable = dict[str, tuple[Callable[[Cluster], faults.Plan], int]]
 
 # Keeps the relays that the lab started.
 FIRST_BOOT_PLAN = "first-boot"
-# Has gateways, and must lose no protected message even with --safety-only.
-ROLLING_PLAN = "rolling-upgrade"
+# These have gateways, and must lose no protected message even with --safety-only.
+ROLLING_PLANS = ["rolling-upgrade", "rolling-upgrade-from-1"]
+# The plans whose network has not been finalized on the previous release.
+INITIAL_CLUSTER_VERSIONS = {"rolling-upgrade-from-1": 1}
 # Their grid has the endpoints and relays of GATEWAY_HOMES.
-GATEWAY_PLANS = [ROLLING_PLAN, "udp-polls", "availability"]
+GATEWAY_PLANS = [*ROLLING_PLANS, "udp-polls", "availability"]
 
 # These start on the previous release.
 UPGRADE_PLANS: PlanTable = {
-    ROLLING_PLAN: (rolling_upgrade.plan_rolling_upgrade, 3),
+    **dict.fromkeys(ROLLING_PLANS, (rolling_upgrade.plan_rolling_upgrade, 3)),
     "mixed-releases": (upgrades.plan_mixed_releases, 3),
     "upgrade": (upgrades.plan_upgrade, 3),
     "upgrade-storm": (upgrades.plan_upgrade_after_storm, 3),

@@ -18,37 +18,36 @@ from faults import (
     run_without_fault,
     sort_planners,
 )
-from grid import BURST_INTERVAL_S, EDGE_RELAYS, HOMES
+from grid import ALL_HOMES, BURST_INTERVAL_S, EDGE_RELAYS
 from relay_faults import start_alarms
 from versions import Version, publish_version
 
 TLS_PORT = 7461
 
 
-def start_proxies(cluster: Cluster) -> None:
-    """Restart the grid with the node `proxy-RELAY` in front of each home and each planner's relay."""
+def start_proxies(cluster: Cluster, relays: list[str]) -> None:
+    """Restart the grid with the node `proxy-RELAY` in front of each of `relays`, on that relay's release."""
     directory = cluster.directory
     certificate, key = directory / "proxy.crt", directory / "proxy.pem"
     run_command(BINARY, "key", "certificate", certificate, key)
     publish_version(cluster, Version(certificate_file=certificate))
     start_clients = apply_fault(cluster, "terminate", cluster.list_running_clients())
     start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
-    centers = [planner.removeprefix("planner-") for planner in cluster.planners]
-    for relay in EDGE_RELAYS + centers:
+    for relay in relays:
         with open(cluster.nodes[relay]["config_file"], "a") as config:
             config.write(
                 f'\n[api.tls]\nlisten_address = "127.0.0.1:{TLS_PORT}"\n'
                 f'certificate_file = "{certificate}"\nprivate_key_file = "{key}"\n'
             )
         options = []
-        if relay in centers:
+        if f"planner-{relay}" in cluster.planners:
             options = [f"--planner-socket={directory}/{relay}-planner.sock"]
             path = Path(cluster.nodes[f"planner-{relay}"]["config_file"])
             line = f'relay_socket = "{directory}/{relay}-planner.sock"'
             path.write_text(re.sub("relay_socket = .*", line, path.read_text()))
         cluster.commands[f"proxy-{relay}"] = [
             *cluster.get_namespace_prefix(relay),
-            BINARY,
+            cluster.binaries[relay],
             "proxy",
             f"--relay=tls://127.0.0.1:{TLS_PORT}",
             f"--relay-certificate={certificate}",
@@ -59,8 +58,11 @@ def start_proxies(cluster: Cluster) -> None:
         ]
         cluster.start_node(f"proxy-{relay}")
     cluster.summary["endpoints"] = {
-        name: [f"{directory}/{relay}.sock" for relay in homes]
-        for name, homes in HOMES.items()
+        name: [
+            f"{directory}/{relay}.sock" if relay in relays else socket
+            for relay, socket in zip(ALL_HOMES[name], sockets)
+        ]
+        for name, sockets in cluster.summary["endpoints"].items()
     }
     (directory / "cluster.json").write_text(json.dumps(cluster.summary))
     start_nodes()
@@ -77,7 +79,8 @@ def cut_attachment(cluster: Cluster, relay: str, fault: Fault, match: str) -> Pl
 def plan_proxy_faults(cluster: Cluster) -> Plan:
     """Fail proxies, their relays and their connections inside bursts of alarms and trips."""
     rng = random.Random(cluster.seed)
-    start_proxies(cluster)
+    centers = [planner.removeprefix("planner-") for planner in cluster.planners]
+    start_proxies(cluster, EDGE_RELAYS + centers)
     yield Fault("start the proxies", duration_s=0)
     yield None
     start_alarms(cluster)

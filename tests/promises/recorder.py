@@ -14,7 +14,7 @@ import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import Plan, apply_fault
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
-from plans import FIRST_BOOT_PLAN, GATEWAY_PLANS, PLANS
+from plans import FIRST_BOOT_PLAN, GATEWAY_PLANS, INITIAL_CLUSTER_VERSIONS, PLANS
 from record import Record, get_flow_states, list_confirmed_flows, select_events
 
 
@@ -196,7 +196,12 @@ def run_plan(cluster: Cluster, plan: Plan) -> None:
 def record_run(directory: Path, plan_name: str, seed: int, initial_binary: str) -> None:
     create_plan, planner_count = PLANS[plan_name]
     cluster = Cluster(
-        directory, planner_count, seed, initial_binary, plan_name in GATEWAY_PLANS
+        directory,
+        planner_count,
+        seed,
+        initial_binary,
+        plan_name in GATEWAY_PLANS,
+        INITIAL_CLUSTER_VERSIONS.get(plan_name),
     )
     cluster.record.append_event("clock", unix_time=time.time())
     stop = threading.Event()

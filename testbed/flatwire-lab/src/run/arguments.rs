@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use flatwire_admission::{Plan, PlanOptions, ScheduleOrigin};
 use flatwire_host_trace::HostTraces;
-use flatwire_model::DirectedLinkId;
+use flatwire_model::{ClusterVersion, DirectedLinkId};
 use flatwire_scenario::{PlanArguments, Scenario, plan_schedules, read_schedule_file};
 
 use crate::clock::read_clock_ns;
@@ -33,6 +33,9 @@ pub struct ClusterArguments {
     /// nothing and takes up to 0.5 cores for each relay, but it includes the attachment's waits in the latencies
     #[arg(long)]
     pub proxies: bool,
+    /// Start the network at this cluster version, as an earlier release would
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(ClusterVersion::LATEST.0)))]
+    pub cluster_version: Option<u32>,
     /// The options that affect schedules.
     #[command(flatten)]
     pub plan: PlanArguments,
@@ -83,6 +86,9 @@ impl ClusterArguments {
         scenario: &mut Scenario,
         default_capture_count: usize,
     ) -> anyhow::Result<ClusterOptions> {
+        if let Some(version) = self.cluster_version {
+            scenario.network.cluster_version = ClusterVersion(version);
+        }
         let traces = self.host_traces.as_deref().map(HostTraces::read).transpose()?;
         if traces.is_none() {
             scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
