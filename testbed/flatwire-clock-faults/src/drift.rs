@@ -13,7 +13,7 @@ struct Segment {
 /// The segments are double-buffered, so that a preempted writer never blocks a reader.
 pub(crate) struct Drift {
     segments: [Segment; 2],
-    generation: AtomicUsize,
+    update_count: AtomicUsize,
 }
 
 impl Drift {
@@ -25,27 +25,27 @@ impl Drift {
                 drift_ppb: AtomicI64::new(0),
             }
         }; 2];
-        Self { segments, generation: AtomicUsize::new(0) }
+        Self { segments, update_count: AtomicUsize::new(0) }
     }
 
     /// Makes the error grow by `drift_ppm` from `host_time_ns` on. Only one thread may call it.
     pub(crate) fn set_rate(&self, host_time_ns: i64, drift_ppm: f64) {
-        let generation = self.generation.load(SeqCst) + 1;
-        let segment = &self.segments[generation % 2];
+        let update_count = self.update_count.load(SeqCst) + 1;
+        let segment = &self.segments[update_count % 2];
         segment.start_ns.store(host_time_ns, SeqCst);
         segment.error_ns.store(self.compute_error_ns(host_time_ns), SeqCst);
         segment.drift_ppb.store((drift_ppm * 1e3) as i64, SeqCst);
-        self.generation.store(generation, SeqCst);
+        self.update_count.store(update_count, SeqCst);
     }
 
     pub(crate) fn compute_error_ns(&self, host_time_ns: i64) -> i64 {
         loop {
-            let generation = self.generation.load(SeqCst);
-            let segment = &self.segments[generation % 2];
+            let update_count = self.update_count.load(SeqCst);
+            let segment = &self.segments[update_count % 2];
             let elapsed_ns = (host_time_ns - segment.start_ns.load(SeqCst)) as f64;
             let drift_ns = elapsed_ns * segment.drift_ppb.load(SeqCst) as f64 * 1e-9;
             let error_ns = segment.error_ns.load(SeqCst) + drift_ns as i64;
-            if self.generation.load(SeqCst) == generation {
+            if self.update_count.load(SeqCst) == update_count {
                 return error_ns;
             }
         }

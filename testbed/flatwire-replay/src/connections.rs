@@ -81,7 +81,7 @@ impl Endpoint {
         let home = &mut self.homes[home_index];
         if home.connect_ns.replace(connect_ns).is_none() {
             context.outputs.push_back(ReplayOutput::Disconnect(home.connection));
-            home.connection.generation += 1;
+            home.connection.attempt_index += 1;
         }
     }
 

@@ -17,8 +17,8 @@ pub struct ConnectionId {
     pub endpoint: EndpointId,
     /// One of its home relays.
     pub relay: RelayId,
-    /// Increases with each attempt. Inputs for an earlier generation are ignored.
-    pub generation: u32,
+    /// Increases with each attempt. Inputs for an earlier attempt are ignored.
+    pub attempt_index: u32,
 }
 
 /// What the driver of a [`Replay`](crate::Replay) must do.
@@ -95,7 +95,7 @@ impl Endpoint {
         let endpoint = network.get_endpoint(id);
         let config = EndpointConfig::new(&endpoint.name, endpoint.home_relays.len(), is_receiver);
         let homes = endpoint.home_relays.iter().map(|&relay| Home {
-            connection: ConnectionId { endpoint: id, relay, generation: 0 },
+            connection: ConnectionId { endpoint: id, relay, attempt_index: 0 },
             connect_ns: Some(now_ns),
             failure_count: 0,
         });

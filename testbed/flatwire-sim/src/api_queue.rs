@@ -79,7 +79,7 @@ mod tests {
 
     #[test]
     fn urgent_item_overtakes_and_normal_item_ends_a_deferral() {
-        let stream = ConnectionId { endpoint: EndpointId(0), relay: RelayId(0), generation: 0 };
+        let stream = ConnectionId { endpoint: EndpointId(0), relay: RelayId(0), attempt_index: 0 };
         let mut queue = ApiQueue::new();
         queue.push_item(10, stream, Priority::Deferrable, 'a');
         queue.push_item(20, stream, Priority::Normal, 'b');

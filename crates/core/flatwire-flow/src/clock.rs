@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use flatwire_model::timing::{
-    CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, EPOCH_OFFSET_NS, PAUSE_BACKLOG_NS,
+    CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, PAUSE_BACKLOG_NS, RELAY_CLOCK_OFFSET_NS,
 };
 
 use crate::OffsetLimits;
@@ -94,7 +94,7 @@ impl ClockOffset {
 
     /// Returns whether the client may run on the relay's host, and so shares its pauses.
     pub(crate) fn is_same_clock(&self) -> bool {
-        (self.limits.lower_ns..=self.limits.upper_ns).contains(&(EPOCH_OFFSET_NS as i64))
+        (self.limits.lower_ns..=self.limits.upper_ns).contains(&(RELAY_CLOCK_OFFSET_NS as i64))
     }
 
     /// Returns the longest pause of the client's clock, if the newer `sample` proves one.
@@ -240,7 +240,7 @@ mod tests {
         assert_eq!(compute_overstatements_us(remote_ns, [300, 700]), [400, 0]);
         assert_eq!(compute_overstatements_us(remote_ns, [200, 300]), [199, 99]);
         assert_eq!(compute_overstatements_us(remote_ns, [50, 60]), [60, 50]);
-        assert_eq!(compute_overstatements_us(EPOCH_OFFSET_NS, [10, 900]), [900, 10]);
+        assert_eq!(compute_overstatements_us(RELAY_CLOCK_OFFSET_NS, [10, 900]), [900, 10]);
     }
 
     proptest! {

@@ -36,7 +36,7 @@ pub const INGRESS_ALLOWANCE_NS: u64 = NS_PER_MS;
 /// Allowance from a cell's arrival at the egress to the receiving application.
 pub const EGRESS_ALLOWANCE_NS: u64 = 2 * NS_PER_MS;
 /// A relay's clock less that of a client on its host. It exceeds every age, so that origin times are positive.
-pub const EPOCH_OFFSET_NS: u64 = 1_000_000 * NS_PER_MS;
+pub const RELAY_CLOCK_OFFSET_NS: u64 = 1_000_000 * NS_PER_MS;
 /// After a clock pause, a relay reads what its clients sent during the pause within this time.
 pub const PAUSE_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 /// Sender jitter that policing tolerates.

@@ -1,6 +1,6 @@
 //! The monotonic clock of a relay.
 
-use flatwire_model::timing::EPOCH_OFFSET_NS;
+use flatwire_model::timing::RELAY_CLOCK_OFFSET_NS;
 #[cfg(not(test))]
 pub(crate) use flatwire_sys::clock::{read_unslewed_time_ns, read_wall_time_ns, sleep_for};
 
@@ -21,7 +21,7 @@ impl RelayClock {
 
     /// Returns the current time.
     pub fn now_ns(&self) -> u64 {
-        read_unslewed_time_ns() + EPOCH_OFFSET_NS
+        read_unslewed_time_ns() + RELAY_CLOCK_OFFSET_NS
     }
 
     /// Returns this clock's time less the wall time.

@@ -35,7 +35,7 @@ pub(crate) enum ClientInput {
 
 fn to_core_id(connection: ConnectionId) -> flatwire_node::ConnectionId {
     flatwire_node::ConnectionId(
-        u64::from(connection.generation) << 32 | u64::from(connection.endpoint.0),
+        u64::from(connection.attempt_index) << 32 | u64::from(connection.endpoint.0),
     )
 }
 

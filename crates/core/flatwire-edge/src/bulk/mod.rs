@@ -7,5 +7,5 @@
 mod receiver;
 mod sender;
 
-pub(crate) use receiver::{BulkReceiver, PacketKey};
+pub(crate) use receiver::BulkReceiver;
 pub(crate) use sender::{BulkRoute, BulkSender};

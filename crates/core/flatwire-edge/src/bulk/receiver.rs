@@ -11,9 +11,8 @@ use rustc_hash::FxHashMap;
 
 use crate::context::{Client, Context};
 use crate::describe::get_endpoint_name;
-use crate::egress::Egress;
+use crate::egress::{Egress, PacketKey};
 use crate::envelope::Fragment;
-use crate::keys::ReceiveKeyId;
 use crate::{ConnectionId, EdgeOutput};
 
 /// Most records that wait to be opened. Further ones are dropped.
@@ -21,15 +20,6 @@ const MAX_RECORD_COUNT: usize = 1_024;
 /// An incomplete packet is dropped once this many later ones have begun.
 const MAX_PARTIAL_COUNT: usize = 1_024;
 const MAX_FRAGMENT_COUNT: usize = MAX_PACKET_BYTES.div_ceil(FRAGMENT_BYTES);
-
-/// Identifies a packet. A restarted ingress repeats its sequence numbers, but with another key.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct PacketKey {
-    pub key_id: ReceiveKeyId,
-    pub sequence: u64,
-    pub source: EndpointId,
-    pub destination: EndpointId,
-}
 
 struct PartialPacket {
     bytes: Vec<u8>,

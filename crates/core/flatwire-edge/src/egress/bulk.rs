@@ -1,11 +1,11 @@
 //! Opens the fragments of bulk packets.
 
-use flatwire_model::RecordBody;
+use flatwire_model::{EndpointId, RecordBody};
 
 use super::Egress;
-use crate::bulk::PacketKey;
 use crate::context::Context;
 use crate::envelope::{Fragment, RecordKind};
+use crate::keys::ReceiveKeyId;
 
 impl Egress {
     /// Returns the content of a bulk record's `body`, if that is authentic and new.
@@ -27,4 +27,13 @@ impl Egress {
         (header.kind == RecordKind::Bulk && context.keys.record_nonce(now_ns, key_id, &header))
             .then_some((key, header.fragment, payload))
     }
+}
+
+/// Identifies a packet. A restarted ingress repeats its sequence numbers, but with another key.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct PacketKey {
+    pub key_id: ReceiveKeyId,
+    pub sequence: u64,
+    pub source: EndpointId,
+    pub destination: EndpointId,
 }

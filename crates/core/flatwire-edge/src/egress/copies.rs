@@ -3,38 +3,13 @@
 use flatwire_flow::api::{SESSION_RADIUS, Verdict};
 use flatwire_model::{EndpointId, Grant, NS_PER_MS};
 
-use super::inline_map::InlineMap;
+use super::copy_state::CopyState;
 use super::table::{EgressFlow, MessageKey};
 use super::{Egress, Timer};
 use crate::context::Context;
 
 /// How long after an acknowledgement the booked copy may arrive and make a further receipt unnecessary.
 const BOOKED_WAIT_NS: u64 = 50 * NS_PER_MS;
-
-/// Which kinds of records have supplied one flow's messages to one destination.
-#[derive(Default)]
-pub(super) struct CopyState {
-    /// Whether a spare copy has ever arrived.
-    pub has_copies: bool,
-    /// The sequence number of the latest fragment from a booked route.
-    pub booked_sequence: u64,
-    /// The number of sources with a booked route at the latest count.
-    booked_source_count: usize,
-    /// The latest message that was acknowledged before a booked route supplied it.
-    early_sequence: Option<u64>,
-    /// The value of `early_sequence` when a source last got a booked route. That source may lack
-    /// the receipts up to it.
-    transition_sequence: Option<u64>,
-}
-
-#[derive(Default)]
-pub(super) struct CopyStates(InlineMap<EndpointId, CopyState>);
-
-impl CopyStates {
-    pub(super) fn get_state_mut(&mut self, destination: EndpointId) -> &mut CopyState {
-        self.0.get_or_insert_with(destination, CopyState::default)
-    }
-}
 
 /// Returns whether `sequence` is `reference` or an earlier message of the same session.
 fn is_at_or_before(sequence: u64, reference: u64) -> bool {

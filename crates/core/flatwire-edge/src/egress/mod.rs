@@ -3,6 +3,7 @@
 mod advertisements;
 mod bulk;
 mod copies;
+mod copy_state;
 mod finished;
 mod inline_map;
 mod message;
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::advertisements::Advertisements;
+pub(crate) use self::bulk::PacketKey;
 use self::copies::has_several_paths;
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};

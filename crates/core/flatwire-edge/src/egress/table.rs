@@ -12,7 +12,7 @@ use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, Network, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::copies::CopyStates;
+use super::copy_state::CopyStates;
 use super::finished::FinishedMessages;
 use super::inline_map::InlineMap;
 use super::message::EgressMessage;

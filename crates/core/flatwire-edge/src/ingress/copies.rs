@@ -2,13 +2,13 @@
 
 use flatwire_flow::api::Message;
 use flatwire_model::{
-    CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, NS_PER_MS, OutboundRecord,
-    Protection, RelayId, Route, TokenBucket, assess_leg,
+    CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, NS_PER_MS, OutboundRecord, RelayId,
+    Route, TokenBucket, assess_leg,
 };
 use smallvec::SmallVec;
 
 use super::route::iter_fragments;
-use super::summary::GrantSummary;
+use super::summary::{GrantSummary, iter_unrouted_egresses};
 use crate::EdgeOutput;
 use crate::context::Context;
 use crate::envelope::RecordKind;
@@ -84,18 +84,6 @@ pub(super) fn select_copies(
         }));
     }
     copies
-}
-
-/// Iterates over the homes of the destination of `leg`, if no route to it starts at this relay. An
-/// unprotected flow has none, since only one of those homes may know it.
-pub(super) fn iter_unrouted_egresses(
-    context: &Context,
-    grant: &Grant,
-    leg: &Leg,
-) -> impl Iterator<Item = RelayId> + Clone {
-    let is_unrouted = grant.spec.protection != Protection::None
-        && leg.routes.iter().all(|route| route.ingress != context.relay);
-    context.get_home_relays(leg.destination).iter().copied().filter(move |_| is_unrouted)
 }
 
 fn can_send_copy(context: &Context, egress: RelayId) -> bool {

@@ -11,7 +11,7 @@ use flatwire_model::{
 };
 use smallvec::SmallVec;
 
-use super::summary::GrantSummary;
+use super::summary::{GrantSummary, iter_local_routes};
 use crate::EdgeOutput;
 use crate::context::Context;
 use crate::envelope::{Fragment, PredecessorCode, RecordKind};
@@ -194,20 +194,6 @@ pub(super) fn iter_fragments(
         };
         (fragment, range)
     })
-}
-
-/// Iterates over the leg index, route index and route of the routes that start at `relay`.
-pub(super) fn iter_local_routes(
-    relay: flatwire_model::RelayId,
-    grant: &Grant,
-) -> impl Iterator<Item = (usize, usize, &Route)> {
-    let routes = grant.legs.iter().enumerate().flat_map(|(leg_index, leg)| {
-        leg.routes
-            .iter()
-            .enumerate()
-            .map(move |(route_index, route)| (leg_index, route_index, route))
-    });
-    routes.filter(move |(_, _, route)| route.ingress == relay && !route.paths.is_empty())
 }
 
 fn build_hop_entries(network: &Network, path: &Path) -> Option<ArrayVec<HopEntry, MAX_HOP_COUNT>> {

@@ -1,11 +1,9 @@
 //! The part of a grant that the message path reads.
 
 use flatwire_model::envelope::compute_max_timestamped_bytes;
-use flatwire_model::{FlowId, Grant, RelayId};
+use flatwire_model::{FlowId, Grant, Leg, Protection, RelayId, Route};
 use smallvec::SmallVec;
 
-use super::copies::iter_unrouted_egresses;
-use super::route::iter_local_routes;
 use crate::context::Context;
 use crate::identity::FlowIdentity;
 
@@ -64,4 +62,30 @@ impl GrantSummary {
             self.routes.iter().enumerate().filter(|&(_, &(index, relay))| is_match(index, relay));
         routes.fold(0, |mask, (index, _)| mask | 1 << index)
     }
+}
+
+/// Iterates over the leg index, route index and route of the routes that start at `relay`.
+pub(super) fn iter_local_routes(
+    relay: RelayId,
+    grant: &Grant,
+) -> impl Iterator<Item = (usize, usize, &Route)> {
+    let routes = grant.legs.iter().enumerate().flat_map(|(leg_index, leg)| {
+        leg.routes
+            .iter()
+            .enumerate()
+            .map(move |(route_index, route)| (leg_index, route_index, route))
+    });
+    routes.filter(move |(_, _, route)| route.ingress == relay && !route.paths.is_empty())
+}
+
+/// Iterates over the homes of the destination of `leg`, if no route to it starts at this relay. An
+/// unprotected flow has none, since only one of those homes may know it.
+pub(super) fn iter_unrouted_egresses(
+    context: &Context,
+    grant: &Grant,
+    leg: &Leg,
+) -> impl Iterator<Item = RelayId> + Clone {
+    let is_unrouted = grant.spec.protection != Protection::None
+        && leg.routes.iter().all(|route| route.ingress != context.relay);
+    context.get_home_relays(leg.destination).iter().copied().filter(move |_| is_unrouted)
 }

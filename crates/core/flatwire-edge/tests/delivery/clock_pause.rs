@@ -2,7 +2,7 @@
 
 use flatwire_flow::Bytes;
 use flatwire_flow::api::Rejection;
-use flatwire_model::timing::{EPOCH_OFFSET_NS, PAUSE_BACKLOG_NS};
+use flatwire_model::timing::{PAUSE_BACKLOG_NS, RELAY_CLOCK_OFFSET_NS};
 use flatwire_model::{AgeExcess, ClockPause, Grant, NS_PER_MS};
 
 use crate::harness::*;
@@ -125,8 +125,9 @@ fn start_with_receiver_on_relay_host() -> Harness {
     let grant = build_grant("source", vec![("local_sink", vec![build_route(&[&[0]])])]);
     let mut harness = Harness::start(grant);
     // This receiver reads the clock of the relay's host. No clock advances during the pause.
-    harness.relays[0].offset_ns += EPOCH_OFFSET_NS;
-    harness.clients[RECEIVER].start_ns = EPOCH_OFFSET_NS.wrapping_sub(harness.relays[0].offset_ns);
+    harness.relays[0].offset_ns += RELAY_CLOCK_OFFSET_NS;
+    harness.clients[RECEIVER].start_ns =
+        RELAY_CLOCK_OFFSET_NS.wrapping_sub(harness.relays[0].offset_ns);
     harness.disconnect(RECEIVER, 0);
     harness.reconnect(RECEIVER, 0);
     harness.run_ms(2_000);

@@ -129,3 +129,12 @@ pub struct Delivery {
     /// The sender's bytes.
     pub payload: Bytes,
 }
+
+/// A sender session that [`resume_sessions`](super::EndpointCore::resume_sessions) has activated.
+#[derive(Debug)]
+pub struct ResumedSession {
+    /// Its `flow` is the session's handle.
+    pub info: Arc<FlowInfo>,
+    /// The sequence number and payload of each inherited message. Its outcomes follow as events.
+    pub unresolved_messages: Vec<(u64, Bytes)>,
+}

@@ -15,6 +15,7 @@ mod receiver;
 mod sender;
 mod session;
 mod snapshot;
+mod snapshot_mapping;
 
 use std::sync::Arc;
 
@@ -31,7 +32,7 @@ use self::operation::Operations;
 use self::rank::RankClock;
 use self::receiver::Receiver;
 use self::sender::Sender;
-pub use self::snapshot::{ResumedSession, SessionSnapshot};
+pub use self::snapshot::SessionSnapshot;
 use crate::api::{ClientRequest, FlowInfo, FlowOperation, Rejection, RequestId, SessionKind};
 use crate::probe::CircuitReport;
 

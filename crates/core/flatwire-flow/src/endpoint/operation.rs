@@ -288,7 +288,7 @@ impl Operations {
                 }
             }
             OperationReply::Closed { was_open } => {
-                // The session's generation was closed earlier, and the name may be open again.
+                // The session's flow was closed earlier, and the name may be open again.
                 if let FlowOperation::Put(FlowPut { change: FlowChange::Close(flow), .. }) =
                     &mut operation.operation
                     && !was_open

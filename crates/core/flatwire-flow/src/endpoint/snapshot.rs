@@ -7,16 +7,13 @@
 //! P3 holds because only one core runs the session at any time. The export ends it in the first core,
 //! whether or not the snapshot arrives, and the caller must resume a snapshot at most once.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::driver::Startup;
 use super::receiver::{Receiver, ReceiverSnapshot};
 use super::sender::SenderSnapshot;
-use super::{EndpointCore, EndpointOutput, MAX_HOME_COUNT};
-use crate::api::FlowInfo;
+use super::snapshot_mapping::SnapshotMapping;
+use super::{EndpointCore, EndpointOutput, MAX_HOME_COUNT, ResumedSession};
 use crate::clock::ClockShift;
 
 /// The receiver session and the active sender sessions of a core. Its instants are on that core's clock.
@@ -35,31 +32,6 @@ impl SessionSnapshot {
     /// Iterates over the sequence numbers of the messages whose outcomes go to the next core.
     pub fn iter_unresolved_sequences(&self) -> impl Iterator<Item = u64> {
         self.senders.iter().flat_map(|sender| &sender.messages).map(|message| message.sequence)
-    }
-}
-
-/// A sender session that [`EndpointCore::resume_sessions`] has activated.
-#[derive(Debug)]
-pub struct ResumedSession {
-    /// Its `flow` is the session's handle.
-    pub info: Arc<FlowInfo>,
-    /// The sequence number and payload of each inherited message. Its outcomes follow as events.
-    pub unresolved_messages: Vec<(u64, Bytes)>,
-}
-
-/// Converts the instants and the home indices of a snapshot.
-#[derive(Clone, Copy)]
-pub(super) struct SnapshotMapping {
-    pub shift: ClockShift,
-    has_swapped_homes: bool,
-}
-
-impl SnapshotMapping {
-    pub(crate) fn reorder_homes<T>(self, mut homes: [T; MAX_HOME_COUNT]) -> [T; MAX_HOME_COUNT] {
-        if self.has_swapped_homes {
-            homes.reverse();
-        }
-        homes
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
 
-use flatwire_model::timing::{EPOCH_OFFSET_NS, SEND_JITTER_NS};
+use flatwire_model::timing::{RELAY_CLOCK_OFFSET_NS, SEND_JITTER_NS};
 use flatwire_model::{NS_PER_MS, NS_PER_S, PortIndex, Schedule};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -47,12 +47,14 @@ impl Host {
             if self.resume_ns[PRIMARY] <= self.resume_ns[STANDBY] { PRIMARY } else { STANDBY };
         let runner = &mut self.runners[index];
         // A step holds the lock, so the other thread's step starts after it.
-        advance_time(self.resume_ns[index].saturating_sub(runner.clock.now_ns() - EPOCH_OFFSET_NS));
+        advance_time(
+            self.resume_ns[index].saturating_sub(runner.clock.now_ns() - RELAY_CLOCK_OFFSET_NS),
+        );
         let end_ns = match runner.advance_worker() {
             Wait::Sleep(time_ns) => time_ns + WAKE_LATENCY_NS,
             Wait::Spin(time_ns) | Wait::SpinOrRead(time_ns) => time_ns,
         };
-        self.resume_ns[index] = end_ns.max(runner.clock.now_ns()) - EPOCH_OFFSET_NS;
+        self.resume_ns[index] = end_ns.max(runner.clock.now_ns()) - RELAY_CLOCK_OFFSET_NS;
         self.standby_step_count += u64::from(index == STANDBY);
     }
 

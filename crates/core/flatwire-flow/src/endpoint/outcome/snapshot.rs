@@ -8,7 +8,7 @@ use super::{Attempt, Outcomes, Outstanding};
 use crate::api::{AdvertisedReceiver, FlowInfo, Message};
 use crate::endpoint::MAX_HOME_COUNT;
 use crate::endpoint::session::Session;
-use crate::endpoint::snapshot::SnapshotMapping;
+use crate::endpoint::snapshot_mapping::SnapshotMapping;
 
 /// The fields of an [`Outstanding`] and its [`Message`]. It has no outcomes, since the homes repeat their receipts.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::endpoint::home::Context;
 use crate::endpoint::outcome::MessageSnapshot;
 use crate::endpoint::rank::LocalRank;
 use crate::endpoint::session::{Phase, Session};
-use crate::endpoint::snapshot::SnapshotMapping;
+use crate::endpoint::snapshot_mapping::SnapshotMapping;
 use crate::endpoint::{MAX_HOME_COUNT, ResumedSession};
 
 #[derive(Debug, Serialize, Deserialize)]
