@@ -98,6 +98,9 @@ impl RelayCore {
                 self.links.entry(port).or_default().0 = state;
                 self.control.handle_link_state(now_ns, port, state.is_in_service());
             }
+            ForwarderEvent::SlowLink { port, is_only_slow } => {
+                self.control.handle_slow_link(port, is_only_slow)
+            }
             ForwarderEvent::Statistics { port, statistics } => {
                 self.links.entry(port).or_default().1 = statistics
             }

@@ -41,6 +41,9 @@ pub enum ForwarderEvent {
     KeyExchange(KeyExchangeEvent),
     /// The state of a link changed. Every link starts as [`LinkState::Connecting`].
     LinkState { port: PortIndex, state: LinkState },
+    /// Whether the link, while it is out of service, only exceeds its latency by some tens of milliseconds.
+    /// It then still suits control records. Every link starts with `false`.
+    SlowLink { port: PortIndex, is_only_slow: bool },
     /// The relay's clock was stopped. No origin of a [`Self::Record`] allows for that.
     /// A pause of unknown length is reported as at least the largest bound of a flow.
     ClockPause(ClockPause),

@@ -3,6 +3,7 @@
 //! All timers run on the link's active time, which stands still while this relay is stalled: a
 //! relay that resumes has no evidence against its neighbors.
 
+use flatwire_model::timing::compute_status_interval_ns;
 use flatwire_model::{NS_PER_MS, NS_PER_S, Schedule};
 
 use crate::LinkState;
@@ -12,6 +13,16 @@ const MIN_SILENCE_TIMEOUT_NS: u64 = 100 * NS_PER_MS;
 const SILENCE_TIMEOUT_PERIODS: u64 = 8;
 /// How long every cell must exceed the latency limit to take a link out of service.
 const HIGH_LATENCY_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
+/// A link with high latency still suits control records while one of this many statuses shows a short round trip.
+const ROUND_TRIP_STATUS_COUNT: u64 = 6;
+/// The most by which a short round trip exceeds the declared one.
+const MAX_ROUND_TRIP_EXCESS_NS: u64 = 50 * NS_PER_MS;
+/// A slot that is this late shows a stall of its host.
+const MIN_STALL_NS: u64 = 20 * NS_PER_MS;
+/// A link that recovers within this time of a stall has probably failed because of it.
+const STALL_EFFECT_NS: u64 = 200 * NS_PER_MS;
+/// Such a link has no fault of its own, and its endpoints get no protected flow until it returns.
+const MAX_STALL_HOLD_DOWN_NS: u64 = 100 * NS_PER_MS;
 const MIN_HOLD_DOWN_NS: u64 = 50 * NS_PER_MS;
 const MAX_HOLD_DOWN_NS: u64 = 1_600 * NS_PER_MS;
 /// Time in service after which the hold-down returns to its minimum.
@@ -40,6 +51,10 @@ pub(crate) struct LinkHealth {
     /// For how long cells have arrived since the latest timely one. Silence does not count.
     delayed_ns: u64,
     has_timely_cell: bool,
+    /// Whether the latest failure was [`LinkState::HighLatency`].
+    is_latency_failure: bool,
+    short_round_trip_end_ns: u64,
+    stall_effect_end_ns: u64,
     /// Doubles with each failure; zero until the first.
     hold_down_ns: u64,
     loss_window_start_ns: u64,
@@ -52,6 +67,27 @@ impl LinkHealth {
     pub(crate) fn advance_time(&mut self, elapsed_ns: u64) {
         self.step_ns = elapsed_ns;
         self.active_ns += elapsed_ns;
+    }
+
+    /// Notes that either end has sent a slot `lateness_ns` after its time.
+    pub(crate) fn record_lateness(&mut self, lateness_ns: u64) {
+        if lateness_ns >= MIN_STALL_NS {
+            self.stall_effect_end_ns = self.active_ns + STALL_EFFECT_NS;
+        }
+    }
+
+    /// Notes a status that acknowledges a cell `excess_ns` later than the declared latency allows. The
+    /// neighbor sends on `schedule`.
+    pub(crate) fn record_round_trip(&mut self, schedule: Schedule, excess_ns: u64) {
+        if excess_ns <= MAX_ROUND_TRIP_EXCESS_NS {
+            self.short_round_trip_end_ns =
+                self.active_ns + ROUND_TRIP_STATUS_COUNT * compute_status_interval_ns(schedule);
+        }
+    }
+
+    /// Returns whether the link's latest failure is a delay that matters little to control records.
+    pub(crate) fn is_only_slow(&self) -> bool {
+        self.is_latency_failure && self.active_ns < self.short_round_trip_end_ns
     }
 
     /// Notes a fresh, authentic cell of `schedule` that follows `lost_count` missing ones.
@@ -121,6 +157,12 @@ impl LinkHealth {
         if was_in_service {
             let doubled_ns = if state_age_ns < STABLE_NS { 2 * self.hold_down_ns } else { 0 };
             self.hold_down_ns = doubled_ns.clamp(MIN_HOLD_DOWN_NS, MAX_HOLD_DOWN_NS);
+        }
+        if state == LinkState::HoldDown && self.active_ns < self.stall_effect_end_ns {
+            self.hold_down_ns = self.hold_down_ns.min(MAX_STALL_HOLD_DOWN_NS);
+        }
+        if !matches!(state, LinkState::HoldDown | LinkState::InService) {
+            self.is_latency_failure = state == LinkState::HighLatency;
         }
         self.state = state;
         self.state_changed_ns = self.active_ns;

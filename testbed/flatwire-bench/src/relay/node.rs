@@ -85,6 +85,7 @@ impl Node {
                 }
                 ForwarderEvent::Record(_)
                 | ForwarderEvent::LinkState { .. }
+                | ForwarderEvent::SlowLink { .. }
                 | ForwarderEvent::ClockPause(_) => {}
             }
         }

@@ -94,6 +94,11 @@ impl RelayControl {
         }
     }
 
+    /// Records whether the link on `port`, while it is out of service, still suits the planners' datagrams.
+    pub fn handle_slow_link(&mut self, port: PortIndex, is_only_slow: bool) {
+        self.router.handle_slow_link(port, is_only_slow);
+    }
+
     /// Reports that this relay may have resumed from a snapshot of its memory, which would have rolled
     /// its planners' watermarks back with their disks. A running planner sends its own again.
     pub fn discard_watermarks(&mut self) {

@@ -10,7 +10,8 @@ use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId}
 
 use super::adjacency::{Adjacency, Confirmation};
 use super::wire::{
-    Advertisement, BootTag, FloodPacket, LinkDigest, NeighborState, compute_link_digest,
+    Advertisement, BootTag, FloodPacket, LinkDigest, NeighborState, SLOW_PORT_SHIFT,
+    compute_link_digest,
 };
 
 /// After boot, links have this long to enter service before they are advertised as down, and
@@ -30,6 +31,8 @@ pub(crate) struct Flood {
     database: BTreeMap<RelayId, Advertisement>,
     /// One entry for each port that is in service.
     adjacencies: BTreeMap<PortIndex, Adjacency>,
+    /// The mask of the ports whose links, while they are out of service, are only slow.
+    slow_ports: u64,
     /// The end of the boot delay, until it has passed.
     boot_end_ns: Option<u64>,
     is_registered: bool,
@@ -48,6 +51,7 @@ impl Flood {
             restarted_relays: BTreeMap::new(),
             database: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
+            slow_ports: 0,
             boot_end_ns: Some(now_ns + BOOT_DELAY_NS),
             is_registered: false,
             is_origination_due: true,
@@ -82,6 +86,12 @@ impl Flood {
             self.next_origination_ns =
                 self.next_origination_ns.min(now_ns + MIN_ORIGINATION_INTERVAL_NS);
         }
+    }
+
+    pub(crate) fn handle_slow_link(&mut self, port: PortIndex, is_only_slow: bool) {
+        let index = port.to_index();
+        self.slow_ports = self.slow_ports & !(1 << index) | u64::from(is_only_slow) << index;
+        self.is_origination_due = true;
     }
 
     /// Returns whether no local link is in service.
@@ -230,6 +240,22 @@ impl Flood {
         links
     }
 
+    /// Returns the links that are out of service for more than being slow, in increasing order.
+    pub(crate) fn compute_failed_links(&self, network: &Network) -> Vec<LinkId> {
+        let remote_ports = self.database.iter().map(|(&origin, entry)| {
+            let has_slow_ports = has_slow_port_bits(network, origin);
+            let slow_ports = if has_slow_ports { entry.down_ports >> SLOW_PORT_SHIFT } else { 0 };
+            (origin, entry.down_ports & !slow_ports)
+        });
+        let local_ports = (self.relay, self.compute_down_ports(network) & !self.slow_ports);
+        let mut links: Vec<LinkId> = (remote_ports.chain([local_ports]))
+            .flat_map(|(origin, ports)| iter_port_links(network, origin, ports))
+            .collect();
+        links.sort_unstable();
+        links.dedup();
+        links
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.adjacencies.values().map(Adjacency::poll_timeout);
         crate::find_earliest(
@@ -252,9 +278,12 @@ impl Flood {
         if self.is_origination_due && now_ns >= self.next_origination_ns {
             self.is_origination_due = false;
             let stored = self.database.get(&self.relay).copied().unwrap_or_default();
-            let down_ports = self.select_ports(network, |adjacency| {
+            let mut down_ports = self.select_ports(network, |adjacency| {
                 adjacency.is_none_or(|adjacency| adjacency.confirmation == Confirmation::Pending)
             });
+            if has_slow_port_bits(network, self.relay) {
+                down_ports |= (down_ports & self.slow_ports) << SLOW_PORT_SHIFT;
+            }
             let current =
                 Advertisement { down_ports, is_starting, boot_tag: self.boot_tag, ..stored };
             if current != stored {
@@ -288,6 +317,10 @@ impl Flood {
             }
         }
     }
+}
+
+fn has_slow_port_bits(network: &Network, relay: RelayId) -> bool {
+    network.relays.get(relay.to_index()).is_some_and(|relay| relay.ports.len() <= SLOW_PORT_SHIFT)
 }
 
 fn compute_port_digest(network: &Network, relay: RelayId, port: PortIndex) -> LinkDigest {

@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use flatwire_model::{
-    ControlDatagram, ControlPriority, LinkId, NS_PER_MS, Network, OutboundRecord, PortIndex,
-    RelayId, TokenBucket,
+    ControlDatagram, ControlPriority, LinkId, NS_PER_MS, Network, NodeId, OutboundRecord,
+    PortIndex, RelayId, TokenBucket,
 };
 
 use self::flood::{Flood, iter_port_links};
@@ -35,6 +35,10 @@ pub(crate) struct Router {
     network: Arc<Network>,
     flood: Flood,
     routes: Routes,
+    /// The first choice to and from a planner, which keeps links that are only slow. Schedules provide for a
+    /// storm's setups only on the usual routes, and a detour would queue them for longer
+    /// (journal/control-on-contended-hosts.md).
+    planner_routes: Routes,
     down_links: Arc<[LinkId]>,
     starting_relays: Arc<[RelayId]>,
     next_report_ns: u64,
@@ -49,6 +53,7 @@ impl Router {
             flood: Flood::new(now_ns, relay, to_boot_tag(boot_id), &network),
             network,
             routes: Routes::new(relay, Vec::new()),
+            planner_routes: Routes::new(relay, Vec::new()),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             next_report_ns: 0,
@@ -63,6 +68,11 @@ impl Router {
     pub(crate) fn handle_link_state(&mut self, now_ns: u64, port: PortIndex, is_in_service: bool) {
         self.flood.handle_link_state(now_ns, &self.network, port, is_in_service);
         self.reset_routes();
+    }
+
+    pub(crate) fn handle_slow_link(&mut self, port: PortIndex, is_only_slow: bool) {
+        self.flood.handle_slow_link(port, is_only_slow);
+        self.update_planner_routes();
     }
 
     pub(crate) fn is_isolated(&self) -> bool {
@@ -100,6 +110,16 @@ impl Router {
         let local_links = iter_port_links(&self.network, self.relay, down_ports);
         self.routes =
             Routes::new(self.relay, local_links.chain(self.down_links.iter().copied()).collect());
+        self.planner_routes =
+            Routes::new(self.relay, self.flood.compute_failed_links(&self.network));
+    }
+
+    /// Keeps the cached routes unless the failed links have changed.
+    fn update_planner_routes(&mut self) {
+        let failed_links = self.flood.compute_failed_links(&self.network);
+        if failed_links != self.planner_routes.get_down_links() {
+            self.planner_routes = Routes::new(self.relay, failed_links);
+        }
     }
 
     /// Returns the record that carries `datagram` to `host`, or `None` if there is no path.
@@ -114,11 +134,12 @@ impl Router {
         let is_available = priority == ControlPriority::Consensus
             || self.routes.is_cached(host, route_index)
             || self.search_limit.try_take_token(now_ns);
-        let path = self.routes.find_path(
-            &self.network,
-            host,
-            if is_available { route_index } else { 0 },
-        )?;
+        let route_index = if is_available { route_index } else { 0 };
+        let routes = match (datagram.source, datagram.destination, route_index) {
+            (NodeId::Planner(_), _, 0) | (_, NodeId::Planner(_), 0) => &mut self.planner_routes,
+            _ => &mut self.routes,
+        };
+        let path = routes.find_path(&self.network, host, route_index)?;
         Some(OutboundRecord::Control { path, priority, body: wire::encode_datagram(datagram)? })
     }
 
@@ -154,6 +175,7 @@ impl Router {
         }
         let down_links: Arc<[LinkId]> = self.flood.compute_down_links(&self.network).into();
         if down_links == self.down_links {
+            self.update_planner_routes();
             return None;
         }
         let previous_links = std::mem::replace(&mut self.down_links, down_links.clone());

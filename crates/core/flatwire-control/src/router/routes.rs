@@ -42,6 +42,10 @@ impl Routes {
         }
     }
 
+    pub(crate) fn get_down_links(&self) -> &[LinkId] {
+        &self.down_links
+    }
+
     /// Returns whether [`Self::find_path`] needs no search specific to `destination`.
     pub(crate) fn is_cached(&self, destination: RelayId, route_index: usize) -> bool {
         route_index == 0 || self.alternatives.contains_key(&(destination, route_index))

@@ -9,6 +9,8 @@ use crate::messages::{decode, encode};
 
 /// Most bytes of a [`FloodPacket::Update`] that are not advertisements.
 pub(crate) const UPDATE_HEADER_BYTES: usize = 25;
+/// See [`Advertisement::down_ports`].
+pub(crate) const SLOW_PORT_SHIFT: usize = 32;
 /// Addresses from this value on are planners.
 const FIRST_PLANNER_ADDRESS: u16 = 0xff00;
 
@@ -45,7 +47,9 @@ pub(crate) fn compute_link_digest<'a>(
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Advertisement {
     pub sequence_number: u64,
-    /// Bit `i` is set if the link on port `i` is out of service.
+    /// Bit `i` is set if the link on port `i` is out of service. On a relay with at most
+    /// [`SLOW_PORT_SHIFT`] ports, bit `SLOW_PORT_SHIFT + i` is also set if that link is only slow. Release
+    /// 0.11.0 passes such bits on, and ignores them.
     pub down_ports: u64,
     /// Whether the relay forwards but cannot deliver messages yet.
     pub is_starting: bool,

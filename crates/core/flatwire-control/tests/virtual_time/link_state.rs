@@ -2,9 +2,9 @@
 
 use flatwire_control::messages::{PlannerReply, PlannerRequest, decode, encode};
 use flatwire_control::{EdgeInput, KeyEvent, TransportEvent};
-use flatwire_model::{LinkId, PortIndex, RelayId};
+use flatwire_model::{ControlPriority, LinkId, PortIndex, RelayId};
 
-use crate::grid::{Grid, to_node};
+use crate::grid::{Grid, PLANNERS, to_node};
 
 fn assert_down_links(grid: &Grid, expected: &[LinkId]) {
     for relay in grid.relays.iter().flatten() {
@@ -166,4 +166,31 @@ fn cut_off_relay_learns_of_a_restart_before_its_links_are_up() {
         later.iter().any(|input| matches!(input, EdgeInput::Key(KeyEvent::SendKeySelected { .. })))
     );
     assert_down_links(&grid, &[]);
+}
+
+#[test]
+fn datagrams_of_planners_keep_a_link_that_is_only_slow() {
+    let mut grid = Grid::new(2, 3, 100_000_000);
+    let network = grid.network.clone();
+    let direction = network.find_direction(RelayId(1), RelayId(2)).unwrap();
+    let (port, arrival_port) =
+        (network.get_port(direction), network.get_port(direction.to_reverse()));
+    for is_only_slow in [true, false, true] {
+        let now_ns = grid.now_ns;
+        grid.get_relay(1).handle_slow_link(port, is_only_slow);
+        grid.get_relay(1).handle_link_state(now_ns, port, false);
+        grid.run_for_ms(500);
+        assert_down_links(&grid, &[direction.to_link()]);
+        grid.delivered_packets.clear();
+        grid.send_to_relay(0, 2, b"receipt");
+        let priority = ControlPriority::Consensus;
+        grid.planners[0].send_notification(grid.now_ns, PLANNERS[2], priority, vec![1], u64::MAX);
+        grid.run_for_ms(50);
+        let uses_link = |priority| {
+            let mut packets = grid.delivered_packets.iter();
+            let packet = packets.find(|packet| packet.relay == 2 && packet.priority == priority);
+            packet.unwrap().port == arrival_port
+        };
+        assert_eq!([priority, ControlPriority::Receipt].map(uses_link), [is_only_slow, false]);
+    }
 }

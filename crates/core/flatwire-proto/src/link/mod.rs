@@ -53,6 +53,8 @@ pub(crate) struct Link {
     /// other parts to the ages of arriving records.
     unmeasured_pauses: ClockPauses,
     health: LinkHealth,
+    /// The value of the latest [`ForwarderEvent::SlowLink`].
+    is_only_slow: bool,
     reassemblers: [Reassembler; Stream::ALL.len()],
     peer_boot_id: Option<u64>,
     /// `None` until the first cell from the neighbor's present run.
@@ -87,6 +89,7 @@ impl Link {
             handshake_replays: HandshakeReplayFilter::default(),
             backlog: Backlog::default(),
             unmeasured_pauses: clock_pauses,
+            is_only_slow: false,
             health: LinkHealth::default(),
             reassemblers: Default::default(),
             peer_boot_id: None,
@@ -217,6 +220,12 @@ impl Link {
         };
         let state = self.health.update_state(failure);
         // If the event queue is full, the next slot reports the state.
+        let is_only_slow = self.health.is_only_slow();
+        if is_only_slow != self.is_only_slow
+            && events.push_event(ForwarderEvent::SlowLink { port: self.port, is_only_slow })
+        {
+            self.is_only_slow = is_only_slow;
+        }
         if state != self.statistics.state
             && events.push_event(ForwarderEvent::LinkState { port: self.port, state })
         {

@@ -148,6 +148,7 @@ impl Link {
         self.statistics.received_cells += 1;
         self.backlog.record_cell();
         self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
+        self.health.record_lateness(send_delay_ns);
         self.health.record_cell(schedule, lost_count, verdict.is_timely);
         Ok(slot_time_ns)
     }
@@ -213,6 +214,17 @@ impl Link {
                 Record::Link { body } => match LinkMessage::decode(body)? {
                     LinkMessage::Status(status) => {
                         peer.handle_status(status, start_ns);
+                        let Schedule { cells_per_slot, .. } = self.config.schedule;
+                        let cell_count = self
+                            .clock
+                            .next_cell_index()
+                            .saturating_sub(status.acknowledged_cell_index);
+                        let round_trip_ns = (cell_count / u64::from(cells_per_slot))
+                            .saturating_mul(self.config.schedule.period_ns());
+                        self.health.record_round_trip(
+                            peer.schedule,
+                            round_trip_ns.saturating_sub(self.config.compute_reply_time_ns()),
+                        );
                         self.queue.acknowledge_cells(status.acknowledged_cell_index);
                     }
                     LinkMessage::Retransmit(cells) => self.queue.retransmit_cells(cells),

@@ -70,6 +70,7 @@ impl Link {
 
     /// Counts a slot whose lateness turned out to be `lateness_ns` instead of `counted_ns`.
     pub(crate) fn record_lateness(&mut self, counted_ns: u64, lateness_ns: u64) {
+        self.health.record_lateness(lateness_ns);
         let is_newly_late = counted_ns <= SEND_JITTER_NS && lateness_ns > SEND_JITTER_NS;
         self.statistics.late_slots += u64::from(is_newly_late);
         self.statistics.max_lateness_ns = self.statistics.max_lateness_ns.max(lateness_ns);

@@ -81,6 +81,8 @@ pub(crate) struct Node {
     pub control_records: Vec<(ControlPriority, RecordBody)>,
     pub bulk_records: Vec<RecordBody>,
     pub state_changes: Vec<(u64, LinkState)>,
+    /// The value of the latest `SlowLink` event of any port.
+    pub is_only_slow: bool,
     /// The real time spent in `handle_cell` and in `fill_slot`, for `examples/copy_cost.rs`.
     pub busy_ns: [u64; 2],
 }
@@ -321,6 +323,7 @@ impl Harness {
             control_records: Vec::new(),
             bulk_records: Vec::new(),
             state_changes: Vec::new(),
+            is_only_slow: false,
             busy_ns: [0; 2],
         }
     }
@@ -401,6 +404,7 @@ impl Harness {
         while let Some(event) = node.forwarder.poll_event() {
             match event {
                 ForwarderEvent::KeyExchange(event) => node.exchange.handle_event(event),
+                ForwarderEvent::SlowLink { is_only_slow, .. } => node.is_only_slow = is_only_slow,
                 ForwarderEvent::LinkState { state, .. } => {
                     node.state_changes.push((self.now_ns, state))
                 }

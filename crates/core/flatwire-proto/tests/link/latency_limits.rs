@@ -223,6 +223,34 @@ fn a_sender_that_is_late_for_seconds_is_not_taken_for_a_slow_link() {
 }
 
 #[test]
+fn link_with_high_latency_suits_control_records_until_it_is_much_slower_or_silent() {
+    let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
+    for (latency_ms, loss_rate, expected) in
+        [(20, 0.0, true), (90, 0.0, false), (20, 0.0, true), (20, 1.0, false)]
+    {
+        set_latency(&mut harness, 0, 1, latency_ms * 1_000);
+        harness.get_channel(0, 1).loss_rate = loss_rate;
+        harness.run_for(if loss_rate == 0.0 { 700 } else { 150 } * MS);
+        assert!(!harness.get_statistics(0, 1).state.is_in_service());
+        let reports = Vec::from_iter(harness.nodes.iter().map(|node| node.is_only_slow));
+        assert_eq!(reports, [expected; 2], "latency_ms = {latency_ms}, loss_rate = {loss_rate}");
+    }
+}
+
+#[test]
+fn link_returns_soon_after_each_of_its_host_s_periodic_stalls() {
+    let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
+    for _ in 0..10 {
+        harness.nodes[0].paused_until_ns = harness.now_ns + 150 * MS;
+        harness.run_for(140 * MS);
+        assert_eq!(harness.get_statistics(1, 0).state, LinkState::Silent);
+        harness.run_for(160 * MS);
+        harness.assert_in_service(0, 1);
+        harness.run_for(200 * MS);
+    }
+}
+
+#[test]
 fn silence_between_two_delayed_cells_is_not_high_latency() {
     let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
     set_latency(&mut harness, 0, 1, 5_000);
