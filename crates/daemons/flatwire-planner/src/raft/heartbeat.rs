@@ -3,21 +3,28 @@
 //! openraft awaits each reply before it sends the next heartbeat, and dates the leader's lease from the
 //! request. Behind a slow host or a detour, followers would then campaign, and the lease would stay expired,
 //! which rejects every write. So a heartbeat returns after one interval, and its late reply answers the
-//! one in progress. That overstates the lease, on which no read relies: each follows a commit.
+//! one in progress. That overstates the lease, and openraft's own confirmation of a read. So a read follows
+//! either a commit or [`confirm_leadership`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::RequestError;
-use flatwire_model::PlannerId;
+use flatwire_model::{ControlPriority, PlannerId};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult};
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::client::PeerError;
-use super::{PeerClient, Types, Vote};
+use super::{PeerClient, Raft, Types, Vote};
+use crate::rpc::RpcClient;
+
+/// A follower answers no heartbeat during its rollback check.
+const MAX_CONFIRMATION_ATTEMPT_COUNT: usize = 3;
 
 type HeartbeatResult = Result<AppendResult<Types>, openraft::errors::RPCError<Types>>;
 
@@ -53,4 +60,36 @@ impl PeerClient {
         let reply = tokio::time::timeout(interval, receiver.recv()).await.ok().flatten();
         reply.unwrap_or_else(|| Err(PeerError::Request(RequestError::Timeout).into()))
     }
+}
+
+/// Returns whether a majority accepts a heartbeat with `vote` that is sent after this call.
+pub(crate) async fn confirm_leadership(raft: &Raft, rpc: &RpcClient, vote: Vote) -> bool {
+    let membership = raft.server_metrics().borrow_watched().membership_config.clone();
+    let interval = Duration::from_millis(raft.config().heartbeat_interval);
+    let confirm_peer = |peer| async move {
+        let client = PeerClient { rpc: rpc.clone(), peer, priority: ControlPriority::Consensus };
+        for _ in 0..MAX_CONFIRMATION_ATTEMPT_COUNT {
+            let request = AppendEntriesRequest {
+                vote,
+                prev_log_id: None,
+                entries: Vec::new(),
+                leader_commit: None,
+            };
+            match client.send_entries(request, false).await {
+                Ok(result) => return result.is_ok().then_some(peer),
+                Err(_) => tokio::time::sleep(interval).await,
+            }
+        }
+        None
+    };
+    let peers = membership.voter_ids().filter(|id| id != raft.node_id());
+    let mut replies = FuturesUnordered::from_iter(peers.map(confirm_peer));
+    let mut confirming = BTreeSet::from([*raft.node_id()]);
+    while (membership.get_joint_config().iter())
+        .any(|voters| 2 * voters.intersection(&confirming).count() <= voters.len())
+    {
+        let Some(peer) = replies.next().await else { return false };
+        confirming.extend(peer);
+    }
+    true
 }

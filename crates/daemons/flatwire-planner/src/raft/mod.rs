@@ -35,7 +35,7 @@ pub(crate) use client::{PeerClient, PeerRequest};
 pub(crate) use election_delay::ElectionDelay;
 pub(crate) use failover::{Failover, FailureHint, HintKind};
 pub(crate) use handover::Reachability;
-pub(crate) use heartbeat::LatestHeartbeats;
+pub(crate) use heartbeat::{LatestHeartbeats, confirm_leadership};
 pub(crate) use log_store::LogStore;
 pub(crate) use quorum_contact::QuorumContact;
 pub(crate) use read_barrier::wait_for_read_barrier;

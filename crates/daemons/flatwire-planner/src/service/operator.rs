@@ -17,7 +17,7 @@ use super::network_update::{
 };
 use super::tenure::Tenure;
 use crate::ledger::{Command, LedgerState};
-use crate::raft::Types;
+use crate::raft::{Types, Vote, confirm_leadership};
 
 /// Returns the reply to a request that a later release has added.
 pub(super) fn refuse_unknown_request() -> PlannerReply {
@@ -139,14 +139,17 @@ impl Service {
         handle: ReplyHandle,
         reply: impl Future<Output = OperatorReply> + Send + 'static,
     ) -> Option<PlannerReply> {
-        let Some(Tenure { raft, .. }) = &self.tenure else {
+        let Some(Tenure { raft, leader_id, .. }) = &self.tenure else {
             return Some(PlannerReply::Unavailable);
         };
         let (raft, rpc) = (raft.clone(), self.resources.rpc.clone());
+        let vote = Vote { leader_id: *leader_id, committed: true };
         drop(Types::spawn(async move {
-            let (result, reply) =
-                tokio::join!(biased; raft.ensure_linearizable(ReadPolicy::ReadIndex), reply);
-            let reply = result.map_or(PlannerReply::NotLeader { leader: None }, |_| reply.into());
+            let (result, is_confirmed, reply) = tokio::join!(biased; raft.ensure_linearizable(ReadPolicy::ReadIndex), confirm_leadership(&raft, &rpc, vote), reply);
+            let reply = match result.is_ok() && is_confirmed {
+                true => reply.into(),
+                false => PlannerReply::NotLeader { leader: None },
+            };
             rpc.send_reply(handle, encode(&reply));
         }));
         None

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use flatwire_model::{NodeId, PlannerId};
+use flatwire_control::messages::{PlannerReply, PlannerRequest, encode};
+use flatwire_control::monitor::MonitorRequest;
+use flatwire_control::operator::OperatorRequest;
+use flatwire_model::{NS_PER_S, NodeId, PlannerId};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -69,6 +72,27 @@ async fn late_heartbeat_replies_cause_no_election_and_stop_no_commit() {
         cluster.wait_until(400, |cluster| cluster.results.contains_key(&token)).await;
         assert_eq!((cluster.find_leader(), get_term(&cluster)), (Some(leader), expected_term));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_to_earlier_heartbeats_confirm_no_read() {
+    let (mut cluster, leader) = start_stable_cluster(3, 8).await;
+    let followers = cluster.list_followers();
+    cluster.planner_delays_ms.extend(followers.iter().map(|&id| (id, 120)));
+    cluster.advance_time(3_000).await;
+    assert_eq!(cluster.find_leader(), Some(leader));
+    // The followers get no further heartbeat, but their replies to earlier ones still arrive.
+    cluster.planner_delays_ms.clear();
+    let host = cluster.network.planners[leader.to_index()].relay;
+    for follower in followers {
+        cluster.planners.get_mut(&follower).unwrap().inbound = tokio::sync::mpsc::channel(1).0;
+    }
+    let request = OperatorRequest::Monitor(MonitorRequest::GetActivities);
+    let (request, now_ns) = (PlannerRequest::Operator(encode(&request)), cluster.get_now_ns());
+    let relay = cluster.relays.get_mut(&host).unwrap();
+    relay.control.send_planner_request(now_ns, Some(leader), &request, 5 * NS_PER_S);
+    cluster.wait_until(4_000, |cluster| cluster.relays[&host].planner_reply.is_some()).await;
+    assert_eq!(cluster.relays[&host].planner_reply, Some(PlannerReply::NotLeader { leader: None }));
 }
 
 #[tokio::test(start_paused = true)]

@@ -36,7 +36,7 @@ pub(crate) struct TestRelay {
 
 pub(crate) struct TestPlanner {
     pub handle: PlannerHandle,
-    inbound: mpsc::Sender<ControlDatagram>,
+    pub inbound: mpsc::Sender<ControlDatagram>,
     outbound: mpsc::Receiver<ControlDatagram>,
     /// The sent datagrams, each with the time at which it reaches the relay.
     delayed: Vec<(u64, ControlDatagram)>,
