@@ -7,16 +7,17 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from conftest import SERVICE
-from inventory_cluster import InventoryCluster
+from inventory_cluster import InventoryCluster, run_flatwire
 from routed_site import Site, count_padding_packets, wait_for_padding
 from test_services import FORECAST
 
-from testbed import Cluster, Gateway, format_table, wait_until
+from testbed import FLATWIRE, Cluster, Gateway, format_table, wait_until
 
 RECORD_BYTES = 1_000_000
 
@@ -248,3 +249,56 @@ def test_standby_takes_no_packet_until_it_has_taken_over(sites: Sites) -> None:
     active.process.kill()
     west.device.run_ip(f"route replace default via {west.subnet}4")
     wait_for_padding(west, east, standby)
+
+
+def test_flood_leaves_trips_sparse_connections_and_control_traffic_working(
+    sites: Sites,
+) -> None:
+    """The delays are compared in virtual time, in flatwire-proto's tests, and by measure_transfer.py."""
+    west, east, cluster = sites.west, sites.east, sites.cluster
+    west_gateway, east_gateway = sites.start_gateways()
+    flooder, is_done = west.device.open_socket(west.device_ip), threading.Event()
+    east.device.open_socket(east.device_ip, 9)
+
+    def send_flood() -> None:
+        while not is_done.wait(0.002):
+            for _ in range(20):
+                flooder.sendto(bytes(1_472), (east.device_ip, 9))
+
+    def count_dropped_packets() -> int:
+        return count_padding_packets(west_gateway, "sent") - count_padding_packets(
+            east_gateway
+        )
+
+    relays = {
+        name: [f"--relay={path}" for path in paths]
+        for name, paths in cluster.summary["endpoints"].items()
+    }
+    with (
+        concurrent.futures.ThreadPoolExecutor() as executor,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(is_done.set)
+        executor.submit(send_flood)
+        receiver = subprocess.Popen(
+            [FLATWIRE, "receive", "--endpoint=east2", *relays["east2"]],
+            stdout=subprocess.DEVNULL,
+        )
+        stack.callback(receiver.wait)
+        stack.callback(receiver.kill)
+        wait_until(lambda: count_dropped_packets() > 2_000)
+        stack.callback(cluster.close_flow, "west2", "trip")
+        sender = ["--endpoint=west2", *relays["west2"]]
+        run_flatwire(
+            "flow",
+            "open",
+            "trip",
+            *sender,
+            "--to=east2",
+            "--class=trip",
+            "--deadline-ms=1000",
+        )
+        run_flatwire("send", "trip", *sender, *range(20))
+        assert " 0% packet loss" in west.device.run_command(
+            "ping", "-c4", "-i0.25", "-W5", east.device_ip
+        )
