@@ -134,3 +134,22 @@ An adaptive rate also lets a storm on the client's host change the relay's input
 
 Of the traced trips that a receiver read and did not deliver, 11% carried an age under 40 ms. A provisional copy may not overtake a missing predecessor while a healthy route could still bring that, and the rest of a burst therefore shares the loss of its first trip.
 Nine in ten of them carried over 32 ms. On the given recording it is 1 of 366 misses. I left the rule, since overtaking would fail an owed message.
+
+## The misses at 1,000 simulated relays
+
+One run of [the manual's command](../docs/performance.md#simulation), with this entry's changes and before this release's changes to the planner, missed 380 of 189,211 trips, where release 0.11.0 missed 461. It took 16 minutes on four cores.
+
+| Cause | Trips |
+|---|---|
+| Their two flows were refused | 40 |
+| Rejected at the ingress | 3 |
+| The two client hops took over 12 ms | 314 |
+| Other, of which all reached an egress in time | 23 |
+
+All endpoints share one recorded client host, and half of the misses were offered within the same 0.1 s. Only 25 trips reached no egress in time, and each had taken over 12 ms to its ingress. So links that leave service and dropped copies cost nothing that I could see.
+Fourteen of the misses were fresh when they were read, and presumably waited for a lost predecessor.
+
+That run also failed two checks that I did not trace: the final state had 934 errors, such as a closed flow that still held capacity, and one relay counted one degraded flow too many.
+
+A second run, on commit 229720b7 with the planner's changes and the clients' least latency declared, missed **296**, 85 of them over 8 hops, and 754 of 149,916 alarms. No age was below the true one.
+Its counts of flows were right, but **its final state had 1,345 errors.** I do not know whether release 0.11.0 fails that check too.
