@@ -222,7 +222,7 @@ None gives the factor of 100 that the target needs, and spinning takes the cores
 | Share of time in stalls over 2 ms, % | 4.4 | 2.7 | 1.5 |
 | Share of time beyond the first 8 ms of a stall, % | 0.096 | 0.060 | 0.015 |
 
-So the load hosts and the larger tenth of the relays now have eight cores, and a control center's clients have three hosts. The third run shows no such gain, but it had other neighbors.
+So the next runs gave eight cores to the load hosts and to the larger tenth of the relays, and several hosts to a control center's clients. **No real run confirms that gain**: the third one above and the two below had other neighbors.
 
 **A probe predicts one minute.** Its stolen time correlated with that of the next run's first seconds by 0.18 and 0.57, and with that of the whole run by 0.11 and 0.41. Between runs three minutes apart it was 0.15. Spare hosts are therefore not worth their cost in a run of 330 s.
 
@@ -236,3 +236,24 @@ So the load hosts and the larger tenth of the relays now have eight cores, and a
 | The two reference hosts, which answer 1,500 queries a second, were the busiest load hosts | They take the lightest sites |
 | No relay declared its clients' least latency, which added 0.6 ms to every age | `lab bundle` declares it |
 | The floor was measured only before and after, and with one load host a ladder | `echo_floor.py` derives a lower limit for each message from the echoes of that moment |
+
+### Release 0.12.0 on 100 hosts
+
+Commit 4d53854d, on 123 of 126 hosts, of which 9% was stolen. The first run has the seed and load of the last two above. They are no paired comparison.
+
+| | Seed 12100, 90 s, 2,000 setups a second | Seed 12101, 30 s, four times the flows too |
+|---|---|---|
+| Missed trips | 1,841 of 111,151 | 2,551 of 129,000 |
+| Those with an endpoint's host over 30% stolen; those that the echoes' floor missed too | 1,740; 801 | 2,359; 1,131 |
+| Those over 8 hops; the floor before and after | 51 of 11,620; 0.33% and 0.12% | 22 of 13,480; 1.14% and 0.12% |
+| 8 hops, p50, ms; the floor | 21.2; 17.0 and 15.3 | 21.6; 15.0 and 15.8 |
+| Missed alarms with a surviving home | 2,762 of 55,975 | 7,500 of 72,499 |
+| Setups p50 / p99, ms; refused for overload | 131 / 441; 0 | 199 / 1,108; 0 |
+| Protection after the crash, at most, ms; after a link left service | 463; 13,614 | 1,165; 4,339 |
+| Cold start, s; flows `down` at the end | 1.7; 0 | 3.9; 1,193 |
+| Burst offered within, ms: 50%, 90% | 0.7, 2.8 | 0.7, 1.2 |
+
+- Most load hosts offered the burst a median of 0.1 ms from its time. The late ones were stalled.
+- The first run refused 1,757 setups because a proxy's constant frames had no room. Each direction now has at least half the frames of the other.
+- In the second, a control center's gateway carried its crashed neighbor's share and lost 1.9 cores. Its links left service in the last 0.3 s of the recording, and two observed directions to that site had another rate than their schedules.
+- **The relays with eight cores were no better off.** They got the hosts that the load hosts had left, and had three times the slow echoes of two-core hosts, where four cores had had about as many. The next run returns to four.
