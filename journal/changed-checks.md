@@ -14,9 +14,9 @@ All were introduced after 0.11.0, and were found before its successor's release.
 
 | Fault | State |
 |---|---|
-| A late reply to an earlier heartbeat confirmed a later read, so a deposed leader could answer an operator from its old ledger | Reported |
-| With constant frames, an online flow that 0.11.0 had admitted behind a proxy lost its bursts after the upgrade, and stayed `protected` | Reported |
-| The fix of GU1 let a client that polls a fixed-port device shut out all others for good | Reported |
+| A late reply to an earlier heartbeat confirmed a later read, so a deposed leader could answer an operator from its old ledger | Fixed: a read needs replies to heartbeats that follow it |
+| With constant frames, an online flow that 0.11.0 had admitted behind a proxy lost its bursts after the upgrade, and stayed `protected` | [Fixed](constant-frames.md): the frames rise once, or the relay reports a fault |
+| The fix of GU1 let a client that polls a fixed-port device shut out all others for good | [Bounded](bugs/GU1-udp-replies.md) to 1 s again. An event within 0.1 s of another client's reply still goes to that client, with an alarm |
 
 It found none in the arrival times of a proxy's frames, the pre-votes, the flow identifiers, the gateways' handover, bulk records or the IP service's address checks.
 
@@ -28,6 +28,8 @@ It found none in the arrival times of a proxy's frames, the pre-votes, the flow 
 | Audit `RoutesNotDisjoint` | WEAKER, narrowly; justified | A circuit that is attached as `rerouted` and not `protected` needs no recorded fault. P2 permits that, and a test plants the lack of each condition |
 | Audit `DroppedFlow`, for an expiry | WEAKER by 3 ms; justified | The message is still an `OwedRejection`, so no run's verdict changes |
 | The same, for a policed message, and its test `policing_is_no_evidence…` | Stricter | The burst is verified |
+| `check_gateway_trips`, the rolling plans | Stricter | Only a takeover that involves 0.11.0 may lose trips. There are proxies, a second plan from version 1, and `check_admission_pauses` |
+| GU1's expected failure | As strict | It passes, with a second case. The new one is a unit test, of the case that is left |
 | `check_reported_outages` | Stricter | Only one fault permits deliveries while `down` |
 | `test_freshly_planned_grid_has_no_alarm_and_no_alert` | Stricter | Its two exempt alerts need measured stalls, apart from 1% of late slots |
 | 42 cases that moved into `tests/known_issues` | As strict | Their syntax trees equal the originals' but for renames and lint. The harnesses lost unused methods, and each keeps its timeouts |
@@ -44,7 +46,7 @@ It found none in the arrival times of a proxy's frames, the pre-votes, the flow 
 | `benchmarks/grids.py leak` | Not comparable | Bursts of 400 alarms, and cells of 2,800 bytes with an MTU of 9,000, where it had 1,400 |
 | `benchmarks/plans.py` | As strict | New seeds. It reports the limit of 4,000 slots again |
 | The simulator with `--relay-input proxy` | Not comparable | Its ages are lower, since it now has the proxy's limits on the clock offset. The check `carried ages` is unchanged |
-| About 20 others | As strict | Signatures, new fields, and the numbers of formats and versions |
+| About 40 others | As strict | Signatures, new fields, and the numbers of formats and versions |
 
 ## 0.10.0 to 0.11.0
 
