@@ -33,4 +33,4 @@ Plans still keep a slot within 1 ms.
 **Cost.** The audit of such a slot needs the line rate, which `schedule --csv` and the lab write.
 
 **A redefinition, not a change on the wire.** Two reviewing models judged that measuring each cell against its own time narrows "within 1 ms of its slot".
-The cells of a long slot leave as before. It was kept because issue 21 asks for the time that the published schedule gives each cell, and a shared script needs such a slot.
+The cells of a long slot leave as before. It was kept because P1 refers to the time that the published schedule gives each cell, and a shared script needs such a slot.
