@@ -49,7 +49,7 @@ I found it because a loopback run was overstated by 0.83 ms, where the frames' r
 
 **Arrival times** were [left out before](tick-cost.md#the-clients-host), because a step of the wall clock and a step back between two reads could understate an age. The kernel reports each step to a timer with `TFD_TIMER_CANCEL_ON_SET`, so a read after such a report uses its own time.
 The report follows the step by some microseconds, so the comparison of the two clocks stays. A slew that reverses within a wait is covered by the eighth. The cost is one more constant system call for each attachment and tick.
-A test that steps the clock passed on one of the hosts, and is ignored elsewhere. The pacer's timestamps of cells still have only the comparison.
+A test that steps the clock passed on one of the hosts, and is ignored elsewhere. The pacer's timestamps of cells [had the same gap](bugs/wall-clock-steps-at-a-read.md).
 
 ### On a ladder of real hosts
 

@@ -13,6 +13,7 @@ use flatwire_sys::cpu_claim::CpuClaim;
 use flatwire_sys::memory::prefault_slice;
 use flatwire_sys::thread::get_thread_id;
 use flatwire_sys::udp::CellSocket;
+use flatwire_sys::wall_clock_steps::StepMonitor;
 use rtrb::{Consumer, Producer, PushError, RingBuffer};
 
 use crate::port::Port;
@@ -81,6 +82,7 @@ pub fn start_pacer(
         events: event_producer,
         port_updates: port_update_consumer,
         whole_core: None,
+        wall_clock_steps: StepMonitor::new()?,
     };
     let has_commands = Arc::<AtomicBool>::default();
     let command_flag = Arc::clone(&has_commands);

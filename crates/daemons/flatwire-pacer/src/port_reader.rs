@@ -18,6 +18,8 @@ pub(crate) struct ReadContext<'a> {
     pub clock: &'a RelayClock,
     /// Relay time less wall time.
     pub wall_offset_ns: i64,
+    /// Whether the wall clock was set since the previous read. Opposite steps leave the offset unchanged.
+    pub has_stepped: bool,
     pub batch: &'a mut ReceiveBatch,
     pub forwarder: &'a mut Forwarder,
 }
@@ -66,16 +68,19 @@ impl PortReader {
         socket: &CellSocket,
         context: &mut ReadContext,
     ) -> u64 {
+        self.start_read(context.has_stepped);
         let mut byte_count = 0;
         while self.cell_budget > 0 {
             let max_count = ReceiveBatch::CAPACITY
                 .min(self.cell_budget.div_ceil(self.cells_per_datagram.max(1)) as usize);
             let datagrams = socket.receive_at_most(context.batch, max_count);
             let is_drained = datagrams.len() < max_count;
+            // A cell can also be stamped after a step that follows the start of this read.
+            let offsets_ns = [context.wall_offset_ns, context.clock.read_wall_offset_ns()];
             let now_ns = context.clock.now_ns();
             for datagram in datagrams {
                 let arrival_ns = (datagram.wall_time_ns)
-                    .and_then(|time_ns| self.convert_timestamp(time_ns, context.wall_offset_ns))
+                    .and_then(|time_ns| self.convert_timestamp(time_ns, offsets_ns))
                     .map_or(now_ns, |time_ns| time_ns.min(now_ns));
                 self.cells_per_datagram = 0;
                 for cell in datagram.iter_cells() {
@@ -97,10 +102,53 @@ impl PortReader {
         byte_count
     }
 
-    /// Returns `wall_time_ns` on the relay clock. If the wall clock was stepped or slewed since the
-    /// socket was last empty, the result is the later of the two readings.
-    fn convert_timestamp(&self, wall_time_ns: u64, wall_offset_ns: i64) -> Option<u64> {
-        let time_ns = wall_time_ns.saturating_add_signed(wall_offset_ns.max(self.wall_offset_ns?));
+    /// After a step, no timestamp counts until the socket has been empty.
+    fn start_read(&mut self, has_stepped: bool) {
+        self.wall_offset_ns = self.wall_offset_ns.filter(|_| !has_stepped);
+    }
+
+    /// Returns `wall_time_ns` on the relay clock, by the latest of three readings: when the socket was
+    /// last empty, and `offsets_ns` from before and after the receive call.
+    fn convert_timestamp(&self, wall_time_ns: u64, offsets_ns: [i64; 2]) -> Option<u64> {
+        let offset_ns = offsets_ns.into_iter().fold(self.wall_offset_ns?, i64::max);
+        let time_ns = wall_time_ns.saturating_add_signed(offset_ns);
         (time_ns >= self.drained_ns.saturating_sub(MAX_ENQUEUE_DELAY_NS)).then_some(time_ns)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DRAINED_NS: u64 = 10_000;
+    /// The start of the next read, and the end of its receive call.
+    const READ_NS: [u64; 2] = [11_000, 11_500];
+
+    /// Checks each arrival time with a relay clock that leads the wall clock by `get_offset_ns`.
+    fn check_arrivals(has_stepped: bool, get_offset_ns: impl Fn(u64) -> i64) {
+        let wall_offset_ns = Some(get_offset_ns(DRAINED_NS));
+        let mut reader =
+            PortReader { wall_offset_ns, drained_ns: DRAINED_NS, ..Default::default() };
+        reader.start_read(has_stepped);
+        for arrival_ns in (DRAINED_NS..=READ_NS[1]).step_by(100) {
+            let wall_time_ns = arrival_ns.strict_add_signed(-get_offset_ns(arrival_ns));
+            let result_ns = reader.convert_timestamp(wall_time_ns, READ_NS.map(&get_offset_ns));
+            assert_eq!(result_ns.is_none(), has_stepped);
+            assert!(result_ns.is_none_or(|time_ns| time_ns >= arrival_ns), "{arrival_ns}");
+        }
+    }
+
+    #[test]
+    fn step_of_the_wall_clock_makes_no_arrival_early() {
+        for start_ns in (DRAINED_NS + 100..=READ_NS[1]).step_by(100) {
+            for step_ns in [-700, 700] {
+                check_arrivals(false, |time_ns| step_ns * i64::from(time_ns >= start_ns));
+            }
+        }
+    }
+
+    #[test]
+    fn opposite_steps_between_two_reads_make_no_arrival_early() {
+        check_arrivals(true, |time_ns| 700 * i64::from((10_200..10_800).contains(&time_ns)));
     }
 }

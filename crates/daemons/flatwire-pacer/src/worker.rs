@@ -14,6 +14,7 @@ use flatwire_model::{MAX_PORT_COUNT, MIN_BOOKED_RECORD_BYTES, NS_PER_MS, PortInd
 use flatwire_proto::slot_offsets::estimate_fill_ns;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, estimate_record_bytes};
 use flatwire_sys::udp::ReceiveBatch;
+use flatwire_sys::wall_clock_steps::StepMonitor;
 use rtrb::{Consumer, Producer};
 
 use crate::masking::MaskingDelay;
@@ -53,6 +54,7 @@ pub(crate) struct Channels {
     pub event_callback: Arc<OnceLock<EventCallback>>,
     pub load: Arc<PacerLoad>,
     pub whole_core: Option<WholeCore>,
+    pub wall_clock_steps: StepMonitor,
 }
 
 /// The filled slots of a link that wait for their send call.
@@ -453,6 +455,7 @@ impl Worker {
         let mut context = ReadContext {
             clock: &self.clock,
             wall_offset_ns: self.clock.read_wall_offset_ns(),
+            has_stepped: self.channels.wall_clock_steps.take_step(),
             batch: &mut self.batch,
             forwarder: &mut self.forwarder,
         };

@@ -61,6 +61,7 @@ pub(crate) fn create_worker_with_links(
         port_updates: RingBuffer::new(1).1,
         load: Arc::default(),
         whole_core: None,
+        wall_clock_steps: StepMonitor::new().unwrap(),
     };
     let clock = RelayClock::new();
     let forwarder = Forwarder::new(clock.now_ns(), &network, hub);
