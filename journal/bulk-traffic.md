@@ -43,6 +43,8 @@ Sending each packet on the booked flow while there is a token would reorder ever
 The ingress knows neither whether the peer is subscribed at its egress, nor whether a link has padding left. The gateways therefore tell each other, in one byte of every packet, through which homes they hear each other.
 That one rule replaces refusals for the version, the policy and the route. It costs two small packets a second for each home.
 
+The manual's unit override was run once, with the Debian package in three containers that boot systemd. Pings passed over IPv4 and IPv6; without it, `device_error` named the cause. CI does not repeat that.
+
 ## Throughput
 
 `measure_transfer.py`: one CUBIC stream of 6 s over 4 hops, ten relays on an idle host with 32 cores, three runs each. `wireguard-go` crosses three routers whose lines have the cells' wire rate.
