@@ -20,6 +20,9 @@ const SILENCE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
 /// Longest wait of a rerouted flow's grant, and of a confirmation, for the relays that have not
 /// answered.
 const SLOW_RELAY_TIMEOUT_NS: u64 = NS_PER_S;
+/// A hold time is computed again at least this often. On a full link it is many seconds, and it falls as other
+/// routes are released.
+const HOLD_CHECK_INTERVAL_NS: u64 = NS_PER_S;
 /// Longest wait for the relays of one stage of a staged switch.
 const STAGE_TIMEOUT_NS: u64 = NS_PER_S;
 
@@ -179,6 +182,11 @@ impl Progress {
                 Some(self.timer_ns.map_or(deadline_ns, |timer_ns| timer_ns.min(deadline_ns)));
         }
         has_passed
+    }
+
+    /// Like [`Self::check_deadline`], for the end of a hold time.
+    fn check_hold_end(&mut self, context: &Context, end_ns: u64) -> bool {
+        self.check_deadline(context, end_ns.min(context.now_ns + HOLD_CHECK_INTERVAL_NS))
     }
 
     /// Returns whether the revision needs nothing more.
@@ -439,7 +447,7 @@ impl Progress {
             let links = context.state.get_links();
             wait_ns = wait_ns.max(links.compute_hold_ns(&record.grant.spec, vacated_routes));
         }
-        self.check_deadline(context, self.last_acknowledgement_ns + wait_ns).then(|| {
+        self.check_hold_end(context, self.last_acknowledgement_ns + wait_ns).then(|| {
             let relays = std::mem::take(&mut self.acknowledged);
             self.retired_routes.remove_routes(&relays);
             Command::Confirm { flow: record.grant.flow, revision: self.revision, relays }
@@ -457,7 +465,7 @@ impl Progress {
             .retired_routes
             .take_due(context.now_ns, |route| links.compute_hold_ns(spec, [route]));
         if let Some(next_ns) = next_ns {
-            self.check_deadline(context, next_ns);
+            self.check_hold_end(context, next_ns);
         }
         let (flow, revision) = (record.grant.flow, self.revision);
         (!routes.is_empty()).then_some(Command::ReleaseRoutes { flow, revision, routes })

@@ -122,3 +122,27 @@ async fn repair_of_one_destination_keeps_the_failed_route_of_another() {
     cluster.advance_time(4_000).await;
     assert_eq!(list_paths(&cluster, flow), [vec![2, 7 - transit, 5], vec![7]]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn hold_time_ends_sooner_once_the_link_is_no_longer_full() {
+    let mut cluster =
+        start_grid(&[[1, 5], [1, 0], [1, 2], [1, 3], [1, 4], [1, 6], [1, 7]], &[5]).await;
+    let spec = FlowSpec {
+        deadline_ns: NS_PER_S,
+        burst_messages: 8,
+        message_interval_ns: NS_PER_S / 10,
+        protection: Protection::None,
+        class: FlowClass::Control,
+        ..create_large_spec()
+    };
+    let opens = (0..50).map(|index| create_open_with_spec(&index.to_string(), spec.clone()));
+    cluster.run_operations(opens).await;
+    let records = cluster.read_leader_records();
+    let (last, others) = records.split_last().unwrap();
+    cluster.run_operations(others.iter().map(|record| create_close(&record.grant.name))).await;
+    cluster.advance_time(3_000).await;
+    cluster.run_operation(INGRESS, create_close(&last.grant.name)).await;
+    assert_eq!(cluster.read_leader_records().len(), records.len());
+    cluster.wait_until(20_000, |cluster| cluster.read_leader_records().len() <= 1).await;
+    cluster.wait_until(2_100, |cluster| cluster.read_leader_records().is_empty()).await;
+}
