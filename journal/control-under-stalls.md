@@ -69,7 +69,7 @@ A model reviewer found that two of these changes weakened the [fault tables](../
 | The campaign without a probe | A relay's wrong report costs nothing if a majority reaches the leader | A majority probes first. `Stopped` only saves the rollback check a query |
 
 With the probe, `throttled_relays_refuse_no_setup_and_leave_nothing_booked` has a gap in admission of 236 ms, against its limit of 200, which the withdrawn campaign met. That is known issue X16. The test now expects that one assertion to fail, and enforces 240 ms, which a model reviewer rated as weaker.
-No fix was tried. A shorter probe would weaken the same promise, so the next thing to try is running the rollback check during the probe.
+[A later change](control-on-contended-hosts.md) fixed it.
 
 ## Wrong guesses
 
