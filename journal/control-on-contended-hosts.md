@@ -51,7 +51,7 @@ with as long between them. It uses `set_latency_ms` faults and `contended-a`. Th
 | 2.1 MB/s on the links across planes | 173 / 1,474; 0 | | |
 
 The shorter hold-down also brought the median time to protect a trip from 593 to 413 ms, for 7% more reroutes. Avoidance by new flows saved a fifth of the repeated opens, and nothing that a client sees.
-The remaining p99 is opens whose own home is out of service.
+The remaining p99 is opens whose own home is out of service. The case of known issue K14, periodic stalls of a home, now passes.
 
 **Withdrawn: a longer timeout for high latency** while either end sends late slots ([patch](stall-tolerant-links.patch)). Links left service ten times a second, for a median of 160 ms, and 2 s would have spared nine in ten.
 But the echoes show that every cell really was late, by 10 to 30 ms at the median, and the fault table promises 500 ms.
@@ -74,3 +74,6 @@ Release 0.11.0 has the same code. The hold is now computed again every second. A
 
 It is not improved. At 2,000 setups a second the profile is flat: B-trees 15%, admission 15%, the allocator 13%, tokio 8%, the kernel 7% and the transport 7%, with no function above 5%.
 The same work costs half as much at 10,000 a second, so the cause is cold caches after wake-ups. No local change gains over 3%. Another allocator would also change the relay's timing, and one thread would block heartbeats.
+
+No quiet host was free to time this release beside 0.11.0. On four shared cores the leader took 0.60 to 0.66 ms, where 0.11.0 had taken 0.54 to 0.58. There, one simulated leader crash on 400 relays (seed 62, 2.5 cores)
+had a p99 of **160 ms**, against a target of 150. Release 0.11.0 had 153 on its own schedules.
