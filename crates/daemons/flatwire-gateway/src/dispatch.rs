@@ -18,6 +18,10 @@ use crate::monitor::GroupDirectory;
 use crate::receipt::{Injection, report_outcomes};
 
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The time between the starts of two resumed groups' tasks. Hundreds at once would delay the waiting trips.
+const RESUME_INTERVAL: Duration = Duration::from_micros(250);
+/// The time that those trips get before the first.
+const RESUME_DELAY: Duration = Duration::from_millis(40);
 
 /// A group, with the tasks that serve its flows while this gateway is active.
 struct GroupHandle {
@@ -30,18 +34,27 @@ struct GroupHandle {
 }
 
 impl GroupHandle {
-    fn start_flows(&mut self, client: &Client) {
+    /// Takes deliveries at once, and starts to supervise and maintain the flow after `delay`.
+    fn start_flows(&mut self, client: &Client, delay: Duration) {
         let ((queue, injections), receiver) = (mpsc::unbounded_channel(), client.clone());
         self.outcome_queue = Some(queue);
         self.outcome_task.spawn(report_outcomes(injections, move |delivery, is_delivered| {
             receiver.acknowledge_delivery(delivery, is_delivered)
         }));
-        self.tasks.spawn(self.running.clone().check_peers(client.clone()));
+        self.tasks.spawn(run_after(delay, self.running.clone().check_peers(client.clone())));
         if self.entry.group.flow.is_some() {
-            self.tasks.spawn(self.running.flow.clone().maintain_flow(client.clone()));
-            self.tasks.spawn(self.running.clone().send_probes());
+            self.tasks
+                .spawn(run_after(delay, self.running.flow.clone().maintain_flow(client.clone())));
+            self.tasks.spawn(run_after(delay, self.running.clone().send_probes()));
         }
     }
+}
+
+async fn run_after(delay: Duration, task: impl Future<Output = ()>) {
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
+    task.await
 }
 
 impl Drop for GroupHandle {
@@ -108,7 +121,7 @@ impl Services {
                 outcome_task: JoinSet::new(),
                 tasks: JoinSet::new(),
             };
-            client.inspect(|client| handle.start_flows(client));
+            client.inspect(|client| handle.start_flows(client, Duration::ZERO));
             self.groups.insert(name.clone(), handle);
         }
         let groups = self.groups.values().map(|handle| Arc::downgrade(&handle.running));
@@ -131,8 +144,14 @@ impl Services {
         }
     }
 
-    pub(crate) fn start_serving(&mut self, client: &Client) {
-        self.groups.values_mut().for_each(|handle| handle.start_flows(client));
+    /// `is_resumed` is whether `client` continues the partner's sessions.
+    pub(crate) fn start_serving(&mut self, client: &Client, is_resumed: bool) {
+        for (handle, index) in self.groups.values_mut().zip(0..) {
+            let has_session =
+                handle.entry.group.flow.is_none() || handle.running.flow.get_sender().is_some();
+            let delay = (is_resumed && has_session).then(|| RESUME_DELAY + RESUME_INTERVAL * index);
+            handle.start_flows(client, delay.unwrap_or_default());
+        }
         self.alarms
             .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
     }

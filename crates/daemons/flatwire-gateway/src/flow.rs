@@ -156,15 +156,13 @@ impl OutgoingFlow {
                 tokio::spawn(self.clone().report_inherited_failure(destinations, payload, pending));
             }
         }
-        match &*self.get_group() {
-            ServiceGroup { flow: None, .. } => {}
-            ServiceGroup { is_published: true, .. } => self.set_sender(sender),
-            ServiceGroup { name, flow: Some(options), .. } => {
-                client.restrict_destinations(name, options.destinations.clone());
-                if reaches_peer(&sender, options) {
-                    self.set_sender(sender);
-                }
-            }
+        let group = self.get_group();
+        let Some(options) = &group.flow else { return };
+        if !group.is_published {
+            client.restrict_destinations(&group.name, options.destinations.clone());
+        }
+        if group.is_published || reaches_peer(&sender, options) {
+            self.sender.send_replace(Some(Arc::new(sender)));
         }
     }
 
@@ -191,6 +189,10 @@ impl OutgoingFlow {
 
     /// Keeps the flow open, unless the group only receives. Never returns otherwise.
     pub(crate) async fn maintain_flow(self: Arc<Self>, client: Client) {
+        // `resume_sender` leaves this until now, since it delays the first trips.
+        if let Some(state) = self.get_sender().and_then(|sender| sender.get_state()) {
+            self.report_state(state);
+        }
         match &*self.get_group() {
             ServiceGroup { flow: None, .. } => {}
             ServiceGroup { name, is_published: true, .. } => {

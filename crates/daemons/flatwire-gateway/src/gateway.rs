@@ -67,7 +67,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         let mut services = start_services();
         services.open_sockets(Duration::ZERO);
         let client = connect_client(&config).await?;
-        services.start_serving(&client);
+        services.start_serving(&client, false);
         services.serve(&client).await;
         bail!(
             "another client took over endpoint {:?}; a redundant pair requires [redundancy]",
@@ -93,9 +93,10 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
                 None => (None, offer_time.elapsed() + TAKEOVER_TIMEOUT),
             },
         };
+        let is_resumed = client.is_some();
         let client = client.map_or_else(|| Client::start(options.enable_receiving()), Ok)?;
         services.open_sockets(gap_duration);
-        services.start_serving(&client);
+        services.start_serving(&client, is_resumed);
         cause = tokio::select! {
             () = services.serve(&client) => StandbyCause::Replaced,
             cause = partner.send_active_heartbeats(&client) => cause,
