@@ -30,3 +30,8 @@ A planned restart loses nothing since 0.12.0: the gateway [hands over](../gatewa
   Three such takeovers took 1.24 to 1.49 s. Faster pings could shorten that; they were not built. `wildcard_standby_replaces_a_partner_that_lost_power_within_120_ms` is the expected failure.
 
 The repeated takeovers with a cut heartbeat path are fixed (`2.14-gateway-pair.md`).
+
+## Fixed: a takeover lost unreadable frames with no alarm
+
+A model tester found by reading that the standby recorded only frames with a readable `gocbRef`, although the active gateway carries encrypted and malformed ones too. It now records every frame with GOOSE's EtherType.
+The test is `test_takeover_reports_lost_frames_whose_pdu_is_unreadable`.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use flatwire_client::{Bytes, FlowSender, Outcome, PendingMessage, Rejection};
-use flatwire_flow::goose::FrameIdentity;
+use flatwire_flow::goose::{FrameIdentity, split_header};
 use flatwire_model::TokenBucket;
 use flatwire_sys::clock::read_unslewed_time_ns;
 use prometheus_client::metrics::counter::Counter;
@@ -100,7 +100,7 @@ impl Uplink {
     /// Returns whether this gateway is on standby, and so has only recorded `frame`.
     pub(crate) fn record_standby_frame(&self, frame: &[u8]) -> bool {
         let mut frames = self.lock_standby_frames();
-        if let Some(frames) = frames.as_mut().filter(|_| FrameIdentity::parse(frame).is_some()) {
+        if let Some(frames) = frames.as_mut().filter(|_| split_header(frame).is_some()) {
             frames.record_message(Instant::now(), Bytes::copy_from_slice(frame));
         }
         frames.is_some()

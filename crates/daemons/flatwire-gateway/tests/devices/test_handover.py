@@ -175,3 +175,15 @@ def test_interrupted_handover_ends_in_a_takeover_without_a_duplicate(
     wait_until(lambda: sent[-1] in frames)
     check_subsequence(frames, sent)
     assert len(frames) == len(sent) or pair.standby.count_alarms("message")
+
+
+def test_takeover_reports_lost_frames_whose_pdu_is_unreadable(
+    start_gateway: StartGateway,
+) -> None:
+    pair, _, interfaces = start_goose_pair(start_gateway)
+    publisher = start_publisher(interfaces[0], WEST_GROUP)
+    time.sleep(0.3)
+    pair.active.process.kill()
+    alarm = pair.standby.read_alarm("message_failed", "the takeover may have lost")
+    publisher.stop_sending()
+    assert WEST_GROUP in alarm["device"]
