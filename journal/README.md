@@ -8,6 +8,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [replanning-and-time.md](replanning-and-time.md) | Replanning large networks, planning time, and the cover that remains |
 | [plans-for-hosts.md](plans-for-hosts.md) | Choosing periods and routes for the hosts' CPU time |
 | [admission-test.md](admission-test.md) | The test that decides whether a link has room for a flow |
 | [bound-without-double-counting.md](bound-without-double-counting.md) | Eight slow or jittery hops in 40 ms; clocks and link supervision |
@@ -24,6 +25,9 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [constant-frames.md](constant-frames.md) | Sizing a proxy's frames from its circuits |
+| [leaks-with-bursts.md](leaks-with-bursts.md) | The leak tests with bursts, on one core and with a gateway |
+| [client-hops.md](client-hops.md) | The waits of a hop and of the client hops, and overstated ages |
 | [where-the-time-goes.md](where-the-time-goes.md) | The storm on 400 hosts: its phases, their limits, and what the hosts did |
 | [short-window.md](short-window.md) | What small hosts charge for, the pacer's shorter window, and its leak runs |
 | [tick-cost.md](tick-cost.md) | Why a tick is expensive, constant CPU time, and alarm bursts behind a proxy |
@@ -55,6 +59,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [bulk-traffic.md](bulk-traffic.md) | Routed IP in idle padding, and multicast UDP |
+| [gateway-handover.md](gateway-handover.md) | Restarting a gateway without a loss |
 | [end-to-end-delivery.md](end-to-end-delivery.md) | Once, in order and never late, with two homes at each end |
 | [envelope.md](envelope.md) | A shorter envelope |
 | [session-protocol.md](session-protocol.md) | Why fencing tokens lost; the state machine and model check of sessions |
@@ -77,6 +83,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [control-on-contended-hosts.md](control-on-contended-hosts.md) | A setup's stages, and the queues behind elections and refusals |
 | [control-under-stalls.md](control-under-stalls.md) | Why setups collapsed on small hosts, and the stages of one setup |
 | [control-transport.md](control-transport.md) | One transport for receipts, Raft and snapshots |
 | [setup-storm.md](setup-storm.md) | Admission throughput and latency |
@@ -97,6 +104,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [manual.md](manual.md) | Cutting the manual, and generating its references |
 | [rolling-upgrades.md](rolling-upgrades.md) | The version gate, batches, and pre-shared keys |
 | [circuit-history.md](circuit-history.md) | Who decides a circuit's state, and how outages are dated |
 | [alarms-and-logins.md](alarms-and-logins.md) | How alarms reach the console and leave it, and its logins |
@@ -112,6 +120,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [changed-checks.md](changed-checks.md) | A verdict on each test that changed since 0.8.0 |
+| [final-check.md](final-check.md) | The last runs of release 0.12.0, and its comparison with 0.8.0 |
 | [crate-layout.md](crate-layout.md) | A daemon executable without test equipment, and the layers of the crates |
 | [simulator.md](simulator.md) | The deterministic simulator, and what it found |
 | [reference-grid.md](reference-grid.md) | The shape of the generated grid |
@@ -129,6 +139,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [results-0.11.0.md](results-0.11.0.md) | The figures of the Performance page up to 0.11.0 |
 | [baseline.md](baseline.md) | The first commit on which the main job ran |
 | [400-relays-on-one-host.md](400-relays-on-one-host.md) | 400 relay processes on 32 cores |
 | [multi-host-runs.md](multi-host-runs.md) | The first runs on separate hosts |
