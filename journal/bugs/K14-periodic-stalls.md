@@ -1,4 +1,4 @@
-# K14: periodic stalls get most opens refused (open)
+# K14: periodic stalls get most opens refused
 
 - **Found** in the journal, and shown by a model tester (`recorder/known_k14_periodic_stalls`): with one home stalled for 150 ms of every 500 ms,
   68 of 73 protected opens were refused.
@@ -17,3 +17,10 @@
   Only a flow whose bound covers the stall could be granted. Its link would need a declared latency that covers the stall, and a longer silence timeout, which delays every repair (not built).
 - **Attempt at that.** With a silence timeout of 200 ms on all links, and the default of K24 changed in the same build, five simulations failed, among them `ingress_or_egress_crash_interrupts_only_single_homed_flows`.
   STA7 promises 100 ms, and the script's links declare no latency that covers the stall, so a timeout that follows the declared latency would not change its result. It was undone.
+
+## The decision is reversed in 0.12.0
+
+On contended hosts every relay stalls now and then, and the growing hold-down kept links out of service long after they worked. It is now [at most 100 ms after a measured stall](../control-on-contended-hosts.md), which is the first attempt above, limited to stalls.
+The script then passed four times in four, the last with 41 of 41 opens granted, and is now a regression test.
+
+The objections above remain as its cost. A flow that is granted between two stalls is `degraded` during the next, and its sender is told; P2 counts that as a change of state. A new unprotected flow can be routed through a relay that stalls periodically.
