@@ -57,6 +57,16 @@ Two GOOSE publishers sent 200 frames a second, one in each direction, on the def
 
 None was duplicated or reordered. The old process exits after 0.28 s, against 0.08.
 
+**Many flows.** I then added 400 idle flows in each direction to the same pair, whose state took about 100 kB, and restarted it 8 times. Other work shared the host in both runs, so they are not comparable, and no quiet one was measured.
+
+| Build | Host's load | Frames lost in each direction, of about 1,500 | Age of the first frame |
+|---|---|---|---|
+| Every flow's tasks start at once | A full CI run on the same cores | 186 and 184 | 67 to 177 ms |
+| They start after 40 ms, 4 in each millisecond | Load average 40 on 32 cores | 54 and 55 | About 50 to 60 ms |
+
+The losses raised alarms. Nothing was duplicated or reordered, for the first build also with 5% of the handover's datagrams lost; with one flow, losing 20% of them cost no frame.
+I suspect that the burst of work ends the gateway's real-time priority. Moving the trips' sessions first, and the others afterwards, would bound the pause by the number of trip flows. That was not built.
+
 ## Limits
 
 - **A gateway of 0.11.0 cannot hand over.** It exits at once, and only it knew which messages it had taken. A successor that guessed would duplicate a trip or lose one. The upgrade from 0.11.0 therefore costs each pair one takeover.
