@@ -1,0 +1,13 @@
+# UP1: a reroute after `upgrade plan` puts both routes into a batch (open)
+
+**How it showed.** The plan `rolling-upgrade-from-1` failed once on 10dbca2e, with two clusters on 16 cores beside builds, and stalls of up to 0.7 s. One message of a protected telemetry flow was `not_delivered`, of 53,602 offered. The test is unchanged.
+
+**Cause.** The flow ran through t3 and t1 when `upgrade plan` read the routes, so the batch of g1, t1 and t2 was safe. About 0.1 s before the restart, the leader moved the route from t3 to t2, probably after a stall. An operator's window is far longer than the test's.
+
+| Option | Why it is not built |
+|---|---|
+| Read the routes again just before printing | It shortens the window, and the operator's own part remains |
+| Batches that are safe for any routes | Any two transit relays can carry one flow, so a grid would need about one batch for each relay |
+| Tell the leader of the batch, so that no repair puts a second route into it | The right fix. It needs a new ledger command and a cluster version, and was found after the code was frozen |
+
+Draining the batch's relays has that effect today, for one network version each. There is no expected-failure test.
