@@ -30,6 +30,8 @@ It found none in the arrival times of a proxy's frames, the pre-votes, the flow 
 | The same, for a policed message, and its test `policing_is_no_evidence…` | Stricter | The burst is verified |
 | `check_gateway_trips`, the rolling plans | Stricter | Only a takeover that involves 0.11.0 may lose trips. There are proxies, a second plan from version 1, and `check_admission_pauses` |
 | GU1's expected failure | As strict | It passes, with a second case. The new one is a unit test, of the case that is left |
+| K14's expected failure | Stricter | The same script must now pass. Its cost is [a reversed decision](bugs/K14-periodic-stalls.md) |
+| `check_lan_alarms`, which is new | WEAKER than its first form; justified | That form failed, since it required a printed alarm after each loss, and a gateway prints one a second. The metric must now count the suppressed one. Neither form compares the numbers of alarms and losses |
 | `check_reported_outages` | Stricter | Only one fault permits deliveries while `down` |
 | `test_freshly_planned_grid_has_no_alarm_and_no_alert` | Stricter | Its two exempt alerts need measured stalls, apart from 1% of late slots |
 | 42 cases that moved into `tests/known_issues` | As strict | Their syntax trees equal the originals' but for renames and lint. The harnesses lost unused methods, and each keeps its timeouts |
@@ -121,6 +123,6 @@ A model reviewed this release at the time. These verdicts were checked against t
 ## Promises
 
 Against 0.8.0, `docs/promises.md` is weaker only in P2, as above. It is stricter in P3's order, which now holds for a name, and in replacing a flow.
-Outside that page, these are weaker, and the changelog states each: libraries before 0.10.0 are refused; the event log keeps 700,000 rows, not 800,000; the alert on full links is gone; a restore ignores a lowered `max_flows`; and an online flow must fit its proxy's frames.
+Outside that page, these are weaker, and the changelog states each: libraries before 0.10.0 are refused; the event log keeps 700,000 rows, not 800,000; the alert on full links is gone; a restore ignores a lowered `max_flows`; an online flow must fit its proxy's frames; and new flows can be routed over a host that stalls periodically.
 
 The manual of 0.12.0 was compared with that of 0.11.0 sentence by sentence, by a script and then by reading. Nine statements had been lost from both the manual and the crates' pages, and are back. Two were false, and are corrected.
