@@ -31,7 +31,7 @@ It found none in the arrival times of a proxy's frames, the pre-votes, the flow 
 | `check_gateway_trips`, the rolling plans | Stricter | Only a takeover that involves 0.11.0 may lose trips. There are proxies, a second plan from version 1, and `check_admission_pauses` |
 | GU1's expected failure | As strict | It passes, with a second case. The new one is a unit test, of the case that is left |
 | K14's expected failure | Stricter | The same script must now pass. Its cost is [a reversed decision](bugs/K14-periodic-stalls.md) |
-| `check_lan_alarms`, which is new | WEAKER than its first form; justified | That form failed, since it required a printed alarm after each loss, and a gateway prints one a second. The metric must now count the suppressed one. Neither form compares the numbers of alarms and losses |
+| `check_lan_alarms`, which is new | WEAKER than its first form; justified | That form failed, since it required a printed alarm after each loss, and a gateway prints one a second. The metric must now count one for each loss that prints none. In both forms, one later alarm covers any number of losses |
 | `check_reported_outages` | Stricter | Only one fault permits deliveries while `down` |
 | `test_freshly_planned_grid_has_no_alarm_and_no_alert` | Stricter | Its two exempt alerts need measured stalls, apart from 1% of late slots |
 | 42 cases that moved into `tests/known_issues` | As strict | Their syntax trees equal the originals' but for renames and lint. The harnesses lost unused methods, and each keeps its timeouts |
