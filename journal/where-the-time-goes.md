@@ -257,3 +257,64 @@ Commit 4d53854d, on 123 of 126 hosts, of which 9% was stolen. The first run has 
 - The first run refused 1,757 setups because a proxy's constant frames had no room. Each direction now has at least half the frames of the other.
 - In the second, a control center's gateway carried its crashed neighbor's share and lost 1.9 cores. Its links left service in the last 0.3 s of the recording, and two observed directions to that site had another rate than their schedules.
 - **The relays with eight cores were no better off.** They got the hosts that the load hosts had left, and had three times the slow echoes of two-core hosts, where four cores had had about as many. The next run returns to four.
+
+## Release 0.12.0 on 400 hosts
+
+The step of 100 hosts had failed again; the run was taken because the release needs its own figures. Commit 10dbca2e, seed 12400, one run. [Performance](../docs/performance.md#the-storm-on-separate-hosts) has the targets.
+It precedes the release's fixes of a stale hold timer and of the pacer's check under a step of the wall clock. A first request for 500 hosts failed, so the run had 9 spare hosts, and four cores on 50 of the 76 load hosts.
+I lowered those 50 in `bundle.json` after the bundle was written, so the documented host list places a few sites differently. With 1.7 ms declared, the plan gave three pacers over a whole core, so links were declared with 1.5.
+
+It missed **173,561 of 1,704,596 trips** (10.2%, from 0.77%). Other tenants took 14.4% of the core time, against 7%, and a third of the trips had an endpoint's host over 30% stolen, against 7.5%. The limits are those of the first table.
+
+| Phase, ms from its start | Limit | 50% | 90% | Last | Unfinished | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start, 403 hosts | About 400 | 2,237 | 3,266 | 23,400 | 3 | Not traced. Two of the three are hosts that the plan had named as likely to stall |
+| Opening 18,000 circuits | 13,600 | 7,045 | 12,994 | 21,835 | 977 were requested after time 0 | Not traced |
+| Burst of 12,000 alarms | 7 | 22.7 | 31.2 | 39.6 | 718 | The late ones were from the largest sites |
+| Leader failover, 218 setups | About 70 | 1,015 | 1,426 | 2,720 | 0 | Setups took 467 ms at the median even without a crash |
+| Protection of 302 trip flows after the relay's crash | About 140 | 976 | 1,510 | 14,092 | 129 | A flow that has the crashed relay as a home cannot finish |
+
+| Single requests, ms | Limit | p50 | p99 | Failed |
+|---|---|---|---|---|
+| Trip | 7 | 16.2 | 35.3 | 10.2% |
+| Trip over 8 hops | 14 | 29.0 | 36.2 | 22% |
+| Alarm | 7 | 17.5 | 35.3 | 10.1% |
+| Opening a circuit | 2.6 | 36 | 987 | 0 |
+| Setup | About 30 | 472 | 2,861 | 36% |
+
+| Cores of a host in the last storm, mean / maximum | 360 relays, 2 cores | 40 relays, 4 cores | 50 load hosts, 4 cores | 26 load hosts, 8 cores | 3 planners, 8 cores |
+|---|---|---|---|---|---|
+| Computing: pacer | 0.12 / 0.26 | 0.29 / 0.41 | | | |
+| Computing: event loop, proxies or planner | 0.14 / 0.41 | 0.19 / 0.34 | 0.54 / 1.00 | 0.74 / 1.20 | 0.73 / 1.10 |
+| Spinning: pacer | 0.10 / 0.31 | 0.28 / 0.39 | | | |
+| Spinning: event loop | 0.05 / 0.11 | 0.05 / 0.25 | | | |
+| The lab and its load driver | 0.03 | 0.05 | 0.14 / 0.31 | 0.26 / 0.48 | 0.03 |
+| Sending: tunnel and kernel | 0.41 / 0.67 | 0.86 / 1.13 | 0.77 / 1.04 | 0.98 / 1.29 | 0.33 / 0.47 |
+| Waiting for the disk | 0.00 / 0.01 | 0.00 / 0.01 | 0.00 / 0.01 | 0.00 / 0.01 | 0.01 |
+| Stolen | 0.27 / 1.15 | 0.62 / 2.15 | 0.41 / 2.16 | 0.97 / 6.44 | 0.46 / 0.72 |
+| Idle | 0.84 | 1.62 | 2.20 | 5.18 | 6.27 |
+
+The hosts' own work is that of the previous run. The stolen time doubled.
+
+| Stolen share of the worse endpoint's host in that second | Missed trips | Previous run, % | Those over 8 hops | Missed alarms |
+|---|---|---|---|---|
+| Up to 5% | 624 of 213,900 (0.29%) | 0.03 | 522 of 6,754 | 1,351 of 95,698 |
+| 5 to 15% | 5,270 of 480,646 (1.1%) | 0.08 | 4,819 of 39,773 | 3,193 of 236,501 |
+| 15 to 30% | 14,376 of 458,272 (3.1%) | 0.40 | 12,924 of 69,504 | 4,933 of 229,525 |
+| Over 30% | 153,291 of 551,778 (28%) | 8.9 | 18,982 of 51,263 | 74,280 of 267,381 |
+
+- The clients of one site, sub03, were the most stolen host on a route of 71,830 missed trips and 36,597 missed alarms.
+- The echoes' floor missed 77,529 of the same trips, and 2,905 that the relays delivered. **Over 8 hops it missed only 5,259, against the relays' 37,247**: a median of 29 ms leaves 8 for stalls. The echoes share the tunnels with the relays' traffic.
+- **Every row is worse than before, also at equal stolen time on the endpoints' hosts.** The relays' hosts lost twice as much, which may explain that. A regression is not excluded.
+- Setups were refused for overload in storms throughout the run, while no planner used more than 1.1 cores.
+- The audit found 67 of the 710 `down` flows unexplained (P4); the five that it lists went down after the scenario's end, where no fault from outside is recorded. P2 held. Four outcomes came late, and 10 trips were rejected for their rate.
+- The burst was offered as specified: 90% within 1.4 ms, after 315 s. The merged clocks' error bound was 24 ms, for the two worst hosts.
+
+### Six ladders
+
+They ran on 204 of the same hosts directly afterwards, and missed 44; 1,011; 1,204; 13,082; 11,493; 7,982 of 52,200 trips each. In the fourth, 908 trips were offered before their circuit was attached.
+Floors of 20 s before and after say little about the 175 s between them: that ladder's had 0.007% and 0.005%, and its echoes at least 7.3%.
+
+### Open question for a cluster
+
+Did 0.12.0 regress, for example through the constant frames of up to 22 MB a second on an attachment? Only a paired run can tell: 0.11.0 and 0.12.0 in turn, three times each, on the same 100 hosts and seed, with 2,000 setups a second.
