@@ -16,3 +16,9 @@
 | Skipping 2^32 from the last revision, where it is from the last flow | It passed the next epoch's floor, and `repeated_restores_of_one_backup_reuse_no_flow_identifier` failed |
 
 **Unchanged.** A wrong clock, or a second new epoch within about two hours, puts identifiers ahead of the clock on purpose. A rollback across that assigns lower ones, which differ from the lost ones by the clock or at random.
+
+## A client's lost revision
+
+The independent check then got one identifier assigned twice, in three of three runs of `quick-rollbacks`. After several rollbacks the identifiers lead the clock, and a new leader's random skip can end below the lost ones.
+A client that had run through the rollback stated a lost revision, and the leader continued at exactly the next, which the lost ledger had used too. It now skips 2^32 or more past such a revision.
+The test is `identifiers_skip_those_that_can_follow_a_lost_revision`.

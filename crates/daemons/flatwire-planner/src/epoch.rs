@@ -55,6 +55,13 @@ pub(crate) fn select_next_term(term: u64, unix_time_ms: u64) -> u64 {
     to_first_value(least_epoch.max(elapsed_s.min(i32::MAX as u64) as u32))
 }
 
+/// Returns a revision past those that a lost ledger can have used after `lost_revision`. The skip follows
+/// `next_revision`, whose low bits are random, so two leaders that meet one lost revision differ.
+pub(crate) const fn skip_lost_revision(lost_revision: u64, next_revision: u64) -> u64 {
+    let min_skip = to_first_flow(MIN_EPOCH_STEP);
+    lost_revision + min_skip + next_revision % min_skip
+}
+
 /// Selects the least flow identifier of each leader that one planner process runs.
 ///
 /// Every disk may be an old copy, and no reachable relay may show that. Only the wall clock then exceeds

@@ -205,8 +205,8 @@ impl Sequencer {
     /// Allocates only revisions above a client's `revision`, which may come from lost entries. Returns
     /// false if it is too high for that.
     pub(crate) fn skip_revision(&mut self, revision: u64) -> bool {
-        if revision <= self.max_skipped_revision {
-            self.next_revision = self.next_revision.max(revision + 1);
+        if (self.next_revision..=self.max_skipped_revision).contains(&revision) {
+            self.next_revision = epoch::skip_lost_revision(revision, self.next_revision);
         }
         revision < self.next_revision
     }

@@ -178,6 +178,16 @@ async fn revision_ahead_of_the_ledger_does_not_disable_cancellation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn identifiers_skip_those_that_can_follow_a_lost_revision() {
+    let mut cluster = start_cluster(1).await;
+    let lost_revision = learn_revision(&mut cluster).await + (1 << 33);
+    let token = cluster.submit_attempt(INGRESS, set_revision(create_open("a"), lost_revision));
+    cluster.wait_for_result(token).await;
+    let flow = cluster.open_flow("b").await;
+    assert!(flow.0 >= lost_revision + (1 << 32), "flow = {flow:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn requests_of_a_nearer_process_for_other_names_starve_no_open() {
     let mut cluster = start_cluster(5).await;
     let revision = learn_revision(&mut cluster).await;
