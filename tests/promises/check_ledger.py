@@ -98,6 +98,13 @@ def check_flow_identity(events: list[Event]) -> Iterator[str]:
                 yield f"{key} has identifiers {identifiers[key]} and {flow['flow']}"
 
 
+def check_identifier_order(events: list[Event]) -> Iterator[str]:
+    """A later flow has a higher identifier, also after a rollback of every planner's disk."""
+    for earlier, later in pairwise(select_events(events, "identifier")):
+        if later["value"] <= earlier["value"]:
+            yield f"{later} follows {earlier}"
+
+
 def check_close_results(events: list[Event]) -> Iterator[str]:
     """One call of `close_flow` after a grant finds the flow open, whatever the library repeats."""
     retried = {event["flow"] for event in select_events(events, "retry")}

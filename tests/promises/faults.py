@@ -91,6 +91,15 @@ def assert_refused(request: Callable[[], object], expected: str) -> None:
         raise AssertionError(f"expected a refusal with {expected!r}")
 
 
+def record_ledger(cluster: Cluster, relay: str) -> list[str]:
+    start = time.monotonic()
+    flows = cluster.query_relay(relay, "flow", "list")
+    if not isinstance(flows, list):
+        return [f"a flow list from relay {relay}"]
+    cluster.record.append_event("ledger", start=start, relay=relay, flows=flows)
+    return []
+
+
 def sort_planners(cluster: Cluster) -> list[str]:
     """Return the planners, with the leader first."""
     status = cluster.query_relay("a2", "status")

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import check_captures
 import check_circuits
+import check_devices
 import check_gateways
 import check_ledger
 import check_messages
@@ -33,11 +34,15 @@ SAFETY_CHECKS = [
     check_captures.check_cell_size,
     check_circuits.check_listed_circuits,
     check_circuits.check_revoked_circuits,
+    check_devices.check_lan_addresses,
+    check_devices.check_lan_age,
+    check_devices.check_lan_order,
     check_gateways.check_udp_replies,
     check_gateways.check_reported_failures,
     check_ledger.check_grants,
     check_ledger.check_ledger_contents,
     check_ledger.check_flow_identity,
+    check_ledger.check_identifier_order,
     check_ledger.check_close_results,
     check_ledger.check_spurious_close,
     check_ledger.check_disjoint_routes,
@@ -62,6 +67,8 @@ SAFETY_CHECKS = [
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
     check_captures.check_cell_counts,
+    check_devices.check_lan_alarms,
+    check_devices.check_lan_losses,
     check_gateways.check_reported_outages,
     check_ledger.check_admission_delay,
     check_ledger.check_capacity_excess,

@@ -5,6 +5,7 @@ from functools import partial
 
 import circuit_faults
 import clock_faults
+import election_faults
 import faults
 import gateway_faults
 import key_faults
@@ -17,6 +18,7 @@ import receiver_faults
 import relay_faults
 import rolling_upgrade
 import route_faults
+import site_faults
 import state_faults
 import upgrades
 from cluster import Cluster
@@ -31,7 +33,14 @@ ROLLING_PLANS = ["rolling-upgrade", "rolling-upgrade-from-1"]
 # The plans whose network has not been finalized on the previous release.
 INITIAL_CLUSTER_VERSIONS = {"rolling-upgrade-from-1": 1}
 # Their grid has the endpoints and relays of GATEWAY_HOMES.
-GATEWAY_PLANS = [*ROLLING_PLANS, "udp-polls", "availability"]
+GATEWAY_PLANS = [
+    *ROLLING_PLANS,
+    "udp-polls",
+    "availability",
+    "handovers",
+    "interrupted-handovers",
+    "routed-transfers",
+]
 
 # These start on the previous release.
 UPGRADE_PLANS: PlanTable = {
@@ -97,5 +106,11 @@ PLANS: PlanTable = {
     "pre-shared-keys": (key_faults.plan_pre_shared_keys, 3),
     "udp-polls": (gateway_faults.plan_udp_polls, 3),
     "availability": (gateway_faults.plan_availability, 3),
+    "handovers": (site_faults.plan_handovers, 3),
+    "interrupted-handovers": (site_faults.plan_interrupted_handovers, 3),
+    "routed-transfers": (site_faults.plan_routed_transfers, 3),
+    "deposed-leaders": (election_faults.plan_deposed_leaders, 3),
+    "quick-rollbacks": (election_faults.plan_quick_rollbacks, 5),
+    "proxy-stalls": (proxy_faults.plan_proxy_stalls, 3),
     **UPGRADE_PLANS,
 }

@@ -1,10 +1,11 @@
-"""A plan in which every client and planner reaches its relay through a proxy."""
+"""Plans in which clients and planners reach their relays through proxies."""
 
 import json
 import random
 import re
 import signal
 import time
+from itertools import product
 from pathlib import Path
 
 from cluster import BINARY, Cluster, run_command
@@ -117,4 +118,35 @@ def plan_proxy_faults(cluster: Cluster) -> Plan:
         node = sort_planners(cluster)[0].replace("planner", prefix)
         fault = Fault("leader", ALL_ENDPOINTS, duration_s=rng.uniform(0.5, 2))
         yield from inject_fault(cluster, method, [node], fault)
+    cluster.kill_node("alarm-sender", signal.SIGTERM)
+
+
+def plan_proxy_stalls(cluster: Cluster) -> Plan:
+    """Hold frames in sockets for less than a bound, so that `check_age` sees each wait.
+
+    Both homes stall together, since the other's copy would otherwise be delivered first. They then
+    restart with no planner, and must carry the bursts of the online flows again once one is back.
+    """
+    rng = random.Random(cluster.seed)
+    start_proxies(cluster, EDGE_RELAYS)
+    yield Fault("start the proxies", duration_s=0)
+    yield None
+    start_alarms(cluster)
+    yield None
+    for homes, prefix in product([["a1", "a2"], ["b1", "b2"]], ["", "proxy-"]):
+        for _ in range(20):
+            resume = apply_fault(cluster, "pause", [prefix + home for home in homes])
+            time.sleep(0.002 * 2 ** rng.uniform(0, 7))
+            resume()
+            time.sleep(rng.uniform(0.03, 0.2))
+        yield Fault(f"short pauses of {prefix}{homes}", duration_s=0)
+        yield None
+    for homes in [["a1", "a2"], ["b1", "b2"]]:
+        start_planners = apply_fault(cluster, "kill", cluster.planners)
+        apply_fault(cluster, "kill", homes)()
+        yield Fault(f"restart {homes} without planners", duration_s=1)
+        start_planners()
+        yield None
+        time.sleep(2)
+        yield from run_without_fault("bursts after the restart")
     cluster.kill_node("alarm-sender", signal.SIGTERM)

@@ -12,7 +12,7 @@ from urllib.request import urlopen
 
 import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
-from faults import Plan, apply_fault
+from faults import Plan, apply_fault, record_ledger
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
 from plans import FIRST_BOOT_PLAN, GATEWAY_PLANS, INITIAL_CLUSTER_VERSIONS, PLANS
 from record import Record, get_flow_states, list_confirmed_flows, select_events
@@ -45,15 +45,6 @@ def wait_for_recovery(cluster: Cluster) -> None:
 
     wait_until_empty(list_unmet_conditions)
     cluster.record.append_event("recovery", start=start)
-
-
-def record_ledger(cluster: Cluster, relay: str) -> list[str]:
-    start = time.monotonic()
-    flows = cluster.query_relay(relay, "flow", "list")
-    if not isinstance(flows, list):
-        return [f"a flow list from relay {relay}"]
-    cluster.record.append_event("ledger", start=start, relay=relay, flows=flows)
-    return []
 
 
 def poll_ledger(cluster: Cluster, relays: list[str], stop: threading.Event) -> None:

@@ -1,0 +1,94 @@
+"""Checks of the streams between the devices of lan_device.py. Each yields one line for each violation."""
+
+from collections.abc import Iterator
+
+from lan import DEADLINE_MS, IP_DEADLINE_MS
+from record import Event, select_events
+
+# A gateway reports a device's message alarms once a second, and an outcome can take 1 s more than the bound.
+MAX_ALARM_DELAY_S = 3
+
+
+def parse_stream(stream: str) -> tuple[str, int]:
+    """Return the kind of `stream`, and the site that sends it."""
+    kind, site = stream.split("/")
+    return kind, int(site)
+
+
+def check_lan_order(events: list[Event]) -> Iterator[str]:
+    """A packet arrives intact, at most once, in order, and only at the other site."""
+    last_indices: dict[str, int] = {}
+    for event in select_events(events, "lan_arrival"):
+        stream, index = event["stream"], event["index"]
+        if not event["is_intact"] or parse_stream(stream)[1] == event["site"]:
+            yield f"{event} is corrupt, or has returned to its own site"
+        elif index <= last_indices.get(stream, -1):
+            yield f"{event} follows index {last_indices[stream]}"
+        else:
+            last_indices[stream] = index
+
+
+def check_lan_addresses(events: list[Event]) -> Iterator[str]:
+    """No packet from or to an address outside the prefixes arrives, nor one of another publisher."""
+    for event in select_events(events, "lan_arrival"):
+        if event["stream"].startswith("forbidden-"):
+            yield f"{event} has a forbidden address"
+
+
+def check_lan_age(events: list[Event]) -> Iterator[str]:
+    """A send is recorded after it returns, so this age is a lower limit."""
+    send_times = {
+        (event["stream"], event["index"]): event["time"]
+        for event in select_events(events, "lan_send")
+    }
+    for event in select_events(events, "lan_arrival"):
+        sent = send_times.get((event["stream"], event["index"]), event["arrival"])
+        bound_ms = IP_DEADLINE_MS if event["stream"].startswith("ip/") else DEADLINE_MS
+        if (age_s := event["arrival"] - sent) > bound_ms / 1e3:
+            yield f"{event} has {age_s=:.4f} and {bound_ms=}"
+
+
+def iterate_losses(events: list[Event]) -> Iterator[tuple[Event, Event]]:
+    """Yield (period, send) for each permitted packet that did not arrive."""
+    arrived = {
+        (event["stream"], event["index"])
+        for event in select_events(events, "lan_arrival")
+    }
+    periods = select_events(events, "lan_period")
+    for send in select_events(events, "lan_send"):
+        is_forbidden = send["stream"].startswith("forbidden-")
+        if not is_forbidden and (send["stream"], send["index"]) not in arrived:
+            # A packet can be in flight as the fault starts.
+            period = next(
+                (item for item in periods if send["time"] < item["time"]), None
+            )
+            if period and send["time"] > periods[0]["start"]:
+                yield period, send
+
+
+def check_lan_losses(events: list[Event]) -> Iterator[str]:
+    """Neither a handover nor the failure of one relay loses a packet."""
+    for period, send in iterate_losses(events):
+        if period["is_lossless"]:
+            yield f"{period['name']} +{send['time'] - period['start']:.3f} s: packet {send['index']} of {send['stream']} is lost"
+
+
+def check_lan_alarms(events: list[Event]) -> Iterator[str]:
+    """A lost packet raises an alarm at its site, if a gateway there has selected it.
+
+    A standby does not listen to unicast datagrams, so a takeover loses some before their selection.
+    """
+    alarms = select_events(events, "gateway_alarm")
+    for period, send in iterate_losses(events):
+        kind, site = parse_stream(send["stream"])
+        is_unselected = site == period["stopped_site"] or (
+            kind == "udp" and not period["is_lossless"]
+        )
+        if not is_unselected and not any(
+            alarm["site"] == site
+            and 0 < alarm["time"] - send["time"] < MAX_ALARM_DELAY_S
+            and alarm["text"].startswith("message_")
+            and f'service="gateway-{kind}' in alarm["text"]
+            for alarm in alarms
+        ):
+            yield f"{period['name']} +{send['time'] - period['start']:.3f} s: packet {send['index']} of {send['stream']} is lost without an alarm"
