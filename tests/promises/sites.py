@@ -24,7 +24,7 @@ from record import select_events
 CLONE_NEWNET = 0x40000000
 MONITOR_PORT = 9471
 ENDPOINTS = list(GATEWAY_HOMES)
-STREAM_FLOW = f"flow = {{ deadline_ms = {lan.DEADLINE_MS}, max_message_bytes = 64, burst_messages = 16, peak_messages_per_second = 150 }}"
+STREAM_FLOW = f"flow = {{ deadline_ms = {lan.DEADLINE_MS}, max_message_bytes = 96, burst_messages = 16, peak_messages_per_second = 150 }}"
 POLL_FLOW = "flow = { deadline_ms = 900, max_message_bytes = 32 }"
 
 
