@@ -13,6 +13,8 @@ UDP_LISTEN_PORT = 6000
 # The port of each polled device, and of its service at every gateway.
 POLL_PORTS = {"source-port": 7000, "fixed-port": 7001}
 GOOSE_ETHER_TYPE = 0x88B8
+# The first byte of the PDU in each kind of GOOSE stream. An opaque PDU cannot be parsed, like an encrypted one.
+PDU_TAGS = {"goose": 0x61, "opaque": 0x00}
 DEADLINE_MS = 400
 IP_DEADLINE_MS = 1000
 # Only the west gateway lists the first two: as a local prefix, and as the peer's.
@@ -27,8 +29,8 @@ def format_ip(site: int, number: int) -> str:
     return f"10.{site + 1}.0.{number}"
 
 
-def format_goose_group(site: int) -> str:
-    return f"01:0c:cd:01:00:0{site + 1}"
+def format_goose_group(kind: str, site: int) -> str:
+    return f"01:0c:cd:01:{PDU_TAGS[kind]:02x}:0{site + 1}"
 
 
 def create_payload(stream: str, index: int) -> bytes:

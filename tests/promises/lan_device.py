@@ -22,6 +22,7 @@ from record import Record
 
 SO_TIMESTAMPNS = 35
 SEND_INTERVAL_S = 0.012
+OPAQUE_INTERVAL_S = 0.05
 SPARSE_INTERVAL_S = 0.33
 FLOOD_INTERVAL_S = 0.01
 POLL_CLIENT_COUNT = 3
@@ -71,12 +72,12 @@ def receive_streams(device: socket.socket, header_bytes: int = 0) -> None:
         )
 
 
-def build_goose_header(state_number: int) -> bytes:
+def build_goose_header(kind: str, state_number: int) -> bytes:
     """Return a GOOSE frame up to its `allData`, which is a payload of 48 bytes."""
-    group = lan.format_goose_group(site).replace(":", "")
+    group = lan.format_goose_group(kind, site).replace(":", "")
     return bytes.fromhex(
         f"{group} 02000000000{site + 1} {lan.GOOSE_ETHER_TYPE:x} 0003 004e 00000000"
-        f"6144 8003676362 810207d0 8504{state_number:08x} 860100 ab30"
+        f"{lan.PDU_TAGS[kind]:02x}44 8003676362 810207d0 8504{state_number:08x} 860100 ab30"
     )
 
 
@@ -84,18 +85,20 @@ def list_group_tasks() -> list[Callable[[], None]]:
     raw = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
     raw.bind(("lan", lan.GOOSE_ETHER_TYPE))
     state_numbers = itertools.count(1)
+
+    def send_frame(kind: str, payload: bytes) -> None:
+        raw.send(build_goose_header(kind, next(state_numbers)) + payload)
+
     subscriber = open_socket(*lan.MULTICAST_ADDRESS)
     request = socket.inet_aton(lan.MULTICAST_ADDRESS[0]) + socket.inet_aton(own_ip)
     subscriber.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, request)
     publish = create_sender(own_ip, lan.MULTICAST_ADDRESS)
     return [
+        partial(send_stream, "goose", SEND_INTERVAL_S, partial(send_frame, "goose")),
         partial(
-            send_stream,
-            "goose",
-            SEND_INTERVAL_S,
-            lambda data: raw.send(build_goose_header(next(state_numbers)) + data),
+            send_stream, "opaque", OPAQUE_INTERVAL_S, partial(send_frame, "opaque")
         ),
-        partial(receive_streams, raw, len(build_goose_header(0))),
+        partial(receive_streams, raw, len(build_goose_header("goose", 0))),
         partial(send_stream, "multicast", SEND_INTERVAL_S, publish),
         partial(receive_streams, subscriber),
     ]

@@ -25,6 +25,7 @@ CLONE_NEWNET = 0x40000000
 MONITOR_PORT = 9471
 ENDPOINTS = list(GATEWAY_HOMES)
 STREAM_FLOW = f"flow = {{ deadline_ms = {lan.DEADLINE_MS}, max_message_bytes = 96, burst_messages = 16, peak_messages_per_second = 150 }}"
+OPAQUE_FLOW = f"flow = {{ deadline_ms = {lan.DEADLINE_MS}, max_message_bytes = 96, peak_messages_per_second = 40 }}"
 POLL_FLOW = "flow = { deadline_ms = 900, max_message_bytes = 32 }"
 
 
@@ -35,13 +36,17 @@ def format_table(header: str, last_line: str = "", **values: object) -> str:
 
 def format_group_services(site: int, **multicast_values: str) -> str:
     common = {"peers": [ENDPOINTS[1 - site]], "profile": "goose", "interface": "lan"}
-    return format_table(
-        "[[goose]]",
-        STREAM_FLOW,
-        name="gateway-goose",
-        groups=[lan.format_goose_group(site)],
-        **common,
-    ) + format_table(
+    tables = (
+        format_table(
+            "[[goose]]",
+            flow,
+            name=f"gateway-{kind}",
+            groups=[lan.format_goose_group(kind, site)],
+            **common,
+        )
+        for kind, flow in [("goose", STREAM_FLOW), ("opaque", OPAQUE_FLOW)]
+    )
+    return "".join(tables) + format_table(
         "[[multicast]]",
         STREAM_FLOW,
         name="gateway-multicast",
@@ -256,7 +261,11 @@ class Sites:
     def wait_for_traffic(self) -> None:
         """Wait until the gateways are ready, and each stream, transfer and poll passes."""
         start, is_pair = time.monotonic(), self.mode == "pair"
-        kinds = ["goose", "multicast", *(["udp"] if is_pair else ["ip", "transfer"])]
+        kinds = [
+            *lan.PDU_TAGS,
+            "multicast",
+            *(["udp"] if is_pair else ["ip", "transfer"]),
+        ]
         expected = {f"{kind}/{site}" for kind in kinds for site in range(2)}
         expected |= set(lan.POLL_PORTS if is_pair else [])
 
