@@ -13,7 +13,7 @@ cargo build --release && tests/promises/run.sh    # as root; --plans and --seed 
 ## Promises and checks
 
 *Safety* checks hold under any host stall, given 40 s to recover. `.ci/suites/promises.sh` runs them
-on seven plans, and `upgrades.sh` on three. *Timing* checks need a host that runs every process within about 250 ms.
+on nine plans, and `upgrades.sh` on four. *Timing* checks need a host that runs every process within about 250 ms.
 
 | | Promise | `check_…` | Kind |
 |---|---|---|---|
@@ -34,6 +34,8 @@ on seven plans, and `upgrades.sh` on three. *Timing* checks need a host that run
 | P4 | A close that the library repeats reports the flow as open | `close_results` | safety |
 | P4 | No granted flow is dropped; no closed or refused one exists | `ledger_contents`, `spurious_close` | safety |
 | P2, P4 | A repeated open makes one flow with one bound; identifiers are not reused | `flow_identity` | safety |
+| P4 | Identifiers increase, also after quick elections and a rollback of every planner's disk | `identifier_order` | safety |
+| P4 | A deposed leader lists nothing outdated | `ledger_contents` | safety |
 | P4 | An earlier attempt of an answered open or close has no effect | `ledger_contents`, `spurious_close` | safety |
 | P4 | A minority grants nothing, nor does a majority that needs an old or empty disk | `minority` | safety |
 | P4 | Admission continues with a majority | `admission_delay` | timing |
@@ -44,6 +46,10 @@ on seven plans, and `upgrades.sh` on three. *Timing* checks need a host that run
 | P4 | The emptied grid admits as many flows as at first | `capacity_leak` | timing |
 | P4 | No relay keeps a flow that the ledger lacks | `relay_flow_leak` | safety |
 | Gateway | A UDP reply reaches only the client that asked, at most once | `udp_replies` | safety |
+| Gateway | A frame or datagram arrives intact, at most once, in order and within its bound, and never returns to its LAN | `lan_order`, `lan_age` | safety |
+| Gateway | No packet with an address outside the prefixes arrives, nor a datagram of another `publisher` | `lan_addresses` | safety |
+| Gateway | A handover loses nothing, also while one relay or all planners fail; nor do trips and sparse connections beside a transfer | `lan_losses` | timing |
+| Gateway | A selected frame or datagram that is lost raises an alarm | `lan_alarms` | timing |
 | Report | A report that is `complete` counts every lost trip | `reported_failures` | safety |
 | Report | Over 3 s of lost trips are an outage or a gap, and delivered ones are no outage | `reported_outages` | timing |
 | | Traffic, protection, admission and every planner recover; no process exits | `recovery` | safety |
@@ -100,10 +106,16 @@ every relay in turn.
 | `clock-pauses` | An ingress, also with its sender, a transit relay or an egress is paused with its clock for 2 ms to 1 s. A stall follows every second pause. Needs `cc` |
 | `lost-proposals` | Both followers die in a setup storm, so egresses install flows that only the leader's log has. It then fails or loses its disk, beside a failed home |
 | `unnamed-receivers` | A sender with generated gRPC stubs names no receiver. Each home fails; the receiver restarts while one egress is away; two receivers run across a partition; ingresses stop for about one lease |
-| `proxies` | Every client and planner is behind a proxy, whose frames are so small that each burst adds more. Proxies, their relays and their TCP connections fail inside bursts |
+| `proxies` | Every client and planner is behind a proxy, and no burst may add a frame. Proxies, their relays and their TCP connections fail inside bursts |
 | `pre-shared-keys` | Every link gets a key. Five rotations, each while a relay is away, and then cold starts, also on empty disks |
 | `udp-polls` | Three clients poll each of three devices: one replies to the source port, one to a fixed port, and one has no `connect`. Gateways and their homes fail |
 | `availability` | A device sends 50 trips a second through 19 faults. Each fault's report is compared with what arrived |
+| `handovers` | Two redundant pairs on bridged LANs carry GOOSE, multicast, datagrams and polls. One or both get `SIGTERM`, and up to 0.2 s later a transit relay, a home or every planner fails |
+| `interrupted-handovers` | In a handover either gateway is killed or paused, or loses 30% of its partner's datagrams, the large ones or all |
+| `routed-transfers` | TCP in both directions and a UDP flood fill an IP service, beside trips, a sparse connection and four kinds of forbidden addresses. Each relay and gateway fails |
+| `deposed-leaders` | A paused leader resumes, often cut off, while flow lists wait at its relay; both followers fail |
+| `quick-rollbacks` | Two leaders of five planners die in a row, and every disk is then rolled back |
+| `proxy-stalls` | Both homes, or both proxies, pause for 2 to 256 ms under bursts of online flows; the homes restart with no planner |
 | `mixed-releases` | Nodes fail in a grid of both releases, and each restart changes the release. The leader and a relay then fail during `upgrade finalize` |
 | `upgrade` | All nodes at once, with a forgotten relay and planner that `status` must name. Configurations must pass `check`, and event logs must keep every old row |
 | `upgrade-storm` | The same in a setup storm, with a snapshot and a cut log. Paused homes then make the old client repeat its closes |

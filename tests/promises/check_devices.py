@@ -58,7 +58,6 @@ def iterate_losses(events: list[Event]) -> Iterator[tuple[Event, Event]]:
     for send in select_events(events, "lan_send"):
         is_forbidden = send["stream"].startswith("forbidden-")
         if not is_forbidden and (send["stream"], send["index"]) not in arrived:
-            # A packet can be in flight as the fault starts.
             period = next(
                 (item for item in periods if send["time"] < item["time"]), None
             )

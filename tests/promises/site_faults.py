@@ -30,6 +30,8 @@ def record_period(
 ) -> Iterator[None]:
     """Record the time until the devices' traffic passes again. `stopped_site` has no gateway for some of it."""
     start = time.monotonic()
+    # The previous period's last packets arrive.
+    time.sleep(0.1)
     yield
     sites.wait_for_traffic()
     sites.cluster.record.append_event(

@@ -211,7 +211,8 @@ class Sites:
         prefix = cluster.get_namespace_prefix(node)
         if self.mode == "routed":
             # Only the gateways may stop a packet with a forbidden address.
-            self.run_ip(node, "route add default dev lan")
+            if site:
+                self.run_ip(node, f"route add {lan.CLAIMED_DESTINATION} dev lan")
             script = "cd /proc/sys/net/ipv4; echo 1 >ip_forward; for file in conf/*/rp_filter; do echo 0 >$file; done"
             subprocess.run([*prefix, "sh", "-ec", script], check=True)
         format_tables = {"pair": format_pair_tables, "routed": format_routed_tables}
