@@ -1,11 +1,14 @@
 """Checks of the streams between the devices of lan_device.py. Each yields one line for each violation."""
 
+import re
 from collections.abc import Iterator
 
 from lan import DEADLINE_MS, IP_DEADLINE_MS
 from record import Event, select_events
 
-# A gateway reports a device's message alarms once a second, and an outcome can take 1 s more than the bound.
+# A gateway prints one message alarm of a kind and device in this time, and counts the others.
+REPEAT_INTERVAL_S = 1
+# An outcome can take 1 s more than the bound, and a gateway is paused for up to 1 s.
 MAX_ALARM_DELAY_S = 3
 
 
@@ -72,12 +75,29 @@ def check_lan_losses(events: list[Event]) -> Iterator[str]:
             yield f"{period['name']} +{send['time'] - period['start']:.3f} s: packet {send['index']} of {send['stream']} is lost"
 
 
+def is_reported(send: Event, alarm: Event, samples: list[Event]) -> bool:
+    """Return whether `alarm` follows `send`, or has suppressed later alarms that its gateway's metric counts."""
+    delay_s = alarm["time"] - send["time"]
+    if not -REPEAT_INTERVAL_S < delay_s <= 0:
+        return 0 < delay_s < MAX_ALARM_DELAY_S
+    [(kind, service, count)] = re.findall(
+        r'^(\w+) service="(.*?)" total_count=(\d+)', alarm["text"]
+    )
+    totals = (
+        sample["totals"]
+        for sample in samples
+        if sample["pid"] == alarm["pid"] and sample["time"] > send["time"]
+    )
+    return next(totals, {}).get(f"{kind} {service}", 0) > int(count)
+
+
 def check_lan_alarms(events: list[Event]) -> Iterator[str]:
     """A lost packet raises an alarm at its site, if a gateway there has selected it.
 
     A standby does not listen to unicast datagrams, so a takeover loses some before their selection.
     """
     alarms = select_events(events, "gateway_alarm")
+    samples = select_events(events, "alarm_totals")
     for period, send in iterate_losses(events):
         kind, site = parse_stream(send["stream"])
         is_unselected = site == period["stopped_site"] or (
@@ -85,9 +105,9 @@ def check_lan_alarms(events: list[Event]) -> Iterator[str]:
         )
         if not is_unselected and not any(
             alarm["site"] == site
-            and 0 < alarm["time"] - send["time"] < MAX_ALARM_DELAY_S
             and alarm["text"].startswith("message_")
             and f'service="gateway-{kind}' in alarm["text"]
+            and is_reported(send, alarm, samples)
             for alarm in alarms
         ):
             yield f"{period['name']} +{send['time'] - period['start']:.3f} s: packet {send['index']} of {send['stream']} is lost without an alarm"

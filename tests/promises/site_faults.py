@@ -34,6 +34,7 @@ def record_period(
     time.sleep(0.1)
     yield
     sites.wait_for_traffic()
+    sites.record_alarm_totals()
     sites.cluster.record.append_event(
         "lan_period",
         start=start,

@@ -232,14 +232,27 @@ class Sites:
 
     def record_alarms(self, site: int, syslog: socket.socket) -> None:
         while line := syslog.recv(4096).decode():
-            prefix, text = line.split(": ", 1)
+            pid, text = line.split("[", 1)[1].split("]: ", 1)
             self.cluster.record.append_event(
-                "gateway_alarm", site=site, process=prefix, text=text
+                "gateway_alarm", site=site, pid=int(pid), text=text
             )
 
     def read_metric(self, node: str, name: str) -> list[str]:
         text = self.executors[node].submit(request_metrics).result()
         return re.findall(rf"^flatwire_gateway_{name}\b.* (\d+)$", text, re.MULTILINE)
+
+    def record_alarm_totals(self) -> None:
+        """Record each gateway's `alarms_total`, which includes the alarms that it does not print."""
+        for node in self.gateways[0] + self.gateways[1]:
+            text = self.executors[node].submit(request_metrics).result()
+            pattern = r'alarms_total\{service="(.*)",kind="(.*)"\} (\d+)'
+            totals = {
+                f"{kind} {service}": int(count)
+                for service, kind, count in re.findall(pattern, text)
+            }
+            self.cluster.record.append_event(
+                "alarm_totals", pid=self.cluster.pids[node], totals=totals
+            )
 
     def sort_gateways(self, site: int) -> list[str]:
         """Return the gateways of `site`, with the active one first."""

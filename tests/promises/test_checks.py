@@ -96,6 +96,11 @@ def create_record() -> dict[str, Event]:
         "relay_flows": {"nonzero": {}},
         "udp_reply:0": {"time": 4, "client": "a", "reply": "a 0"},
         "udp_reply:1": {"time": 5, "client": "a", "reply": "a 1"},
+        "alarm_totals": {
+            "time": 9,
+            "pid": 1,
+            "totals": {"message_failed gateway-goose": 1},
+        },
         "identifier:0": {"value": 5},
         "identifier:1": {"value": 6},
         "lan_period": {
@@ -109,7 +114,8 @@ def create_record() -> dict[str, Event]:
         "gateway_alarm": {
             "time": 7,
             "site": 0,
-            "text": 'message_failed service="gateway-goose"',
+            "pid": 1,
+            "text": 'message_failed service="gateway-goose" total_count=1',
         },
         "availability": {
             "name": "cut",
@@ -419,3 +425,15 @@ def test_only_the_host_excuses_a_realtime_relay(kind: str) -> None:
     record = restart | create_record() | {kind: {"start": 5.2, "time": 5.3}}
     record["capture"]["counts"] = CELL_COUNTS | {5: 900}
     assert any(CHECKS["cell_counts"](list_events(record))) == (kind == "core_stall")
+
+
+@pytest.mark.parametrize(
+    ("time", "pid", "is_valid"), [(5.9, 1, True), (5.9, 2, False), (4.9, 1, False)]
+)
+def test_only_a_counted_alarm_within_the_repeat_interval_may_be_suppressed(
+    time: float, pid: int, is_valid: bool
+) -> None:
+    record = create_record()
+    record["gateway_alarm"] |= {"time": time, "pid": pid}
+    record["alarm_totals"]["totals"] = {"message_failed gateway-goose": 2}
+    assert is_valid != any(CHECKS["lan_alarms"](list_events(record)))
