@@ -150,16 +150,19 @@ def send_transfer() -> None:
             break
         except OSError:
             time.sleep(0.2)
-    while True:
-        connection.sendall(TRANSFER_BLOCK)
+    # The peer exits first at the end. Any earlier reset fails the next wait for traffic.
+    with suppress(ConnectionError):
+        while True:
+            connection.sendall(TRANSFER_BLOCK)
 
 
 def receive_transfer() -> None:
     server = socket.create_server((own_ip, lan.TRANSFER_PORT))
     stream = server.accept()[0].makefile("rb")
-    while True:
-        assert stream.read(len(TRANSFER_BLOCK)) == TRANSFER_BLOCK, "corrupt transfer"
-        record.append_event("transfer", site=site, byte_count=len(TRANSFER_BLOCK))
+    with suppress(ConnectionError):
+        while block := stream.read(len(TRANSFER_BLOCK)):
+            assert TRANSFER_BLOCK.startswith(block), "the transfer is corrupt"
+            record.append_event("transfer", site=site, byte_count=len(block))
 
 
 def send_flood() -> None:
