@@ -1,6 +1,7 @@
 """Checks of the streams between the devices of lan_device.py. Each yields one line for each violation."""
 
 import re
+from collections import Counter
 from collections.abc import Iterator
 
 from lan import DEADLINE_MS, IP_DEADLINE_MS
@@ -75,20 +76,32 @@ def check_lan_losses(events: list[Event]) -> Iterator[str]:
             yield f"{period['name']} +{send['time'] - period['start']:.3f} s: packet {send['index']} of {send['stream']} is lost"
 
 
-def is_reported(send: Event, alarm: Event, samples: list[Event]) -> bool:
-    """Return whether `alarm` follows `send`, or has suppressed later alarms that its gateway's metric counts."""
-    delay_s = alarm["time"] - send["time"]
-    if not -REPEAT_INTERVAL_S < delay_s <= 0:
-        return 0 < delay_s < MAX_ALARM_DELAY_S
+def count_suppressed_alarms(alarm: Event, samples: list[Event], time: float) -> int:
+    """Return how many more alarms than `alarm` states its gateway's first sample after `time` has."""
     [(kind, service, count)] = re.findall(
         r'^(\w+) service="(.*?)" total_count=(\d+)', alarm["text"]
     )
     totals = (
         sample["totals"]
         for sample in samples
-        if sample["pid"] == alarm["pid"] and sample["time"] > send["time"]
+        if sample["pid"] == alarm["pid"] and sample["time"] > time
     )
-    return next(totals, {}).get(f"{kind} {service}", 0) > int(count)
+    return next(totals, {}).get(f"{kind} {service}", 0) - int(count)
+
+
+def is_reported(
+    send: Event, alarms: list[Event], samples: list[Event], used_counts: Counter[float]
+) -> bool:
+    """Return whether one of `alarms` follows `send`, or has suppressed an alarm that no other packet has used."""
+    if any(0 < alarm["time"] - send["time"] < MAX_ALARM_DELAY_S for alarm in alarms):
+        return True
+    for alarm in alarms:
+        if 0 <= send["time"] - alarm["time"] < REPEAT_INTERVAL_S:
+            suppressed_count = count_suppressed_alarms(alarm, samples, send["time"])
+            if used_counts[alarm["time"]] < suppressed_count:
+                used_counts[alarm["time"]] += 1
+                return True
+    return False
 
 
 def check_lan_alarms(events: list[Event]) -> Iterator[str]:
@@ -98,16 +111,18 @@ def check_lan_alarms(events: list[Event]) -> Iterator[str]:
     """
     alarms = select_events(events, "gateway_alarm")
     samples = select_events(events, "alarm_totals")
+    used_counts: Counter[float] = Counter()
     for period, send in iterate_losses(events):
         kind, site = parse_stream(send["stream"])
         is_unselected = site == period["stopped_site"] or (
             kind == "udp" and not period["is_lossless"]
         )
-        if not is_unselected and not any(
-            alarm["site"] == site
+        candidates = [
+            alarm
+            for alarm in alarms
+            if alarm["site"] == site
             and alarm["text"].startswith("message_")
             and f'service="gateway-{kind}' in alarm["text"]
-            and is_reported(send, alarm, samples)
-            for alarm in alarms
-        ):
+        ]
+        if not (is_unselected or is_reported(send, candidates, samples, used_counts)):
             yield f"{period['name']} +{send['time'] - period['start']:.3f} s: packet {send['index']} of {send['stream']} is lost without an alarm"

@@ -437,3 +437,5 @@ def test_only_a_counted_alarm_within_the_repeat_interval_may_be_suppressed(
     record["gateway_alarm"] |= {"time": time, "pid": pid}
     record["alarm_totals"]["totals"] = {"message_failed gateway-goose": 2}
     assert is_valid != any(CHECKS["lan_alarms"](list_events(record)))
+    record["lan_send:second"] = record["lan_send:lost"] | {"index": 7}
+    assert any(CHECKS["lan_alarms"](list_events(record)))
