@@ -601,6 +601,25 @@ By reading, `c4774135` leaves a new leader's identifiers up to 250 ms ahead of t
 
 The shorter pacer window has only the checks of cell sizes and counts, and the demo's. No plan checks that a link really uses its pre-shared key, or the availability of GOOSE services and redundant pairs.
 
+## Check of 0.12.0
+
+A further model, which wrote none of the product, added the six plans from `handovers` to `proxy-stalls`, and six checks. None is in CI.
+Each cluster had eight cores of a 32-core machine, whose other cores ran builds and tests.
+
+### Findings
+
+@FINDINGS@
+
+### Runs
+
+@RUNS@
+
+### A replaced check
+
+The first form of `lan_alarms` required a printed alarm after each lost packet, and failed for 87. In the five handovers that were read in the record, the gateway had printed an alarm of that service under 1 s earlier, and its rules suppress the next ones for that time.
+The check now also accepts such an alarm, if `alarms_total` has one further count for each packet that relies on it. That is **looser than the first form**, which demanded more than the manual promises.
+A second model [reviewed](changed-checks.md) it before the count for each packet was added. A printed alarm still covers every loss of the 3 s before it, so the check did not find the first finding; the alarms' texts did.
+
 ## Not covered
 
 - Delivery of 40 ms trips is not asserted, because Python on a shared host stalls for longer. They
@@ -609,7 +628,8 @@ The shorter pacer window has only the checks of cell sizes and counts, and the d
 - The admission test itself: `booked_rate` is only a necessary condition.
 - Recovery times are printed, not asserted. Routes are short, mostly two hops.
 - Torn or reordered writes within a disk's own cache, clock drift, added latency, `--lost-planner`, and network updates that change keys or members.
-- The gateway's TCP and GOOSE services, a circuit's burst after a restart or changed specification, and spare copies on long routes or full links.
+- IPv6, a pair with an IP service, IP behind proxies, a handover of 40 ms flows, and a rollback within 250 ms of an election.
+- The gateway's TCP services, a circuit's burst after a restart or changed specification, and spare copies on long routes or full links.
 - A pause of a receiver's clock, and that a revived circuit delays no other flow.
 - Storms of more than about 300 grants a second, ledgers of more than a few hundred open flows, and an upgrade of a rotated event log.
 - Two running receivers that reach different homes only, which the promise excludes.

@@ -75,7 +75,7 @@ def plan_quick_rollbacks(cluster: Cluster) -> Plan:
     """
     names = (f"probe-rollback-{index}" for index in itertools.count())
     sockets = cluster.summary["endpoints"]["dual-sender"]
-    for relays in [cluster.relays, [], [], []]:
+    for relays in [cluster.relays, [], [], [], [], []]:
         # The senders close their short-lived flows, so the rollback loses only probes.
         start_senders = apply_fault(cluster, "terminate", list(SENDERS))
         apply_fault(cluster, "save", cluster.planners)()
@@ -90,6 +90,11 @@ def plan_quick_rollbacks(cluster: Cluster) -> Plan:
                 killed.append(find_leader(cluster, killed))
                 starts.append(apply_fault(cluster, "kill", killed[-1:]))
                 open_probe(cluster, client, next(names))
+            # The first client's latest revision then precedes a lost identifier.
+            with flatwire.Client(
+                "dual-sender", sockets, timeout_s=RECOVERY_TIMEOUT_S
+            ) as other_client:
+                open_probe(cluster, other_client, next(names))
             running = [name for name in cluster.planners if name not in killed]
             starts.append(apply_fault(cluster, "kill", running + relays))
             for planner in cluster.planners:
