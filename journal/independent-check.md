@@ -608,11 +608,27 @@ Each cluster had eight cores of a 32-core machine, whose other cores ran builds 
 
 ### Findings
 
-@FINDINGS@
+| Finding | Reproduction | State |
+|---|---|---|
+| A takeover lost GOOSE frames with an encrypted or malformed PDU, and did not report them. 0.11.0 has the same code | `interrupted-handovers`: 12 takeovers reported the other frames and the multicast datagrams, and none these | Fixed in `edd7dcf6`; 13 of 13 takeovers then reported all three |
+| **A flow identifier is assigned twice** after a rollback of every planner's disk. 0.11.0 has the same code | `quick-rollbacks`: each rollback from the fourth on, once repeated epochs have put the identifiers ahead of the wall clock | **Open**, so the plan fails. `skip_revision` continues at the revision after the requesting client's, which the lost ledger had given to another client's flow. A random gap there should fix it, and was not tried. No message was affected; no relay was cut off with the lost flow |
+
+The first run of `quick-rollbacks` passed, because one client opened every flow. Its last identifier exceeded the lost one by exactly 1, so the plan got a second client and two more rounds.
+
+By reading: after a failed handover, the successor's sockets hold packets that the predecessor has sent. They are not sent twice only because the successor reads them before its flows are open. No run had a duplicate.
 
 ### Runs
 
-@RUNS@
+The commit is that of the programs. `f7a5d1b0` has the release's code.
+
+| Commit | Seed | Plan | Result |
+|---|---|---|---|
+| `10dbca2e` | 8101 | `handovers`, `routed-transfers`, `deposed-leaders`, `proxy-stalls`, the first form of `quick-rollbacks` | Passed. 18 rounds of handovers lost no packet, and none of 3,263 forbidden packets arrived |
+| `10dbca2e` | 8101 | `interrupted-handovers` | **Failed** the first form of `lan_alarms`; see below |
+| `10dbca2e` | 8102 | `quick-rollbacks` | **Failed** `identifier_order` three times. Also `capacity_excess`: the new grid admitted 44 probes, and the emptied one 65. The host stalled for up to 69 ms; not traced |
+| `10dbca2e` | 8101 | An earlier `handovers` | Stopped before its first fault, since builds had its cores. After the restart of all relays it had no grant for 15 s, on cores that stalled 29% of the time; not traced |
+| `10dbca2e` | 8101 | `proxies` | Stopped as it began, for the later commit |
+@FROZEN@
 
 ### A replaced check
 
