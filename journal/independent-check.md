@@ -611,7 +611,7 @@ Each cluster had eight cores of a 32-core machine, whose other cores ran builds 
 | Finding | Reproduction | State |
 |---|---|---|
 | A takeover lost GOOSE frames with an encrypted or malformed PDU, and did not report them. 0.11.0 has the same code | `interrupted-handovers`: 12 takeovers reported the other frames and the multicast datagrams, and none these | Fixed in `edd7dcf6`; 13 of 13 takeovers then reported all three |
-| **A flow identifier is assigned twice** after a rollback of every planner's disk. 0.11.0 has the same code | `quick-rollbacks`: each rollback from the fourth on, once repeated epochs have put the identifiers ahead of the wall clock | **Open**, so the plan fails. `skip_revision` continues at the revision after the requesting client's, which the lost ledger had given to another client's flow. A random gap there should fix it, and was not tried. No message was affected; no relay was cut off with the lost flow |
+| **A flow identifier is assigned twice** after a rollback of every planner's disk. 0.11.0 has the same code | `quick-rollbacks`: each rollback from the fourth on, once repeated epochs have put the identifiers ahead of the wall clock | `skip_revision` continued at the revision after the requesting client's, which the lost ledger had given to another client's flow. It now skips 2³² further. That fix is later than every run below, so the plan's repeat on it follows the final CI. No message was affected; no relay was cut off with the lost flow |
 
 The first run of `quick-rollbacks` passed, because one client opened every flow. Its last identifier exceeded the lost one by exactly 1, so the plan got a second client and two more rounds.
 
@@ -619,7 +619,7 @@ By reading: after a failed handover, the successor's sockets hold packets that t
 
 ### Runs
 
-The commit is that of the programs. `f7a5d1b0` has the release's code.
+The commit is that of the programs. `f7a5d1b0` has the release's code, except for the fix of the second finding.
 
 | Commit | Seed | Plan | Result |
 |---|---|---|---|
@@ -628,7 +628,13 @@ The commit is that of the programs. `f7a5d1b0` has the release's code.
 | `10dbca2e` | 8102 | `quick-rollbacks` | **Failed** `identifier_order` three times. Also `capacity_excess`: the new grid admitted 44 probes, and the emptied one 65. The host stalled for up to 69 ms; not traced |
 | `10dbca2e` | 8101 | An earlier `handovers` | Stopped before its first fault, since builds had its cores. After the restart of all relays it had no grant for 15 s, on cores that stalled 29% of the time; not traced |
 | `10dbca2e` | 8101 | `proxies` | Stopped as it began, for the later commit |
-@FROZEN@
+| `f7a5d1b0` | 8201 | `handovers`, `interrupted-handovers`, `deposed-leaders`, `proxy-stalls`, `mixed-releases`, `failover`, `planners` | Passed |
+| `f7a5d1b0` | 8201 | `quick-rollbacks` | **Failed** `identifier_order` three times |
+| `f7a5d1b0` | 8201 | `lost-proposals` | **Failed** `recovery`: after one round, `status` did not show every planner as trusted within 40 s. Grants and messages continued; not traced |
+| `f7a5d1b0` | 8201 | `proxies` | **Failed** `capacity_leak`: 62 probes after the faults, and 65 before, on other routes. No reservation was left, and no owed message missed; not traced |
+| `f7a5d1b0` | 8201 | `routed-transfers` | **Failed** `lan_age`: one sparse IP packet took 1.23 s, between restarts of the two gateways. The promise of 1 s starts when the gateway sends it, which the record lacks, so it may have waited for the booked share. The check is unchanged |
+
+The eleven runs on `f7a5d1b0` had 194 faults and 356,742 messages. None was duplicated, reordered, stale or wrongly reported, and no UDP client got another's reply. The other plans outside CI did not run on this release.
 
 ### A replaced check
 
