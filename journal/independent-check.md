@@ -630,7 +630,7 @@ The commit is that of the programs. `f7a5d1b0` has the release's code, except fo
 | `10dbca2e` | 8101 | `proxies` | Stopped as it began, for the later commit |
 | `f7a5d1b0` | 8201 | `handovers`, `interrupted-handovers`, `deposed-leaders`, `proxy-stalls`, `mixed-releases`, `failover`, `planners` | Passed |
 | `f7a5d1b0` | 8201 | `quick-rollbacks` | **Failed** `identifier_order` three times |
-| `f7a5d1b0` | 8201 | `lost-proposals` | **Failed** `recovery`: after one round, `status` did not show every planner as trusted within 40 s. Grants and messages continued; not traced |
+| `f7a5d1b0` | 8201 | `lost-proposals` | **Failed** `recovery`: in a setup storm, after a restart of relay `a2` and a pause of `c1`, `status` at `a2` did not show every planner as trusted within 40 s. At the end it named the leader `unreachable`, while two other relays showed all three as trusted. Grants and messages continued; not traced |
 | `f7a5d1b0` | 8201 | `proxies` | **Failed** `capacity_leak`: 62 probes after the faults, and 65 before, on other routes. No reservation was left, and no owed message missed; not traced |
 | `f7a5d1b0` | 8201 | `routed-transfers` | **Failed** `lan_age`: one sparse IP packet took 1.23 s, between restarts of the two gateways. The promise of 1 s starts when the gateway sends it, which the record lacks, so it may have waited for the booked share. The check is unchanged |
 
