@@ -315,6 +315,22 @@ The hosts' own work is that of the previous run. The stolen time doubled.
 They ran on 204 of the same hosts directly afterwards, and missed 44; 1,011; 1,204; 13,082; 11,493; 7,982 of 52,200 trips each. In the fourth, 908 trips were offered before their circuit was attached.
 Floors of 20 s before and after say little about the 175 s between them: that ladder's had 0.007% and 0.005%, and its echoes at least 7.3%.
 
-### Open question for a cluster
+### Did 0.12.0 regress?
 
 Did 0.12.0 regress, for example through the constant frames of up to 22 MB a second on an attachment? Only a paired run can tell: 0.11.0 and 0.12.0 in turn, three times each, on the same 100 hosts and seed, with 2,000 setups a second.
+
+**The paired run** compared 0.11.0 with 10dbca2e. It had the same 119 hosts in fixed roles, seed 12102, 30 s, twice the flows, 2,000 setups/s, 1.5 ms; order old, new, new, old, old, new, new, old. Each release ran with its own lab and plan; the old lab overstates ages by about 2 ms more, which favors 0.12.0.
+
+| Adjacent pairs, in order | 0.11.0 | 0.12.0 |
+|---|---|---|
+| Stolen in the storm, % | 14.4; 13.6; 18.1; 19.3 | 11.3; 18.0; 14.4; 18.9 |
+| Missed trips, % | 33.8; 12.2; 20.9; 15.9 (mean 20.7) | 15.8; 18.2; 27.5; 34.6 (24.0) |
+| Trips missed or over 33 ms with both endpoints under 15% stolen, % | 0.01; 4.5; 1.0; 7.3 | 1.7; 6.6; 4.3; 10.3 |
+| Missed alarms, % | 51; 13; 31; 22 (29) | 48; 20; 61; 48 (44) |
+| Setups p50, ms | 240; 279; 410; 1,210 | 592; 659; 1,944; 1,572 |
+| Setups p99, ms | 4,525; 2,128; 3,285; 4,840 | 2,578; 2,761; 6,839; 3,293 |
+| Refused for overload | 0; 13,383; 12,190; 17,881 | 0; 15,686; 16,247; 14,492 |
+| Cold start, s | 1.6; 14.6; 11.1; 11.3 | 2.2; 6.5; 16.1; 11.8 |
+| Busy cores of a control center's load host | 2.76; 2.57; 2.89; 2.73 | 3.02; 2.98; 3.05; 2.78 |
+
+0.11.0 fails about as badly on these hosts, so contention explains most of the step from 0.77% to 10%. 0.12.0 is worse in all four pairs for the setups' median and for trips between quieter endpoints, and in three of four for trips and alarms. Four pairs prove nothing (4 of 4 has p = 0.125), but a regression under heavy contention is likely. The cause was not isolated; the constant frames (up to 17 MB/s here) and the new lab's further wake-ups are candidates.
