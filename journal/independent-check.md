@@ -611,7 +611,7 @@ Each cluster had eight cores of a 32-core machine, whose other cores ran builds 
 | Finding | Reproduction | State |
 |---|---|---|
 | A takeover lost GOOSE frames with an encrypted or malformed PDU, and did not report them. 0.11.0 has the same code | `interrupted-handovers`: 12 takeovers reported the other frames and the multicast datagrams, and none these | Fixed in `edd7dcf6`; 13 of 13 takeovers then reported all three |
-| **A flow identifier is assigned twice** after a rollback of every planner's disk. 0.11.0 has the same code | `quick-rollbacks`: each rollback from the fourth on, once repeated epochs have put the identifiers ahead of the wall clock | `skip_revision` continued at the revision after the requesting client's, which the lost ledger had given to another client's flow. It now skips 2³² further. That fix is later than every run below, so the plan's repeat on it follows the final CI. No message was affected; no relay was cut off with the lost flow |
+| **A flow identifier is assigned twice** after a rollback of every planner's disk. 0.11.0 has the same code | `quick-rollbacks`: each rollback from the fourth on, once repeated epochs have put the identifiers ahead of the wall clock | `skip_revision` continued at the revision after the requesting client's, which the lost ledger had given to another client's flow. It now skips 2³² further. That fix is later than every run below, and has its own test. No message was affected; no relay was cut off with the lost flow |
 
 The first run of `quick-rollbacks` passed, because one client opened every flow. Its last identifier exceeded the lost one by exactly 1, so the plan got a second client and two more rounds.
 
@@ -619,7 +619,7 @@ By reading: after a failed handover, the successor's sockets hold packets that t
 
 ### Runs
 
-The commit is that of the programs. `f7a5d1b0` has the release's code, except for the fix of the second finding.
+The commit is that of the programs. `f7a5d1b0` has the release's code, except for the fix of the second finding and the expiry of one timer.
 
 | Commit | Seed | Plan | Result |
 |---|---|---|---|

@@ -8,3 +8,5 @@
 Asking after each receive call would also cover two opposite steps within the microseconds of one read, for a system call for each link. That was left out.
 
 **Tests.** `step_of_the_wall_clock_makes_no_arrival_early` and `opposite_steps_between_two_reads_make_no_arrival_early` test the conversion. No test steps the clock under a running relay's read.
+
+**What failed.** The timer first expired at the largest time. `faketime` added its offset to that, the sum overflowed, and the relay of the deployment test did not start with a clock of 1971. It now expires in 2242.

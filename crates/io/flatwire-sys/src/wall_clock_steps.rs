@@ -7,6 +7,9 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::time::TimeSpec;
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
+/// The year 2242. It leaves room for the offset that a preloaded clock library adds.
+const EXPIRY_S: nix::libc::time_t = 1 << 33;
+
 /// A timer in the far future that the kernel cancels whenever the wall clock is set, or the host resumes.
 #[derive(Debug)]
 pub struct StepMonitor(TimerFd);
@@ -18,7 +21,7 @@ impl StepMonitor {
         let timer = TimerFd::new(ClockId::CLOCK_REALTIME, flags)?;
         let flags =
             TimerSetTimeFlags::TFD_TIMER_ABSTIME | TimerSetTimeFlags::TFD_TIMER_CANCEL_ON_SET;
-        timer.set(Expiration::OneShot(TimeSpec::new(nix::libc::time_t::MAX, 0)), flags)?;
+        timer.set(Expiration::OneShot(TimeSpec::new(EXPIRY_S, 0)), flags)?;
         Ok(Self(timer))
     }
 
