@@ -3,8 +3,8 @@
 # programs, data and client. PREVIOUS_RELEASE selects another commit. Arguments go to main.py.
 source "$(dirname "$0")/../suite.sh"
 
-# Release 0.11.0.
-previous_release=${PREVIOUS_RELEASE:-7396dfc4}
+# Release 0.12.0.
+previous_release=${PREVIOUS_RELEASE:-27dfdb50}
 source_directory=$suite_directory/$previous_release
 
 if ! git cat-file -e "$previous_release^{commit}"; then

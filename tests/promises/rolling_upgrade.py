@@ -155,8 +155,8 @@ def assert_finalization_is_refused(cluster: Cluster, gateways: Gateways) -> None
     except AssertionError as error:
         message = str(error)
     expected = [
-        'relay "c2" runs 0.11.0',
-        'planner "c3" runs 0.11.0',
+        'relay "c2" runs 0.12.0',
+        'planner "c3" runs 0.12.0',
         '"west-gateway" runs an earlier',
     ]
     assert all(part in message for part in [*expected, "3 nodes"]), message

@@ -5,6 +5,7 @@
 //! | 1 | `Noise_KK_25519_AESGCM_SHA256` | `flatwire link v8 <link index>` |
 //! | 2 | `Noise_KKpsk0_25519_AESGCM_SHA256`; a link without a pre-shared key uses zeros | `flatwire link v9 <link index>` |
 //! | 3 | The same | `flatwire link v10 <link index>` |
+//! | 4 | The same | `flatwire link v11 <link index>` |
 //!
 //! A neighbor may run an earlier or later network version, and needs the link to fetch or pass that on.
 //! So a relay accepts every suite that is at least as strong as the one that its own version requires. No

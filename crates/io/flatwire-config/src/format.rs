@@ -6,13 +6,14 @@
 use flatwire_model::ClusterVersion;
 
 /// The latest format version that this release reads.
-pub(crate) const LATEST_FORMAT: u32 = 6;
+pub(crate) const LATEST_FORMAT: u32 = 7;
 
 /// Returns the format version in which a network of `version` is signed.
 pub(crate) fn select_format(version: ClusterVersion) -> u32 {
     match version {
         ClusterVersion::V1 => 4,
         ClusterVersion::V2 => 5,
+        ClusterVersion::V3 => 6,
         _ => LATEST_FORMAT,
     }
 }
@@ -22,7 +23,8 @@ pub(crate) fn select_encoding(format_version: u32) -> ClusterVersion {
     match format_version {
         ..=4 => ClusterVersion::V1,
         5 => ClusterVersion::V2,
-        _ => ClusterVersion::V3,
+        6 => ClusterVersion::V3,
+        _ => ClusterVersion::V4,
     }
 }
 
@@ -30,7 +32,7 @@ pub(crate) fn select_encoding(format_version: u32) -> ClusterVersion {
 /// the encoding of that format.
 macro_rules! with_format {
     ($format_version:expr, |$name:ident| $body:expr) => {
-        with_format!($format_version, |$name| $body, [2, 3, 4, 5, 6])
+        with_format!($format_version, |$name| $body, [2, 3, 4, 5, 6, 7])
     };
     ($format_version:expr, |$name:ident| $body:expr, [$($known:literal),*]) => {
         $crate::format::select_encoding($format_version).with_encoding(|| match $format_version {
