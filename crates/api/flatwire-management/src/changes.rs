@@ -22,6 +22,10 @@ pub fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
     .chain(compare_elements("link", &current.links, &next.links, |link| {
         (format_link(link), link.state)
     }))
+    .chain(current.links.iter().zip(&next.links).filter_map(|(old, new)| {
+        (old.pre_shared_key.is_some() && new.pre_shared_key.is_none())
+            .then(|| format!("remove the pre-shared key of link {}", format_link(new)))
+    }))
     .chain(compare_elements("planner", &current.planners, &next.planners, |planner| {
         (planner.name.clone(), planner.state)
     }))

@@ -96,8 +96,8 @@ impl ManagementClient {
         self.send_request(ManagementRequest::Network).await
     }
 
-    /// Returns the network version from which the connected relay takes the services of `endpoint`.
-    pub async fn get_service_version(&self, endpoint: &str) -> Result<u64, ConnectError> {
+    /// Returns a page without rows, which names the version from which the relay takes the services of `endpoint`.
+    pub async fn get_service_version(&self, endpoint: &str) -> Result<ServicePage, ConnectError> {
         let (endpoint_name, latest_cluster_version) =
             (endpoint.to_owned(), Some(ClusterVersion::LATEST));
         let request = ManagementRequest::Services {
@@ -105,25 +105,18 @@ impl ManagementClient {
             start_index: None,
             latest_cluster_version,
         };
-        let page: ServicePage = match self.send_request(request).await {
+        match self.send_request(request).await {
             // A relay of release 0.10.0 does not know `latest_cluster_version`.
-            Err(ConnectError::Refused { .. }) => self.get_service_page(endpoint, None).await?,
-            result => result?,
-        };
-        Ok(page.version)
+            Err(ConnectError::Refused { .. }) => self.get_service_page(endpoint, None).await,
+            result => result,
+        }
     }
 
     /// Returns the services of one network version in which `endpoint` takes part, as one page.
     pub async fn list_services(&self, endpoint: &str) -> Result<ServicePage, ConnectError> {
         let mut table = self.get_service_page(endpoint, Some(0)).await?;
         while table.next_index.is_some() {
-            let page = self.get_service_page(endpoint, table.next_index).await?;
-            if page.version == table.version {
-                table.services.extend(page.services);
-                table.next_index = page.next_index;
-            } else {
-                table = ServicePage { services: Vec::new(), next_index: Some(0), ..page };
-            }
+            table.append_page(self.get_service_page(endpoint, table.next_index).await?);
         }
         Ok(table)
     }

@@ -93,6 +93,13 @@ impl ManagementRequest {
             Self::Publish { .. } => Role::Operator,
         }
     }
+
+    /// Returns whether the request needs the `operator` role, whoever makes it.
+    pub fn is_operator_command(&self) -> bool {
+        let anonymous =
+            Principal { name: String::new(), endpoints: Vec::new(), role: Role::Endpoint };
+        self.get_required_role(&anonymous) == Role::Operator
+    }
 }
 
 /// Consecutive flows of the ledger.

@@ -342,6 +342,11 @@ impl RelayCore {
         links.collect()
     }
 
+    /// Returns whether the relay has read its flows from a leader since its start.
+    pub fn is_registered(&self) -> bool {
+        self.control.get_status().incarnation.is_some()
+    }
+
     /// Returns the relay's state and counters.
     pub fn get_status(&self, now_ns: u64) -> RelayStatus {
         let network = &self.network;
@@ -351,6 +356,7 @@ impl RelayCore {
         RelayStatus {
             faults: Vec::new(),
             input: Default::default(),
+            network_identity: None,
             name: relay.name.clone(),
             network_version: network.version,
             uptime_ns: now_ns.saturating_sub(self.start_ns),

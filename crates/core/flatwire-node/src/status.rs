@@ -2,7 +2,7 @@
 
 use flatwire_control::ControlStatus;
 use flatwire_edge::EdgeStatus;
-use flatwire_model::{Schedule, since_2};
+use flatwire_model::{NetworkIdentity, Schedule, since_2, since_4};
 use flatwire_proto::{LinkState, LinkStatistics};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,10 @@ pub struct RelayStatus {
     /// The daemon fills this in too.
     #[serde(default)]
     pub input: HostInput,
+    /// That of the version in effect. The daemon fills it in for its own clients, so that it crosses no link.
+    #[serde(default, skip_serializing_if = "since_4::is_omitted")]
+    #[serde(deserialize_with = "since_4::deserialize")]
+    pub network_identity: Option<NetworkIdentity>,
 }
 
 /// What reaches a relay's host besides cells. Only paced attachments are the same at any load.

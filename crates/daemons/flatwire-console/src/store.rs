@@ -75,6 +75,8 @@ pub(crate) struct RelayEntry {
 #[derive(Debug, Default)]
 pub(crate) struct Store {
     pub network: Arc<Network>,
+    /// That of `network`.
+    pub network_identity: Option<flatwire_model::NetworkIdentity>,
     /// The class and the services of each flow of `services.csv`, by source and name.
     pub service_flows: BTreeMap<(EndpointId, String), (FlowClass, Vec<String>)>,
     /// The circuits of trips and of services: the source, the name, the class and the destinations.

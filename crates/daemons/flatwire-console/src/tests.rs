@@ -333,3 +333,23 @@ async fn metric_reference_is_current() {
     let table = format_metric_table(&format_metrics(context.store.clone()), "flatwire_");
     check_section("metrics.md", "console", &table);
 }
+
+#[tokio::test(start_paused = true)]
+async fn network_follows_the_digest_and_never_leaves_a_committed_version_for_an_unproven_one() {
+    let context = create_context(20, 10);
+    start_collector(&context);
+    for (commit_rank, digest, expected) in
+        [(None, 1, 1), (Some(0), 2, 2), (None, 3, 2), (Some(7), 4, 4)]
+    {
+        let mut network = flatwire_model::Network::clone(&context.overlay.network);
+        network.sites[0].name = format!("digest-{digest}");
+        let identity = flatwire_model::NetworkIdentity {
+            commit_rank,
+            version: network.version,
+            digest: [digest; 32],
+        };
+        context.overlay.state.lock().local_version = Some((identity, network));
+        advance_seconds(2).await;
+        assert_eq!(context.store.read().network.sites[0].name, format!("digest-{expected}"));
+    }
+}

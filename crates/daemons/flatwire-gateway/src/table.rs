@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flatwire_client::{ConnectError, RelayChannel};
 use flatwire_management::{ManagementClient, ServicePage};
+use flatwire_model::NetworkIdentity;
 use tokio::sync::watch;
 
 use crate::alarm::{AlarmKind, Alarms};
@@ -53,19 +54,27 @@ impl TableFollower {
             ));
         }
         loop {
-            let mut versions = Vec::new();
+            let mut answers = Vec::new();
             for home in &homes {
                 let poll = home.clone().with_timeout(POLL_TIMEOUT);
-                versions.extend(
-                    poll.get_service_version(&self.config.endpoint)
-                        .await
-                        .map(|version| (version, home)),
-                );
+                if let Ok(page) = poll.get_service_version(&self.config.endpoint).await {
+                    let (identity, is_registered) = (page.get_identity(), page.is_registered);
+                    answers.push(HomeAnswer { home, identity, is_registered });
+                }
             }
-            if let Some((version, home)) = select_version(applied_version, homes.len(), versions) {
-                match self.apply_version(&home.clone().with_timeout(REQUEST_TIMEOUT)).await {
-                    Ok(fetched_version) => applied_version = Some(fetched_version),
+            if let Some(HomeAnswer { home, identity, .. }) =
+                select_version(applied_version, homes.len(), answers)
+            {
+                let home = home.clone().with_timeout(REQUEST_TIMEOUT);
+                match home.list_services(&self.config.endpoint).await {
+                    Ok(page) if page.get_identity() == identity => {
+                        self.apply_version(page);
+                        applied_version = Some(identity);
+                    }
+                    // The home has changed its version since the poll.
+                    Ok(_) => {}
                     Err(error) => {
+                        let version = identity.version;
                         let detail =
                             format_args!("cannot read the services of version {version}: {error}");
                         self.alarms.raise(AlarmKind::RelayRefused, detail);
@@ -76,10 +85,8 @@ impl TableFollower {
         }
     }
 
-    /// Returns the version whose rows are now in the catalog.
-    async fn apply_version(&self, home: &ManagementClient) -> Result<u64, ConnectError> {
-        let ServicePage { version, cluster_version, services: rows, .. } =
-            home.list_services(&self.config.endpoint).await?;
+    fn apply_version(&self, page: ServicePage) {
+        let ServicePage { version, cluster_version, services: rows, .. } = page;
         let groups = self.config.list_groups_with(&rows, |row, cause| {
             let detail = format_args!("the service of services.csv does not run: {cause}");
             self.alarms.raise_for_device(&row.name, AlarmKind::DeviceError, "", detail);
@@ -87,21 +94,29 @@ impl TableFollower {
         let previous = self.catalogs.borrow().clone();
         self.catalogs.send_replace(Arc::new(previous.create_successor(groups, &self.lan)));
         self.alarms.set_table_version(version, cluster_version);
-        Ok(version)
     }
 }
 
-/// Returns the highest of the `versions` of the homes that answered, unless it is applied. An earlier one
-/// than that, as after a rollback, counts only if all `home_count` homes have answered.
+/// The version that a home runs.
+struct HomeAnswer<H> {
+    home: H,
+    identity: NetworkIdentity,
+    is_registered: bool,
+}
+
+/// Returns the answer with the greatest version, if that may replace `applied_version`. A home may have
+/// started on an old disk, so the gateway goes back from a committed version, as after a rollback of the
+/// whole grid, only if all `home_count` homes have answered and a leader has served the selected one.
 fn select_version<H>(
-    applied_version: Option<u64>,
+    applied_version: Option<NetworkIdentity>,
     home_count: usize,
-    versions: Vec<(u64, H)>,
-) -> Option<(u64, H)> {
-    let is_complete = versions.len() == home_count;
-    let latest = versions.into_iter().max_by_key(|(version, _)| *version);
-    latest.filter(|&(version, _)| {
-        Some(version) > applied_version || is_complete && Some(version) != applied_version
+    answers: Vec<HomeAnswer<H>>,
+) -> Option<HomeAnswer<H>> {
+    let is_complete = answers.len() == home_count;
+    let latest = answers.into_iter().max_by_key(|answer| (answer.identity, answer.is_registered));
+    latest.filter(|&HomeAnswer { identity, is_registered, .. }| {
+        let may_go_back = is_complete && (is_registered || identity.commit_rank.is_none());
+        identity.may_replace(applied_version) && (Some(identity) > applied_version || may_go_back)
     })
 }
 
@@ -109,18 +124,55 @@ fn select_version<H>(
 mod tests {
     use super::*;
 
+    fn create_identity(commit_rank: Option<u64>, version: u64, digest: u8) -> NetworkIdentity {
+        NetworkIdentity { commit_rank, version, digest: [digest; 32] }
+    }
+
+    fn select_identity(
+        applied: Option<NetworkIdentity>,
+        identities: &[NetworkIdentity],
+        is_registered: bool,
+    ) -> Option<NetworkIdentity> {
+        let answers =
+            identities.iter().map(|&identity| HomeAnswer { home: (), identity, is_registered });
+        select_version(applied, 2, answers.collect()).map(|answer| answer.identity)
+    }
+
     #[test]
     fn outdated_home_alone_takes_no_service_away() {
-        for (versions, expected) in [
-            (&[][..], None),
-            (&[4], None),
-            (&[4, 5], None),
-            (&[6], Some(6)),
-            (&[6, 4], Some(6)),
-            (&[3, 4], Some(4)),
+        let create_committed = |version| create_identity(Some(0), version, 1);
+        for (versions, is_registered, expected) in [
+            (&[][..], true, None),
+            (&[4], true, None),
+            (&[4, 5], true, None),
+            (&[6], false, Some(6)),
+            (&[6, 4], false, Some(6)),
+            (&[3, 4], true, Some(4)),
+            (&[3, 4], false, None),
         ] {
-            let versions = versions.iter().map(|&version| (version, ())).collect();
-            assert_eq!(select_version(Some(5), 2, versions).map(|(version, ())| version), expected);
+            let identities = Vec::from_iter(versions.iter().copied().map(create_committed));
+            let actual = select_identity(Some(create_committed(5)), &identities, is_registered);
+            assert_eq!(actual, expected.map(create_committed), "{versions:?}");
+        }
+    }
+
+    #[test]
+    fn version_without_a_proof_runs_only_until_the_first_committed_one() {
+        let refused = create_identity(None, 2, 9);
+        assert_eq!(select_identity(None, &[refused], false), Some(refused));
+        for committed in [1, 2].map(|version| create_identity(Some(0), version, 1)) {
+            assert_eq!(select_identity(None, &[committed, refused], true), Some(committed));
+            assert_eq!(select_identity(Some(refused), &[committed], false), Some(committed));
+            assert_eq!(select_identity(Some(committed), &[refused, refused], true), None);
+        }
+    }
+
+    #[test]
+    fn version_of_a_restored_ledger_replaces_one_of_the_same_or_a_higher_number() {
+        let restored = create_identity(Some(7), 2, 1);
+        for lost in [2, 3].map(|version| create_identity(Some(0), version, 9)) {
+            assert_eq!(select_identity(Some(lost), &[restored], false), Some(restored));
+            assert_eq!(select_identity(Some(restored), &[lost, restored], true), None);
         }
     }
 }

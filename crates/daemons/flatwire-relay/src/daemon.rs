@@ -1,6 +1,5 @@
 //! Start-up and the main loop.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -74,7 +73,7 @@ fn run_version(
     runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let (driver, _event_writer) = start_driver(config, network.get_network().clone(), clock)?;
+        let (driver, _event_writer) = start_driver(config, &network, clock)?;
         let mut tasks = start_tasks(config, &driver, vm_generation).await?;
         tasks.spawn(monitor_speed(driver.clone()));
         tasks.spawn(schedule_event_loop(driver.clone()));
@@ -125,10 +124,11 @@ fn load_identity(config: &RelayConfig, network: &Network) -> anyhow::Result<(Rel
 
 fn start_driver(
     config: &RelayConfig,
-    network: Arc<Network>,
+    signed: &SignedNetwork,
     clock: RelayClock,
 ) -> anyhow::Result<(SharedDriver, WriterGuard)> {
     let name = &config.node.name;
+    let network = signed.get_network().clone();
     let version = network.version;
     let (relay, private_key) = load_identity(config, &network)?;
     let access = AccessTable::new(&config.api.unix_users, &network, relay);
@@ -144,8 +144,8 @@ fn start_driver(
     core.set_alternate_keys(alternate_keys);
     core.set_pre_shared_keys(link_keys);
     tracing::info!(name, network_version = version, "relay started");
-    let driver =
-        Driver::new(core, pacer, clock, access, recorder, UpdateState::new(config.clone()));
+    let updates = UpdateState::new(config.clone());
+    let driver = Driver::new(core, pacer, clock, access, recorder, updates, signed.get_identity());
     Ok((SharedDriver::new(driver), event_writer))
 }
 

@@ -10,7 +10,6 @@ use flatwire_config::planner_socket::{
 use flatwire_model::{ControlDatagram, NodeId, Role};
 use flatwire_sys::local_stream::LocalStream;
 use futures_util::{Stream, StreamExt};
-use nix::unistd::Uid;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
@@ -18,6 +17,7 @@ use tokio::sync::mpsc;
 use crate::api::access::Identity;
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
+use crate::operations::is_own_account;
 
 const MAX_BATCH_DATAGRAM_COUNT: usize = 256;
 
@@ -50,15 +50,31 @@ pub(crate) async fn serve_planner(
     }
 }
 
+fn check_role(identity: Identity, driver: &SharedDriver) -> anyhow::Result<()> {
+    if !is_own_account(identity) {
+        let principal = driver.lock().access.get_principal(identity)?;
+        ensure!(principal.role == Role::Operator, "{:?} lacks the operator role", principal.name);
+    }
+    Ok(())
+}
+
+/// Returns the cause once `identity` may no longer connect a planner.
+async fn wait_for_revocation(identity: Identity, driver: &SharedDriver) -> anyhow::Error {
+    let mut changes = driver.lock().access.subscribe_to_changes();
+    loop {
+        if let Err(error) = check_role(identity, driver) {
+            return error;
+        }
+        changes.changed().await.expect("the driver holds the sender");
+    }
+}
+
 async fn exchange_frames(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     identity: Identity,
     driver: SharedDriver,
 ) -> anyhow::Result<()> {
-    if identity != Identity::UnixUser(Uid::effective().as_raw()) {
-        let principal = driver.lock().access.get_principal(identity)?;
-        ensure!(principal.role == Role::Operator, "{:?} lacks the operator role", principal.name);
-    }
+    check_role(identity, &driver)?;
     let cluster_version = driver.lock().core.get_network().cluster_version;
     let preamble = read_planner_id(&mut stream, cluster_version).await;
     match &preamble {
@@ -76,12 +92,17 @@ async fn exchange_frames(
                 network.into_iter().for_each(|network| updates.offer_network(network))
             };
             // `planner restore` closes the connection after the first frame.
-            let _ =
-                exchange_versions(stream, updates.subscribe_to_committed(), offer_network).await;
-            return Ok(());
+            let committed = updates.subscribe_to_committed();
+            return tokio::select! {
+                biased;
+                error = wait_for_revocation(identity, &driver) => Err(error),
+                _ = exchange_versions(stream, committed, offer_network) => Ok(()),
+            };
         }
         Err(_) => return Ok(()),
     };
+    // The role may have ended while the preamble was awaited.
+    check_role(identity, &driver)?;
     let planner = NodeId::Planner(planner_id);
     let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     let (inbound_sender, mut inbound) = mpsc::channel(MAX_BATCH_DATAGRAM_COUNT);
@@ -102,7 +123,8 @@ async fn exchange_frames(
         }
     };
     let result = tokio::select! {
-        result = exchange_datagrams(stream, &mut outbound, &inbound_sender) => result,
+        error = wait_for_revocation(identity, &driver) => Err(error),
+        result = exchange_datagrams(stream, &mut outbound, &inbound_sender) => result.map_err(Into::into),
         () = forward_datagrams => Ok(()),
     };
     outbound.close();
@@ -111,5 +133,5 @@ async fn exchange_frames(
         driver.core.set_planner_socket_open(planner_id, is_open);
         driver.core.handle_planner_disconnect(driver.clock.now_ns(), planner_id);
     });
-    Ok(result?)
+    result
 }

@@ -315,6 +315,16 @@ impl SignedNetwork {
         Some(CommitOrder { rank, version: self.network.version, digest: self.digest })
     }
 
+    /// Returns what distinguishes this version from others of the same number.
+    pub fn get_identity(&self) -> flatwire_model::NetworkIdentity {
+        let commit_rank = self.commit_proof.map(|proof| proof.get_rank());
+        flatwire_model::NetworkIdentity {
+            commit_rank,
+            version: self.network.version,
+            digest: self.digest,
+        }
+    }
+
     pub(crate) fn without_commit_proof(&self) -> Self {
         Self { commit_proof: None, ..self.clone() }
     }

@@ -141,6 +141,10 @@ async fn pre_shared_key_is_added_rotated_and_required() {
             .await;
         }
     }
+    assert_refused(&ring, "removes the pre-shared key of link r0>r1", |network| {
+        network.links[0].pre_shared_key = None
+    })
+    .await;
     traffic.check_history().await;
 
     for file_name in ["first.psk", "second.psk"] {

@@ -33,6 +33,8 @@ pub(crate) struct OverlayState {
     pub silent_nodes: BTreeSet<String>,
     pub restarted_relays: BTreeSet<RelayId>,
     pub is_disconnected: bool,
+    /// What the local relay runs, if that is not the generated network.
+    pub local_version: Option<(flatwire_model::NetworkIdentity, Network)>,
     /// What each relay, by name, reports as failed.
     pub failed_flows: BTreeMap<String, Vec<FailedFlow>>,
     pub unavailable_circuits: BTreeMap<String, Vec<CircuitStatus>>,
@@ -94,6 +96,7 @@ impl SyntheticOverlay {
         let down_links = Vec::from_iter(self.list_down_links());
         Ok(RelayStatus {
             input: Default::default(),
+            network_identity: None,
             faults: self.state.lock().host_faults.get(&id).cloned().unwrap_or_default(),
             name: relay.name.clone(),
             network_version: network.version,
@@ -128,11 +131,18 @@ impl SyntheticOverlay {
 impl Overlay for SyntheticOverlay {
     async fn fetch_local_status(&self) -> Result<RelayStatus> {
         ensure!(!self.state.lock().is_disconnected, "the local relay does not answer");
-        self.create_status(RelayId(0))
+        let network_identity = self.state.lock().local_version.as_ref().map(|version| version.0);
+        Ok(RelayStatus { network_identity, ..self.create_status(RelayId(0))? })
     }
 
     async fn fetch_network(&self) -> Result<Network> {
-        Ok(Network::clone(&self.network))
+        Ok(self
+            .state
+            .lock()
+            .local_version
+            .as_ref()
+            .map_or(&*self.network, |version| &version.1)
+            .clone())
     }
 
     async fn fetch_report(&self, relay: &str) -> Result<RelayReport> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use flatwire_control::monitor::FlowScan;
-use flatwire_model::{AdminState, PlannerId};
+use flatwire_management::RelayStatus;
+use flatwire_model::{AdminState, NetworkIdentity, PlannerId};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -77,18 +78,27 @@ async fn poll_local_relay(context: &Context<impl Overlay>) {
     }
 }
 
+fn get_network_identity(status: &RelayStatus) -> NetworkIdentity {
+    status.network_identity.unwrap_or(NetworkIdentity::from_number(status.network_version))
+}
+
 async fn update_link_state(context: &Context<impl Overlay>) -> anyhow::Result<()> {
     let status = context.overlay.fetch_local_status().await?;
-    let is_current = {
-        let store = context.store.read();
-        store.is_connected() && store.network.version == status.network_version
-    };
-    let network = if is_current { None } else { Some(context.overlay.fetch_network().await?) };
+    let identity = get_network_identity(&status);
+    let mut network = None;
+    if identity.may_replace(context.store.read().network_identity) {
+        network = Some(context.overlay.fetch_network().await?);
+        // The network does not state its own identity.
+        if get_network_identity(&context.overlay.fetch_local_status().await?) != identity {
+            return Ok(());
+        }
+    }
     let mut store = context.store.write();
     let relay = network.as_ref().unwrap_or(&store.network).find_relay(&status.name);
     let relay = relay.with_context(|| format!("relay {:?} is not in its network", status.name))?;
     if let Some(network) = network {
         store.set_network(network);
+        store.network_identity = Some(identity);
     }
     store.set_link_state(
         relay,

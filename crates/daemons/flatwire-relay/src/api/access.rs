@@ -6,7 +6,7 @@ use std::sync::Arc;
 use aws_lc_rs::digest::{SHA256, digest};
 use flatwire_model::{NamePattern, Network, Principal, RelayId, Role};
 use nix::unistd::Uid;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tonic::transport::server::TlsConnectInfo;
 use tonic::{Request, Status};
 
@@ -39,6 +39,18 @@ pub fn compute_fingerprint(certificate: &[u8]) -> [u8; 32] {
     digest(&SHA256, certificate).as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
+/// Iterates over the principals of a host with `accounts`; a later one replaces an earlier one. Root and
+/// the relay's own user can read the relay's key, so they have every permission unless they are listed.
+pub(crate) fn iter_unix_principals(
+    accounts: impl Iterator<Item = (u32, Arc<Principal>)>,
+) -> impl Iterator<Item = (Identity, Arc<Principal>)> {
+    let implicit_accounts = [0, Uid::effective().as_raw()].into_iter().map(|user_id| {
+        let (name, endpoints) = (format!("uid {user_id}"), vec![NamePattern::new("*")]);
+        (user_id, Arc::new(Principal { name, endpoints, role: Role::Operator }))
+    });
+    implicit_accounts.chain(accounts).map(|(user_id, user)| (Identity::UnixUser(user_id), user))
+}
+
 /// The principals that may use the API.
 pub(crate) struct AccessTable {
     relay: RelayId,
@@ -49,6 +61,7 @@ pub(crate) struct AccessTable {
     principals: HashMap<Identity, Arc<Principal>>,
     /// Notified after each network version.
     pub accounts_loaded: Arc<Notify>,
+    changes: watch::Sender<()>,
 }
 
 impl AccessTable {
@@ -64,6 +77,7 @@ impl AccessTable {
             accounts: Vec::new(),
             principals: HashMap::new(),
             accounts_loaded: Arc::default(),
+            changes: watch::Sender::default(),
         };
         table.load_credentials(network);
         table.add_user_ids(resolve_user_ids(table.list_account_names()));
@@ -100,22 +114,22 @@ impl AccessTable {
         self.accounts.iter().map(|(user, _)| user.name.clone()).collect()
     }
 
-    /// Stores `user_ids`, and gives each account with a user ID its permissions. Root and the relay's
-    /// own user can read the relay's key, so they have every permission unless they are listed.
-    /// An account that `user_ids` lacks keeps its user ID, since a directory service may be down.
+    /// Stores `user_ids`, and gives each account with a user ID its permissions. An account that
+    /// `user_ids` lacks keeps its user ID, since a directory service may be down.
     pub(crate) fn add_user_ids(&mut self, user_ids: Vec<(String, u32)>) {
         self.principals.retain(|identity, _| !matches!(identity, Identity::UnixUser(_)));
-        for user_id in [0, Uid::effective().as_raw()] {
-            let endpoints = vec![NamePattern::new("*")];
-            let principal =
-                Principal { name: format!("uid {user_id}"), endpoints, role: Role::Operator };
-            self.principals.insert(Identity::UnixUser(user_id), Arc::new(principal));
-        }
         let user_ids = HashMap::<_, _>::from_iter(user_ids);
         for (user, user_id) in &mut self.accounts {
             *user_id = user_ids.get(&user.name).copied().or(*user_id);
-            self.principals.extend(user_id.map(|id| (Identity::UnixUser(id), user.clone())));
         }
+        let accounts = self.accounts.iter().filter_map(|(user, id)| Some(((*id)?, user.clone())));
+        self.principals.extend(iter_unix_principals(accounts));
+        self.changes.send_replace(());
+    }
+
+    /// Returns a receiver that is notified whenever a principal may have changed.
+    pub(crate) fn subscribe_to_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
     }
 
     /// Returns whether `identity` belongs to a principal.

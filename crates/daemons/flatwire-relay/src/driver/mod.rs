@@ -94,6 +94,8 @@ pub(crate) struct Driver {
     pub pacer: Pacer,
     pub clock: RelayClock,
     pub access: AccessTable,
+    /// That of the core's network.
+    pub network_identity: flatwire_model::NetworkIdentity,
     pub recorder: Recorder,
     pub gateway_alarms: AlarmTable,
     pub updates: Arc<UpdateState>,
@@ -132,6 +134,7 @@ impl Driver {
         access: AccessTable,
         recorder: Recorder,
         updates: UpdateState,
+        network_identity: flatwire_model::NetworkIdentity,
     ) -> Self {
         Self {
             slot_times: TimeGrid::from_slots(core.get_network(), core.get_relay_id()),
@@ -140,6 +143,7 @@ impl Driver {
             pacer,
             clock,
             access,
+            network_identity,
             recorder,
             gateway_alarms: AlarmTable::default(),
             updates: Arc::new(updates),

@@ -11,7 +11,7 @@ use flatwire_control::messages::{
 use flatwire_control::monitor::Connectivity;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_management::{FlowPage, GatewayAlarms, LogPage, ManagementRequest, ServicePage};
-use flatwire_model::{FlowId, NS_PER_S, PlannerId, Principal, RelayId, Role};
+use flatwire_model::{FlowId, NS_PER_S, PlannerId, Principal, RelayId};
 use flatwire_node::{Query, QueryReply, RelayStatus};
 use serde::Serialize;
 use tonic::Status;
@@ -30,15 +30,18 @@ const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const MAX_LOGIN_CAUSE_BYTES: usize = 256;
 const LOG_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
+pub(crate) fn parse_request(json: &str) -> Result<ManagementRequest, Status> {
+    serde_json::from_str(json)
+        .map_err(|error| Status::invalid_argument(format!("invalid management request: {error}")))
+}
+
 /// Authorizes and executes the request in `json`, and returns the reply in JSON.
 pub(crate) async fn serve_management_request(
     driver: &SharedDriver,
     principal: &Principal,
     json: &str,
 ) -> Result<String, Status> {
-    let request: ManagementRequest = serde_json::from_str(json).map_err(|error| {
-        Status::invalid_argument(format!("invalid management request: {error}"))
-    })?;
+    let request = parse_request(json)?;
     let role = request.get_required_role(principal);
     if principal.role < role {
         tracing::warn!(principal = principal.name, %role, "management request denied");
@@ -46,7 +49,7 @@ pub(crate) async fn serve_management_request(
         lock_failed_logins().add_failure(&format!("{}: {cause}", <&str>::from(&request)));
         return Err(Status::permission_denied(cause));
     }
-    if role < Role::Operator {
+    if !request.is_operator_command() {
         return execute_request(driver, principal, request).await;
     }
     // In a task of its own, the command completes and is recorded even if its caller disconnects.
@@ -95,7 +98,14 @@ async fn execute_request(
                 .await
         }
         ManagementRequest::Services { endpoint, start_index, latest_cluster_version } => {
-            let network = driver.lock().core.get_network().clone();
+            let (network, identity, is_registered) = {
+                let driver = driver.lock();
+                (
+                    driver.core.get_network().clone(),
+                    driver.network_identity,
+                    driver.core.is_registered(),
+                )
+            };
             if let Some(id) = network.find_endpoint(&endpoint).filter(|_| start_index.is_none()) {
                 driver.lock().gateway_versions.record_poll(
                     std::time::Instant::now(),
@@ -104,7 +114,8 @@ async fn execute_request(
                 );
             }
             let encode_page = move || {
-                let page = ServicePage::new(&network, &endpoint, start_index);
+                let page =
+                    ServicePage::new(&network, identity, is_registered, &endpoint, start_index);
                 network.cluster_version.with_encoding(|| encode_reply(&page))
             };
             // Each gateway asks for the version alone twice a second, which needs no other thread.
@@ -188,7 +199,13 @@ async fn execute_request(
 async fn get_status(driver: &SharedDriver, relay: Option<String>) -> Result<RelayStatus, Status> {
     match relay {
         Some(name) => query_peer(driver, &name, &PeerRequest::Status, STATUS_TIMEOUT_NS).await,
-        None => Ok(driver.lock().get_status()),
+        None => {
+            let driver = driver.lock();
+            Ok(RelayStatus {
+                network_identity: Some(driver.network_identity),
+                ..driver.get_status()
+            })
+        }
     }
 }
 

@@ -3,7 +3,9 @@
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{decode, encode};
 use flatwire_management::MAX_REPORTED_CIRCUIT_COUNT;
-use flatwire_model::{ClusterVersion, FlowId, NodeId, PreSharedKeyId, PublicKey, RelayId, Release};
+use flatwire_model::{
+    ClusterVersion, FlowId, NodeId, PlannerId, PreSharedKeyId, PublicKey, RelayId, Release,
+};
 use flatwire_node::{Query, QueryReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,7 +17,7 @@ use crate::LogCursor;
 use crate::RelayReport;
 use crate::driver::SharedDriver;
 use crate::event_log::{EventQuery, EventStream};
-use crate::operations::PageRequest;
+use crate::operations::{OperatorAccess, PageRequest};
 use crate::recent_log::read_log_page;
 
 /// Most requests that wait for an answer. Further ones are dropped, and time out at their sender.
@@ -52,6 +54,8 @@ pub(crate) enum PeerRequest {
     Alarms,
     /// Answered with the endpoints whose gateways at this relay lack this version.
     OutdatedGateways(ClusterVersion),
+    /// Answered with [`OperatorAccess::permits_planner`].
+    PermitsPlanner(PlannerId, OperatorAccess),
 }
 
 /// A request, and the version whose encoding its reply must have.
@@ -216,6 +220,9 @@ async fn answer_peer_request(
             version,
             &driver.lock().gateway_versions.list_outdated(std::time::Instant::now(), required),
         ),
+        PeerRequest::PermitsPlanner(planner, access) => {
+            encode_reply(version, &access.permits_planner(driver, planner).await)
+        }
         PeerRequest::Release => encode_reply(version, &Release::get_local()),
     }
 }

@@ -57,7 +57,10 @@ pub(crate) async fn install_network(
     }
     // Until a restart, the core runs a version that was never committed.
     if matches!(adoption, Adoption::Confirm | Adoption::Apply) {
-        driver.update(|driver| driver.core.confirm_network());
+        driver.update(|driver| {
+            driver.network_identity = committed.get_identity();
+            driver.core.confirm_network();
+        });
     }
     if adoption != Adoption::Ignore {
         state.set_committed(committed);

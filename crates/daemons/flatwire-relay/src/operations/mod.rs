@@ -5,6 +5,7 @@ mod alternate_keys;
 mod distribution;
 mod gateway_versions;
 mod install;
+mod operator_access;
 mod planner;
 mod publish;
 mod releases;
@@ -22,6 +23,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 pub(crate) use self::gateway_versions::GatewayVersions;
+pub(crate) use self::operator_access::{OperatorAccess, is_own_account};
 pub(crate) use self::planner::call_leader;
 pub(crate) use self::publish::{check_network, get_update_progress, publish_network};
 pub(crate) use self::releases::{query_planner_release, query_relay_release};

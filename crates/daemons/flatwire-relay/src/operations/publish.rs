@@ -16,8 +16,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
 
+use super::operator_access::check_operator_access;
 use super::planner::{call_leader, call_planner, upload_to_leader};
-use super::releases::check_cluster_version;
+use super::releases::{check_cluster_version, check_planner_releases};
 use super::rollout::{MAX_CONCURRENT_QUERY_COUNT, survey_relays};
 use super::{NetworkArchive, NetworkId, create_refusal};
 use crate::driver::SharedDriver;
@@ -119,6 +120,8 @@ async fn submit_network(
         check_update_paths(driver, network).await?;
     }
     check_planner_keys(driver, network).await?;
+    check_operator_access(driver, network, is_forced).await?;
+    check_planner_releases(driver).await?;
     check_cluster_version(driver, network, is_forced).await?;
     upload_to_leader(driver, request).await.map(drop)
 }
@@ -227,12 +230,21 @@ async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<()
     try_join_all(checks).await.map(drop)
 }
 
-/// Refuses a version that gives a link a pre-shared key which a running relay at its end lacks.
+/// Refuses a version that takes a link's pre-shared key, or gives it one which a running relay at its end lacks.
 async fn check_pre_shared_keys(driver: &SharedDriver, next: &Network) -> Result<(), Status> {
     let current = driver.lock().core.get_network().clone();
     let mut checks = Vec::new();
     for (index, link) in next.links.iter().enumerate() {
         let listed_id = current.links.get(index).and_then(|old| old.pre_shared_key);
+        if listed_id.is_some()
+            && link.pre_shared_key.is_none()
+            && ![link.state, current.links[index].state].contains(&AdminState::Removed)
+        {
+            let [a, b] = link.relays.map(|relay| &next.get_relay(relay).name);
+            return Err(create_refusal(format!(
+                "the version removes the pre-shared key of link {a}>{b}; restore its pre_shared_key in links.csv, or use --force to remove it"
+            )));
+        }
         let new_id = link
             .pre_shared_key
             .filter(|&id| Some(id) != listed_id && link.state != AdminState::Removed);

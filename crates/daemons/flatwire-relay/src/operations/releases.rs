@@ -7,6 +7,7 @@ use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
     AdminState, ClusterVersion, EndpointId, NS_PER_S, Network, PlannerId, RelayId, Release,
 };
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tonic::Status;
 
@@ -59,6 +60,30 @@ pub(crate) async fn query_planner_release(
         Some(release) = detect_ungated => Ok(release),
         else => Err(create_refusal("the planner does not answer")),
     }
+}
+
+/// Refuses a version at cluster version 1 while the planners' releases differ. Each replica then tests the
+/// version itself, and one that decides otherwise than the leader discards its ledger.
+pub(crate) async fn check_planner_releases(driver: &SharedDriver) -> Result<(), Status> {
+    let network = driver.lock().core.get_network().clone();
+    if network.cluster_version > ClusterVersion::V1 {
+        return Ok(());
+    }
+    let planners = network.planners.iter().enumerate();
+    let planners = planners.filter(|(_, planner)| planner.state != AdminState::Removed);
+    let queries =
+        planners.map(|(index, _)| query_planner_release(driver, PlannerId::from_index(index)));
+    check_equal_releases(join_all(Vec::from_iter(queries)).await.into_iter().flatten())
+}
+
+fn check_equal_releases(releases: impl IntoIterator<Item = Release>) -> Result<(), Status> {
+    let names = BTreeSet::from_iter(releases.into_iter().map(|release| release.name));
+    if names.len() > 1 {
+        return Err(create_refusal(format!(
+            "the planners run the releases {names:?}, which may decide differently at cluster_version 1; upgrade all planners first"
+        )));
+    }
+    Ok(())
 }
 
 /// Refuses a version that raises the cluster version, unless every node and gateway that stays in the network supports
@@ -123,4 +148,17 @@ pub(crate) async fn check_cluster_version(
         "{obstacle_count} nodes have not confirmed that they support cluster_version {version}: {}; upgrade, start or remove them. --force skips only relays that do not answer",
         obstacles.join(", ")
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn planners_of_two_releases_are_refused() {
+        assert!(check_equal_releases([Release::get_local(), Release::get_local()]).is_ok());
+        let error =
+            check_equal_releases([Release::get_local(), create_ungated_release()]).unwrap_err();
+        assert!(error.message().contains("0.10.0"), "{error}");
+    }
 }

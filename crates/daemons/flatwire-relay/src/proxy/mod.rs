@@ -30,7 +30,7 @@ type AttachmentState = Result<Multiplexer, Status>;
 /// The settings of a proxy.
 #[derive(Clone, Debug)]
 pub struct ProxyOptions {
-    /// The relay's TLS listener, and the certificate whose permissions every client gets.
+    /// The relay's TLS listener, and the certificate whose permissions the clients get.
     pub relay: TlsAddress,
     /// The size of the frames in both directions.
     pub frame_bytes: u16,
@@ -38,7 +38,7 @@ pub struct ProxyOptions {
     pub socket: PathBuf,
     /// The Unix socket for a planner, if this host runs one.
     pub planner_socket: Option<PathBuf>,
-    /// The accounts that may use `socket`, besides root and the proxy's own.
+    /// The accounts that may use `socket`, besides root and the proxy's own. They never get the `operator` role.
     pub users: Vec<String>,
 }
 

@@ -19,9 +19,10 @@ use tonic::transport::Server;
 use tonic::transport::server::Connected;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::AttachmentState;
+use super::{AttachmentState, list_trusted_user_ids};
 use crate::api::read_gate::ConnectionInfo;
 use crate::api::unix::bind_api_socket;
+use crate::management::parse_request;
 
 /// Serves the accounts `user_ids` at `socket`.
 pub(super) async fn serve_api(
@@ -44,6 +45,16 @@ pub(super) async fn serve_api(
     });
     let mut server = Server::builder().max_concurrent_streams(None).max_frame_size(MAX_FRAME_BYTES);
     Ok(server.add_service(service).serve_with_incoming(connections).await?)
+}
+
+/// Refuses an operator's command from a `--user` account. The certificate has that role for a planner.
+fn check_user_request(json: &str) -> Result<(), Status> {
+    match parse_request(json)?.is_operator_command() {
+        true => Err(Status::permission_denied(
+            "a --user account of the proxy lacks the operator role; run the command as root or as the proxy's account, or with a certificate of your own",
+        )),
+        false => Ok(()),
+    }
 }
 
 struct ProxyService(watch::Receiver<Option<AttachmentState>>);
@@ -82,8 +93,27 @@ impl Relay for ProxyService {
         &self,
         request: Request<JsonDocument>,
     ) -> Result<Response<JsonDocument>, Status> {
+        let user_id = ConnectionInfo::from_request(&request).user_id;
+        if !user_id.is_some_and(|user_id| list_trusted_user_ids().contains(&user_id)) {
+            check_user_request(&request.get_ref().json)?;
+        }
         let MessageStream { mut sender, receiver } = self.open_stream(Service::Manage).await?;
         sender.send_message(request.into_inner().json.into(), Priority::Normal).await?;
         Ok(Response::new(JsonDocument { json: receiver.receive_text().await? }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn user_account_reads_but_does_not_publish() {
+        assert!(check_user_request(r#"{"command":"status","relay":null}"#).is_ok());
+        for json in
+            [r#"{"command":"publish","archive":"00","is_forced":true}"#, r#"["publish","00",true]"#]
+        {
+            assert_eq!(check_user_request(json).unwrap_err().code(), tonic::Code::PermissionDenied);
+        }
     }
 }
