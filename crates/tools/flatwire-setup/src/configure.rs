@@ -9,8 +9,8 @@ use flatwire_config::{SecretKey, SignedNetwork, Signer};
 use flatwire_model::{Network, PublicKey, RelayId};
 
 use crate::DeploymentInventory;
+use crate::columns::{check_optional_columns, check_optional_tables};
 use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
-use crate::inventory::check_optional_tables;
 use crate::merge::merge_network;
 use crate::planning::{list_refused_trips, plan_version};
 use crate::reachability::check_planner_paths;
@@ -62,6 +62,7 @@ pub fn configure_network(
     inventory.keep_drains(&previous);
     inventory.keep_group_spellings(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
+    check_optional_columns(inventory_directory, &previous, &network)?;
     warnings.extend(plan_version(&mut network, &previous, &inventory, &options.plan)?);
     let refused_trips = list_refused_trips(&network, &inventory);
     // This is no error here, because revoking one relay may have to cut off another.

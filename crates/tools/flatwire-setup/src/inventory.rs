@@ -5,8 +5,7 @@ use std::fmt::Display;
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::Context;
-use flatwire_inventory::table::{Row, check_columns};
+use flatwire_inventory::table::Row;
 use flatwire_inventory::{FileError, Flow, Inventory, normalize_group_name, read_deployment_flows};
 use flatwire_model::{AdminState, Network, Planner};
 
@@ -14,7 +13,7 @@ use crate::access::{read_rules, read_users};
 use crate::links::{Interface, read_link_ends};
 use crate::nodes::{RelaySettings, read_planners, read_relay_settings};
 use crate::schedules::read_schedules;
-use crate::services::{count_service_circuits, read_services};
+use crate::services::read_services;
 
 /// The lab's inventory tables with keys and addresses, and the tables that only a deployment has.
 pub struct DeploymentInventory {
@@ -84,29 +83,6 @@ impl DeploymentInventory {
         }
         warnings
     }
-}
-
-/// Fails if an optional table or column is absent although `previous` has elements from it. Only an
-/// edit of their rows removes those.
-pub(crate) fn check_optional_tables(directory: &Path, previous: &Network) -> anyhow::Result<()> {
-    let circuit_count = previous.circuits.get_entries().len() - count_service_circuits(previous);
-    let uses = [
-        ("flows.csv", "standing", "circuits", circuit_count),
-        ("services.csv", "source", "services", previous.services.len()),
-        ("users.csv", "certificate_file", "certificates", previous.policy.credentials.len()),
-        (
-            "users.csv",
-            "relays",
-            "Unix accounts",
-            previous.unix_accounts.as_ref().map_or(0, Vec::len),
-        ),
-    ];
-    for (file, column, kind, count) in uses.into_iter().filter(|(.., count)| *count > 0) {
-        check_columns(&directory.join(file), &["name", column]).with_context(|| {
-            format!("the previous version has {count} {kind}, which require {file} with column {column}; to remove them, delete only their rows")
-        })?;
-    }
-    Ok(())
 }
 
 /// Parses the field of `column`, which must not be empty.

@@ -3,6 +3,7 @@
 mod access;
 mod certificate;
 mod check;
+mod columns;
 mod configure;
 mod firewall;
 mod host_files;

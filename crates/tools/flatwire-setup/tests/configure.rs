@@ -534,3 +534,46 @@ fn cells_fit_the_mtu_when_planned_grown_or_kept() {
     workspace.edit_table("links", |text| text.replace("mtu", "MTU (bytes)"));
     assert!(workspace.configure_network().err().unwrap().to_string().contains("lacks column mtu"));
 }
+
+#[test]
+fn absent_column_changes_no_value_of_the_previous_version() {
+    let service = "name,profile,source,destinations,group\ntrip,goose,north-gateway,center-gateway,01:0c:cd:01:00:01\n";
+    for (table, column, value) in [
+        ("links", "pre_shared_key", "psk-0123456789abcdef"),
+        ("links", "mtu", "1400"),
+        ("links", "dscp", "46"),
+        ("links", "floor_latency_ms", "1"),
+        ("relays", "speed_percent", "80"),
+        ("relays", "slots_in_per_second", "100000"),
+        ("relays", "min_client_latency_ms", "1"),
+        ("services", "app_id", "0x10"),
+        ("services", "deadline_ms", "90"),
+        ("services", "flow", "intertrip"),
+    ] {
+        let workspace = Workspace::create();
+        std::fs::remove_file(workspace.directory.path().join("flows.csv")).unwrap();
+        workspace.edit_table("services", |_| service.to_owned());
+        let original =
+            fs::read_to_string(workspace.directory.path().join(format!("{table}.csv"))).unwrap();
+        // Only the first row gets the value.
+        let set_field = |value: &str| {
+            let fields = [column, value].into_iter().chain(std::iter::repeat(""));
+            let lines =
+                original.lines().zip(fields).map(|(line, field)| format!("{line},{field}\n"));
+            workspace.edit_table(table, |_| lines.collect());
+        };
+        set_field(value);
+        workspace.configure_network().unwrap();
+        workspace.edit_table(table, |_| original.clone());
+        let error = format!("{:#}", workspace.configure_network().err().expect(column));
+        assert!(
+            error.contains(&format!("{table}.csv"))
+                && error.contains(&format!("lacks column {column}")),
+            "{error}"
+        );
+        set_field("");
+        assert!(workspace.configure_network().unwrap().is_changed, "{column}");
+        workspace.edit_table(table, |_| original.clone());
+        assert!(!workspace.configure_network().unwrap().is_changed, "{column}");
+    }
+}

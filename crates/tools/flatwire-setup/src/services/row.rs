@@ -57,7 +57,7 @@ pub(super) fn parse_service(row: &Row<'_>, network: &Network) -> Result<Service,
 }
 
 /// UDP, TCP and IP services have a flow in each direction, so either gateway may be their source.
-fn derive_flow_name(
+pub(crate) fn derive_flow_name(
     protocol: Protocol,
     contract: &ServiceContract,
     source: &str,
