@@ -16,16 +16,19 @@ pub fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
         ("cluster version", current.cluster_version != next.cluster_version),
         ("authority keys", current.authority_keys != next.authority_keys),
     ];
+    let unkeyed_links = current.links.iter().zip(&next.links);
+    let unkeyed_links = unkeyed_links
+        .filter(|(old, new)| old.pre_shared_key.is_some() && new.pre_shared_key.is_none());
     compare_elements("relay", &current.relays, &next.relays, |relay| {
         (relay.name.clone(), relay.state)
     })
     .chain(compare_elements("link", &current.links, &next.links, |link| {
         (format_link(link), link.state)
     }))
-    .chain(current.links.iter().zip(&next.links).filter_map(|(old, new)| {
-        (old.pre_shared_key.is_some() && new.pre_shared_key.is_none())
-            .then(|| format!("remove the pre-shared key of link {}", format_link(new)))
-    }))
+    .chain(
+        unkeyed_links
+            .map(|(_, link)| format!("remove the pre-shared key of link {}", format_link(link))),
+    )
     .chain(compare_elements("planner", &current.planners, &next.planners, |planner| {
         (planner.name.clone(), planner.state)
     }))
