@@ -10,6 +10,7 @@ use flatwire_model::{
     Route,
 };
 
+use crate::claim::Change;
 use crate::demand::Traffic;
 use crate::repair::Repair;
 
@@ -244,6 +245,20 @@ impl EdgeLoads {
     /// Subtracts a route that was added before.
     pub(crate) fn subtract_route(&mut self, spec: &FlowSpec, route: &Route) {
         self.update_loads(spec, [route.ingress, route.egress], u64::strict_sub);
+    }
+
+    /// Adds or subtracts `end_count` ends of routes of `spec` at `relay`.
+    pub(crate) fn change_ends(
+        &mut self,
+        spec: &FlowSpec,
+        relay: RelayId,
+        end_count: usize,
+        change: Change,
+    ) {
+        let combine = if change == Change::Add { u64::strict_add } else { u64::strict_sub };
+        for _ in 0..end_count {
+            Arc::make_mut(&mut self.0[relay.to_index()]).update_demand(spec, combine);
+        }
     }
 
     fn update_loads(&mut self, spec: &FlowSpec, ends: [RelayId; 2], combine: fn(u64, u64) -> u64) {

@@ -9,6 +9,7 @@ use flatwire_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::claim::Claim;
 use crate::demand::{HopDemand, Traffic, iter_route_demands};
 use crate::edge_load::EdgeLoads;
 use crate::link::{LinkLedger, Share};
@@ -46,8 +47,8 @@ pub struct Ledger {
     pub(crate) links: Vec<Arc<LinkLedger>>,
     pub(crate) edge_loads: EdgeLoads,
     pub(crate) receipt_loads: ReceiptLoads,
-    /// The demand of [`Self::hold_capacity`].
-    holds: Arc<BTreeMap<FlowId, Vec<(Hop, HopDemand)>>>,
+    /// The flows for which the fields above include more than their booked routes.
+    pub(crate) claims: Arc<BTreeMap<FlowId, Arc<Claim>>>,
     /// Set only in the ledgers that repeat a decision of formats 1 and 2, which release nothing.
     pub(crate) has_former_envelope: bool,
 }
@@ -72,7 +73,7 @@ impl Ledger {
             links,
             edge_loads,
             receipt_loads,
-            holds: Arc::default(),
+            claims: Arc::default(),
             has_former_envelope: false,
         }
     }
@@ -95,7 +96,7 @@ impl Ledger {
         }
     }
 
-    /// Returns the ledger with the same demand on a later version of the network, or names a link
+    /// Returns the ledger, which has no claims, with the same demand on a later version of the network, or names a link
     /// or relay whose new schedule or speed does not cover its demand.
     /// [`check_bound`](crate::check_bound) returns whether a grant's bound survives the change.
     pub fn with_network(&self, network: Arc<Network>) -> Result<Self, Refusal> {
@@ -136,13 +137,21 @@ impl Ledger {
         Ok(())
     }
 
-    /// Books the added routes of `repair` of `grant`, and holds the capacity of its deferred ones. They
-    /// may take the time that a relay keeps in reserve, but no more.
+    /// Books the added routes of `repair` of `grant`, and keeps the capacity of its deferred ones until
+    /// [`Self::update_claim`] frees it. They may take the claims of the changed legs, and the time that a
+    /// relay keeps in reserve.
     pub fn book_repair(&mut self, grant: &Grant, repair: &Repair) -> Result<(), Refusal> {
-        self.edge_loads.check_repair(self.network(), &grant.spec, repair)?;
-        self.book_routes(&grant.spec, &repair.added, Purpose::Restoration)?;
-        self.hold_capacity(grant.flow, &grant.spec, repair);
-        Ok(())
+        let spec = &grant.spec;
+        self.book_within_claim(grant, repair, |ledger| {
+            ledger.edge_loads.check_repair(ledger.network(), spec, repair)?;
+            if !repair.deferred.is_empty() {
+                let mut after_hold = ledger.clone();
+                after_hold.release_routes(spec, &repair.removed);
+                let routes = repair.added.iter().chain(repair.iter_deferred_routes());
+                after_hold.book_routes(spec, routes, Purpose::Restoration)?;
+            }
+            ledger.book_routes(spec, &repair.added, Purpose::Restoration)
+        })
     }
 
     /// Checks that the ends of `routes` can process them. [`Self::book_repair`] has the test for
@@ -225,47 +234,6 @@ impl Ledger {
             self.edge_loads.subtract_route(spec, route);
             self.receipt_loads.subtract_route(&self.topology.network, spec, route);
         }
-    }
-
-    /// Keeps the capacity for `repair.deferred` from other flows until [`Self::release_hold`]. On the
-    /// links of `repair.removed`, the booking of those routes does that.
-    fn hold_capacity(&mut self, flow: FlowId, spec: &FlowSpec, repair: &Repair) {
-        if repair.deferred.is_empty() {
-            return;
-        }
-        self.release_hold(flow);
-        let is_booked = |hop: &Hop| {
-            repair
-                .removed
-                .iter()
-                .flat_map(Route::iter_hops)
-                .any(|old| old.direction == hop.direction)
-        };
-        let demands = repair.deferred.iter().flat_map(|route| iter_route_demands(spec, route));
-        let demands = Vec::from_iter(demands.filter(|(hop, _)| !is_booked(hop)));
-        for (hop, demand) in &demands {
-            Arc::make_mut(&mut self.links[hop.direction.to_index()])
-                .add_demand(demand, hop.budget.0.into());
-        }
-        Arc::make_mut(&mut self.holds).insert(flow, demands);
-    }
-
-    /// Returns whether [`Self::book_repair`] holds capacity for `flow`.
-    pub fn has_hold(&self, flow: FlowId) -> bool {
-        self.holds.contains_key(&flow)
-    }
-
-    /// Frees the capacity that is held for `flow`, if any.
-    pub fn release_hold(&mut self, flow: FlowId) {
-        if self.has_hold(flow) {
-            let demands = Arc::make_mut(&mut self.holds).remove(&flow);
-            self.subtract_demands(demands.into_iter().flatten());
-        }
-    }
-
-    /// Frees the capacity that is held for any flow.
-    pub fn release_all_holds(&mut self) {
-        self.holds.clone().keys().for_each(|&flow| self.release_hold(flow));
     }
 
     fn subtract_demands(&mut self, demands: impl Iterator<Item = (Hop, HopDemand)>) {

@@ -14,6 +14,7 @@ pub mod admission_test {}
 mod blocking;
 mod bound;
 mod circuits;
+mod claim;
 mod demand;
 mod edge_load;
 mod explain;
@@ -40,6 +41,7 @@ pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_unce
 pub use circuits::{
     find_fallback_repair, find_planned_repair, find_standing_legs, keeps_homes_in_service,
 };
+pub use claim::{derive_claimed_routes, subtract_multiset};
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;

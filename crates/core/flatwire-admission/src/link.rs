@@ -6,6 +6,7 @@ use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
 
 use crate::blocking::RecordSizes;
+use crate::claim::Change;
 use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
 use crate::price::Pricing;
 use crate::reserve::ReplacementReserve;
@@ -61,6 +62,55 @@ pub(crate) struct Profile {
     pub prices: [f32; BUDGET_COUNT],
     /// The largest ratio of demand to supply.
     pub utilization: f32,
+}
+
+/// The demand of some paths on one link direction, without their blocking.
+pub(crate) struct DemandSum {
+    due_bytes: [u32; BUDGET_COUNT],
+    bytes_per_second: u64,
+    burst_bytes: u64,
+}
+
+impl DemandSum {
+    pub(crate) const ZERO: Self =
+        Self { due_bytes: [0; BUDGET_COUNT], bytes_per_second: 0, burst_bytes: 0 };
+
+    pub(crate) fn new(demand: &HopDemand, budget_index: usize) -> Self {
+        Self::with_due_bytes(demand, demand.compute_due_bytes(budget_index))
+    }
+
+    fn with_due_bytes(demand: &HopDemand, due_bytes: [u32; BUDGET_COUNT]) -> Self {
+        let (bytes_per_second, burst_bytes) =
+            (demand.compute_bytes_per_second(), demand.compute_burst_bytes());
+        Self { due_bytes, bytes_per_second, burst_bytes }
+    }
+
+    pub(crate) fn add(self, other: &Self) -> Self {
+        self.combine_with(other, u32::saturating_add, u64::saturating_add)
+    }
+
+    pub(crate) fn max(self, other: &Self) -> Self {
+        self.combine_with(other, u32::max, u64::max)
+    }
+
+    pub(crate) fn saturating_sub(self, other: &Self) -> Self {
+        self.combine_with(other, u32::saturating_sub, u64::saturating_sub)
+    }
+
+    fn combine_with(
+        self,
+        other: &Self,
+        combine_bytes: impl Fn(u32, u32) -> u32,
+        combine_totals: impl Fn(u64, u64) -> u64,
+    ) -> Self {
+        Self {
+            due_bytes: std::array::from_fn(|index| {
+                combine_bytes(self.due_bytes[index], other.due_bytes[index])
+            }),
+            bytes_per_second: combine_totals(self.bytes_per_second, other.bytes_per_second),
+            burst_bytes: combine_totals(self.burst_bytes, other.burst_bytes),
+        }
+    }
 }
 
 /// Supply and booked demand of one link direction. For each grid interval it compares the demand
@@ -257,47 +307,61 @@ impl LinkLedger {
         let due_bytes = demand.compute_due_bytes(budget_index);
         let is_admitted = self.admits_due_bytes(demand, &due_bytes, budget_index, share);
         if is_admitted {
-            self.add_due_bytes(demand, &due_bytes, budget_index);
+            self.change_blocking(demand, budget_index, Change::Add);
+            self.change_demand_sum(&DemandSum::with_due_bytes(demand, due_bytes), Change::Add);
         }
         is_admitted
     }
 
     /// Adds `demand` without the admission test.
     pub(crate) fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
-        self.add_due_bytes(demand, &demand.compute_due_bytes(budget_index), budget_index);
-    }
-
-    fn add_due_bytes(
-        &mut self,
-        demand: &HopDemand,
-        due_bytes: &[u32; BUDGET_COUNT],
-        budget_index: usize,
-    ) {
-        self.record_sizes.add_path(budget_index, demand.record_bytes, &mut self.blocking_bytes);
-        self.update_demand(demand, due_bytes, u32::wrapping_add, u64::checked_add);
+        self.change_blocking(demand, budget_index, Change::Add);
+        self.change_demand_sum(&DemandSum::new(demand, budget_index), Change::Add);
     }
 
     /// Subtracts a demand that was added before.
     pub(crate) fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
-        self.record_sizes.remove_path(budget_index, demand.record_bytes, &mut self.blocking_bytes);
-        let due_bytes = demand.compute_due_bytes(budget_index);
-        self.update_demand(demand, &due_bytes, u32::wrapping_sub, u64::checked_sub);
+        self.change_blocking(demand, budget_index, Change::Subtract);
+        self.change_demand_sum(&DemandSum::new(demand, budget_index), Change::Subtract);
+    }
+
+    /// Adds or subtracts the time for which a record of `demand` can block others.
+    pub(crate) fn change_blocking(
+        &mut self,
+        demand: &HopDemand,
+        budget_index: usize,
+        change: Change,
+    ) {
+        let (sizes, blocking_bytes) = (&mut self.record_sizes, &mut self.blocking_bytes);
+        match change {
+            Change::Add => sizes.add_path(budget_index, demand.record_bytes, blocking_bytes),
+            Change::Subtract => {
+                sizes.remove_path(budget_index, demand.record_bytes, blocking_bytes)
+            }
+        }
+        self.clear_search_tables();
+    }
+
+    pub(crate) fn change_demand_sum(&mut self, sum: &DemandSum, change: Change) {
+        match change {
+            Change::Add => self.update_demand(sum, u32::wrapping_add, u64::checked_add),
+            Change::Subtract => self.update_demand(sum, u32::wrapping_sub, u64::checked_sub),
+        }
     }
 
     fn update_demand(
         &mut self,
-        demand: &HopDemand,
-        due_bytes: &[u32; BUDGET_COUNT],
+        change: &DemandSum,
         combine_bytes: impl Fn(u32, u32) -> u32,
         combine_totals: impl Fn(u64, u64) -> Option<u64>,
     ) {
-        for (sum, &bytes) in self.demand_bytes.iter_mut().zip(due_bytes) {
+        for (sum, &bytes) in self.demand_bytes.iter_mut().zip(&change.due_bytes) {
             *sum = combine_bytes(*sum, bytes);
         }
         let update = |sum, term| combine_totals(sum, term).expect("released demand was not booked");
         self.demand_bytes_per_second =
-            update(self.demand_bytes_per_second, demand.compute_bytes_per_second());
-        self.burst_bytes = update(self.burst_bytes, demand.compute_burst_bytes());
+            update(self.demand_bytes_per_second, change.bytes_per_second);
+        self.burst_bytes = update(self.burst_bytes, change.burst_bytes);
         self.clear_search_tables();
     }
 

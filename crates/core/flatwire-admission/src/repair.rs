@@ -34,11 +34,18 @@ pub struct Repair {
     pub added: Vec<Route>,
     /// The routes that the grant had and `legs` has not.
     pub removed: Vec<Route>,
-    /// The routes that a further repair can add once `removed` is released.
-    pub deferred: Vec<Route>,
+    /// The routes that a further repair can add once `removed` is released, each after the index of its leg.
+    pub deferred: Vec<(usize, Route)>,
     /// Least time from this repair's installation at the ingress to the flow's next repair. It is
     /// nonzero if budgets were cut, since messages under the old budgets are that much slower.
     pub settle_ns: u64,
+}
+
+impl Repair {
+    /// Iterates over the routes of `deferred`.
+    pub fn iter_deferred_routes(&self) -> impl Iterator<Item = &Route> {
+        self.deferred.iter().map(|(_, route)| route)
+    }
 }
 
 /// The routes of one leg, checked against the outages and the operator's intent.

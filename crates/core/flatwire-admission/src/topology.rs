@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::{Arc, OnceLock};
 
 use flatwire_model::{
-    AdminState, DirectedLinkId, EndpointId, MAX_HOP_COUNT, Network, Protection, Refusal, RelayId,
-    Route,
+    AdminState, DirectedLinkId, EndpointId, FlowSpec, Leg, MAX_HOP_COUNT, Network, Protection,
+    Refusal, RelayId, Route,
 };
 
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::link::LinkLedger;
+use crate::repair::client_homes::is_route_working;
+use crate::repair::is_route_draining;
 use crate::reserve::{ReplacementReserves, compute_reserves};
 
 /// Returns whether `direction` joins two sites. Only the cover of such links is paid for.
@@ -42,6 +44,17 @@ impl Outages {
                     && !self.directions.contains(&hop.direction)
                     && is_relay_live(network.get_receiver(hop.direction))
             })
+    }
+
+    /// Returns whether `route` works for `leg` of a flow of `spec`, and crosses nothing that is draining.
+    pub fn is_route_usable(
+        &self,
+        network: &Network,
+        spec: &FlowSpec,
+        leg: &Leg,
+        route: &Route,
+    ) -> bool {
+        is_route_working(network, self, spec, leg, route) && !is_route_draining(network, route)
     }
 
     /// Returns the home relays of `endpoint` at which a new route may start or end. One that has

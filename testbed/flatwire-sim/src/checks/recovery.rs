@@ -9,12 +9,14 @@ use flatwire_replay::{Observation, ObservationKind};
 use flatwire_scenario::Scenario;
 
 /// Describes each unanswered request and each omitted repair. An operator may have removed the
-/// source of the `affected_flows`.
+/// source of the `affected_flows`. With `is_network_unchanged`, every admitted flow must be `protected`,
+/// however full the links are.
 pub(crate) fn find_recovery_errors(
     ledger: &LedgerState,
     scenario: &Scenario,
     observations: &[Observation],
     affected_flows: &BTreeSet<String>,
+    is_network_unchanged: bool,
 ) -> Vec<String> {
     let mut unanswered = BTreeSet::new();
     for observation in observations {
@@ -27,12 +29,19 @@ pub(crate) fn find_recovery_errors(
     let unrepaired = ledger.iter_flows().filter(|record| {
         record.phase == FlowPhase::Active && has_repair(ledger.get_links(), record)
     });
+    let impaired = ledger.iter_flows().filter(|record| {
+        is_network_unchanged
+            && record.phase == FlowPhase::Active
+            && assess_flow(ledger.get_network(), &record.grant, |_| true).state
+                != FlowState::Protected
+    });
     (unanswered.into_iter().map(|index| &scenario.flows[index as usize].name))
         .filter(|name| !affected_flows.contains(*name))
         .map(|name| format!("the request for flow {name} has no answer"))
         .chain(unrepaired.map(|record| {
             format!("flow {} is not repaired although a route fits", record.grant.name)
         }))
+        .chain(impaired.map(|record| format!("flow {} has lost its protection", record.grant.name)))
         .collect()
 }
 

@@ -96,3 +96,26 @@ pub(super) fn generate_faults(
     faults.sort_by_key(|fault| fault.time_ns);
     faults
 }
+
+/// Draws one to three outages of a relay or conduit, which last from a fifth to two thirds of `end_ns`,
+/// and a restart of the leader.
+pub(super) fn generate_outages(network: &Network, end_ns: u64, random: &mut Random) -> Vec<Fault> {
+    let groups = Vec::from_iter(network.links.iter().flat_map(|link| &link.shared_risk_groups));
+    let action = RestartPlanner(PlannerTarget::Leader);
+    let mut faults = vec![Fault { time_ns: random.random_range(0..end_ns), action }];
+    for _ in 0..random.random_range(1..=3) {
+        let relay = RelayId::from_index(random.random_range(0..network.relays.len()));
+        let group = choose_item(&groups, random);
+        let actions = match random.random_bool(0.6) {
+            true => [CrashRelay(relay), RestartRelay(relay)],
+            false => [CutGroup(group.clone()), RestoreGroup(group.clone())],
+        };
+        let start_ns = random.random_range(0..end_ns / 3);
+        let times_ns = [start_ns, start_ns + random.random_range(end_ns / 5..end_ns * 2 / 3)];
+        faults.extend(
+            times_ns.into_iter().zip(actions).map(|(time_ns, action)| Fault { time_ns, action }),
+        );
+    }
+    faults.sort_by_key(|fault| fault.time_ns);
+    faults
+}

@@ -25,6 +25,8 @@ const DURATION_S: f64 = 4.5;
 const OPERATOR_DURATION_S: f64 = 9.0;
 /// Faults end this long before the replay does, so that the recovery carries traffic.
 const RECOVERY_NS: u64 = 1_300 * NS_PER_MS;
+/// Lets faults outlast the time for which a failed route stays booked, and the hold time after it.
+const OUTAGE_DURATION_S: f64 = 10.0;
 const PROBE_COUNT: usize = 5;
 const PROBE_INTERVAL_NS: u64 = 4 * NS_PER_MS;
 
@@ -73,16 +75,33 @@ fn draw_log_uniform(range: Range<f64>, random: &mut Random) -> f64 {
     random.random_range(range.start.ln()..range.end.ln()).exp()
 }
 
+fn generate_empty_scenario(duration_s: f64, random: &mut Random) -> Scenario {
+    let network = topology::generate_network(random);
+    Scenario {
+        loss_rates: vec![0.0; network.links.len()],
+        network,
+        manifest: Manifest { duration_s, ..Manifest::default() },
+        ..Scenario::default()
+    }
+}
+
+/// Returns a scenario in which relays and conduits on full links fail for seconds, while further flows
+/// request the capacity that this frees.
+pub fn generate_outage_scenario(seed: u64) -> Scenario {
+    let random = &mut Random::seed_from_u64(seed);
+    let mut scenario = generate_empty_scenario(OUTAGE_DURATION_S, random);
+    saturation::fill_links(&mut scenario, random);
+    saturation::add_competing_flows(&mut scenario, random);
+    let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
+    scenario.faults = faults::generate_outages(&scenario.network, end_ns, random);
+    scenario.messages.sort_by_key(|message| message.time_ns);
+    scenario
+}
+
 /// Returns the scenario of `seed`, whose network has schedules, and the operator's actions in it.
 pub fn generate_random_scenario(seed: u64) -> (Scenario, OperatorPlan) {
     let random = &mut Random::seed_from_u64(seed);
-    let network = topology::generate_network(random);
-    let mut scenario = Scenario {
-        loss_rates: vec![0.0; network.links.len()],
-        network,
-        manifest: Manifest { duration_s: DURATION_S, ..Manifest::default() },
-        ..Scenario::default()
-    };
+    let mut scenario = generate_empty_scenario(DURATION_S, random);
     let mut plan = OperatorPlan::default();
     match Profile::from_seed(seed) {
         Profile::Saturation => saturation::fill_links(&mut scenario, random),

@@ -13,6 +13,7 @@ use super::workload::{add_greedy_messages, generate_flow};
 use crate::Random;
 
 const MAX_REQUEST_COUNT: usize = 1_500;
+const COMPETING_FLOW_COUNT: usize = 300;
 /// The links count as full after this many refusals for capacity.
 const REFUSAL_COUNT: usize = 100;
 /// Longer than the refill of any generated token bucket, plus `BURST_NS` and `MAX_LEAD_NS`.
@@ -76,6 +77,16 @@ pub(super) fn fill_links(scenario: &mut Scenario, random: &mut Random) {
                 lead_ns,
             );
         }
+    }
+}
+
+/// Adds flows without messages that open at random times during the replay.
+pub(super) fn add_competing_flows(scenario: &mut Scenario, random: &mut Random) {
+    for _ in 0..COMPETING_FLOW_COUNT {
+        let flow =
+            generate_flow(&scenario.network, MAX_REQUEST_COUNT + scenario.flows.len(), random);
+        let open_time_ns = random.random_range(1..scenario.manifest.duration_ns());
+        scenario.flows.push(Flow { open_time_ns, ..flow });
     }
 }
 

@@ -124,6 +124,7 @@ impl Simulation {
                 &self.scenario,
                 &self.observations,
                 &self.operator.plan.affected_flows,
+                self.operator.plan.actions.is_empty(),
             ))
             .collect()
     }

@@ -1,7 +1,9 @@
 //! A few random scenarios. `flatwire lab sweep` runs any number.
 
 use flatwire_scenario::{FaultAction, PlannerTarget};
+use flatwire_sim::random::generate_outage_scenario;
 use flatwire_sim::sweep::simulate_seed;
+use rayon::prelude::*;
 
 use crate::grid::{FAST, Grid};
 
@@ -10,6 +12,20 @@ fn random_scenarios_keep_every_promise() {
     for seed in 0..12 {
         assert_eq!(simulate_seed(seed, None).unwrap().list_failures(), [], "seed {seed}");
     }
+}
+
+fn list_outage_failures(seed: u64) -> Vec<(String, String)> {
+    let mut grid = Grid { scenario: generate_outage_scenario(seed), options: Default::default() };
+    grid.options.seed = seed;
+    grid.start_simulation().finish_replay().list_failures()
+}
+
+#[test]
+#[ignore = "takes a minute of CPU time"]
+fn outages_on_full_links_end_with_every_flow_protected() {
+    (0..24)
+        .into_par_iter()
+        .for_each(|seed| assert_eq!(list_outage_failures(seed), [], "seed {seed}"));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use flatwire_admission::{Ledger, Outages};
 
+use super::claims::ClaimUpdate;
 use super::search::{MoveTask, SearchResult, SearchTask};
 use crate::executor::Executor;
 use crate::ledger::Reservation;
@@ -31,6 +32,8 @@ const UNCONTESTED_TIME_LIMIT: Duration = Duration::from_millis(16);
 pub(crate) struct SearchJob {
     pub(super) ledger: Ledger,
     pub(super) released: Vec<Reservation>,
+    /// Applied with `released`, so that no search sees the capacity of a claimed route as free.
+    pub(super) claim_updates: Vec<ClaimUpdate>,
     pub(super) outages: Arc<Outages>,
     /// Whether the ledger's room for planned replacements must be derived from `outages` again.
     pub(super) updates_reserves: bool,
@@ -47,6 +50,8 @@ pub(crate) struct SearchOutput {
     pub(super) results: Vec<SearchResult>,
     /// The tasks past the time limit, in their original order.
     pub(super) skipped_tasks: Vec<SearchTask>,
+    /// Whether the end of a claim may have freed capacity.
+    pub(super) has_freed_claim: bool,
 }
 
 impl SearchJob {
@@ -56,7 +61,8 @@ impl SearchJob {
         let get_weight =
             |task: &SearchTask| if task.has_cached_routes() { 1 } else { CACHED_TASKS_PER_SEARCH };
         let weight: usize = self.task_lists.iter().flatten().map(get_weight).sum();
-        let is_small = weight <= MAX_INLINE_TASK_COUNT * CACHED_TASKS_PER_SEARCH;
+        let is_small =
+            weight + self.claim_updates.len() <= MAX_INLINE_TASK_COUNT * CACHED_TASKS_PER_SEARCH;
         let output = if is_small && self.move_task.is_none() {
             self.run_searches(&executor, false)
         } else {
@@ -73,6 +79,7 @@ impl SearchJob {
         let Self {
             mut ledger,
             released,
+            claim_updates,
             outages,
             updates_reserves,
             task_lists,
@@ -84,9 +91,16 @@ impl SearchJob {
         }
         for Reservation { grant, routes } in &released {
             ledger.release_routes(&grant.spec, routes);
-            ledger.release_hold(grant.flow);
         }
-        let mut output = SearchOutput { ledger, results: Vec::new(), skipped_tasks: Vec::new() };
+        let has_freed_claim = claim_updates
+            .into_iter()
+            .fold(false, |has_freed, update| update.apply_to(&mut ledger) | has_freed);
+        let mut output = SearchOutput {
+            ledger,
+            results: Vec::new(),
+            skipped_tasks: Vec::new(),
+            has_freed_claim,
+        };
         // A simulated job ends before its time passes, so it would never learn of a contest.
         let may_extend = executor.has_threads() && task_lists[0].is_empty() && move_task.is_none();
         let has_other_repairs = task_lists[0].first().is_some_and(|task| !task.is_trip());
@@ -201,6 +215,7 @@ pub(super) mod tests {
             ledger: replica.clone(),
             results: Vec::new(),
             skipped_tasks: Vec::new(),
+            has_freed_claim: false,
         };
         let tasks: Vec<_> = (0..400).map(|_| SearchTask::Open(open.clone(), None)).collect();
         let executor = Executor::with_threads(8);

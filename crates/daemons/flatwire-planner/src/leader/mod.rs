@@ -3,6 +3,7 @@
 
 mod backlog;
 mod circuits;
+mod claims;
 mod contention;
 mod early_installation;
 mod home_moves;
@@ -167,7 +168,7 @@ impl Leader {
             unplaced_opens: UnplacedOpens::default(),
             home_reports: HomeReports::default(),
             sequencer: Sequencer::new(context, first_flow),
-            repairs: RepairQueue::default(),
+            repairs: RepairQueue::new(context),
             predecessors: Predecessors::default(),
             installer: Installer::default(),
             outbox: Outbox::default(),
@@ -226,6 +227,9 @@ impl Leader {
         let continuations = self.proposals.complete_batch();
         if !applied.released.is_empty() {
             self.repairs.record_release();
+        }
+        for reservation in &applied.released {
+            self.repairs.record_booking_change(reservation.grant.flow);
         }
         self.sequencer.release_reservations(applied.released);
         for (command, result) in applied.batch.commands.iter().zip(applied.results) {
@@ -296,6 +300,9 @@ impl Leader {
     /// Proposes the placements and repairs that a search found.
     pub(crate) fn handle_search_output(&mut self, context: &Context, output: SearchOutput) {
         self.sequencer.return_ledger(output.ledger);
+        if output.has_freed_claim {
+            self.repairs.record_release();
+        }
         for task in output.skipped_tasks.into_iter().rev() {
             match task {
                 SearchTask::Open(open, _) => self.sequencer.requeue_open(open),

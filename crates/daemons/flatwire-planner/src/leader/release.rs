@@ -9,20 +9,22 @@ use crate::ledger::subtract_multiset;
 /// How long a leg with no route in service keeps one through an unreachable relay, which may only
 /// have stalled.
 const RELAY_OUTAGE_TIMEOUT_NS: u64 = NS_PER_S;
-/// How long a leg with another route in service keeps one whose links may only be flapping.
+/// How long a leg keeps a route whose links may only be flapping.
 pub(super) const LINK_OUTAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 
 /// Returns a repair that drops routes of each leg of `grant` whose replacement fits after their hold
-/// time. `wait_ns` is the time for which no replacement has fitted.
+/// time. `wait_ns` is the time for which no replacement has fitted. A flow that `has_deferred_routes`
+/// waits for those before it drops a working route.
 pub(super) fn find_release(
     ledger: &Ledger,
     outages: &Outages,
     grant: &Grant,
     wait_ns: u64,
+    has_deferred_routes: bool,
 ) -> Option<Repair> {
     let (mut release, mut after_hold) = (Repair::default(), ledger.clone());
-    let may_drop_live_route = wait_ns >= LINK_OUTAGE_TIMEOUT_NS && !ledger.has_hold(grant.flow);
-    for leg in &grant.legs {
+    let may_drop_live_route = wait_ns >= LINK_OUTAGE_TIMEOUT_NS && !has_deferred_routes;
+    for (leg_index, leg) in grant.legs.iter().enumerate() {
         let single = Grant { legs: vec![leg.clone()], ..grant.clone() };
         let found = needs_repair(ledger.network(), outages, &single).then(|| {
             drop_failed_routes(&after_hold, outages, &single, wait_ns).or_else(|| {
@@ -34,11 +36,12 @@ pub(super) fn find_release(
             continue;
         };
         after_hold.release_routes(&grant.spec, &removed);
+        let deferred = Vec::from_iter(deferred.into_iter().map(|(_, route)| route));
         after_hold.overbook_routes(&grant.spec, added.iter().chain(&deferred)).ok()?;
         release.legs.extend(legs);
         release.added.extend(added);
         release.removed.extend(removed);
-        release.deferred.extend(deferred);
+        release.deferred.extend(deferred.into_iter().map(|route| (leg_index, route)));
     }
     (!release.removed.is_empty()).then_some(release)
 }
@@ -71,6 +74,7 @@ fn drop_live_route(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
         let is_better = restored.state < health.state
             || restored.tolerance.protection > health.tolerance.protection;
         let removed = subtract_multiset(&leg.routes, [route]).into_iter().cloned().collect();
+        let deferred = deferred.into_iter().map(|route| (0, route)).collect();
         is_better.then_some(Repair { legs: reduced.legs, added, removed, deferred, settle_ns: 0 })
     })
 }
@@ -91,8 +95,7 @@ fn drop_failed_routes(
         } else if route.iter_hops().any(is_unreachable) {
             has_live_route || wait_ns >= RELAY_OUTAGE_TIMEOUT_NS
         } else {
-            // A link that is out of service for its latency or loss still passes most cells.
-            has_live_route && wait_ns >= LINK_OUTAGE_TIMEOUT_NS
+            wait_ns >= LINK_OUTAGE_TIMEOUT_NS
         }
     };
     let mut release = Repair { legs: grant.legs.clone(), ..Repair::default() };
@@ -118,7 +121,8 @@ fn drop_failed_routes(
     }
     let mut after_hold = ledger.clone();
     after_hold.release_routes(&grant.spec, &release.removed);
-    release.deferred = find_repair(&after_hold, outages, grant)?.added;
+    let replacements = find_repair(&after_hold, outages, grant)?.added;
+    release.deferred = replacements.into_iter().map(|route| (0, route)).collect();
     Some(release)
 }
 
@@ -144,7 +148,9 @@ mod tests {
         outages.directions.insert(direction);
         outages.relays.extend(is_relay_unreachable.then(|| network.get_receiver(direction)));
         let grant = placement.into_grant(FlowId(1), String::new(), spec);
-        (0..60).find(|wait_s| find_release(&ledger, &outages, &grant, wait_s * NS_PER_S).is_some())
+        (0..60).find(|wait_s| {
+            find_release(&ledger, &outages, &grant, wait_s * NS_PER_S, false).is_some()
+        })
     }
 
     #[test]
@@ -158,7 +164,7 @@ mod tests {
         let list_remaining_routes = |grant: &Grant, failed: &Route| {
             let directions = failed.iter_hops().map(|hop| hop.direction).collect();
             let outages = Outages { directions, ..Outages::default() };
-            find_release(&ledger, &outages, grant, 0).unwrap().legs.remove(0).routes
+            find_release(&ledger, &outages, grant, 0, false).unwrap().legs.remove(0).routes
         };
         grant.legs[0].routes.push(pair[1].clone());
         assert_eq!(list_remaining_routes(&grant, &pair[1]), pair);
@@ -167,10 +173,10 @@ mod tests {
     }
 
     #[test]
-    fn route_that_may_still_deliver_is_dropped_late_or_never() {
+    fn route_that_may_still_deliver_is_dropped_late() {
         assert_eq!(find_drop_time_s(Protection::Full, true), Some(0));
         assert_eq!(find_drop_time_s(Protection::None, true), Some(1));
         assert_eq!(find_drop_time_s(Protection::Full, false), Some(2));
-        assert_eq!(find_drop_time_s(Protection::None, false), None);
+        assert_eq!(find_drop_time_s(Protection::None, false), Some(2));
     }
 }

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_admission::{ClientHomes, Outages, SoleHome, needs_client_homes, needs_repair};
+use flatwire_admission::{
+    ClientHomes, Ledger, Outages, SoleHome, needs_client_homes, needs_repair,
+};
 use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_MS, Protection, assess_flow};
 
 use super::Context;
 use super::circuits::ReturningCircuits;
+use super::claims::ClaimUpdate;
 use super::presence::{ANSWER_POLL_INTERVAL_NS, PresenceCache, SOLE_HOME_POLL_INTERVAL_NS};
 use super::repair_states::{Failures, RepairKey, RepairState, RepairStates, SearchConditions};
 use super::scan::Scanner;
@@ -32,6 +35,8 @@ pub(super) struct RepairQueue {
     settling: SettlingFlows,
     /// The queued flows that get one search for a route to or from another home.
     home_moves: BTreeMap<FlowId, SoleHome>,
+    /// The flows whose claim in the speculative ledger may be outdated.
+    changed_claims: BTreeSet<FlowId>,
     pub presence: PresenceCache,
     pub returning: ReturningCircuits,
     trip_priority: TripPriority,
@@ -67,6 +72,36 @@ fn get_repair_limit(context: &Context, class: FlowClass) -> usize {
 }
 
 impl RepairQueue {
+    pub(crate) fn new(context: &Context) -> Self {
+        Self { changed_claims: context.state.iter_claiming_flows().collect(), ..Self::default() }
+    }
+
+    /// Takes the updates for the claims in `ledger`, the speculative one. A flow keeps the capacity of its
+    /// deferred routes until it needs no repair, or a search after their hold time has failed.
+    pub(crate) fn take_claim_updates(
+        &mut self,
+        context: &Context,
+        ledger: &Ledger,
+    ) -> Vec<ClaimUpdate> {
+        let state = context.state;
+        let flows = std::mem::take(&mut self.changed_claims).into_iter();
+        let claiming = flows
+            .filter(|&flow| ledger.has_claim(flow) || !state.get_claimed_routes(flow).is_empty());
+        let create_update = |flow| {
+            let is_holding =
+                state.get_flow(flow).is_some_and(|record| !record.retired_routes.is_empty());
+            let keeps_deferred_routes = self.states.get_state(flow).is_some()
+                && (is_holding || self.states.get_failures(flow).is_none());
+            ClaimUpdate::new(state, flow, keeps_deferred_routes)
+        };
+        claiming.map(create_update).collect()
+    }
+
+    /// Records that the routes which are booked for `flow` have changed.
+    pub(crate) fn record_booking_change(&mut self, flow: FlowId) {
+        self.changed_claims.insert(flow);
+    }
+
     pub(crate) fn count_impaired_flows(&self) -> usize {
         self.impaired.len()
     }
@@ -122,6 +157,7 @@ impl RepairQueue {
     /// Queues `flow`, which has changed, if it needs new routes.
     pub(crate) fn check_flow(&mut self, context: &Context, flow: FlowId) {
         if let Some(record) = context.state.get_flow(flow) {
+            self.changed_claims.insert(flow);
             self.states.reset_flow(flow);
             self.check_record(context, record);
         }
@@ -206,6 +242,7 @@ impl RepairQueue {
     /// Removes the state of a flow that needs no repair.
     fn remove_flow(&mut self, key: RepairKey) {
         self.home_moves.remove(&key.1);
+        self.changed_claims.extend(self.states.get_state(key.1).map(|_| key.1));
         self.states.reset_flow(key.1);
         self.trip_priority.remove_flow(key.1);
     }
@@ -300,6 +337,7 @@ impl RepairQueue {
     /// Records that the search for `grant` found nothing.
     pub(crate) fn defer_flow(&mut self, context: &Context, grant: &Grant, failure: RepairFailure) {
         tracing::debug!(context.now_ns, grant.name, ?failure, "no new route fits");
+        self.changed_claims.insert(grant.flow);
         let live_route_count = count_live_routes(context, &self.searched_outages, grant);
         let (key, release_count) = (create_repair_key(grant), self.searched_release_count);
         self.states.record_failure(

@@ -10,6 +10,7 @@ use flatwire_admission::{
 };
 use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Leg, Refusal, Route};
 
+use super::claims::{find_claimed_repair, search_within_claim};
 use super::release::find_release;
 use super::route_cache::CachedRoutes;
 use crate::ledger::{Standing, has_same_links};
@@ -125,12 +126,16 @@ impl RepairTask {
                     && (may_change_homes || keeps_homes_in_service(network, outages, grant, legs))
             })
         };
-        let serves_clients = |repair: &Repair| {
+        let serves_clients = |grant: &Grant, repair: &Repair| {
             (grant.legs.iter().zip(&repair.legs))
                 .all(|(old, new)| clients.allows_replacement(network, outages, grant, [old, new]))
         };
+        let find_routes = |ledger: &Ledger, grant: &Grant, _: &[Route]| {
+            find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve)
+        };
         let mut repair = find_planned(*clients == ClientHomes::UNRESTRICTED)
-            .or_else(|| find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve))
+            .or_else(|| find_routes(ledger, grant, &[]))
+            .or_else(|| search_within_claim(ledger, outages, grant, find_routes))
             .or_else(|| find_planned(true))
             .or_else(|| find_fallback_repair(network, outages, grant, circuit.as_ref()?))
             .or_else(|| {
@@ -143,13 +148,33 @@ impl RepairTask {
             }
             // Dropping a standing route frees nothing.
             if *may_use_reserve && !standing.has_routes() {
-                repair = find_release(ledger, outages, grant, wait_ns.unwrap_or(0))
-                    .filter(|release| *clients == ClientHomes::Unknown || serves_clients(release));
+                let is_allowed = |grant: &Grant, repair: &Repair| {
+                    *clients == ClientHomes::Unknown || serves_clients(grant, repair)
+                };
+                let (wait_ns, is_deferred) =
+                    (wait_ns.unwrap_or(0), ledger.has_deferred_routes(grant.flow));
+                let search = |ledger: &Ledger, grant: &Grant, claimed: &[Route]| {
+                    let serves_leg = |repair: &Repair| is_allowed(grant, repair);
+                    (!claimed.is_empty())
+                        .then(|| {
+                            find_claimed_repair(ledger, outages, grant, claimed, wait_ns)
+                                .filter(serves_leg)
+                        })
+                        .flatten()
+                        .or_else(|| {
+                            find_release(ledger, outages, grant, wait_ns, is_deferred)
+                                .filter(serves_leg)
+                        })
+                };
+                repair = match ledger.has_claim(grant.flow) {
+                    true => search_within_claim(ledger, outages, grant, search),
+                    false => search(ledger, grant, &[]),
+                };
             }
         }
         if *clients == ClientHomes::Unknown && needs_client_homes(network, outages, grant) {
             // The homes have not answered in time. The retry waits for them.
-            repair = repair.filter(serves_clients);
+            repair = repair.filter(|repair| serves_clients(grant, repair));
         }
         match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
             Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),

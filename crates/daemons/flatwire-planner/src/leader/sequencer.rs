@@ -254,7 +254,8 @@ impl Sequencer {
         let is_idle = (may_move || repairs.has_urgent_trip())
             && move_task.is_none()
             && task_lists.iter().all(Vec::is_empty);
-        if is_idle && self.released.len() < MAX_RELEASED_COUNT {
+        let claim_updates = repairs.take_claim_updates(context, self.ledger.as_ref()?);
+        if is_idle && claim_updates.is_empty() && self.released.len() < MAX_RELEASED_COUNT {
             return None;
         }
         let released = std::mem::take(&mut self.released);
@@ -265,6 +266,7 @@ impl Sequencer {
         Some(SearchJob {
             ledger: self.ledger.take()?,
             released,
+            claim_updates,
             outages: context.outages.clone(),
             updates_reserves,
             move_task,
@@ -276,7 +278,7 @@ impl Sequencer {
     /// Returns whether the speculative ledger has the rates of `applied`, or a job is running.
     pub(crate) fn matches_ledger(&self, applied: &Ledger) -> bool {
         let Some(mut ledger) = self.ledger.clone() else { return true };
-        ledger.release_all_holds();
+        ledger.release_all_claims();
         for Reservation { grant, routes } in &self.released {
             ledger.release_routes(&grant.spec, routes);
         }

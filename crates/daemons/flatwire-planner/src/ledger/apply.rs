@@ -41,7 +41,7 @@ impl LedgerState {
     pub(crate) fn apply_batch(&mut self, batch: Arc<Batch>, epoch: u32) -> AppliedBatch {
         self.clock_ms = self.clock_ms.max(batch.clock_ms);
         self.names.remove_expired(self.clock_ms);
-        let mut released = Vec::new();
+        let (mut released, network) = (Vec::new(), self.get_network().clone());
         let apply_command = |command: &Command| match command {
             Command::Book(_) | Command::BookRequest { .. } | Command::Reroute { .. }
                 if batch.network_version < self.network_update.version =>
@@ -151,6 +151,9 @@ impl LedgerState {
         let results = batch.commands.iter().map(apply_command).collect();
         if batch.is_migrated {
             self.stop_older_predecessors(&mut released);
+        }
+        if !Arc::ptr_eq(&network, self.get_network()) {
+            self.revise_claims();
         }
         AppliedBatch { batch, results, released }
     }
@@ -303,6 +306,7 @@ impl LedgerState {
         }
         record.start_revision(relays);
         self.unindex_open_flow(&grant);
+        self.claims.remove(&flow);
         Ok(())
     }
 
@@ -341,6 +345,10 @@ impl LedgerState {
             let routes: Vec<_> = subtract_multiset(&proposed, added).into_iter().cloned().collect();
             released
                 .extend((!routes.is_empty()).then(|| Reservation { grant: grant.clone(), routes }));
+        }
+        // The routes of a circuit stay booked.
+        if !standing.has_routes() {
+            self.update_claim(&old, legs);
         }
 
         let mut relays = self.list_holders(&grant);

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_model::{FlowId, Network, Refusal, RelayId};
+use flatwire_model::{FlowId, Network, Refusal, RelayId, since_4};
 use serde::{Deserialize, Serialize};
 
 use super::adoption::AdoptionState;
+use super::claims::Claims;
 use super::names::{Names, NamesImage};
 use super::{FlowPhase, FlowRecord, LedgerState, NetworkUpdate, Registration};
 
@@ -24,6 +25,12 @@ pub(crate) struct LedgerImage {
     pub(super) reread_sequences: BTreeMap<RelayId, u64>,
     pub(super) unverified_relays: BTreeMap<RelayId, u64>,
     pub(super) version_effects: VersionEffects,
+    #[serde(
+        default,
+        skip_serializing_if = "since_4::is_omitted",
+        deserialize_with = "since_4::deserialize"
+    )]
+    pub(super) claims: Claims,
 }
 
 /// The fields of [`NetworkUpdate`] that `publish` reports, and that its own encoding omits.
@@ -62,6 +69,7 @@ impl LedgerState {
             adoption: self.adoption.clone(),
             reread_sequences: self.reread_sequences.clone(),
             unverified_relays: self.unverified_relays.clone(),
+            claims: self.claims.clone(),
             version_effects: VersionEffects {
                 closed_flows: self.network_update.closed_flows.clone(),
                 new_stub_relays: self.network_update.new_stub_relays.clone(),
@@ -85,6 +93,7 @@ impl LedgerState {
             names: Names::from_image(image.names),
             network_update: NetworkUpdate { closed_flows, new_stub_relays, ..image.network_update },
             adoption: image.adoption,
+            claims: image.claims,
             reread_sequences: image.reread_sequences,
             unverified_relays: image.unverified_relays,
             ..Self::new(image.network)

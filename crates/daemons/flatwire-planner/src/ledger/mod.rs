@@ -3,6 +3,7 @@
 mod adoption;
 mod apply;
 mod circuits;
+mod claims;
 mod command;
 pub(crate) mod decision;
 pub(crate) mod divergence;
@@ -64,6 +65,7 @@ struct Registration {
 pub struct LedgerState {
     links: Ledger,
     flows: PagedMap<FlowRecord>,
+    claims: claims::Claims,
     next_flow: FlowId,
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
@@ -95,6 +97,7 @@ impl LedgerState {
         Self {
             links: Ledger::new(network),
             flows: PagedMap::default(),
+            claims: BTreeMap::new(),
             next_flow: FIRST_FLOW,
             clock_ms: 0,
             registrations: BTreeMap::new(),

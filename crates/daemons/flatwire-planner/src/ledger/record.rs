@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+pub(crate) use flatwire_admission::subtract_multiset;
 use flatwire_control::messages::Instruction;
 use flatwire_model::{EndpointId, Grant, Hop, Network, RelayId, Route};
 use serde::{Deserialize, Serialize};
@@ -129,18 +130,4 @@ pub(crate) fn has_same_links(left: &Route, right: &Route) -> bool {
     let to_direction = |hop: &Hop| hop.direction;
     left.ingress == right.ingress
         && left.iter_hops().map(to_direction).eq(right.iter_hops().map(to_direction))
-}
-
-/// Returns the multiset difference of two lists of routes. Two legs can have equal routes.
-pub(crate) fn subtract_multiset<'a, 'b>(
-    minuend: impl IntoIterator<Item = &'a Route>,
-    subtrahend: impl IntoIterator<Item = &'b Route>,
-) -> Vec<&'a Route> {
-    let mut routes = Vec::from_iter(minuend);
-    for route in subtrahend {
-        if let Some(index) = routes.iter().position(|candidate| *candidate == route) {
-            routes.remove(index);
-        }
-    }
-    routes
 }

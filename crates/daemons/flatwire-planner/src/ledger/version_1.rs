@@ -172,6 +172,7 @@ impl TryFrom<LedgerImage> for super::LedgerImage {
             network: Arc::new(old.network.try_into()?),
             next_flow: old.next_flow,
             version_effects: Default::default(),
+            claims: BTreeMap::new(),
             unverified_relays: BTreeMap::new(),
             clock_ms: old.clock_ms,
             registrations: registrations.map(|(relay, old)| (relay, old.into())).collect(),

@@ -58,6 +58,7 @@ impl From<LedgerImage> for super::LedgerImage {
             reread_sequences: old.reread_sequences,
             unverified_relays: old.unverified_relays,
             version_effects: old.version_effects,
+            claims: BTreeMap::new(),
         }
     }
 }

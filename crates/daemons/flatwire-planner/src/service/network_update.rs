@@ -151,6 +151,11 @@ pub(super) fn check_archive(
                 "the receipts of the flows would not fit: {refusal}; raise that schedule, or use --force"
             ))
         })?;
+        state.check_claims(&links).map_err(|refusal| {
+            OperatorReply::Refused(format!(
+                "the routes that flows have lost to a fault would not fit again: {refusal}; wait until they are protected, or use --force"
+            ))
+        })?;
         let current = state.get_network();
         let is_live = |route: &Route| outages.is_route_live(current, route);
         if let Some(record) = state.iter_flows().find(|record| {

@@ -4,6 +4,7 @@ mod capacity;
 mod circuit_changes;
 mod circuit_rule;
 mod circuits;
+mod claims;
 mod client_homes;
 mod damage;
 mod disk;
