@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use flatwire_gateway::{GatewayConfig, run_gateway};
+use flatwire_gateway::{GatewayConfig, block_stored_prefixes, run_gateway};
 use flatwire_sys::cpu_claim::avoid_claimed_cpus;
 use flatwire_sys::thread::set_normal_priority;
 
@@ -21,11 +21,19 @@ pub enum Command {
         /// Print the flows as standing flows in the format of an inventory's flows.csv
         #[arg(long, requires = "check")]
         csv: bool,
+        /// Make the stored prefixes of the IP services' peers unreachable, as a boot requires, and exit
+        #[arg(long, conflicts_with = "check")]
+        block_prefixes: bool,
     },
 }
 
-/// Runs the gateway, or checks its file.
-pub fn run_command(Command::Gateway { config, check, csv }: Command) -> anyhow::Result<ExitCode> {
+/// Runs the gateway, checks its file or blocks its peers' prefixes.
+pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let Command::Gateway { config, check, csv, block_prefixes } = command;
+    if block_prefixes {
+        block_stored_prefixes(&config)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let config = GatewayConfig::read(&config)?;
     if csv {
         config.write_flow_table(std::io::stdout())?;

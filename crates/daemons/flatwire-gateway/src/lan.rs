@@ -1,5 +1,7 @@
-//! Watches the interfaces and addresses on which the services and the heartbeats depend.
+//! Watches the interfaces, addresses, groups and routes on which the services and the heartbeats depend, and
+//! has the routes and groups repaired.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -12,7 +14,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use flatwire_sys::ethernet::{InterfaceState, get_interface_state};
 use flatwire_sys::interface_stack::{Interface, InterfaceTable};
-use ipnet::IpNet;
 use netlink_packet_core::{Emitable, NLM_F_ACK, NetlinkHeader, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::RouteNetlinkMessage;
 use nix::libc;
@@ -24,9 +25,11 @@ use tokio::sync::watch;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig, Service};
 use crate::goose::{FrameFilter, InjectedStates};
+use crate::ip::{LanRoute, LocalSubnets, PeerRoutes, RouteErrors, Subnets, list_lan_routes};
+use crate::membership::list_memberships;
 use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::physical::PhysicalPorts;
-use crate::route::{find_bridge_port, find_prefix_length};
+use crate::route::{find_bridge_port, find_prefix_length, iter_subnets};
 
 /// Longest time between two updates if the kernel announces no change.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +37,9 @@ const NOTIFICATION_GROUPS: libc::c_int = libc::RTMGRP_LINK
     | libc::RTMGRP_IPV4_IFADDR
     | libc::RTMGRP_IPV4_ROUTE
     | libc::RTMGRP_IPV6_IFADDR
-    | libc::RTMGRP_IPV6_ROUTE;
+    | libc::RTMGRP_IPV6_ROUTE
+    | libc::RTMGRP_IPV4_RULE
+    | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
 /// Above the number of services, so that one that can carry trips outweighs all others.
 const TRIP_FAULT_WEIGHT: u32 = 1 << 16;
 /// Twice the longest repeat interval of a GOOSE publisher.
@@ -57,6 +62,10 @@ struct PortState {
     fault_count: u64,
     /// The most specific route that has led to the device since the start.
     best_route: Option<DeviceRoute>,
+    /// Those of an IP service.
+    local_subnets: LocalSubnets,
+    /// Why a multicast datagram would leave without a valid source address.
+    address_fault: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,12 +92,24 @@ struct Port {
     state: watch::Sender<PortState>,
     devices: watch::Sender<KnownDevices>,
     silence_time: SilenceTime,
+    /// Whether the service takes packets from the LAN.
+    is_sender: bool,
+    /// The start of the latest update that found the interface outside the service's multicast group.
+    group_loss_time: watch::Sender<Option<Instant>>,
+}
+
+/// The kernel's state in one update.
+struct Snapshot {
+    interfaces: InterfaceTable,
+    /// Empty without an IP service.
+    lan_routes: Vec<LanRoute>,
+    route_errors: RouteErrors,
 }
 
 impl Port {
-    fn new(service: String, device: Device, fault_weight: u32) -> Arc<Self> {
-        let (state, devices, silence_time) = Default::default();
-        Arc::new(Self { service, device, fault_weight, state, devices, silence_time })
+    fn new(service: String, device: Device, fault_weight: u32, is_sender: bool) -> Arc<Self> {
+        let (state, devices, silence_time, group_loss_time) = Default::default();
+        Arc::new(Self { service, device, fault_weight, state, devices, silence_time, is_sender, group_loss_time })
     }
 
     fn has_fault(&self) -> bool {
@@ -154,7 +175,7 @@ impl LanStatus {
             frame_window: Default::default(),
             host_addresses: Default::default(),
             injected_states: Default::default(),
-            port: Port::new(String::new(), Device::Udp { listen: None, connect: None }, 0),
+            port: Port::new(String::new(), Device::Udp { listen: None, connect: None }, 0, false),
             filters: Default::default(),
             socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
         }
@@ -166,6 +187,16 @@ impl LanStatus {
 
     pub(crate) fn get_fault_count(&self) -> u64 {
         self.state.borrow().fault_count
+    }
+
+    /// Returns whether `address` is in a subnet of an IP service that this host cannot reach.
+    pub(crate) fn is_subnet_down(&self, address: IpAddr) -> bool {
+        self.state.borrow().local_subnets.is_down(address)
+    }
+
+    /// Returns whether the kernel has dropped the membership of a multicast socket that was opened at `open_time`.
+    pub(crate) fn has_lost_group(&self, open_time: Instant) -> bool {
+        self.port.group_loss_time.borrow().is_some_and(|time| time > open_time)
     }
 
     /// Returns whether some service takes `frame` from `interface`.
@@ -215,6 +246,7 @@ impl LanStatus {
     /// succeeds, and discards the packet.
     pub(crate) fn check_carrier(&self) -> anyhow::Result<()> {
         match &*self.state.borrow() {
+            PortState { address_fault: Some(cause), .. } => Err(anyhow!(cause.clone())),
             PortState { interface: Some(name), .. } => check_interface(&self.socket, name),
             PortState { fault: Some(cause), .. } => Err(anyhow!(cause.clone())),
             _ => Ok(()),
@@ -274,7 +306,7 @@ pub(crate) struct LanMonitor {
     /// Those of the services, and that of the heartbeats.
     ports: watch::Sender<Arc<[Arc<Port>]>>,
     /// Held during an update, which must not see a port that another is removing.
-    update_lock: Mutex<()>,
+    peer_routes: Mutex<PeerRoutes>,
     filters: Filters,
     frame_window: FrameWindow,
     host_addresses: HostAddresses,
@@ -292,11 +324,11 @@ impl LanMonitor {
         socket.set_read_timeout(Some(UPDATE_INTERVAL))?;
         let heartbeats = config.redundancy.iter().map(|pair| {
             let device = Device::Udp { listen: Some(pair.listen), connect: Some(pair.partner) };
-            Port::new(String::new(), device, 0)
+            Port::new(String::new(), device, 0, false)
         });
         let monitor = Arc::new(Self {
             ports: watch::Sender::new(heartbeats.collect()),
-            update_lock: Mutex::default(),
+            peer_routes: Mutex::new(PeerRoutes::open(config, &alarms)?),
             filters: Default::default(),
             frame_window: Default::default(),
             host_addresses: Default::default(),
@@ -304,13 +336,14 @@ impl LanMonitor {
             socket: Arc::new(socket),
             alarms,
         });
-        monitor.update_ports(&monitor.get_ports())?;
+        let ports = monitor.get_ports();
+        monitor.update_ports(&mut monitor.lock_routes(), &ports, &ports)?;
         let weak_monitor = Arc::downgrade(&monitor);
         std::thread::spawn(move || {
             while let Some(monitor) = weak_monitor.upgrade() {
                 monitor.wait_for_notifications();
-                let _guard = monitor.update_lock.lock();
-                monitor.update_or_report(&monitor.get_ports());
+                let (mut routes, ports) = (monitor.lock_routes(), monitor.get_ports());
+                monitor.update_or_report(&mut routes, &ports, &ports);
             }
         });
         Ok(monitor)
@@ -319,7 +352,7 @@ impl LanMonitor {
     /// Returns the status of a new port, which is valid after [`Self::replace_ports`].
     pub(crate) fn create_status(&self, service: &Service) -> LanStatus {
         let fault_weight = if service.carries_trips { TRIP_FAULT_WEIGHT } else { 1 };
-        let port = Port::new(service.name.clone(), service.device.clone(), fault_weight);
+        let port = Port::new(service.name.clone(), service.device.clone(), fault_weight, service.flow.is_some());
         LanStatus {
             state: port.state.subscribe(),
             is_wildcard: port.is_wildcard(),
@@ -334,7 +367,7 @@ impl LanMonitor {
 
     /// Watches the ports of `statuses` in place of those of the present services. It can block.
     pub(crate) fn replace_ports<'a>(&self, statuses: impl Iterator<Item = &'a LanStatus>) {
-        let (_guard, previous) = (self.update_lock.lock(), self.get_ports());
+        let (mut routes, previous) = (self.lock_routes(), self.get_ports());
         let heartbeats = previous.iter().filter(|port| port.service.is_empty());
         let ports: Arc<[_]> =
             statuses.map(|status| &status.port).chain(heartbeats).cloned().collect();
@@ -344,7 +377,7 @@ impl LanMonitor {
         }
         let known = HashSet::<_>::from_iter(previous.iter().map(Arc::as_ptr));
         let new_ports = ports.iter().filter(|port| !known.contains(&Arc::as_ptr(port)));
-        self.update_or_report(&Vec::from_iter(new_ports.cloned()));
+        self.update_or_report(&mut routes, &ports, &Vec::from_iter(new_ports.cloned()));
         let filters = ports.iter().filter_map(|port| match &port.device {
             Device::Goose { interface, filter } if !filter.groups.is_empty() => {
                 Some((interface.clone(), filter.clone()))
@@ -353,6 +386,10 @@ impl LanMonitor {
         });
         self.filters.send_replace(filters.collect());
         self.ports.send_replace(ports);
+    }
+
+    fn lock_routes(&self) -> MutexGuard<'_, PeerRoutes> {
+        self.peer_routes.lock().expect("no holder of the lock panics")
     }
 
     fn get_ports(&self) -> Arc<[Arc<Port>]> {
@@ -436,27 +473,52 @@ impl LanMonitor {
         while self.socket.recv_with_flags(&mut buffer, libc::MSG_DONTWAIT).is_ok() {}
     }
 
-    fn update_or_report(&self, ports: &[Arc<Port>]) {
-        if let Err(error) = self.update_ports(ports) {
-            let detail = format_args!("cannot list the interfaces: {error}");
+    fn update_or_report(&self, routes: &mut PeerRoutes, all_ports: &[Arc<Port>], ports: &[Arc<Port>]) {
+        if let Err(error) = self.update_ports(routes, all_ports, ports) {
+            let detail = format_args!("cannot list the interfaces and routes: {error}");
             self.alarms.raise(AlarmKind::DeviceError, detail);
         }
     }
 
-    fn update_ports(&self, ports: &[Arc<Port>]) -> io::Result<()> {
-        let table = InterfaceTable::read()?;
+    /// Repairs the routes of the IP services among `ports`, and then reads the kernel's state.
+    fn take_snapshot(&self, routes: &mut PeerRoutes, ports: &[Arc<Port>]) -> io::Result<Snapshot> {
+        let services = Vec::from_iter(ports.iter().filter_map(|port| match &port.device {
+            Device::Ip(subnets) => Some(subnets),
+            _ => None,
+        }));
+        let interfaces = InterfaceTable::read()?;
+        let route_errors = routes.update_routes(&services, &interfaces, &self.alarms)?;
+        let lan_routes = match services.is_empty() {
+            true => Vec::new(),
+            false => list_lan_routes(&interfaces, routes.get_table())?,
+        };
+        Ok(Snapshot { interfaces, lan_routes, route_errors })
+    }
+
+    /// Updates the state of `ports`, which are among `all_ports`.
+    fn update_ports(&self, routes: &mut PeerRoutes, all_ports: &[Arc<Port>], ports: &[Arc<Port>]) -> io::Result<()> {
+        let (start, memberships) = (Instant::now(), LazyCell::new(list_memberships));
+        let snapshot = self.take_snapshot(routes, all_ports)?;
+        let table = &snapshot.interfaces;
         let addresses = table.0.iter().filter_map(|entry| Some((entry.index, entry.mac_address?)));
         self.host_addresses.send_replace(addresses.collect());
         // The thousands of listeners of a control center have a few addresses, and so a few states.
         let mut transitions = HashMap::<IpAddr, [PortState; 2]>::new();
         for port in ports {
+            if let Device::Multicast(group) = &port.device
+                && port.is_sender
+                && let Ok(index) = if_nametoindex(group.interface.as_str())
+                && !memberships.contains(&(index, group.address.ip()))
+            {
+                port.group_loss_time.send_replace(Some(start));
+            }
             let old_state = port.state.borrow().clone();
             let shared_address = port.get_shared_address();
             let transition = shared_address.and_then(|address| transitions.get(&address));
             let state = match transition.filter(|[previous, _]| *previous == old_state) {
                 Some([_, state]) => state.clone(),
                 None => {
-                    let state = self.compute_state(port, &old_state, &table);
+                    let state = self.compute_state(port, &old_state, &snapshot);
                     transitions.extend(
                         shared_address.map(|address| (address, [old_state.clone(), state.clone()])),
                     );
@@ -482,11 +544,21 @@ impl LanMonitor {
         &self,
         port: &Port,
         old_state: &PortState,
-        table: &InterfaceTable,
+        snapshot: &Snapshot,
     ) -> PortState {
-        let mut best_route = old_state.best_route.clone();
-        let (interface, result) = match self.find_interface(port, table, &mut best_route) {
-            Ok(Some(name)) => (Some(name.to_owned()), check_interface(&self.socket, name)),
+        let table = &snapshot.interfaces;
+        let (mut best_route, mut local_subnets) =
+            (old_state.best_route.clone(), old_state.local_subnets.clone());
+        let result = match &port.device {
+            Device::Ip(subnets) => {
+                let check = |name: &str| check_interface(&self.socket, name);
+                let result = local_subnets.update(&subnets.local_prefixes, &snapshot.lan_routes, check);
+                self.check_peer_routes(port, subnets, snapshot).and(result)
+            }
+            _ => self.find_interface(port, table, &mut best_route).map(|name| name.map(str::to_owned)),
+        };
+        let (interface, result) = match result {
+            Ok(Some(name)) => (Some(name.clone()), check_interface(&self.socket, &name)),
             result => (None, result.map(drop)),
         };
         // The kernel also knows the interface's alternative names.
@@ -503,12 +575,29 @@ impl LanMonitor {
         {
             (physical.fault, has_lost_port) = (None, false);
         }
-        let fault = result.err().map(|error| format!("{error:#}")).or(physical.fault.clone());
+        let address_fault = match (&port.device, top) {
+            (Device::Multicast(group), Some(top)) => find_address_fault(top, group.address.ip()),
+            _ => None,
+        };
+        // A service that takes datagrams from the LAN needs no address for that.
+        let fault = (result.err().map(|error| format!("{error:#}")))
+            .or(address_fault.clone().filter(|_| !port.is_sender))
+            .or(physical.fault.clone());
         let has_failed = fault.is_some() && old_state.fault.is_none()
             || interface == old_state.interface && has_lost_port;
         let fault_count = old_state.fault_count + u64::from(has_failed);
         let has_controller = top.is_some_and(|top| top.controller.is_some());
-        PortState { interface, fault, physical, has_controller, fault_count, best_route }
+        PortState { interface, fault, physical, has_controller, fault_count, best_route, local_subnets, address_fault }
+    }
+
+    /// Raises an alarm if the kernel has refused a route to the peer, and fails if the service's tunnel exists.
+    fn check_peer_routes(&self, port: &Port, subnets: &Subnets, snapshot: &Snapshot) -> anyhow::Result<()> {
+        let mut prefixes = subnets.peer_prefixes.iter();
+        if let Some(cause) = prefixes.find_map(|prefix| snapshot.route_errors.get(prefix)) {
+            self.alarms.raise_for_device(&port.service, AlarmKind::DeviceError, &port.device, cause);
+            ensure!(snapshot.interfaces.find_by_name(&subnets.interface).is_none(), "{cause}");
+        }
+        Ok(())
     }
 
     /// Returns the interface through which the device of `port` is reached, or `None` if it can be
@@ -529,9 +618,7 @@ impl LanMonitor {
                 return Ok(Some(interface));
             }
             Device::Multicast(ref group) => return Ok(Some(&group.interface)),
-            Device::Ip(ref subnets) => {
-                return Ok(subnets.iter_local_addresses(table).next().map(|(_, name)| name));
-            }
+            Device::Ip(_) => unreachable!("LocalSubnets finds the interfaces of an IP service"),
             Device::Udp { listen, connect } => (listen, connect),
             Device::TcpListen(address) => (Some(address), None),
             Device::TcpConnect(address) => (None, Some(address)),
@@ -598,6 +685,13 @@ fn check_interface(socket: &Socket, name: &str) -> anyhow::Result<()> {
     }
 }
 
+/// Without an address on `interface`, the kernel sends to `group` from 0.0.0.0 or from that of another interface.
+fn find_address_fault(interface: &Interface, group: IpAddr) -> Option<String> {
+    let has_address = interface.addresses.iter().any(|address| address.is_ipv4() == group.is_ipv4());
+    let (name, version) = (&interface.name, if group.is_ipv4() { 4 } else { 6 });
+    (!has_address).then(|| format!("interface {name:?} has no IPv{version} address"))
+}
+
 /// Returns the name of the interface that has `address`.
 fn find_owner(address: IpAddr, table: &InterfaceTable) -> Option<&str> {
     table.find_by_address(address.to_canonical()).map(|interface| interface.name.as_str())
@@ -605,8 +699,7 @@ fn find_owner(address: IpAddr, table: &InterfaceTable) -> Option<&str> {
 
 /// Returns the most specific route that the addresses of `interface` give to `device` while it is up.
 fn find_subnet_route(device: IpAddr, interface: &Interface) -> Option<DeviceRoute> {
-    let subnets = std::iter::zip(&interface.addresses, &interface.prefix_lengths)
-        .filter_map(|(&address, &length)| IpNet::new(address, length).ok())
+    let subnets = iter_subnets(interface)
         .filter(|subnet| subnet.contains(&device.to_canonical()));
     let prefix_length = subnets.map(|subnet| subnet.prefix_len()).max()?.into();
     Some(DeviceRoute { device, prefix_length, interface: interface.name.clone() })

@@ -24,6 +24,7 @@ mod group;
 mod handover;
 mod ip;
 mod lan;
+mod membership;
 mod message;
 mod monitor;
 mod neighbor;
@@ -46,6 +47,7 @@ pub use config::GatewayConfig;
 pub use gateway::run_gateway;
 #[cfg(any(test, fuzzing))]
 pub use goose::fuzz_goose_frame;
+pub use ip::block_stored_prefixes;
 #[cfg(any(test, fuzzing))]
 pub use message::fuzz_gateway_message;
 pub use message::hash_text;

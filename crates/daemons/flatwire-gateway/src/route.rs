@@ -1,14 +1,17 @@
 //! Queries of the kernel's routing and neighbor tables.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use flatwire_sys::ethernet::get_interface_flags;
+use flatwire_sys::interface_stack::Interface;
 use flatwire_sys::netlink::send_request;
+use ipnet::IpNet;
+use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage, NeighbourState};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteType, RouteVia,
+    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteProtocol, RouteScope, RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use nix::libc;
@@ -17,6 +20,96 @@ use socket2::{Domain, Socket, Type};
 
 /// The unit of a neighbor's ages, `USER_HZ`.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
+
+pub(crate) const MAIN_TABLE: u32 = RouteHeader::RT_TABLE_MAIN as u32;
+
+/// An entry of a routing table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub table: u32,
+    pub destination: IpNet,
+    pub kind: RouteType,
+    pub metric: u32,
+    /// `None` unless it is a unicast route with one next hop.
+    pub interface_index: Option<u32>,
+    /// The source address of this host's packets.
+    pub source: Option<IpAddr>,
+}
+
+impl std::hash::Hash for Route {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.destination.hash(state);
+    }
+}
+
+impl Route {
+    /// Returns `None` for another protocol than IP, and for an entry of the cache.
+    fn from_message(RouteMessage { header, attributes, .. }: &RouteMessage) -> Option<Self> {
+        let mut address = match header.address_family {
+            _ if header.flags.contains(RouteFlags::Cloned) => return None,
+            AddressFamily::Inet => Ipv4Addr::UNSPECIFIED.into(),
+            AddressFamily::Inet6 => Ipv6Addr::UNSPECIFIED.into(),
+            _ => return None,
+        };
+        let convert_address = |address: &RouteAddress| match *address {
+            RouteAddress::Inet(address) => Some(IpAddr::from(address)),
+            RouteAddress::Inet6(address) => Some(address.into()),
+            _ => None,
+        };
+        let (mut table, mut metric, mut interface_index, mut source) =
+            (header.table.into(), 0, None, None);
+        for attribute in attributes {
+            match attribute {
+                RouteAttribute::Destination(value) => address = convert_address(value)?,
+                RouteAttribute::PrefSource(value) => source = convert_address(value),
+                &RouteAttribute::Table(value) => table = value,
+                &RouteAttribute::Priority(value) => metric = value,
+                &RouteAttribute::Oif(index) if header.kind == RouteType::Unicast => {
+                    interface_index = Some(index)
+                }
+                _ => {}
+            }
+        }
+        let destination = IpNet::new(address, header.destination_prefix_length).ok()?;
+        Some(Self { table, destination, kind: header.kind, metric, interface_index, source })
+    }
+
+    pub(crate) fn to_message(&self) -> RouteMessage {
+        let mut message = RouteMessage::default();
+        let header = &mut message.header;
+        (header.address_family, header.kind) = (get_family(self.destination.addr()), self.kind);
+        header.destination_prefix_length = self.destination.prefix_len();
+        (header.scope, header.protocol) = match self.interface_index {
+            Some(_) => (RouteScope::Link, RouteProtocol::Static),
+            // systemd-networkd deletes a route without an interface, unless it has this protocol.
+            None => (RouteScope::Universe, RouteProtocol::Kernel),
+        };
+        message.attributes = vec![
+            RouteAttribute::Destination(self.destination.addr().into()),
+            RouteAttribute::Table(self.table),
+            RouteAttribute::Priority(self.metric),
+        ];
+        message.attributes.extend(self.interface_index.map(RouteAttribute::Oif));
+        message.attributes.extend(self.source.map(|source| RouteAttribute::PrefSource(source.into())));
+        message
+    }
+}
+
+/// Lists the IPv4 and IPv6 routes of all tables, each with the message that deletes it.
+pub(crate) fn list_routes() -> io::Result<Vec<(Route, RouteMessage)>> {
+    let replies = send_request(RouteNetlinkMessage::GetRoute(RouteMessage::default()), NLM_F_DUMP)?;
+    let routes = replies.into_iter().filter_map(|reply| match reply {
+        RouteNetlinkMessage::NewRoute(message) => Some((Route::from_message(&message)?, message)),
+        _ => None,
+    });
+    Ok(routes.collect())
+}
+
+/// Iterates over the subnets of the addresses of `interface`.
+pub(crate) fn iter_subnets(interface: &Interface) -> impl Iterator<Item = IpNet> {
+    std::iter::zip(&interface.addresses, &interface.prefix_lengths)
+        .filter_map(|(&address, &length)| Some(IpNet::new(address, length).ok()?.trunc()))
+}
 
 /// The next hop toward a device.
 #[derive(Clone, Debug)]

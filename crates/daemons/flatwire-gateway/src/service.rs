@@ -145,11 +145,11 @@ impl RunningService {
     pub(crate) async fn maintain_adapter(self: Arc<Self>, endpoint: Arc<str>) {
         let (mut lan, mut is_first_attempt) = (self.lan.clone(), true);
         loop {
-            let mut tasks = JoinSet::new();
+            let (mut tasks, open_time) = (JoinSet::new(), Instant::now());
             match open_adapter(&endpoint, &self.uplink, &self.lan, &mut tasks).await {
                 Ok(adapter) => {
                     self.adapter.send_replace(Some(adapter.clone()));
-                    while adapter.check_socket(&lan) {
+                    while adapter.check_socket(&lan) && !lan.has_lost_group(open_time) {
                         lan.wait_for_change(adapter.get_check_interval()).await;
                     }
                     self.adapter.send_replace(None);
@@ -199,7 +199,7 @@ async fn open_adapter(
             adapter
         }
         Device::Multicast(group) => MulticastAdapter::start(group, uplink.clone(), tasks)?,
-        Device::Ip(subnets) => IpAdapter::start(endpoint, subnets, uplink.clone(), tasks).await?,
+        Device::Ip(subnets) => IpAdapter::start(endpoint, subnets, uplink.clone(), lan.clone(), tasks).await?,
         Device::TcpListen(address) => {
             let listener = open_listener(*address)
                 .await

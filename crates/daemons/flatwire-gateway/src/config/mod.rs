@@ -84,6 +84,8 @@ pub struct GatewayConfig {
     pub(crate) interface: Option<String>,
     pub(crate) monitor_address: SocketAddr,
     pub(crate) syslog_socket: PathBuf,
+    /// Keeps the prefixes of the IP services' peers for the next boot.
+    pub(crate) block_list_file: PathBuf,
     pub(crate) redundancy: Option<RedundancyConfig>,
     pub(crate) services: Vec<Service>,
 }
@@ -94,7 +96,7 @@ type LocatedError = (usize, String);
 impl GatewayConfig {
     /// Reads the file at `path`. Relative paths in it start at the file's directory.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        Self::validate(read_toml(path)?, path.parent().unwrap_or(path))
+        Self::validate(read_toml(path)?, path)
             .map_err(|(offset, cause)| locate_error(path, offset, &cause))
     }
 
@@ -103,7 +105,8 @@ impl GatewayConfig {
         self.services.iter().cloned().map(ServiceGroup::from_file_service).collect()
     }
 
-    fn validate(file: ConfigFile, directory: &Path) -> Result<Self, LocatedError> {
+    fn validate(file: ConfigFile, path: &Path) -> Result<Self, LocatedError> {
+        let directory = path.parent().unwrap_or(path);
         if !(1..=2).contains(&file.relays.get_ref().len()) {
             return Err((file.relays.span().start, "relays must list 1 or 2 home relays".into()));
         }
@@ -116,6 +119,7 @@ impl GatewayConfig {
                 .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_MONITOR_PORT).into()),
             syslog_socket: directory
                 .join(file.syslog_socket.unwrap_or(DEFAULT_SYSLOG_SOCKET.into())),
+            block_list_file: crate::ip::get_block_list_path(path),
             redundancy: file.redundancy,
             services: Vec::new(),
         };

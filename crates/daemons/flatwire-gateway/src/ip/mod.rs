@@ -4,27 +4,38 @@
 //! packets that use idle padding. The forwarding thread sees only those of the booked share, through channels,
 //! so a transfer neither takes its time or its locks, nor costs it its real-time priority.
 
+mod block_list;
 mod classifier;
+mod device;
+mod drops;
 mod homes;
+mod local_subnets;
 mod padding;
+mod policy_rules;
+mod routes;
 mod subnets;
 mod tunnel;
 
 use std::net::IpAddr;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::Bytes;
 use flatwire_model::TokenBucket;
 use flatwire_sys::clock::read_unslewed_time_ns;
+use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+pub(crate) use self::block_list::get_block_list_path;
+use self::drops::Drops;
+pub(crate) use self::local_subnets::{LanRoute, LocalSubnets, list_lan_routes};
+pub use self::routes::block_stored_prefixes;
+pub(crate) use self::routes::{PeerRoutes, RouteErrors};
 pub(crate) use self::subnets::Subnets;
 use self::tunnel::{Tunnel, TunnelChannels};
-use crate::alarm::AlarmKind;
 use crate::flow::compute_interval_ns;
 use crate::lan::LanStatus;
 use crate::message::Message;
@@ -51,42 +62,41 @@ struct BookedPacket {
     confirmation: oneshot::Sender<()>,
 }
 
-/// The packets that a tunnel has refused since the last alarm, with the addresses of the latest.
-#[derive(Default)]
-struct Refusals {
-    count: u64,
-    addresses: Option<[IpAddr; 2]>,
+/// A packet of this site for the booked share.
+struct LocalPacket {
+    bytes: Bytes,
+    source: IpAddr,
+    /// The earliest time at which it can have entered the device.
+    arrival: Instant,
 }
-
-/// Those from this site, and those from the peer.
-type SharedRefusals = Arc<Mutex<[Refusals; 2]>>;
 
 pub(crate) struct IpAdapter {
     incoming: mpsc::UnboundedSender<BookedPacket>,
-    refusals: SharedRefusals,
+    drops: Arc<Drops>,
     uplink: Arc<Uplink>,
 }
 
 impl IpAdapter {
-    /// Creates the device and its routes, which last as long as the tasks that this adds to `tasks`.
+    /// Creates the device, which lasts as long as the tasks that this adds to `tasks`.
     pub(crate) async fn start(
         endpoint: &str,
         subnets: &Subnets,
         uplink: Arc<Uplink>,
+        lan: LanStatus,
         tasks: &mut JoinSet<()>,
     ) -> anyhow::Result<Arc<Self>> {
         let [(sparse, sparse_packets), (busy, busy_packets)] =
             [(); 2].map(|()| mpsc::channel(BOOKED_QUEUE_CAPACITY));
         // The rate of the peer's flow limits their number.
         let (incoming, incoming_packets) = mpsc::unbounded_channel();
-        let (refusals, (started, result)) = (SharedRefusals::default(), oneshot::channel());
+        let (drops, (started, result)) = (Arc::<Drops>::default(), oneshot::channel());
         let channels =
-            TunnelChannels { sparse, busy, incoming: incoming_packets, refusals: refusals.clone() };
+            TunnelChannels { sparse, busy, incoming: incoming_packets, drops: drops.clone() };
         let (endpoint, subnets, tunnel_uplink) =
             (endpoint.to_owned(), subnets.clone(), uplink.clone());
         // Creating a device blocks for milliseconds, and so does deleting it.
         let run_tunnel = async move {
-            match Tunnel::open(&endpoint, subnets, tunnel_uplink, channels) {
+            match Tunnel::open(&endpoint, subnets, tunnel_uplink, lan, channels) {
                 Ok(tunnel) => {
                     let _ = started.send(Ok(()));
                     tunnel.forward_packets().await
@@ -97,7 +107,7 @@ impl IpAdapter {
         tasks.spawn_on(run_tunnel, RUNTIME.handle());
         result.await??;
         tasks.spawn(send_booked_packets(uplink.clone(), sparse_packets, busy_packets));
-        Ok(Arc::new(Self { incoming, refusals, uplink }))
+        Ok(Arc::new(Self { incoming, drops, uplink }))
     }
 }
 
@@ -107,26 +117,38 @@ fn create_booked_bucket(uplink: &Uplink) -> anyhow::Result<TokenBucket> {
     Ok(TokenBucket::new(options.burst_messages, compute_interval_ns(options), 0))
 }
 
+fn get_dropped_counter(uplink: &Uplink) -> Counter {
+    uplink.get_alarms().get_message_counter(&uplink.service.name, "dropped_unbooked")
+}
+
 /// Sends the packets within the service's contract, those of sparse connections first.
 async fn send_booked_packets(
     uplink: Arc<Uplink>,
-    mut sparse: mpsc::Receiver<Bytes>,
-    mut busy: mpsc::Receiver<Bytes>,
+    mut sparse: mpsc::Receiver<LocalPacket>,
+    mut busy: mpsc::Receiver<LocalPacket>,
 ) {
     let Ok(mut bucket) = create_booked_bucket(&uplink) else { return };
+    let dropped_count = get_dropped_counter(&uplink);
     loop {
         while let Some(delay_ns) = bucket.get_conforming_ns().checked_sub(read_unslewed_time_ns()) {
             tokio::time::sleep(Duration::from_nanos(delay_ns)).await;
         }
-        let packet = tokio::select! {
+        let (LocalPacket { bytes, source, arrival }, is_sparse) = tokio::select! {
             biased;
-            Some(packet) = sparse.recv() => packet,
-            Some(packet) = busy.recv() => packet,
+            Some(packet) = sparse.recv() => (packet, true),
+            Some(packet) = busy.recv() => (packet, false),
             else => return,
         };
-        let message = Message::Packet(uplink.service.id, packet).encode();
-        let _ = uplink.send_message(message, Duration::ZERO, uplink.get_device());
-        bucket.take_token(read_unslewed_time_ns());
+        // A busy connection has no promise, so its packet raises no alarm for having waited.
+        let bound_ns = uplink.get_sender().map_or(u64::MAX, |sender| sender.get_info().bound_ns);
+        if !is_sparse && arrival.elapsed() > Duration::from_nanos(bound_ns / 2) {
+            dropped_count.inc();
+            continue;
+        }
+        let message = Message::Packet(uplink.service.id, bytes).encode();
+        if uplink.send_message(message, arrival.elapsed(), source).is_ok() {
+            bucket.take_token(read_unslewed_time_ns());
+        }
     }
 }
 
@@ -149,31 +171,7 @@ impl Adapter for IpAdapter {
 
     /// The tunnel ends if its device was deleted or set down.
     fn check_socket(&self, _: &LanStatus) -> bool {
-        // The other thread may have been preempted while it holds the lock.
-        let refusals = self.refusals.try_lock().map(|mut refusals| std::mem::take(&mut *refusals));
-        let causes =
-            [(AlarmKind::MessageRejected, "a"), (AlarmKind::MessageUnexpected, "the peer's")];
-        for (Refusals { count, addresses }, (kind, article)) in
-            refusals.into_iter().flatten().zip(causes)
-        {
-            let (device, detail) = match addresses {
-                _ if count == 0 => continue,
-                Some([source, destination]) => (
-                    source.to_string(),
-                    format!(
-                        "{article} packet from {source} to {destination} is outside the service's prefixes"
-                    ),
-                ),
-                None => (String::new(), format!("{article} packet has no valid IP header")),
-            };
-            self.uplink.get_alarms().raise_with_count(
-                &self.uplink.service.name,
-                kind,
-                count,
-                device,
-                detail,
-            );
-        }
+        self.drops.raise_alarms(&self.uplink);
         !self.incoming.is_closed()
     }
 }

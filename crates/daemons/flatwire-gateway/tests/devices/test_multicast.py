@@ -155,3 +155,20 @@ def test_pair_loses_no_datagram_in_a_handover_and_reports_those_of_a_takeover(
         sender = [standby, peer][site_index]
         wait_until(lambda: lost_count <= sender.count_alarms("message"))  # noqa: B023
         assert lost_count == 0 or stop_signal == signal.SIGKILL
+
+
+def test_lost_membership_is_renewed_and_a_missing_address_raises_lan_down(
+    cluster: Cluster, sites: list[Site]
+) -> None:
+    west, east, _ = sites
+    group = "ff15::1"
+    source = start_service(cluster, west, ["east"], group)
+    destination = start_service(cluster, east, ["west"], group, receive_only=True)
+    wait_for_health(source)
+    # Linux discards the IPv6 addresses and memberships of an interface with such an MTU.
+    west.router.run_ip("link set lan mtu 1200", "link set lan mtu 1500")
+    wait_until(lambda: group in west.router.run_command("ip", "maddress"))
+    east.router.run_ip("address flush dev lan")
+    destination.read_alarm("lan_down", "has no IPv6 address")
+    west.device.open_socket(f"{west.ipv6_subnet}2").sendto(b"trip", (group, PORT))
+    source.read_alarm("message_failed")

@@ -1,0 +1,51 @@
+//! The prefixes that must not leave this host outside a tunnel, and the file that keeps them for the next boot.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use flatwire_config::file::replace_file;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+/// A part of a peer's prefix that follows the main table, because it is on a link of this host or is its relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Exemption {
+    pub subnet: IpNet,
+    /// False if it applies only to the packets of this host.
+    pub applies_to_forwarding: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct BlockList {
+    /// The kernel's routing table that has the prefixes.
+    pub table: u32,
+    pub prefixes: BTreeSet<IpNet>,
+    pub exemptions: BTreeSet<Exemption>,
+}
+
+/// Returns the file of the gateway with `config_file`: in the unit's state directory, or else beside `config_file`.
+pub(crate) fn get_block_list_path(config_file: &Path) -> PathBuf {
+    let path = config_file.with_extension("prefixes");
+    match (std::env::var_os("STATE_DIRECTORY"), path.file_name()) {
+        (Some(directory), Some(name)) => Path::new(&directory).join(name),
+        _ => path,
+    }
+}
+
+impl BlockList {
+    /// Returns an empty list if `path` does not exist.
+    pub(super) fn read(path: &Path) -> anyhow::Result<Self> {
+        let read_list = || match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => anyhow::Ok(serde_json::from_slice(&result?)?),
+        };
+        read_list().with_context(|| format!("cannot read the peers' prefixes from {path:?}"))
+    }
+
+    pub(super) fn write(&self, path: &Path) -> anyhow::Result<()> {
+        replace_file(path, &serde_json::to_vec(self)?)
+            .context("cannot store the peers' prefixes for the next boot")
+    }
+}

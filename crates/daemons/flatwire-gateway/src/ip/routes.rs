@@ -1,0 +1,223 @@
+//! Keeps the kernel's routes such that a packet to a peer's prefix enters its tunnel or goes nowhere.
+//!
+//! A policy rule puts a table of the gateway before all others, so no route of another program outranks it. The
+//! table has an `unreachable` route for each prefix, which outlasts the process, and a better one through the TUN
+//! device while that exists. The main table gets a copy of the latter, from which a routing daemon can announce it.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use flatwire_client::RelayAddress;
+use flatwire_sys::interface_stack::InterfaceTable;
+use flatwire_sys::netlink::send_request;
+use ipnet::IpNet;
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_EXCL};
+use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_route::route::RouteType;
+
+use super::Subnets;
+use super::block_list::{BlockList, Exemption, get_block_list_path};
+use super::policy_rules::update_rules;
+use crate::alarm::{AlarmKind, Alarms};
+use crate::config::GatewayConfig;
+use crate::message::hash_text;
+use crate::route::{MAIN_TABLE, Route, list_routes};
+
+/// Set in the number of a gateway's table, which is above those that administrators choose.
+const TABLE_FLAG: u32 = 1 << 30;
+const TUNNEL_METRIC: u32 = 1;
+const UNREACHABLE_METRIC: u32 = 2;
+
+/// The cause for each prefix whose routes or rules the kernel has refused.
+pub(crate) type RouteErrors = BTreeMap<IpNet, String>;
+
+/// Blocks the prefixes that the gateway with `config_file` has stored. It is meant for a boot, before the network is up.
+pub fn block_stored_prefixes(config_file: &Path) -> anyhow::Result<()> {
+    let list = BlockList::read(&get_block_list_path(config_file))?;
+    if !list.prefixes.is_empty()
+        && let Some(cause) = apply_list(&list, &list, &[])?.into_values().next()
+    {
+        bail!(cause);
+    }
+    Ok(())
+}
+
+pub(crate) struct PeerRoutes {
+    table: u32,
+    path: PathBuf,
+    /// Those of the home relays and of the partner, without which the gateway could not learn of a removed row.
+    control_addresses: Vec<IpNet>,
+    stored_list: BlockList,
+    applied_list: BlockList,
+}
+
+impl PeerRoutes {
+    /// Takes over the prefixes that an earlier process has left in the file or in the kernel.
+    pub(crate) fn open(config: &GatewayConfig, alarms: &Alarms) -> io::Result<Self> {
+        let table = TABLE_FLAG | hash_text(&config.endpoint) >> 2;
+        let stored_list = BlockList::read(&config.block_list_file)
+            .inspect_err(|error| alarms.raise(AlarmKind::DeviceError, error))
+            .unwrap_or_default();
+        let mut applied_list = stored_list.clone();
+        if applied_list.prefixes.is_empty() {
+            applied_list.table = table;
+        }
+        let routes = list_routes()?.into_iter().map(|(route, _)| route);
+        let routes = routes.filter(|route| route.table == table && is_block(route));
+        applied_list.prefixes.extend(routes.map(|route| route.destination));
+        let relays = config.relays.iter().filter_map(|relay| match relay {
+            RelayAddress::Tls(tls) => tls.address.parse::<SocketAddr>().ok(),
+            RelayAddress::Unix(_) => None,
+        });
+        let addresses = relays.chain(config.redundancy.iter().map(|pair| pair.partner));
+        let control_addresses = addresses.map(|address| address.ip().into()).collect();
+        let path = config.block_list_file.clone();
+        Ok(Self { table, path, control_addresses, stored_list, applied_list })
+    }
+
+    pub(crate) fn get_table(&self) -> u32 {
+        self.table
+    }
+
+    /// Makes the routes those of `services`. A prefix that they lack stays blocked until a relay has
+    /// listed the gateway's rows, since it may belong to one.
+    pub(crate) fn update_routes(
+        &mut self,
+        services: &[&Subnets],
+        interfaces: &InterfaceTable,
+        alarms: &Alarms,
+    ) -> io::Result<RouteErrors> {
+        let mut prefixes =
+            BTreeSet::from_iter(services.iter().flat_map(|subnets| subnets.peer_prefixes.clone()));
+        if alarms.get_cluster_version().is_none() {
+            prefixes.extend(&self.applied_list.prefixes);
+        }
+        if [&prefixes, &self.applied_list.prefixes, &self.stored_list.prefixes]
+            .iter()
+            .all(|prefixes| prefixes.is_empty())
+        {
+            return Ok(RouteErrors::new());
+        }
+        let exemptions = self.list_exemptions(&prefixes, services, interfaces);
+        let list = BlockList { table: self.table, prefixes, exemptions };
+        let mut errors = apply_list(&list, &self.applied_list, services)?;
+        if !errors.is_empty() {
+            // A device or an address may have gone during the first attempt.
+            errors = apply_list(&list, &self.applied_list, services)?;
+        }
+        if list != self.stored_list {
+            match list.write(&self.path) {
+                Ok(()) => self.stored_list = list.clone(),
+                Err(error) => alarms.raise(AlarmKind::DeviceError, error),
+            }
+        }
+        self.applied_list = list;
+        Ok(errors)
+    }
+
+    fn list_exemptions(
+        &self,
+        prefixes: &BTreeSet<IpNet>,
+        services: &[&Subnets],
+        interfaces: &InterfaceTable,
+    ) -> BTreeSet<Exemption> {
+        let is_within_prefix = |subnet: &IpNet| {
+            prefixes.iter().any(|prefix| prefix != subnet && prefix.contains(subnet))
+        };
+        let create_exemption = |subnet: IpNet| {
+            let mut local_prefixes = services.iter().flat_map(|subnets| &subnets.local_prefixes);
+            let applies_to_forwarding = local_prefixes.any(|prefix| prefix.contains(&subnet));
+            Exemption { subnet, applies_to_forwarding }
+        };
+        let subnets = interfaces.0.iter().flat_map(crate::route::iter_subnets);
+        let subnets = subnets.chain(self.control_addresses.iter().copied());
+        subnets.filter(is_within_prefix).map(create_exemption).collect()
+    }
+}
+
+fn is_block(route: &Route) -> bool {
+    route.kind == RouteType::Unreachable
+}
+
+/// Lists the routes through the TUN devices that are up.
+fn list_tunnel_routes(table: u32, services: &[&Subnets]) -> io::Result<Vec<Route>> {
+    let (interfaces, mut routes) = (InterfaceTable::read()?, Vec::new());
+    for subnets in services {
+        let device = interfaces.find_by_name(&subnets.interface);
+        let Some(device) = device.filter(|device| device.is_up) else { continue };
+        // With such a source, this host's own packets pass the checks. A tentative address cannot be bound.
+        let addresses = interfaces.0.iter().flat_map(|interface| &interface.addresses).copied();
+        let sources: Vec<IpAddr> = addresses
+            .filter(|&address| subnets.is_local(address) && UdpSocket::bind((address, 0)).is_ok())
+            .collect();
+        for &destination in &subnets.peer_prefixes {
+            let is_ipv4 = destination.addr().is_ipv4();
+            routes.extend([table, MAIN_TABLE].map(|table| Route {
+                table,
+                destination,
+                kind: RouteType::Unicast,
+                metric: TUNNEL_METRIC,
+                interface_index: Some(device.index),
+                source: sources.iter().copied().find(|source| source.is_ipv4() == is_ipv4),
+            }));
+        }
+    }
+    Ok(routes)
+}
+
+/// Changes the routes and rules that differ from those of `list` and `services`, and removes those of `previous`.
+fn apply_list(
+    list: &BlockList,
+    previous: &BlockList,
+    services: &[&Subnets],
+) -> io::Result<RouteErrors> {
+    let blocks = list.prefixes.iter().map(|&destination| Route {
+        table: list.table,
+        destination,
+        kind: RouteType::Unreachable,
+        metric: UNREACHABLE_METRIC,
+        interface_index: None,
+        source: None,
+    });
+    let expected = Vec::from_iter(blocks.chain(list_tunnel_routes(list.table, services)?));
+    let devices = HashSet::<_>::from_iter(expected.iter().filter_map(|route| route.interface_index));
+    let mut missing = HashSet::<_>::from_iter(expected.iter().cloned());
+    let mut obsolete_blocks = Vec::new();
+    let delete_route = |message| drop(send_request(RouteNetlinkMessage::DelRoute(message), 0));
+    for (route, message) in list_routes()? {
+        let is_copy = route.table == MAIN_TABLE
+            && route.metric == TUNNEL_METRIC
+            && route.interface_index.is_some_and(|index| devices.contains(&index));
+        let is_owned = is_copy || [list.table, previous.table].contains(&route.table);
+        if is_owned && !missing.remove(&route) {
+            // A changed prefix may overlap its predecessor, which must cover it until it has a route.
+            if is_block(&route) { obsolete_blocks.push(message) } else { delete_route(message) }
+        }
+    }
+    let mut errors = RouteErrors::new();
+    for route in expected.iter().filter(|route| missing.contains(route)) {
+        let request = RouteNetlinkMessage::NewRoute(route.to_message());
+        // Another program's route may have the place of the copy, which forwards nothing.
+        if let Err(error) = send_request(request, NLM_F_CREATE | NLM_F_EXCL)
+            && route.table != MAIN_TABLE
+        {
+            let prefix = route.destination;
+            let cause = format!("cannot add a route to {prefix}, which requires CAP_NET_ADMIN");
+            errors.insert(prefix, format!("{cause}: {error}"));
+        }
+    }
+    for is_ipv4 in [true, false] {
+        let result = update_rules(is_ipv4, list, previous).context("cannot add a policy rule");
+        if let Err(error) = result {
+            let prefixes = list.prefixes.iter().filter(|prefix| prefix.addr().is_ipv4() == is_ipv4);
+            for &prefix in prefixes {
+ errors.entry(prefix).or_insert(format!("{error:#}"));
+}
+        }
+    }
+    obsolete_blocks.into_iter().for_each(delete_route);
+    Ok(errors)
+}
