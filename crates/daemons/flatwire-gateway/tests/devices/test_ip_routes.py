@@ -142,11 +142,11 @@ def test_lost_address_holds_lan_down_and_its_return_restores_the_source(
     _, gateway = sites.start_gateways()
     east.router.run_ip("address delete 10.2.0.1/24 dev lan")
     gateway.read_alarm("lan_down", "the route to 10.2.0.0/24 is missing")
-    west.device.open_socket(west.device_ip).sendto(b"secret", (east.device_ip, 7))
-    gateway.read_alarm("device_error", "is for a subnet that is down")
-    assert not gateway.count_alarms("lan_up")
+    west.device.open_socket("10.1.0.3").sendto(b"secret", (east.device_ip, 7))
+    gateway.read_alarm("device_error", "10.1.0.3 to 10.2.0.2 is for a subnet that is down")
+    assert gateway.read_metric("lan_up") == 0
     east.router.run_ip("address add 10.2.0.1/24 dev lan")
-    gateway.read_alarm("lan_up")
+    wait_until(lambda: gateway.read_metric("lan_up") == 1)
     interface = east.router.run_command("ip", "route", "get", west.device_ip).split()[2]
     east.router.run_ip(f"link set {interface} mtu 9000")
     wait_until(
