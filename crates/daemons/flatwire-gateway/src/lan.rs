@@ -109,7 +109,16 @@ struct Snapshot {
 impl Port {
     fn new(service: String, device: Device, fault_weight: u32, is_sender: bool) -> Arc<Self> {
         let (state, devices, silence_time, group_loss_time) = Default::default();
-        Arc::new(Self { service, device, fault_weight, state, devices, silence_time, is_sender, group_loss_time })
+        Arc::new(Self {
+            service,
+            device,
+            fault_weight,
+            state,
+            devices,
+            silence_time,
+            is_sender,
+            group_loss_time,
+        })
     }
 
     fn has_fault(&self) -> bool {
@@ -352,7 +361,12 @@ impl LanMonitor {
     /// Returns the status of a new port, which is valid after [`Self::replace_ports`].
     pub(crate) fn create_status(&self, service: &Service) -> LanStatus {
         let fault_weight = if service.carries_trips { TRIP_FAULT_WEIGHT } else { 1 };
-        let port = Port::new(service.name.clone(), service.device.clone(), fault_weight, service.flow.is_some());
+        let port = Port::new(
+            service.name.clone(),
+            service.device.clone(),
+            fault_weight,
+            service.flow.is_some(),
+        );
         LanStatus {
             state: port.state.subscribe(),
             is_wildcard: port.is_wildcard(),
@@ -473,7 +487,12 @@ impl LanMonitor {
         while self.socket.recv_with_flags(&mut buffer, libc::MSG_DONTWAIT).is_ok() {}
     }
 
-    fn update_or_report(&self, routes: &mut PeerRoutes, all_ports: &[Arc<Port>], ports: &[Arc<Port>]) {
+    fn update_or_report(
+        &self,
+        routes: &mut PeerRoutes,
+        all_ports: &[Arc<Port>],
+        ports: &[Arc<Port>],
+    ) {
         if let Err(error) = self.update_ports(routes, all_ports, ports) {
             let detail = format_args!("cannot list the interfaces and routes: {error}");
             self.alarms.raise(AlarmKind::DeviceError, detail);
@@ -496,7 +515,12 @@ impl LanMonitor {
     }
 
     /// Updates the state of `ports`, which are among `all_ports`.
-    fn update_ports(&self, routes: &mut PeerRoutes, all_ports: &[Arc<Port>], ports: &[Arc<Port>]) -> io::Result<()> {
+    fn update_ports(
+        &self,
+        routes: &mut PeerRoutes,
+        all_ports: &[Arc<Port>],
+        ports: &[Arc<Port>],
+    ) -> io::Result<()> {
         let (start, memberships) = (Instant::now(), LazyCell::new(list_memberships));
         let snapshot = self.take_snapshot(routes, all_ports)?;
         let table = &snapshot.interfaces;
@@ -540,22 +564,20 @@ impl LanMonitor {
         Ok(())
     }
 
-    fn compute_state(
-        &self,
-        port: &Port,
-        old_state: &PortState,
-        snapshot: &Snapshot,
-    ) -> PortState {
+    fn compute_state(&self, port: &Port, old_state: &PortState, snapshot: &Snapshot) -> PortState {
         let table = &snapshot.interfaces;
         let (mut best_route, mut local_subnets) =
             (old_state.best_route.clone(), old_state.local_subnets.clone());
         let result = match &port.device {
             Device::Ip(subnets) => {
                 let check = |name: &str| check_interface(&self.socket, name);
-                let result = local_subnets.update(&subnets.local_prefixes, &snapshot.lan_routes, check);
+                let result =
+                    local_subnets.update(&subnets.local_prefixes, &snapshot.lan_routes, check);
                 self.check_peer_routes(port, subnets, snapshot).and(result)
             }
-            _ => self.find_interface(port, table, &mut best_route).map(|name| name.map(str::to_owned)),
+            _ => self
+                .find_interface(port, table, &mut best_route)
+                .map(|name| name.map(str::to_owned)),
         };
         let (interface, result) = match result {
             Ok(Some(name)) => (Some(name.clone()), check_interface(&self.socket, &name)),
@@ -587,14 +609,33 @@ impl LanMonitor {
             || interface == old_state.interface && has_lost_port;
         let fault_count = old_state.fault_count + u64::from(has_failed);
         let has_controller = top.is_some_and(|top| top.controller.is_some());
-        PortState { interface, fault, physical, has_controller, fault_count, best_route, local_subnets, address_fault }
+        PortState {
+            interface,
+            fault,
+            physical,
+            has_controller,
+            fault_count,
+            best_route,
+            local_subnets,
+            address_fault,
+        }
     }
 
     /// Raises an alarm if the kernel has refused a route to the peer, and fails if the service's tunnel exists.
-    fn check_peer_routes(&self, port: &Port, subnets: &Subnets, snapshot: &Snapshot) -> anyhow::Result<()> {
+    fn check_peer_routes(
+        &self,
+        port: &Port,
+        subnets: &Subnets,
+        snapshot: &Snapshot,
+    ) -> anyhow::Result<()> {
         let mut prefixes = subnets.peer_prefixes.iter();
         if let Some(cause) = prefixes.find_map(|prefix| snapshot.route_errors.get(prefix)) {
-            self.alarms.raise_for_device(&port.service, AlarmKind::DeviceError, &port.device, cause);
+            self.alarms.raise_for_device(
+                &port.service,
+                AlarmKind::DeviceError,
+                &port.device,
+                cause,
+            );
             ensure!(snapshot.interfaces.find_by_name(&subnets.interface).is_none(), "{cause}");
         }
         Ok(())
@@ -687,7 +728,8 @@ fn check_interface(socket: &Socket, name: &str) -> anyhow::Result<()> {
 
 /// Without an address on `interface`, the kernel sends to `group` from 0.0.0.0 or from that of another interface.
 fn find_address_fault(interface: &Interface, group: IpAddr) -> Option<String> {
-    let has_address = interface.addresses.iter().any(|address| address.is_ipv4() == group.is_ipv4());
+    let has_address =
+        interface.addresses.iter().any(|address| address.is_ipv4() == group.is_ipv4());
     let (name, version) = (&interface.name, if group.is_ipv4() { 4 } else { 6 });
     (!has_address).then(|| format!("interface {name:?} has no IPv{version} address"))
 }
@@ -699,8 +741,7 @@ fn find_owner(address: IpAddr, table: &InterfaceTable) -> Option<&str> {
 
 /// Returns the most specific route that the addresses of `interface` give to `device` while it is up.
 fn find_subnet_route(device: IpAddr, interface: &Interface) -> Option<DeviceRoute> {
-    let subnets = iter_subnets(interface)
-        .filter(|subnet| subnet.contains(&device.to_canonical()));
+    let subnets = iter_subnets(interface).filter(|subnet| subnet.contains(&device.to_canonical()));
     let prefix_length = subnets.map(|subnet| subnet.prefix_len()).max()?.into();
     Some(DeviceRoute { device, prefix_length, interface: interface.name.clone() })
 }

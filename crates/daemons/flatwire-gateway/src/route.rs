@@ -11,7 +11,8 @@ use ipnet::IpNet;
 use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage, NeighbourState};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteProtocol, RouteScope, RouteType, RouteVia,
+    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteProtocol, RouteScope,
+    RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use nix::libc;
@@ -90,7 +91,9 @@ impl Route {
             RouteAttribute::Priority(self.metric),
         ];
         message.attributes.extend(self.interface_index.map(RouteAttribute::Oif));
-        message.attributes.extend(self.source.map(|source| RouteAttribute::PrefSource(source.into())));
+        message
+            .attributes
+            .extend(self.source.map(|source| RouteAttribute::PrefSource(source.into())));
         message
     }
 }

@@ -199,7 +199,9 @@ async fn open_adapter(
             adapter
         }
         Device::Multicast(group) => MulticastAdapter::start(group, uplink.clone(), tasks)?,
-        Device::Ip(subnets) => IpAdapter::start(endpoint, subnets, uplink.clone(), lan.clone(), tasks).await?,
+        Device::Ip(subnets) => {
+            IpAdapter::start(endpoint, subnets, uplink.clone(), lan.clone(), tasks).await?
+        }
         Device::TcpListen(address) => {
             let listener = open_listener(*address)
                 .await

@@ -114,9 +114,8 @@ mod tests {
     #[test]
     fn busy_connections_make_no_other_one_busy() {
         let mut classifier = Classifier::new(8, 100 * NS_PER_MS);
-        let mut record_packet = |port| {
-            classifier.record_packet(0, Connection::parse(&build_udp_packet(port)).unwrap())
-        };
+        let mut record_packet =
+            |port| classifier.record_packet(0, Connection::parse(&build_udp_packet(port)).unwrap());
         assert_eq!((0..10_000).filter(|index| record_packet(index % 1_000)).count(), 4_000);
         assert!((1_000..2_000).all(record_packet));
         classifier.remove_idle_connections(NS_PER_S);
@@ -126,8 +125,10 @@ mod tests {
     #[test]
     fn later_fragment_is_parsed_whatever_its_data() {
         for protocol in [51, 60] {
-            let ipv4 = [0x45, 0, 0, 28, 0, 1, 0, 175, 64, protocol, 0, 0, 192, 0, 2, 1, 10, 0, 0, 1];
-            let ipv6 = [&[0x60, 0, 0, 0, 0, 16, 44, 64][..], &[1; 32], &[protocol, 0, 5, 120, 0, 0, 0, 1]];
+            let ipv4 =
+                [0x45, 0, 0, 28, 0, 1, 0, 175, 64, protocol, 0, 0, 192, 0, 2, 1, 10, 0, 0, 1];
+            let ipv6 =
+                [&[0x60, 0, 0, 0, 0, 16, 44, 64][..], &[1; 32], &[protocol, 0, 5, 120, 0, 0, 0, 1]];
             for header in [ipv4.to_vec(), ipv6.concat()] {
                 let [first, second] = [b'Z', 0]
                     .map(|byte| Connection::parse(&[&header[..], &[byte; 8]].concat()).unwrap());

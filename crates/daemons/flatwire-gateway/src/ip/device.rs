@@ -33,7 +33,9 @@ impl TunDevice {
         let now = Instant::now();
         let builder = DeviceBuilder::new().name(name).mtu(mtu).tx_queue_len(QUEUE_PACKETS);
         let device = builder.build_async().with_context(|| {
-            format!("cannot create TUN device {name:?}, which requires CAP_NET_ADMIN and /dev/net/tun")
+            format!(
+                "cannot create TUN device {name:?}, which requires CAP_NET_ADMIN and /dev/net/tun"
+            )
         })?;
         Ok(Self {
             index: device.if_index()?,
@@ -47,7 +49,10 @@ impl TunDevice {
     }
 
     /// Returns the length of the next packet, and the earliest time at which it can have arrived.
-    pub(super) async fn receive_packet(&mut self, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    pub(super) async fn receive_packet(
+        &mut self,
+        buffer: &mut [u8],
+    ) -> io::Result<(usize, Instant)> {
         let (length, arrival) = (self.device.recv(buffer).await?, self.earliest_arrival);
         self.checkpoint.1 += 1;
         if self.checkpoint.1 == MAX_BACKLOG_PACKETS {

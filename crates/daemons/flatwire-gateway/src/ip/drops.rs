@@ -40,9 +40,11 @@ impl DropCause {
                 "a sparse connection's",
                 "exceeds burst_messages and peak_messages_per_second, and uses the padding, which may lose it",
             ),
-            Self::DeviceQueueFull => {
-                (AlarmKind::MessageThrottled, "a", "was dropped, since the TUN device's queue was full")
-            }
+            Self::DeviceQueueFull => (
+                AlarmKind::MessageThrottled,
+                "a",
+                "was dropped, since the TUN device's queue was full",
+            ),
             Self::LanDown => (AlarmKind::DeviceError, "the peer's", "is for a subnet that is down"),
             Self::NotWritten => (
                 AlarmKind::DeviceError,
@@ -60,7 +62,12 @@ type DropRecord = (u64, Option<[IpAddr; 2]>);
 pub(super) struct Drops(Mutex<[DropRecord; DropCause::COUNT]>);
 
 impl Drops {
-    pub(super) fn record_packets(&self, cause: DropCause, count: u64, addresses: Option<[IpAddr; 2]>) {
+    pub(super) fn record_packets(
+        &self,
+        cause: DropCause,
+        count: u64,
+        addresses: Option<[IpAddr; 2]>,
+    ) {
         let record = &mut self.0.lock().expect("no holder of the lock panics")[cause as usize];
         *record = (record.0 + count, addresses);
     }
@@ -71,9 +78,10 @@ impl Drops {
         let records = records.into_iter().flatten().zip(DropCause::iter());
         for ((count, addresses), cause) in records.filter(|((count, _), _)| *count > 0) {
             let (kind, subject, predicate) = cause.describe_alarm(addresses.is_some());
-            let (device, path) = addresses.map_or_else(Default::default, |[source, destination]| {
-                (source.to_string(), format!(" from {source} to {destination}"))
-            });
+            let (device, path) =
+                addresses.map_or_else(Default::default, |[source, destination]| {
+                    (source.to_string(), format!(" from {source} to {destination}"))
+                });
             let detail = format_args!("{subject} packet{path} {predicate}");
             uplink.get_alarms().raise_with_count(&uplink.service.name, kind, count, device, detail);
         }

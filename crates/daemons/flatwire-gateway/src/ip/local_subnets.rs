@@ -29,7 +29,9 @@ pub(crate) fn list_lan_routes(
         let interface = match (route.kind, route.interface_index) {
             (RouteType::Unreachable, _) if route.table == peer_table => None,
             (RouteType::Unicast, None) => None,
-            (RouteType::Unicast, Some(index)) => Some(interfaces.find_by_index(index)?.name.clone()),
+            (RouteType::Unicast, Some(index)) => {
+                Some(interfaces.find_by_index(index)?.name.clone())
+            }
             _ => return None,
         };
         Some(LanRoute { destination: route.destination, metric: route.metric, interface })
@@ -80,21 +82,24 @@ impl LocalSubnets {
                 self.record_route(subnet, find_route(&subnet));
             }
             if self.best_routes.keys().any(|subnet| subnet != prefix && prefix.contains(subnet)) {
-                self.best_routes.retain(|subnet, route| {
-                    subnet != prefix || route.destination == *prefix
-                });
+                self.best_routes
+                    .retain(|subnet, route| subnet != prefix || route.destination == *prefix);
             } else {
                 let host_route = || routes.iter().find(|route| prefix.contains(&route.destination));
                 self.record_route(*prefix, find_route(prefix).or_else(host_route));
             }
         }
         let check_subnet = |subnet: &IpNet, best: &LanRoute| {
-            let target = if subnet.contains(&best.destination) { &best.destination } else { subnet };
+            let target =
+                if subnet.contains(&best.destination) { &best.destination } else { subnet };
             let route = find_route(target).filter(|route| {
                 route.destination.prefix_len() >= best.destination.prefix_len()
                     || route.interface == best.interface
             });
-            best.interface.as_deref().filter(|_| route.is_none()).map_or(Ok(()), &check_interface)?;
+            best.interface
+                .as_deref()
+                .filter(|_| route.is_none())
+                .map_or(Ok(()), &check_interface)?;
             let route = route.ok_or_else(|| anyhow::anyhow!("the route to {subnet} is missing"))?;
             route.interface.as_deref().map_or(Ok(()), &check_interface)?;
             anyhow::Ok(route.interface.clone())
@@ -119,7 +124,10 @@ impl LocalSubnets {
     fn record_route(&mut self, subnet: IpNet, route: Option<&LanRoute>) {
         let get_length = |route: &LanRoute| route.destination.prefix_len().min(subnet.prefix_len());
         if let Some(route) = route
-            && self.best_routes.get(&subnet).is_none_or(|best| get_length(best) <= get_length(route))
+            && self
+                .best_routes
+                .get(&subnet)
+                .is_none_or(|best| get_length(best) <= get_length(route))
         {
             self.best_routes.insert(subnet, route.clone());
         }

@@ -62,7 +62,11 @@ impl Rule {
 }
 
 /// Gives one address family the rules of `list`, and removes those that only `previous` had.
-pub(super) fn update_rules(is_ipv4: bool, list: &BlockList, previous: &BlockList) -> io::Result<()> {
+pub(super) fn update_rules(
+    is_ipv4: bool,
+    list: &BlockList,
+    previous: &BlockList,
+) -> io::Result<()> {
     let family = if is_ipv4 { AddressFamily::Inet } else { AddressFamily::Inet6 };
     let replies = send_request(RouteNetlinkMessage::GetRule(RuleMessage::default()), NLM_F_DUMP)?;
     let present: Vec<_> = (replies.into_iter())

@@ -183,7 +183,8 @@ fn apply_list(
         source: None,
     });
     let expected = Vec::from_iter(blocks.chain(list_tunnel_routes(list.table, services)?));
-    let devices = HashSet::<_>::from_iter(expected.iter().filter_map(|route| route.interface_index));
+    let devices =
+        HashSet::<_>::from_iter(expected.iter().filter_map(|route| route.interface_index));
     let mut missing = HashSet::<_>::from_iter(expected.iter().cloned());
     let mut obsolete_blocks = Vec::new();
     let delete_route = |message| drop(send_request(RouteNetlinkMessage::DelRoute(message), 0));
@@ -214,8 +215,8 @@ fn apply_list(
         if let Err(error) = result {
             let prefixes = list.prefixes.iter().filter(|prefix| prefix.addr().is_ipv4() == is_ipv4);
             for &prefix in prefixes {
- errors.entry(prefix).or_insert(format!("{error:#}"));
-}
+                errors.entry(prefix).or_insert(format!("{error:#}"));
+            }
         }
     }
     obsolete_blocks.into_iter().for_each(delete_route);

@@ -100,12 +100,16 @@ impl Tunnel {
     /// Returns once the device cannot be used.
     pub(super) async fn forward_packets(mut self) {
         let mut buffer = vec![0; self.mtu];
-        let [mut keepalives, mut link_checks, mut samples] =
-            [Duration::from_nanos(KEEPALIVE_INTERVAL_NS), LINK_CHECK_INTERVAL, self.sample_interval].map(|period| {
-                let mut interval = tokio::time::interval(period);
-                interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-                interval
-            });
+        let [mut keepalives, mut link_checks, mut samples] = [
+            Duration::from_nanos(KEEPALIVE_INTERVAL_NS),
+            LINK_CHECK_INTERVAL,
+            self.sample_interval,
+        ]
+        .map(|period| {
+            let mut interval = tokio::time::interval(period);
+            interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            interval
+        });
         loop {
             // A flood on one device must not starve the other services.
             tokio::task::consume_budget().await;
@@ -156,7 +160,9 @@ impl Tunnel {
                     source: connection.addresses[0],
                     arrival,
                 }),
-                Err(_) if is_sparse => self.record_drop(DropCause::SparseQueueFull, Some(connection)),
+                Err(_) if is_sparse => {
+                    self.record_drop(DropCause::SparseQueueFull, Some(connection))
+                }
                 Err(_) => drop(self.dropped_count.inc()),
             };
         };

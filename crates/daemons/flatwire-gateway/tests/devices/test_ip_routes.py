@@ -104,7 +104,9 @@ def test_prefixes_of_a_row_stay_blocked_across_a_boot_until_the_row_is_removed()
         stack.callback(cluster.close)
         header = "name,profile,source,destinations,source_prefixes,destination_prefixes,deadline_ms\n"
         other_row = "other,ip,west,east,10.4.0.0/24,10.3.0.0/24,4000\n"
-        office_row = "office,ip,west,east,10.1.0.0/24;fd00:1::/64,10.2.0.0/24;fd00:2::/64,4000\n"
+        office_row = (
+            "office,ip,west,east,10.1.0.0/24;fd00:1::/64,10.2.0.0/24;fd00:2::/64,4000\n"
+        )
         services = directory / "inventory/services.csv"
         services.write_text(header + other_row + office_row)
         cluster.start_nodes()
@@ -143,7 +145,9 @@ def test_lost_address_holds_lan_down_and_its_return_restores_the_source(
     east.router.run_ip("address delete 10.2.0.1/24 dev lan")
     gateway.read_alarm("lan_down", "the route to 10.2.0.0/24 is missing")
     west.device.open_socket("10.1.0.3").sendto(b"secret", (east.device_ip, 7))
-    gateway.read_alarm("device_error", "10.1.0.3 to 10.2.0.2 is for a subnet that is down")
+    gateway.read_alarm(
+        "device_error", "10.1.0.3 to 10.2.0.2 is for a subnet that is down"
+    )
     assert gateway.read_metric("lan_up") == 0
     east.router.run_ip("address add 10.2.0.1/24 dev lan")
     wait_until(lambda: gateway.read_metric("lan_up") == 1)
