@@ -57,9 +57,9 @@ pub struct UpdateProgress {
     pub version: u64,
     /// Whether the ledger still withholds new routes from added and changed links.
     pub is_transitional: bool,
-    /// The relays that answer but run an earlier version.
+    /// The relays that have links in service, and have not confirmed the version.
     pub outdated_relays: Vec<String>,
-    /// The relays that do not answer.
+    /// The relays that do not answer, and to which no link in service leads.
     pub unreachable_relays: Vec<String>,
     /// The flows that still use a draining link or pass through a draining relay.
     pub undrained_flow_count: u64,

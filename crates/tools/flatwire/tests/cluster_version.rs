@@ -156,3 +156,22 @@ async fn pre_shared_key_is_added_rotated_and_required() {
     copy_link_key(&ring, "second.psk");
     ring.wait_until_ready(1).await;
 }
+
+#[tokio::test]
+async fn silent_relay_with_links_in_service_is_not_taken_for_stopped() {
+    let ring = Ring::start().await;
+    let id = Some(create_link_key(&ring, "first.psk"));
+    // This stops only the event loop of r1, whose pacer keeps the links in service.
+    let event_loop = nix::unistd::Pid::from_raw(ring.relays[1].as_ref().unwrap().0.id() as i32);
+    nix::sys::ptrace::seize(event_loop, nix::sys::ptrace::Options::empty()).unwrap();
+    nix::sys::ptrace::interrupt(event_loop).unwrap();
+    nix::sys::wait::waitpid(event_loop, Some(nix::sys::wait::WaitPidFlag::__WALL)).unwrap();
+    let command = "publish --dry-run --timeout-s 60";
+    let result = try_change(&ring, command, |network| network.links[0].pre_shared_key = id).await;
+    // After a host stall, the links stay out of service without the event loop.
+    let status = ring.create_management_client(2).get_status().await.unwrap();
+    nix::sys::ptrace::detach(event_loop, None).unwrap();
+    let has_stalled = !status.control.down_links.is_empty() || count_skipped_slots(&ring).await > 0;
+    let is_refused = result.exit_code == 2 && result.stderr.contains("\"r1\" has links in service");
+    assert!(is_refused || has_stalled, "{result:?}");
+}

@@ -5,6 +5,7 @@ mod alternate_keys;
 mod distribution;
 mod gateway_versions;
 mod install;
+mod liveness;
 mod operator_access;
 mod planner;
 mod publish;

@@ -1,19 +1,18 @@
 //! Refuses a version that takes the `operator` role from those who are needed to publish the next one.
 
-use flatwire_model::{AdminState, NS_PER_S, Network, NodeId, PlannerId, Principal, RelayId, Role};
+use flatwire_model::{AdminState, Network, NodeId, PlannerId, Principal, RelayId, Role};
 use futures_util::future::join_all;
 use nix::unistd::Uid;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 use super::create_refusal;
+use super::liveness::query_running_relay;
 use crate::api::access::{Identity, iter_unix_principals};
 use crate::api::accounts::{list_accounts, resolve_user_id};
 use crate::driver::SharedDriver;
-use crate::management::peer::{PeerRequest, query_relay};
+use crate::management::peer::PeerRequest;
 use crate::management::run_blocking;
-
-const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 
 /// The part of a version that decides who has the `operator` role at one relay.
 #[derive(Serialize, Deserialize)]
@@ -75,6 +74,17 @@ pub(crate) fn is_own_account(identity: Identity) -> bool {
     identity == Identity::UnixUser(Uid::effective().as_raw())
 }
 
+/// Returns whether `planner` could connect to its relay in `network`, or `None` if it is not connected.
+pub(super) async fn query_planner_access(
+    driver: &SharedDriver,
+    network: &Network,
+    planner: PlannerId,
+) -> Result<Option<bool>, Status> {
+    let relay = network.planners[planner.to_index()].relay;
+    let request = PeerRequest::PermitsPlanner(planner, OperatorAccess::new(network, relay));
+    Ok(query_running_relay(driver, relay, &request).await?.flatten())
+}
+
 /// Refuses a version after which no operator is left, or that disconnects a planner. With `is_forced`,
 /// it may disconnect planners as long as a connected majority stays.
 pub(super) async fn check_operator_access(
@@ -96,14 +106,11 @@ pub(super) async fn check_operator_access(
     }
     let queries = planners.map(|(index, (old, new))| async move {
         let stays = new.state != AdminState::Removed && new.relay == old.relay;
-        let mut verdict = None;
-        if stays {
-            let access = OperatorAccess::new(next, new.relay);
-            let request = PeerRequest::PermitsPlanner(PlannerId::from_index(index), access);
-            verdict =
-                query_relay(driver, new.relay, &request, QUERY_TIMEOUT_NS).await.ok().flatten();
-        }
-        (&*old.name, verdict)
+        let verdict = match stays {
+            true => query_planner_access(driver, next, PlannerId::from_index(index)).await,
+            false => Ok(None),
+        };
+        (&*old.name, verdict.ok().flatten())
     });
     let verdicts: Vec<(&str, Option<bool>)> = join_all(Vec::from_iter(queries)).await;
     let list_names = |expected| {

@@ -9,25 +9,25 @@ use flatwire_control::operator::{
     OperatorReply, OperatorRequest, compress_network, list_isolated_relays,
 };
 use flatwire_management::{UpdateProgress, describe_changes};
-use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
+use flatwire_model::{AdminState, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::operator_access::check_operator_access;
+use super::liveness::query_running_relay;
+use super::operator_access::{check_operator_access, query_planner_access};
 use super::planner::{call_leader, call_planner, upload_to_leader};
 use super::releases::{check_cluster_version, check_planner_releases};
 use super::rollout::{MAX_CONCURRENT_QUERY_COUNT, survey_relays};
 use super::{NetworkArchive, NetworkId, create_refusal};
 use crate::driver::SharedDriver;
 use crate::event_log::EventKind;
-use crate::management::peer::{PeerRequest, query_relay};
+use crate::management::peer::PeerRequest;
 use crate::management::run_blocking;
 
 const MAX_RECORDED_CHANGE_COUNT: usize = 256;
-const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 /// A link that the previous version has added may take this long to enter service.
 const LINK_START_TIMEOUT: Duration = Duration::from_secs(2);
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -141,12 +141,12 @@ async fn check_update_paths(driver: &SharedDriver, next: &Network) -> Result<(),
     let isolated = isolated.into_iter().map(|id| (id, next.get_relay(id)));
     let checks = isolated.map(|(id, relay)| async move {
         let request = PeerRequest::CommittedNetwork;
-        match query_relay::<Option<NetworkId>>(driver, id, &request, QUERY_TIMEOUT_NS).await {
-            Ok(_) => Err(create_refusal(format!(
+        match query_running_relay::<Option<NetworkId>>(driver, id, &request).await? {
+            Some(_) => Err(create_refusal(format!(
                 "the version cannot reach relay {:?}, since it removes or readdresses a link, or ends a relay's transit, on every path in service to it; change one path per version, or use --force and copy the result of `flatwire fetch` to the relay",
                 relay.name
             ))),
-            Err(_) => Ok(()),
+            None => Ok(()),
         }
     });
     try_join_all(Vec::from_iter(checks)).await.map(drop)
@@ -159,9 +159,14 @@ async fn check_planner_keys(driver: &SharedDriver, next: &Network) -> Result<(),
     let replaced = planners.filter(|(_, (old, new))| {
         old.public_key != new.public_key && new.state != AdminState::Removed
     });
+    let current = &current;
     let checks = replaced.map(|(index, (_, new))| async move {
-        let request = OperatorRequest::CheckKey(new.public_key);
-        match call_planner(driver, Some(PlannerId::from_index(index)), &request).await {
+        let (id, request) = (PlannerId::from_index(index), OperatorRequest::CheckKey(new.public_key));
+        match call_planner(driver, Some(id), &request).await {
+            Err(_) if query_planner_access(driver, current, id).await?.is_some() => Err(create_refusal(format!(
+                "planner {:?} is connected, but has not confirmed that it has the private key for {}; repeat the command, or stop it",
+                new.name, new.public_key
+            ))),
             Ok(OperatorReply::Refused(_)) => Err(create_refusal(format!(
                 "planner {:?} is running and lacks the private key for {}; stop or remove it to revoke its present key",
                 new.name, new.public_key
@@ -218,8 +223,8 @@ async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<()
         }
         checks.push(async move {
             let (relay, request) = (RelayId::from_index(index), PeerRequest::HasKey(new.public_key));
-            match query_relay(driver, relay, &request, QUERY_TIMEOUT_NS).await {
-                Ok(false) => Err(create_refusal(format!(
+            match query_running_relay(driver, relay, &request).await? {
+                Some(false) => Err(create_refusal(format!(
                     "relay {:?} is running and lacks the private key for {}; use --force to revoke its present key",
                     new.name, new.public_key
                 ))),
@@ -254,8 +259,8 @@ async fn check_pre_shared_keys(driver: &SharedDriver, next: &Network) -> Result<
             checks.push(async move {
                 let [a, b] = link.relays.map(|relay| &next.get_relay(relay).name);
                 let request = PeerRequest::HasPreSharedKey(id, [a.clone(), b.clone()]);
-                match query_relay(driver, relay, &request, QUERY_TIMEOUT_NS).await {
-                    Ok(false) => Err(create_refusal(format!(
+                match query_running_relay(driver, relay, &request).await? {
+                    Some(false) => Err(create_refusal(format!(
                         "relay {:?} is running and lacks the pre-shared key {id} for link {a}>{b}; copy the *.psk file into its key_directory",
                         next.get_relay(relay).name
                     ))),

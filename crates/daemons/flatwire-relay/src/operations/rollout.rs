@@ -11,6 +11,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
 use super::NetworkId;
+use super::liveness::compute_connectivity;
 use super::planner::{call_planner, list_local_planners};
 use crate::driver::SharedDriver;
 use crate::management::peer::{PeerRequest, query_relay};
@@ -45,12 +46,20 @@ pub(crate) async fn survey_relays(driver: &SharedDriver, rank: u64, version: u64
         (relay, query_relay::<Option<NetworkId>>(driver, relay, &request, SURVEY_TIMEOUT_NS).await)
     });
     let mut replies = queries.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
-    let mut survey = Survey::default();
+    let (mut survey, mut silent_relays) = (Survey::default(), Vec::new());
     while let Some((relay, reply)) = replies.next().await {
         match reply {
             Ok(Some(id)) if is_current(id.order) => {}
             Ok(_) => survey.outdated.push(relay),
-            Err(_) => survey.unreachable.push(relay),
+            Err(_) => silent_relays.push(relay),
+        }
+    }
+    // A relay whose links are in service runs, and its answer may only be late.
+    let connectivity = compute_connectivity(driver);
+    for relay in silent_relays {
+        match connectivity.is_reachable(relay) {
+            true => survey.outdated.push(relay),
+            false => survey.unreachable.push(relay),
         }
     }
     survey

@@ -219,9 +219,8 @@ pub(crate) async fn publish_edit(
         client.check_network(&next, is_forced).await?;
         return Ok(ExitCode::SUCCESS);
     }
-    if **next.get_network() != current {
-        commit_version(&client, &next, is_forced).await?;
-    }
+    // Even if the relay runs `next`, only the leader knows that no later version is committed.
+    commit_version(&client, &next, is_forced).await?;
     let version = next.get_network().version;
     let completion = async {
         next.write(&network_file)?;
@@ -270,6 +269,16 @@ async fn wait_for_completion(
                 progress.as_ref().map_or(&[][..], |progress| &progress.unreachable_relays);
             link_check.record_down_links(&status.control.down_links, unreachable_relays);
         }
+        if let Ok(UpdateProgress { version: later_version, .. }) = progress
+            && later_version > version
+        {
+            spinner.finish_and_clear();
+            writeln!(
+                io::stdout(),
+                "version {later_version} has replaced version {version}; run `flatwire fetch`, and check that it has this change"
+            )?;
+            return Ok(ExitCode::FAILURE);
+        }
         let is_complete = progress.as_ref().is_ok_and(|progress| is_complete(progress, version));
         // A link's failure takes time to show, so the deadline does not shorten its check.
         if link_check.poll_completion(is_complete)
@@ -296,7 +305,7 @@ async fn wait_for_completion(
         &progress.unreachable_relays,
     )?;
     print_list(
-        "relays that run an earlier version; see `flatwire logs`",
+        "relays that have not confirmed the version; see `flatwire logs`",
         &progress.outdated_relays,
     )?;
     let heading =
@@ -314,7 +323,7 @@ async fn wait_for_completion(
 }
 
 fn is_complete(progress: &UpdateProgress, version: u64) -> bool {
-    progress.version >= version
+    progress.version == version
         && !progress.is_transitional
         && progress.outdated_relays.is_empty()
         && progress.undrained_flow_count == 0
@@ -326,4 +335,22 @@ fn print_list(heading: &str, items: &[impl AsRef<str>]) -> io::Result<()> {
         writeln!(io::stdout(), "{heading}:")?;
     }
     items.iter().try_for_each(|item| writeln!(io::stdout(), "  {}", item.as_ref()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_version_does_not_complete_an_earlier_one() {
+        let progress = UpdateProgress {
+            version: 3,
+            is_transitional: false,
+            outdated_relays: Vec::new(),
+            unreachable_relays: Vec::new(),
+            undrained_flow_count: 0,
+            undrained_flows: Vec::new(),
+        };
+        assert_eq!([2, 3, 4].map(|version| is_complete(&progress, version)), [false, true, false]);
+    }
 }
