@@ -1,12 +1,14 @@
 //! Computes a packet's age from its receive timestamp, which a step of the wall clock or a pause of
 //! the virtual machine makes too late.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flatwire_model::NS_PER_MS;
 use flatwire_sys::clock::{read_unslewed_time_ns, read_wall_time_ns};
+
+use crate::handover::TimeRange;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(5);
 /// A longer time between two samples is a stall of this thread or of the whole machine.
@@ -22,6 +24,8 @@ const MIN_STEP_NS: i64 = NS_PER_MS as i64;
 
 thread_local! {
     static HISTORY: RefCell<ClockHistory> = RefCell::new(ClockHistory::new(ClockSample::read()));
+    /// The earliest arrival of the packets that were read since [`drain_sockets`] reset it.
+    static OLDEST_ARRIVAL: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -110,6 +114,22 @@ pub(crate) fn measure_recent_stall(age: Duration) -> Option<Duration> {
     update_history(|history| history.measure_stall(age))
 }
 
+/// Returns once this thread's tasks have read every packet that arrived before the call.
+pub(crate) async fn drain_sockets() {
+    let start = Instant::now();
+    loop {
+        OLDEST_ARRIVAL.set(None);
+        // The runtime polls the sockets before it wakes a task that has yielded, and runs its tasks in the
+        // order of their wake-ups. The second task therefore follows the reader of every readable socket.
+        for _ in 0..2 {
+            let _ = tokio::spawn(tokio::task::yield_now()).await;
+        }
+        if OLDEST_ARRIVAL.get().is_none_or(|time| time >= start) {
+            return;
+        }
+    }
+}
+
 /// The ages of one socket's packets.
 #[derive(Default)]
 pub(crate) struct ArrivalClock {
@@ -124,19 +144,29 @@ impl ArrivalClock {
         self.backlog_start = None;
     }
 
-    /// Returns an upper limit of the time since the packet with the wall-clock `timestamp` arrived.
-    pub(crate) fn measure_age(&mut self, timestamp: Duration) -> Duration {
-        update_history(|history| self.compute_age(history, timestamp.as_nanos() as i64))
+    /// Returns an upper limit of the time since the packet with the wall-clock `timestamp` arrived, and
+    /// the limits of that instant.
+    pub(crate) fn measure_age(&mut self, timestamp: Duration) -> (Duration, TimeRange) {
+        let start = Instant::now();
+        let [min_age, max_age] =
+            update_history(|history| self.compute_ages(history, timestamp.as_nanos() as i64));
+        let [earliest, latest] = [(start, max_age), (Instant::now(), min_age)]
+            .map(|(time, age)| time.checked_sub(age).unwrap_or(time));
+        OLDEST_ARRIVAL.set(Some(OLDEST_ARRIVAL.get().map_or(latest, |time| time.min(latest))));
+        (max_age, TimeRange { earliest, latest })
     }
 
-    fn compute_age(&mut self, history: &ClockHistory, timestamp_ns: i64) -> Duration {
+    /// Returns the lower and the upper limit of the age.
+    fn compute_ages(&mut self, history: &ClockHistory, timestamp_ns: i64) -> [Duration; 2] {
         let (start, now) = (*self.backlog_start.get_or_insert(history.ticks[0]), history.latest);
         let [earlier_ns, mut arrival_ns] =
             [start, now].map(|sample| sample.convert_timestamp(timestamp_ns));
+        let mut latest_ns = arrival_ns;
         if (earlier_ns - arrival_ns).abs() >= MIN_STEP_NS {
             // The packet was stamped either before or after the step.
             let is_possible = |time_ns: &i64| (start.time_ns..=now.time_ns).contains(time_ns);
             let candidates = [earlier_ns, arrival_ns].into_iter().filter(is_possible);
+            latest_ns = candidates.clone().max().unwrap_or(now.time_ns);
             arrival_ns = candidates.min().unwrap_or(start.time_ns.min(arrival_ns));
         }
         let is_in_window =
@@ -145,7 +175,8 @@ impl ArrivalClock {
             arrival_ns = arrival_ns.min(stall.start_ns.max(self.last_arrival_ns));
         }
         self.last_arrival_ns = arrival_ns;
-        Duration::from_nanos((now.time_ns - arrival_ns).max(0) as u64)
+        [latest_ns, arrival_ns]
+            .map(|time_ns| Duration::from_nanos((now.time_ns - time_ns).max(0) as u64))
     }
 }
 
@@ -169,7 +200,8 @@ mod tests {
             history.record_tick();
         }
         let mut clock = ArrivalClock::default();
-        let compute_age = |time_ms| clock.compute_age(&history, (time_ms + WALL_OFFSET_MS) * MS);
+        let compute_age =
+            |time_ms| clock.compute_ages(&history, (time_ms + WALL_OFFSET_MS) * MS)[1];
         timestamps_ms.iter().map(compute_age).map(|age| age.as_millis()).collect()
     }
 
@@ -195,9 +227,9 @@ mod tests {
         }
         assert_eq!(history.measure_stall(Duration::ZERO), Some(Duration::from_millis(40)));
         let mut clock = ArrivalClock::default();
-        assert_eq!(clock.compute_age(&history, 3_080 * MS), Duration::from_millis(20));
+        assert_eq!(clock.compute_ages(&history, 3_080 * MS), [20, 20].map(Duration::from_millis));
         let mut clock = ArrivalClock::default();
-        assert_eq!(clock.compute_age(&history, 3_099 * MS), Duration::from_millis(40));
+        assert_eq!(clock.compute_ages(&history, 3_099 * MS), [1, 40].map(Duration::from_millis));
     }
 
     #[test]

@@ -2,9 +2,10 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 
 use flatwire_sys::ethernet::get_drop_count;
@@ -12,12 +13,13 @@ use nix::libc;
 use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
 };
-use socket2::{SockRef, Socket};
+use socket2::{Domain, SockRef, Socket};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
+use crate::handover::TimeRange;
 use crate::uplink::Uplink;
 
 /// Larger than any message, so that a truncated packet is rejected as too large.
@@ -30,7 +32,11 @@ const URGENT_PRIORITY: libc::c_int = 6;
 #[derive(Default)]
 pub(crate) struct PacketInfo {
     pub length: usize,
+    /// An upper limit.
     pub age: Duration,
+    pub arrival: Option<TimeRange>,
+    /// The IP header's type of service or traffic class, if the socket requests it.
+    pub traffic_class: u8,
     pub source: Option<SocketAddr>,
     /// The unicast address at which a datagram arrived, if the socket requests it.
     pub local_address: Option<IpAddr>,
@@ -44,8 +50,41 @@ pub(crate) struct PacketInfo {
 
 /// `UdpSocket` supplies only readiness, which is the same for any packet socket.
 pub(crate) struct DeviceSocket {
-    socket: UdpSocket,
+    /// `None` only while it is dropped.
+    socket: Option<UdpSocket>,
     reported_drop_count: AtomicU32,
+}
+
+impl Drop for DeviceSocket {
+    fn drop(&mut self) {
+        // Another service may be about to bind the port of a UDP socket.
+        if self.get_socket().domain().is_ok_and(|domain| domain == Domain::PACKET)
+            && let Some(Ok(socket)) = self.socket.take().map(UdpSocket::into_std)
+        {
+            close_raw_socket(socket.into());
+        }
+    }
+}
+
+/// Closes `socket` on another thread, since that blocks for an RCU grace period.
+pub(crate) fn close_raw_socket(socket: OwnedFd) {
+    static QUEUE: LazyLock<mpsc::Sender<OwnedFd>> = LazyLock::new(|| {
+        let (queue, sockets) = mpsc::channel();
+        // Concurrent calls share a grace period.
+        let close_socket = |socket| drop(std::thread::Builder::new().spawn(|| drop(socket)));
+        let _ = std::thread::Builder::new().spawn(move || sockets.iter().for_each(close_socket));
+        queue
+    });
+    let _ = QUEUE.send(socket);
+}
+
+/// The socket from which a service selects packets. The next version of the service continues to read
+/// it, so that a changed row misses no packet.
+#[derive(Clone)]
+pub(crate) struct Listener {
+    /// Describes the arguments with which it was opened.
+    pub key: String,
+    pub socket: Arc<DeviceSocket>,
 }
 
 impl DeviceSocket {
@@ -54,11 +93,16 @@ impl DeviceSocket {
         if is_urgent {
             raise_priority(&socket)?;
         }
-        Ok(Self { socket: UdpSocket::from_std(socket.into())?, reported_drop_count: 0.into() })
+        let socket = Some(UdpSocket::from_std(socket.into())?);
+        Ok(Self { socket, reported_drop_count: 0.into() })
+    }
+
+    fn get_async_socket(&self) -> &UdpSocket {
+        self.socket.as_ref().expect("only `drop` takes it")
     }
 
     pub(crate) fn get_socket(&self) -> SockRef<'_> {
-        SockRef::from(&self.socket)
+        SockRef::from(self.get_async_socket())
     }
 
     /// Waits for a packet. The errors of a receive call refer to an earlier event, such as the
@@ -72,13 +116,13 @@ impl DeviceSocket {
             // A flood on one socket must not starve the other services.
             tokio::task::consume_budget().await;
             let read = || {
-                read_packet(&self.socket, buffer, clock).inspect_err(|error| {
+                read_packet(self.get_async_socket(), buffer, clock).inspect_err(|error| {
                     if error.kind() == io::ErrorKind::WouldBlock {
                         clock.record_empty_socket();
                     }
                 })
             };
-            if let Ok(info) = self.socket.async_io(Interest::READABLE, read).await {
+            if let Ok(info) = self.get_async_socket().async_io(Interest::READABLE, read).await {
                 return info;
             }
         }
@@ -100,7 +144,10 @@ impl DeviceSocket {
 
     /// Raises an alarm for the packets that overflowed the receive buffer.
     pub(crate) fn report_losses(&self, uplink: &Uplink) {
-        if let Ok(total_count) = get_drop_count(&self.get_socket()) {
+        // The packets that overflow it during a handover may be for this gateway to forward.
+        if !uplink.flow.gate.is_closed()
+            && let Ok(total_count) = get_drop_count(&self.get_socket())
+        {
             let count =
                 total_count.wrapping_sub(self.reported_drop_count.swap(total_count, Relaxed));
             if count > 0 && !uplink.is_standby() {
@@ -140,7 +187,8 @@ fn read_packet(
         [libc::timespec; 3],
         libc::tpacket_auxdata,
         libc::in_pktinfo,
-        libc::in6_pktinfo
+        libc::in6_pktinfo,
+        libc::c_int
     );
     let mut slices = [IoSliceMut::new(buffer)];
     let message = recvmsg::<SockaddrStorage>(
@@ -158,8 +206,11 @@ fn read_packet(
     for control in message.cmsgs()? {
         match control {
             ControlMessageOwned::ScmTimestampns(time) => {
-                info.age = clock.measure_age(time.into());
+                let (age, arrival) = clock.measure_age(time.into());
+                (info.age, info.arrival) = (age, Some(arrival));
             }
+            ControlMessageOwned::Ipv4Tos(class) => info.traffic_class = class,
+            ControlMessageOwned::Ipv6TClass(class) => info.traffic_class = class as u8,
             ControlMessageOwned::Ipv4PacketInfo(packet) => {
                 info.local_address = Some(packet.ipi_spec_dst.s_addr.to_ne_bytes().into());
                 let address = IpAddr::from(packet.ipi_addr.s_addr.to_ne_bytes());

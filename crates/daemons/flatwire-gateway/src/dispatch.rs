@@ -11,13 +11,16 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::alarm::{AlarmKind, Alarms};
+use crate::arrival::drain_sockets;
 use crate::catalog::{Catalog, GroupEntry};
-use crate::group::{RunningGroup, Stage};
-use crate::handover::{PacketList, ReceivedState};
+use crate::group::{Listeners, RunningGroup, Stage};
+use crate::handover::{Activation, HandoverState, PacketList, Timeline};
 use crate::monitor::GroupDirectory;
 use crate::receipt::{Injection, report_outcomes};
 
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a successor waits for its first table if the predecessor names none, since there may be none.
+const UNKNOWN_TABLE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The time between the starts of two resumed groups' tasks. Hundreds at once would delay the waiting trips.
 const RESUME_INTERVAL: Duration = Duration::from_micros(250);
 /// The time that those trips get before the first.
@@ -96,6 +99,12 @@ impl Services {
     /// Starts, changes and stops the groups that differ from the latest catalog.
     fn apply_catalog(&mut self, client: Option<&Client>) {
         let catalog = self.catalogs.borrow_and_update().clone();
+        let mut listeners = Listeners::new();
+        for (name, handle) in &self.groups {
+            if catalog.0.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
+                handle.running.collect_listeners(&mut listeners);
+            }
+        }
         let is_obsolete = |name: &String, handle: &mut GroupHandle| {
             catalog.0.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
         };
@@ -106,13 +115,20 @@ impl Services {
         for (name, entry) in &catalog.0 {
             if let Some(handle) = self.groups.get_mut(name) {
                 if !Arc::ptr_eq(&std::mem::replace(&mut handle.entry, entry.clone()), entry) {
-                    handle.running.apply_entry(entry);
+                    handle.running.apply_entry(entry, &mut listeners);
                 }
                 continue;
             }
-            let running = RunningGroup::start(entry, self.endpoint.clone(), self.alarms.clone());
+            let running = RunningGroup::start(
+                entry,
+                &mut listeners,
+                self.endpoint.clone(),
+                self.alarms.clone(),
+            );
             if self.is_active {
-                running.advance_stage(Stage::Active, Duration::ZERO);
+                let activation = Activation { time: Instant::now(), gap_duration: Duration::ZERO };
+                running.flow.gate.activate(activation);
+                running.advance_stage(Stage::Active);
             }
             let mut handle = GroupHandle {
                 entry: entry.clone(),
@@ -138,10 +154,16 @@ impl Services {
     /// No gateway may have been active for `gap_duration`.
     pub(crate) fn open_sockets(&mut self, gap_duration: Duration) {
         self.is_active = true;
+        let activation = Activation { time: Instant::now(), gap_duration };
         for group in self.iter_running() {
-            group.advance_stage(Stage::Active, gap_duration);
-            group.flow.gate.open();
+            group.flow.gate.activate(activation);
+            group.advance_stage(Stage::Active);
         }
+    }
+
+    /// Keeps the packets that the partner may have forwarded out of the new sessions of a takeover.
+    pub(crate) fn start_fencing(&self) {
+        self.iter_running().for_each(|group| group.flow.gate.start_fencing());
     }
 
     /// `is_resumed` is whether `client` continues the partner's sessions.
@@ -164,16 +186,12 @@ impl Services {
         self.iter_running().for_each(|group| group.flow.gate.start_recording());
     }
 
-    /// Stops reading packets and sending probes. Lists each group's packets of the last `max_age` before `export_time`.
-    pub(crate) fn stop_sending(
-        &mut self,
-        export_time: Instant,
-        max_age: Duration,
-    ) -> BTreeMap<String, PacketList> {
+    /// Stops reading packets and sending probes. Lists each group's recorded packets.
+    pub(crate) fn stop_sending(&mut self, export_time: Instant) -> BTreeMap<String, PacketList> {
         let lists = self.groups.iter_mut().map(|(name, handle)| {
             handle.tasks.abort_all();
             handle.running.flow.gate.close();
-            (name.clone(), handle.running.flow.gate.list_packets(export_time, max_age))
+            (name.clone(), handle.running.flow.gate.list_packets(export_time))
         });
         lists.filter(|(_, packets)| !packets.is_empty()).collect()
     }
@@ -183,28 +201,46 @@ impl Services {
         self.iter_running().for_each(|group| group.stop_services());
     }
 
-    /// Opens the sockets of [`Stage::Overlap`], in which the packets then wait.
-    pub(crate) async fn start_overlap(&self) {
-        for group in self.iter_running() {
-            group.flow.gate.close();
-            group.advance_stage(Stage::Overlap, Duration::ZERO);
+    /// Waits until the services are those of `partner_version` of `services.csv`, or of a later one.
+    pub(crate) async fn wait_for_table(&mut self, partner_version: Option<u64>) {
+        let start = Instant::now();
+        let is_current = |alarms: &Alarms| match partner_version {
+            Some(version) => alarms.get_table_version() >= version,
+            None => {
+                alarms.get_cluster_version().is_some() || start.elapsed() >= UNKNOWN_TABLE_TIMEOUT
+            }
+        };
+        while !is_current(&self.alarms) {
+            tokio::time::sleep(QUEUE_POLL_INTERVAL).await;
         }
+        self.apply_catalog(None);
+    }
+
+    /// Opens the sockets of [`Stage::Overlap`]. Every packet that arrives after the return waits in its socket.
+    pub(crate) async fn start_overlap(&self) {
+        self.iter_running().for_each(|group| group.advance_stage(Stage::Overlap));
         while self.iter_running().any(|group| group.has_queued_services()) {
             tokio::time::sleep(QUEUE_POLL_INTERVAL).await;
         }
+        drain_sockets().await;
+        self.iter_running().for_each(|group| group.flow.gate.close());
     }
 
     /// Continues the partner's sessions in `client`.
-    pub(crate) fn resume_sessions(&self, client: &Client, received: ReceivedState) {
-        let ReceivedState { mut state, export_time, listing_start } = received;
-        for resumed in client.resume_sessions(state.sessions, export_time.elapsed()) {
+    pub(crate) fn resume_sessions(
+        &self,
+        client: &Client,
+        mut state: HandoverState,
+        timeline: Timeline,
+    ) {
+        for resumed in client.resume_sessions(state.sessions, timeline.export.earliest.elapsed()) {
             if let Some(handle) = self.groups.get(&resumed.sender.get_info().name) {
                 handle.running.flow.resume_sender(client, resumed);
             }
         }
         for (name, handle) in &self.groups {
             let packets = state.packets.remove(name).unwrap_or_default();
-            handle.running.flow.gate.skip_packets(packets, export_time, listing_start);
+            handle.running.flow.gate.continue_after(packets, timeline);
         }
     }
 

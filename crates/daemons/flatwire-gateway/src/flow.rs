@@ -141,6 +141,7 @@ impl OutgoingFlow {
         let is_new =
             current.is_none_or(|current| current.get_info().flow != sender.get_info().flow);
         let state = sender.get_state().unwrap_or(FlowState::Down);
+        self.gate.record_open_flow();
         self.sender.send_replace(Some(Arc::new(sender)));
         if is_new {
             self.report_state(state);

@@ -17,7 +17,7 @@ use crate::arrival::monitor_clocks;
 use crate::catalog::Catalog;
 use crate::config::{Device, GatewayConfig};
 use crate::dispatch::Services;
-use crate::handover::{HandoverState, OVERLAP_DURATION};
+use crate::handover::{accept_role, hand_over_role};
 use crate::lan::LanMonitor;
 use crate::monitor::{GroupDirectory, serve_monitor};
 use crate::priority::maintain_priority;
@@ -30,7 +30,6 @@ const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 1 << 17;
 /// How long a gateway that has handed over still reports the outcomes of its last deliveries.
 const LINGER_DURATION: Duration = Duration::from_millis(100);
-const EXPORT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Runs the gateway until an error or, in a pair, until `SIGTERM`. It is meant for a single-threaded runtime, on which a message
 /// passes from a device to the relay without waking another thread.
@@ -88,12 +87,21 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         let (offer_time, options) = (Instant::now(), build_connect_options(&config)?);
         let (client, gap_duration) = match takeover {
             Takeover::Failure { gap_duration } => (None, gap_duration),
-            Takeover::Offer => match accept_role(&mut partner, &services, options.clone()).await {
-                Some(client) => (Some(client), Duration::ZERO),
-                None => (None, offer_time.elapsed() + TAKEOVER_TIMEOUT),
-            },
+            Takeover::Offer => {
+                match accept_role(&mut partner, &mut services, options.clone()).await {
+                    Ok(client) => (Some(client), Duration::ZERO),
+                    Err(_) => (None, offer_time.elapsed() + TAKEOVER_TIMEOUT),
+                }
+            }
         };
         let is_resumed = client.is_some();
+        if !is_resumed {
+            services.start_fencing();
+            if partner.has_later_table() {
+                let detail = "the takeover may have lost messages of the rows of services.csv that this gateway has yet to load";
+                alarms.raise(AlarmKind::MessageFailed, detail);
+            }
+        }
         let client = client.map_or_else(|| Client::start(options.enable_receiving()), Ok)?;
         services.open_sockets(gap_duration);
         services.start_serving(&client, is_resumed);
@@ -101,8 +109,15 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
             () = services.serve(&client) => StandbyCause::Replaced,
             cause = partner.send_active_heartbeats(&client) => cause,
             _ = terminate.recv() => {
-                if hand_over_role(&mut partner, &mut services, &client).await {
-                    alarms.raise(AlarmKind::Standby, "stopping; the partner continues the sessions");
+                if partner.has_standby() {
+                    let detail = match hand_over_role(&mut partner, &mut services, &client).await {
+                        Ok(()) => "stopping; the partner continues the sessions".to_owned(),
+                        Err(error) => {
+                            drop(client);
+                            format!("stopping; the handover failed, because {error}")
+                        }
+                    };
+                    alarms.raise(AlarmKind::Standby, detail);
                     services.close_sockets();
                     sleep(LINGER_DURATION).await;
                 }
@@ -110,54 +125,6 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
             }
         };
     }
-}
-
-/// The predecessor's side of a [handover](crate::handover). Returns whether the partner has the sessions.
-async fn hand_over_role(partner: &mut Partner, services: &mut Services, client: &Client) -> bool {
-    services.start_recording();
-    let export_sessions = async {
-        let overlap = partner.offer_role().await?;
-        // The services first take what has already arrived.
-        tokio::task::yield_now().await;
-        let start = Instant::now();
-        while start.elapsed() < TAKEOVER_TIMEOUT {
-            let export_time = Instant::now();
-            if let Some(sessions) = client.export_sessions() {
-                return Some((overlap, export_time, sessions));
-            }
-            sleep(EXPORT_RETRY_INTERVAL).await;
-        }
-        None
-    };
-    let (overlap, export_time, sessions) = tokio::select! {
-        biased;
-        () = services.serve(client) => return false,
-        result = export_sessions => match result {
-            Some(result) => result,
-            None => return false,
-        },
-    };
-    // No task has run since the export.
-    let packets = services.stop_sending(export_time, overlap.compute_max_packet_age(export_time));
-    partner.send_state(&HandoverState { sessions, packets }, overlap, export_time).await
-}
-
-/// The successor's side. Returns the client that continues the partner's sessions.
-async fn accept_role(
-    partner: &mut Partner,
-    services: &Services,
-    options: ConnectOptions,
-) -> Option<Client> {
-    let client = partner.prepare_handover(Client::connect(options)).await?.ok()?;
-    let run_overlap = async {
-        services.start_overlap().await;
-        let start = Instant::now();
-        sleep(OVERLAP_DURATION).await;
-        start
-    };
-    let overlap_start = partner.prepare_handover(run_overlap).await?;
-    services.resume_sessions(&client, partner.receive_state(overlap_start).await?);
-    Some(client)
 }
 
 /// Has the kernel enlarge the table of file descriptors now. Each later doubling would block the

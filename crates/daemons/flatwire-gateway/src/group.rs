@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use crate::alarm::Alarms;
 use crate::catalog::GroupEntry;
 use crate::config::{Device, Service};
+use crate::device_socket::Listener;
 use crate::flow::OutgoingFlow;
 use crate::lan::LanStatus;
 use crate::message::{Message, ServiceId};
@@ -19,24 +20,28 @@ use crate::receipt::Injection;
 use crate::service::RunningService;
 use crate::supervision::Supervision;
 
-/// The published services without trips that start or stop in one `BATCH_INTERVAL`, in all groups together.
-/// Thousands at once would delay the trips.
+/// The published services without trips that an active gateway starts or stops in one `BATCH_INTERVAL`, in all
+/// groups together. Thousands at once would delay the trips.
 const BATCH_SIZE: usize = 16;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// Held for one batch. No service starts while one has yet to stop, since it may need that one's port.
-static BATCH_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+/// Held for one batch, with the count of the services since the last pause. No service starts while one
+/// has yet to stop, since it may need that one's port.
+static BATCH_LOCK: tokio::sync::Mutex<usize> = tokio::sync::Mutex::const_new(0);
 static RETIRED_MEMBERS: Mutex<Vec<Member>> = Mutex::new(Vec::new());
 
 /// Which sockets a gateway has open. It never returns to an earlier stage.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
-    /// Those that receive GOOSE frames, which both gateways of a pair can have.
+    /// Those that receive GOOSE frames and multicast datagrams, which both gateways of a pair can have.
     #[default]
     Standby,
     /// Also the UDP sockets, during a [handover](crate::handover).
     Overlap,
     Active,
 }
+
+/// The listeners of the services that a new version may change.
+pub(crate) type Listeners = HashMap<ServiceId, Listener>;
 
 struct Member {
     service: Arc<RunningService>,
@@ -56,22 +61,29 @@ fn retire_members(members: impl Iterator<Item = Member>) {
     let was_empty = retired.is_empty();
     retired.extend(members.filter(|member| !member.service.uplink.service.carries_trips));
     if was_empty && !retired.is_empty() {
-        tokio::spawn(run_batches(|| {
+        tokio::spawn(run_batches(Stage::Active, || {
             let mut retired = lock_retired_members();
-            let remaining_count = retired.len().saturating_sub(BATCH_SIZE);
-            retired.truncate(remaining_count);
-            remaining_count > 0
+            drop(retired.pop());
+            !retired.is_empty()
         }));
     }
 }
 
-/// Repeats `run_batch` while it returns true.
-async fn run_batches(run_batch: impl Fn() -> bool) {
+/// Repeats `process_service` while it returns true. A standby has no trips to protect, and makes no pause.
+async fn run_batches(stage: Stage, mut process_service: impl FnMut() -> bool) {
     let mut has_more = true;
     while has_more {
-        let _turn = BATCH_LOCK.lock().await;
-        has_more = run_batch();
-        tokio::time::sleep(BATCH_INTERVAL).await;
+        let mut service_count = BATCH_LOCK.lock().await;
+        while has_more && *service_count < BATCH_SIZE {
+            (has_more, *service_count) = (process_service(), *service_count + 1);
+        }
+        if *service_count == BATCH_SIZE {
+            *service_count = 0;
+            match stage {
+                Stage::Active => tokio::time::sleep(BATCH_INTERVAL).await,
+                _ => tokio::task::yield_now().await,
+            }
+        }
     }
 }
 
@@ -79,9 +91,13 @@ async fn run_batches(run_batch: impl Fn() -> bool) {
 struct State {
     members: HashMap<ServiceId, Member>,
     /// The services that have yet to start.
-    queue: VecDeque<(Arc<Service>, LanStatus)>,
-    /// Empties `queue`.
+    queue: VecDeque<(Arc<Service>, LanStatus, Option<Listener>)>,
+    /// Whether a member may be in an earlier stage than `stage`.
+    has_outdated_members: bool,
+    /// Advances the outdated members, and empties `queue`.
     starter: JoinSet<()>,
+    /// Whether the services are published, and none carries trips.
+    is_batched: bool,
     /// See [`crate::config::ServiceGroup::compute_digests`].
     digests: [u32; 2],
     stage: Stage,
@@ -97,7 +113,12 @@ pub(crate) struct RunningGroup {
 
 impl RunningGroup {
     /// Starts in [`Stage::Standby`].
-    pub(crate) fn start(entry: &GroupEntry, endpoint: Arc<str>, alarms: Arc<Alarms>) -> Arc<Self> {
+    pub(crate) fn start(
+        entry: &GroupEntry,
+        listeners: &mut Listeners,
+        endpoint: Arc<str>,
+        alarms: Arc<Alarms>,
+    ) -> Arc<Self> {
         let group = &entry.group;
         // A file does not say whether the peers send.
         let is_receiver = group.flow.is_none() || !group.protocol.is_one_way();
@@ -108,7 +129,7 @@ impl RunningGroup {
             endpoint,
             state: Mutex::default(),
         });
-        running.apply_entry(entry);
+        running.apply_entry(entry, listeners);
         running
     }
 
@@ -117,7 +138,11 @@ impl RunningGroup {
     }
 
     /// Stops the services that `entry` lacks or has changed, and starts its others.
-    pub(crate) fn apply_entry(self: &Arc<Self>, GroupEntry { group, statuses }: &GroupEntry) {
+    pub(crate) fn apply_entry(
+        self: &Arc<Self>,
+        GroupEntry { group, statuses }: &GroupEntry,
+        listeners: &mut Listeners,
+    ) {
         self.flow.set_group(group.clone());
         let state = &mut *self.lock_state();
         let mut previous =
@@ -125,85 +150,122 @@ impl RunningGroup {
         state.queue.clear();
         for (service, lan) in group.services.iter().zip(statuses) {
             let is_same = |member: &Member| Arc::ptr_eq(&member.service.uplink.service, service);
-            match previous
-                .get(&service.id)
-                .is_some_and(is_same)
-                .then(|| previous.remove(&service.id))
-                .flatten()
-            {
-                Some(member) => drop(state.members.insert(service.id, member)),
-                None if service.carries_trips || !group.is_published => {
-                    self.start_member(state, service.clone(), lan.clone())
+            let member = previous.remove(&service.id);
+            if member.as_ref().is_some_and(is_same) {
+                state.members.extend(member.map(|member| (service.id, member)));
+                continue;
+            }
+            // A multicast service holds no port of its own, so it runs until it is replaced.
+            match member {
+                Some(member) if group.protocol == Protocol::Multicast => {
+                    state.members.insert(service.id, member);
                 }
-                None => state.queue.push_back((service.clone(), lan.clone())),
+                member => retire_members(member.into_iter()),
+            }
+            let (service, lan, listener) =
+                (service.clone(), lan.clone(), listeners.remove(&service.id));
+            match service.carries_trips || !group.is_published {
+                true => self.start_member(state, service, lan, listener),
+                false => state.queue.push_back((service, lan, listener)),
             }
         }
         retire_members(previous.into_values());
         state.digests = group.compute_digests();
+        state.is_batched =
+            group.is_published && !group.services.iter().any(|service| service.carries_trips);
         self.restart_starter(state);
     }
 
-    fn start_member(&self, state: &mut State, service: Arc<Service>, lan: LanStatus) {
+    /// Adds the listeners of the running and the queued services to `listeners`.
+    pub(crate) fn collect_listeners(&self, listeners: &mut Listeners) {
+        if matches!(self.flow.get_group().protocol, Protocol::Goose | Protocol::Multicast) {
+            let State { members, queue, .. } = &*self.lock_state();
+            let queued = queue.iter().map(|(service, _, listener)| (service.id, listener.clone()));
+            let running =
+                members.iter().map(|(&id, member)| (id, member.service.uplink.get_listener()));
+            listeners
+                .extend(queued.chain(running).filter_map(|(id, listener)| Some((id, listener?))));
+        }
+    }
+
+    fn start_member(
+        &self,
+        state: &mut State,
+        service: Arc<Service>,
+        lan: LanStatus,
+        listener: Option<Listener>,
+    ) {
         let running = RunningService::new(service.clone(), self.flow.clone(), lan, &self.alarms);
+        running.uplink.inherit_listener(listener);
         let mut member = Member { service: running, stage: None, tasks: JoinSet::new() };
-        self.advance_member(&mut member, state.stage, Duration::ZERO);
+        self.advance_member(&mut member, state.stage);
         state.members.insert(service.id, member);
     }
 
     fn restart_starter(self: &Arc<Self>, state: &mut State) {
         state.starter = JoinSet::new();
-        if state.stage > Stage::Standby && !state.queue.is_empty() {
-            state.starter.spawn(Self::start_queued_services(Arc::downgrade(self)));
+        if state.has_outdated_members || !state.queue.is_empty() {
+            state.starter.spawn(Self::start_queued_services(Arc::downgrade(self), state.stage));
         }
     }
 
-    async fn start_queued_services(group: Weak<Self>) {
-        let start_batch = || {
+    async fn start_queued_services(group: Weak<Self>, stage: Stage) {
+        let mut outdated_ids = None;
+        let mut start_service = || {
             let group = group.upgrade()?;
             let state = &mut *group.lock_state();
-            for _ in 0..BATCH_SIZE {
-                let (service, lan) = state.queue.pop_front()?;
-                group.start_member(state, service, lan);
+            if state.has_outdated_members {
+                let ids = outdated_ids
+                    .get_or_insert_with(|| Vec::from_iter(state.members.keys().copied()));
+                if let Some(member) = ids.pop().and_then(|id| state.members.get_mut(&id)) {
+                    group.advance_member(member, stage);
+                }
+                state.has_outdated_members = !ids.is_empty();
+            } else if let Some((service, lan, listener)) = state.queue.pop_front() {
+                group.start_member(state, service, lan, listener);
             }
-            Some(())
+            Some(state.has_outdated_members || !state.queue.is_empty())
         };
-        run_batches(|| !lock_retired_members().is_empty() || start_batch().is_some()).await;
+        run_batches(stage, || !lock_retired_members().is_empty() || start_service() == Some(true))
+            .await;
     }
 
-    /// Opens the sockets of `stage`. No gateway may have been active for `gap_duration`.
-    pub(crate) fn advance_stage(self: &Arc<Self>, stage: Stage, gap_duration: Duration) {
+    /// Opens the sockets of `stage`. For services without trips it only starts to do so.
+    pub(crate) fn advance_stage(self: &Arc<Self>, stage: Stage) {
         let state = &mut *self.lock_state();
-        state.stage = stage;
-        state
-            .members
-            .values_mut()
-            .for_each(|member| self.advance_member(member, stage, gap_duration));
+        (state.stage, state.has_outdated_members) = (stage, state.is_batched);
+        if !state.is_batched {
+            state.members.values_mut().for_each(|member| self.advance_member(member, stage));
+        }
         self.restart_starter(state);
     }
 
-    fn advance_member(&self, member: &mut Member, stage: Stage, gap_duration: Duration) {
+    fn advance_member(&self, member: &mut Member, stage: Stage) {
         let previous = member.stage.replace(stage);
         let is_entered = |first_stage| previous < Some(first_stage) && first_stage <= stage;
         let (Member { service, tasks, .. }, protocol) = (member, self.flow.get_group().protocol);
         let socket_stage = match service.uplink.service.device {
             _ if service.uplink.service.selects_frames() => Stage::Standby,
-            Device::Multicast(_) if service.uplink.service.flow.is_some() => Stage::Standby,
-            Device::Goose { .. } | Device::Udp { .. } | Device::Multicast(_) => Stage::Overlap,
+            Device::Multicast(_) => Stage::Standby,
+            Device::Goose { .. } | Device::Udp { .. } => Stage::Overlap,
             _ => Stage::Active,
         };
-        if is_entered(Stage::Active) {
-            service.uplink.end_standby(gap_duration);
+        if let Some(activation) =
+            self.flow.gate.get_activation().filter(|_| is_entered(Stage::Active))
+        {
+            service.uplink.report_takeover_losses(activation);
+        }
+        if is_entered(socket_stage) {
+            tasks.spawn(service.clone().maintain_adapter(self.endpoint.clone()));
             if protocol != Protocol::Tcp {
                 tasks.spawn(service.clone().report_lan_losses());
             }
         }
-        if is_entered(socket_stage) {
-            tasks.spawn(service.clone().maintain_adapter(self.endpoint.clone()));
-        }
     }
 
     pub(crate) fn has_queued_services(&self) -> bool {
-        !self.lock_state().queue.is_empty()
+        let state = self.lock_state();
+        state.has_outdated_members || !state.queue.is_empty()
     }
 
     /// Stops the services of a group that the table no longer has.

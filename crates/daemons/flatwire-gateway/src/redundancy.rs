@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flatwire_client::{Client, ConnectError, ConnectOptions};
+use flatwire_model::ClusterVersion;
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::time::{Interval, MissedTickBehavior, timeout_at};
@@ -50,27 +51,36 @@ const PARTNER_QUERY_DELAY: Duration = Duration::from_millis(1_500);
 const MAX_DATAGRAM_BYTES: usize = 1_280;
 const HEARTBEAT_PREFIX: &str = "flatwire-gateway 1 ";
 
-/// After the prefix come `active` or `standby` and, unless it is zero, the fault weight.
+/// After the prefix come `active` or `standby` and the fault weight, which is left out if it is
+/// zero and last. Since cluster version 4, the version of the table follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Heartbeat {
     is_active: bool,
     /// See [`LanMonitor::get_fault_weight`].
     fault_weight: u32,
+    /// The network version whose services the weight covers.
+    table_version: Option<u64>,
 }
 
 impl Heartbeat {
     fn encode(self) -> String {
         let role = if self.is_active { "active" } else { "standby" };
-        match self.fault_weight {
-            0 => format!("{HEARTBEAT_PREFIX}{role}"),
-            weight => format!("{HEARTBEAT_PREFIX}{role} {weight}"),
+        match (self.fault_weight, self.table_version) {
+            (0, None) => format!("{HEARTBEAT_PREFIX}{role}"),
+            (weight, None) => format!("{HEARTBEAT_PREFIX}{role} {weight}"),
+            (weight, Some(version)) => format!("{HEARTBEAT_PREFIX}{role} {weight} {version}"),
         }
     }
 
     fn decode(datagram: &[u8]) -> Option<Self> {
         let text = str::from_utf8(datagram).ok()?.strip_prefix(HEARTBEAT_PREFIX)?;
-        let (role, weight) = text.split_once(' ').unwrap_or((text, "0"));
-        let heartbeat = Self { is_active: role == "active", fault_weight: weight.parse().ok()? };
+        let mut words = text.split(' ');
+        let role = words.next()?;
+        let heartbeat = Self {
+            is_active: role == "active",
+            fault_weight: words.next().unwrap_or("0").parse().ok()?,
+            table_version: words.next().map(str::parse).transpose().ok()?,
+        };
         (heartbeat.is_active || role == "standby").then_some(heartbeat)
     }
 }
@@ -372,12 +382,24 @@ impl Partner {
         self.socket.is_some() && !self.is_partner_lost()
     }
 
+    /// Returns the network version whose services the partner runs, if it has said so.
+    pub(crate) fn get_table_version(&self) -> Option<u64> {
+        self.last_heartbeat?.table_version
+    }
+
+    pub(crate) fn has_later_table(&self) -> bool {
+        self.get_table_version() > Some(self.alarms.get_table_version())
+    }
+
     pub(crate) fn get_authenticator(&self) -> &Authenticator {
         &self.authenticator
     }
 
     pub(crate) fn send_heartbeat(&mut self, is_active: bool) {
-        let heartbeat = Heartbeat { is_active, fault_weight: self.lan.get_fault_weight() };
+        let has_version = self.alarms.get_cluster_version() >= Some(ClusterVersion::V4);
+        let table_version = has_version.then(|| self.alarms.get_table_version());
+        let heartbeat =
+            Heartbeat { is_active, fault_weight: self.lan.get_fault_weight(), table_version };
         self.send_payload(heartbeat.encode().as_bytes());
     }
 
@@ -407,19 +429,16 @@ impl Partner {
         }
     }
 
-    /// Skips heartbeats, and returns `None` at `deadline`.
-    pub(crate) async fn receive_handover_message(
-        &mut self,
-        deadline: Instant,
-    ) -> Option<HandoverMessage> {
-        loop {
-            while let Some(payload) = self.read_payload() {
-                if let Some(message) = payload.ok().as_deref().and_then(HandoverMessage::decode) {
-                    return Some(message);
-                }
-            }
-            timeout_at(deadline.into(), self.socket.as_ref()?.readable()).await.ok()?.ok()?;
-        }
+    /// Returns the next waiting message of a handover, and skips the heartbeats.
+    pub(crate) fn read_handover_message(&mut self) -> Option<HandoverMessage> {
+        std::iter::from_fn(|| self.read_payload())
+            .find_map(|payload| HandoverMessage::decode(&payload.ok()?))
+    }
+
+    /// Returns at `deadline` at the latest.
+    pub(crate) async fn wait_for_datagram(&self, deadline: Instant) {
+        let socket = self.socket.as_ref().expect("a handover starts only with a socket");
+        let _ = timeout_at(deadline.into(), socket.readable()).await;
     }
 
     /// Sends a heartbeat, waits one interval and reads the partner's. Returns whether one was of unknown age.

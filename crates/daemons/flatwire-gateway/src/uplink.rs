@@ -2,18 +2,21 @@
 
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use flatwire_client::{Bytes, FlowSender, Outcome, PendingMessage, Rejection};
-use flatwire_flow::goose::{FrameIdentity, split_header};
+use flatwire_flow::goose::FrameIdentity;
 use flatwire_model::TokenBucket;
 use flatwire_sys::clock::read_unslewed_time_ns;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::Service;
+use crate::device_socket::{DeviceSocket, Listener, PacketInfo};
 use crate::flow::{OutgoingFlow, compute_interval_ns};
+use crate::goose::name_publisher;
+use crate::handover::{Activation, PacketIdentity, Verdict};
 use crate::recent::{MessageRange, RecentMessages};
 
 pub(crate) struct Uplink {
@@ -25,9 +28,11 @@ pub(crate) struct Uplink {
     /// Keeps the datagrams of a published service within its own contract, since it may share its flow.
     policer: Option<Mutex<TokenBucket>>,
     sent_count: Counter,
-    /// The selected frames that the partner should be carrying. `None` once this gateway is active.
-    standby_frames: Mutex<Option<RecentMessages>>,
-    activation_time: OnceLock<Instant>,
+    /// The selected packets that the partner should be carrying.
+    standby_packets: Mutex<RecentMessages>,
+    /// That of the service's previous version, until [`Self::open_listener`].
+    inherited_listener: Mutex<Option<Listener>>,
+    listener: Mutex<(String, Weak<DeviceSocket>)>,
 }
 
 impl Uplink {
@@ -52,8 +57,9 @@ impl Uplink {
             flow,
             policer,
             sent_count,
-            standby_frames: Mutex::new(Some(RecentMessages::default())),
-            activation_time: OnceLock::new(),
+            standby_packets: Mutex::default(),
+            inherited_listener: Mutex::default(),
+            listener: Mutex::default(),
         })
     }
 
@@ -94,41 +100,66 @@ impl Uplink {
     }
 
     pub(crate) fn is_standby(&self) -> bool {
-        self.lock_standby_frames().is_some()
+        self.flow.gate.get_activation().is_none()
     }
 
-    /// Returns whether this gateway is on standby, and so has only recorded `frame`.
-    pub(crate) fn record_standby_frame(&self, frame: &[u8]) -> bool {
-        let mut frames = self.lock_standby_frames();
-        if let Some(frames) = frames.as_mut().filter(|_| split_header(frame).is_some()) {
-            frames.record_message(Instant::now(), Bytes::copy_from_slice(frame));
+    /// Returns whether this gateway forwards a selected `packet`, and not its partner.
+    /// Waits during a handover, and adds that time to the age in `info`.
+    pub(crate) async fn admit_packet(
+        &self,
+        info: &mut PacketInfo,
+        get_source: impl FnOnce() -> Vec<u8>,
+        packet: &[u8],
+    ) -> bool {
+        let identify_packet = || PacketIdentity::new(self.service.id, &get_source(), packet);
+        let verdict = self.flow.gate.classify_packet(info, identify_packet).await;
+        let (is_standby, has_flow) = (self.is_standby(), self.service.flow.is_some());
+        if is_standby && has_flow {
+            lock(&self.standby_packets)
+                .record_message(Instant::now(), Bytes::copy_from_slice(packet));
+        } else if verdict == Verdict::Uncertain && has_flow {
+            let device = info.source.map(|source| source.to_string()).or(name_publisher(packet));
+            let detail = append_frame_identity("the takeover may have lost a message", packet);
+            let device = device.as_deref().unwrap_or(&self.device);
+            self.raise_device_alarm(AlarmKind::MessageFailed, device, detail);
         }
-        frames.is_some()
-    }
-
-    /// Like [`Self::record_standby_frame`], for the `message` of a multicast datagram.
-    pub(crate) fn record_standby_message(&self, message: &Bytes) -> bool {
-        let mut messages = self.lock_standby_frames();
-        messages
-            .as_mut()
-            .map(|messages| messages.record_message(Instant::now(), message.clone()))
-            .is_some()
+        verdict == Verdict::Forward && !is_standby
     }
 
     /// Returns for how long this gateway has been active, which is zero on standby.
     pub(crate) fn get_active_duration(&self) -> Duration {
-        self.activation_time.get().map_or(Duration::ZERO, Instant::elapsed)
+        self.flow.gate.get_activation().map_or(Duration::ZERO, |start| start.time.elapsed())
     }
 
-    /// Reports the frames of the last `gap_duration`, in which no gateway may have been active.
-    pub(crate) fn end_standby(&self, gap_duration: Duration) {
-        self.activation_time.get_or_init(Instant::now);
-        let mut frames = self.lock_standby_frames().take().unwrap_or_default();
-        self.report_ranges(frames.take_ranges(Instant::now(), gap_duration), "the takeover");
+    /// Reports the packets of the gap before this gateway became active.
+    pub(crate) fn report_takeover_losses(&self, Activation { time, gap_duration }: Activation) {
+        let mut packets = std::mem::take(&mut *lock(&self.standby_packets));
+        self.report_ranges(packets.take_ranges(time, gap_duration), "the takeover");
     }
 
-    fn lock_standby_frames(&self) -> MutexGuard<'_, Option<RecentMessages>> {
-        self.standby_frames.lock().expect("no holder of the lock panics")
+    pub(crate) fn inherit_listener(&self, listener: Option<Listener>) {
+        *lock(&self.inherited_listener) = listener;
+    }
+
+    /// Returns the inherited socket if it has the same `key`, and else the result of `open_socket`.
+    pub(crate) fn open_listener(
+        &self,
+        key: impl Display,
+        open_socket: impl FnOnce() -> std::io::Result<socket2::Socket>,
+    ) -> std::io::Result<Arc<DeviceSocket>> {
+        let key = format!("{key} {}", self.service.is_urgent());
+        let socket = match lock(&self.inherited_listener).take().filter(|other| other.key == key) {
+            Some(listener) => listener.socket,
+            None => Arc::new(DeviceSocket::new(open_socket()?, self.service.is_urgent())?),
+        };
+        *lock(&self.listener) = (key, Arc::downgrade(&socket));
+        Ok(socket)
+    }
+
+    pub(crate) fn get_listener(&self) -> Option<Listener> {
+        let (key, socket) = lock(&self.listener).clone();
+        let own = socket.upgrade().map(|socket| Listener { key, socket });
+        own.or_else(|| lock(&self.inherited_listener).clone())
     }
 
     pub(crate) fn get_alarms(&self) -> &Arc<Alarms> {
@@ -225,6 +256,10 @@ impl Uplink {
             }
         }
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
 }
 
 /// Names the `peers` that have not confirmed a message, whose `outcomes` are those of `destinations`.

@@ -29,7 +29,6 @@ use crate::arrival::ArrivalClock;
 use crate::departure::confirm_departure;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::flow::compute_interval_ns;
-use crate::handover::PacketIdentity;
 use crate::lan::LanStatus;
 use crate::receipt::Injection;
 use crate::service::Adapter;
@@ -89,7 +88,7 @@ pub(crate) fn name_publisher(message: &[u8]) -> Option<String> {
 }
 
 pub(crate) struct GooseAdapter {
-    socket: DeviceSocket,
+    socket: Arc<DeviceSocket>,
     interface: String,
     filter: FrameFilter,
     taps: Mutex<Taps>,
@@ -105,8 +104,10 @@ impl GooseAdapter {
     ) -> anyhow::Result<Self> {
         let socket = nix::net::if_::if_nametoindex(interface)
             .map_err(Into::into)
-            .and_then(|index| open_ethernet_socket(index, &filter.groups))
-            .and_then(|socket| DeviceSocket::new(socket, uplink.service.is_urgent()))
+            .and_then(|index| {
+                let key = format_args!("{index} {:?}", filter.groups);
+                uplink.open_listener(key, || open_ethernet_socket(index, &filter.groups))
+            })
             .with_context(|| format!("cannot open a raw socket on {interface:?}"))?;
         let publishers = Mutex::new(PublisherMonitor::new(
             Instant::now(),
@@ -159,17 +160,13 @@ impl GooseAdapter {
                     lan.expect_frame(time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
                 }
             }
-            let identify_frame =
-                || PacketIdentity::new(self.uplink.service.id, &frame[..ADDRESS_BYTES], frame);
-            if !self.uplink.flow.gate.admit_packet(&mut info.age, identify_frame).await
-                || self.uplink.record_standby_frame(frame)
-            {
-                continue;
-            }
             let Some(summary) = summary else {
                 self.report_foreign_frame(frame);
                 continue;
             };
+            if !self.uplink.admit_packet(&mut info, || frame[..ADDRESS_BYTES].into(), frame).await {
+                continue;
+            }
             if lan.lock_injected_states().has_state(Instant::now(), summary) {
                 let detail = "a peer's frame has returned from another interface and would loop; list the local publishers";
                 self.uplink.raise_device_alarm(
@@ -291,6 +288,7 @@ impl GooseAdapter {
     fn report_foreign_frame(&self, frame: &[u8]) {
         if let [group, publisher, ..] = *frame.as_chunks().0
             && group != BROADCAST_ADDRESS
+            && !self.uplink.is_standby()
         {
             let detail = format_args!("a frame to group {} is not GOOSE", format_address(group));
             self.uplink.raise_device_alarm(

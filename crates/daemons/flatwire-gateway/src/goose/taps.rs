@@ -15,7 +15,7 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use socket2::Socket;
 
 use crate::departure::convert_timestamp;
-use crate::device_socket::{PACKET_BUFFER_BYTES, configure_reception};
+use crate::device_socket::{PACKET_BUFFER_BYTES, close_raw_socket, configure_reception};
 
 /// Limits the copies that no frame claims, and those that one call reads.
 const MAX_COPY_COUNT: usize = 1_024;
@@ -46,6 +46,13 @@ pub(super) struct Taps {
     buffer: Vec<u8>,
 }
 
+impl Drop for Taps {
+    fn drop(&mut self) {
+        let sockets = std::mem::take(&mut self.sockets).into_values();
+        sockets.for_each(|socket| close_raw_socket(socket.into()));
+    }
+}
+
 impl Taps {
     /// Watches the ports of `groups` for the frames of `sender`, and empties the sockets.
     pub(super) fn update_ports(
@@ -57,8 +64,7 @@ impl Taps {
         let indices = groups.concat();
         self.groups = groups;
         for (_, socket) in self.sockets.extract_if(.., |index, _| !indices.contains(index)) {
-            // Closing a raw socket blocks for an RCU grace period.
-            tokio::task::spawn_blocking(|| drop(socket));
+            close_raw_socket(socket.into());
         }
         for index in indices {
             if let Entry::Vacant(entry) = self.sockets.entry(index) {

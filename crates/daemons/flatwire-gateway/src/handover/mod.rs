@@ -3,44 +3,58 @@
 //! The standby continues the active gateway's [sessions](flatwire_flow::SessionSnapshot), so nothing is
 //! fenced, and no flow waits. The messages travel like the heartbeats.
 //!
-//! | Step | Predecessor | Successor |
+//! | Step | [`Predecessor`] | [`Successor`] |
 //! |---|---|---|
-//! | 1 | Sends `Offer`, keeps serving, and [records](gate) its packets | Answers `Preparing`, and attaches to its relays |
-//! | 2 | | Opens its UDP sockets, and lets packets wait there for [`OVERLAP_DURATION`] |
-//! | 3 | On `Ready`, stops reading, exports its sessions, and sends them in `Chunk`s | Sends `Ready`, and acknowledges the chunks with `Received` |
-//! | 4 | Reports the outcomes of its last deliveries, and exits | Resumes the sessions, and sends the packets that the predecessor has not |
+//! | 1 | Sends `Offer`, keeps serving, and [records](gate) its packets | Answers `Preparing`, attaches to its relays, and waits for the predecessor's table of services |
+//! | 2 | | Opens its UDP sockets, and lets packets wait in all sockets for [`OVERLAP_DURATION`] |
+//! | 3 | On `Ready`, empties its sockets, exports its sessions, and sends them in `Chunk`s | Sends `Ready`, and acknowledges the chunks with `Received` |
+//! | 4 | Reports the outcomes of its last deliveries, and exits | Resumes the sessions, and continues [after the predecessor's last packets](position) |
 //!
 //! Messages wait only during step 3. If any step fails, the predecessor exits and the successor takes over
 //! with new sessions. A release that lacks these messages ignores them, so they need no cluster version.
+//!
+//! Under any stall or loss, no packet is forwarded twice or after a later one of its source, and each
+//! one that is not forwarded raises an alarm. Only [`driver`] has sockets and clocks.
 
+mod driver;
 mod gate;
+mod position;
+mod predecessor;
+mod successor;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use flatwire_flow::SessionSnapshot;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
-use self::gate::MAX_ARRIVAL_SKEW;
-pub(crate) use self::gate::{PacketGate, PacketIdentity, PacketList};
-use crate::redundancy::{HEARTBEAT_INTERVAL, Partner, TAKEOVER_TIMEOUT};
+pub(crate) use self::driver::{accept_role, hand_over_role};
+pub(crate) use self::gate::{Activation, PacketGate};
+use self::position::MAX_ARRIVAL_SKEW;
+pub(crate) use self::position::{PacketIdentity, PacketList, TimeRange, Timeline, Verdict};
+use self::predecessor::Predecessor;
+use self::successor::Successor;
+use crate::redundancy::{HEARTBEAT_INTERVAL, TAKEOVER_TIMEOUT};
 
 /// A change of any encoding in this module needs another prefix, beside which this one stays for a release.
 const MESSAGE_PREFIX: &[u8] = b"flatwire-handover 1 ";
 /// How long the predecessor waits for the first answer. A standby that has just started needs its key first.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long the successor may take for each of steps 1 and 2. It waits 0.5 s for a silent home.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it waits for `Ready`. The successor waits 0.5 s for a silent home.
+const MAX_OFFER_DURATION: Duration = Duration::from_millis(2_600);
 /// Both gateways receive the devices' packets for this long before the export.
-pub(crate) const OVERLAP_DURATION: Duration = MAX_ARRIVAL_SKEW.saturating_mul(2);
+const OVERLAP_DURATION: Duration = MAX_ARRIVAL_SKEW.saturating_mul(2);
+/// Only a stall of [`TAKEOVER_TIMEOUT`] makes a partner silent for this long.
+const SILENCE_TIMEOUT: Duration = TAKEOVER_TIMEOUT.saturating_add(HEARTBEAT_INTERVAL);
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 /// With its headers, a chunk fits the least MTU of IPv6.
 const CHUNK_BYTES: usize = 1_024;
 /// The unacknowledged chunks, which must fit the default receive buffer.
 const WINDOW_CHUNK_COUNT: usize = 64;
 
-/// Instants are in microseconds since the start of the successor's overlap.
+/// Instants are in microseconds since an epoch of the successor.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum HandoverMessage {
     Offer,
@@ -78,145 +92,27 @@ pub(crate) struct HandoverState {
     pub packets: BTreeMap<String, PacketList>,
 }
 
-/// The start of the successor's overlap, on the predecessor's clock. The true start was no later.
-#[derive(Clone, Copy)]
-pub(crate) struct OverlapStart(Instant);
-
-impl OverlapStart {
-    /// Returns the age of the oldest packet of which the successor may have a copy.
-    pub(crate) fn compute_max_packet_age(self, export_time: Instant) -> Duration {
-        export_time - self.0 + MAX_ARRIVAL_SKEW
-    }
+/// Why a handover becomes a takeover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum HandoverError {
+    #[error("the standby did not become ready")]
+    NotReady,
+    #[error("this gateway has no sessions at its relays")]
+    NoSessions,
+    #[error("the partner stalled or stopped")]
+    SilentPartner,
+    #[error("the gateways have no common key")]
+    NoCommonKey,
 }
 
-/// The successor's result of step 3.
-pub(crate) struct ReceivedState {
-    pub state: HandoverState,
-    /// The export was no earlier.
-    pub export_time: Instant,
-    /// The predecessor has read the packets that arrived before this time.
-    pub listing_start: Instant,
-}
-
-impl Partner {
-    /// Step 1 of the predecessor. Returns `None` if the standby does not become ready.
-    pub(crate) async fn offer_role(&mut self) -> Option<OverlapStart> {
-        let start = Instant::now();
-        let mut deadline = start + ANSWER_TIMEOUT;
-        while Instant::now() < deadline && self.has_standby() {
-            self.send_heartbeat(true);
-            self.send_handover_message(&HandoverMessage::Offer);
-            let interval_end = Instant::now() + HEARTBEAT_INTERVAL;
-            while let Some(message) = self.receive_handover_message(interval_end).await {
-                match message {
-                    HandoverMessage::Preparing => {
-                        deadline =
-                            start + ANSWER_TIMEOUT + 2 * PREPARATION_TIMEOUT + OVERLAP_DURATION
-                    }
-                    HandoverMessage::Ready { sent_us } => {
-                        return Instant::now()
-                            .checked_sub(Duration::from_micros(sent_us))
-                            .map(OverlapStart);
-                    }
-                    _ => {}
-                }
-            }
-        }
-        None
-    }
-
-    /// Step 3 of the predecessor. Returns whether the successor has acknowledged all of `state`.
-    pub(crate) async fn send_state(
-        &mut self,
-        state: &HandoverState,
-        overlap: OverlapStart,
-        export_time: Instant,
-    ) -> bool {
-        let plaintext = postcard::to_vec(state).expect("the state is serializable");
-        let Some(bytes) = self.get_authenticator().encrypt_state(plaintext) else { return false };
-        let chunks = Vec::from_iter(bytes.chunks(CHUNK_BYTES));
-        let (export_us, count) = ((export_time - overlap.0).as_micros() as u64, chunks.len());
-        let (mut received_count, mut sent_count, mut progress_time) = (0, 0, Instant::now());
-        while received_count < count && progress_time.elapsed() < TAKEOVER_TIMEOUT {
-            let window_end = count.min(received_count + WINDOW_CHUNK_COUNT);
-            let first_index = std::mem::replace(&mut sent_count, window_end);
-            for (index, chunk) in chunks[..window_end].iter().enumerate().skip(first_index) {
-                let bytes = chunk.to_vec();
-                self.send_handover_message(&HandoverMessage::Chunk {
-                    export_us,
-                    index,
-                    count,
-                    bytes,
-                });
-            }
-            match self.receive_handover_message(Instant::now() + RETRY_INTERVAL).await {
-                Some(HandoverMessage::Received { chunk_count }) if chunk_count > received_count => {
-                    (received_count, progress_time) = (chunk_count, Instant::now());
-                }
-                // The successor repeats this while it lacks the first chunk.
-                None | Some(HandoverMessage::Ready { .. })
-                    if progress_time.elapsed() >= RETRY_INTERVAL =>
-                {
-                    sent_count = received_count
-                }
-                _ => {}
-            }
-        }
-        received_count >= count
-    }
-
-    /// Steps 1 and 2 of the successor: answers the offers until `step` completes. Returns `None` if
-    /// that times out, or the predecessor falls silent.
-    pub(crate) async fn prepare_handover<T>(&mut self, step: impl Future<Output = T>) -> Option<T> {
-        let answer_offers = async {
-            loop {
-                self.send_handover_message(&HandoverMessage::Preparing);
-                self.receive_handover_message(Instant::now() + TAKEOVER_TIMEOUT).await?;
-            }
-        };
-        tokio::select! {
-            result = timeout(PREPARATION_TIMEOUT, step) => result.ok(),
-            result = answer_offers => result,
-        }
-    }
-
-    /// Step 3 of the successor, whose overlap began at `overlap_start`.
-    pub(crate) async fn receive_state(&mut self, overlap_start: Instant) -> Option<ReceivedState> {
-        let (mut ciphertext, mut chunk_count, mut progress_time) = (Vec::new(), 0, Instant::now());
-        let mut retry_time = progress_time;
-        while progress_time.elapsed() < TAKEOVER_TIMEOUT {
-            if Instant::now() >= retry_time {
-                retry_time = Instant::now() + RETRY_INTERVAL;
-                let sent_us = overlap_start.elapsed().as_micros() as u64;
-                self.send_handover_message(&match chunk_count {
-                    0 => HandoverMessage::Ready { sent_us },
-                    _ => HandoverMessage::Received { chunk_count },
-                });
-            }
-            let message = self.receive_handover_message(retry_time).await;
-            let Some(HandoverMessage::Chunk { export_us, index, count, bytes }) = message else {
-                continue;
-            };
-            if index != chunk_count {
-                continue;
-            }
-            ciphertext.extend(bytes);
-            (chunk_count, progress_time) = (chunk_count + 1, Instant::now());
-            if chunk_count == count || chunk_count.is_multiple_of(WINDOW_CHUNK_COUNT / 4) {
-                self.send_handover_message(&HandoverMessage::Received { chunk_count });
-            }
-            if chunk_count == count {
-                let plaintext = self.get_authenticator().decrypt_state(&ciphertext)?;
-                return Some(ReceivedState {
-                    state: postcard::from_bytes_exact(&plaintext).ok()?,
-                    export_time: progress_time
-                        .min(overlap_start + Duration::from_micros(export_us)),
-                    listing_start: overlap_start + MAX_ARRIVAL_SKEW,
-                });
-            }
-        }
-        None
-    }
+/// One side of a handover.
+trait Protocol {
+    fn handle_message(&mut self, now: Instant, message: HandoverMessage);
+    fn poll_message(&mut self, now: Instant) -> Option<HandoverMessage>;
+    /// Returns when the next message or timeout is due.
+    fn get_wake_time(&self) -> Instant;
+    /// The waiting messages must have been handled after `now`, so that this gateway's own stall is no timeout.
+    fn check_timeout(&self, now: Instant) -> Result<(), HandoverError>;
 }
 
 #[cfg(test)]

@@ -32,7 +32,6 @@ use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::departure::confirm_departure;
 use crate::device_socket::{PACKET_BUFFER_BYTES, PacketInfo};
-use crate::handover::PacketIdentity;
 use crate::lan::LanStatus;
 use crate::message::{Message, hash_text};
 use crate::neighbor::{Resolution, resolve_neighbor};
@@ -425,11 +424,9 @@ async fn read_datagrams(
         let mut info = socket.socket.receive_packet(&mut buffer, &mut clock).await;
         let Some(uplink) = adapter.upgrade().map(|adapter| adapter.uplink.clone()) else { return };
         let datagram = &buffer[..info.length];
-        let identify_datagram = || {
-            let source = info.source.map(|source| source.to_string()).unwrap_or_default();
-            PacketIdentity::new(uplink.service.id, source.as_bytes(), datagram)
-        };
-        let is_new = uplink.flow.gate.admit_packet(&mut info.age, identify_datagram).await;
+        let source = info.source;
+        let get_source = || source.map(|source| source.to_string().into()).unwrap_or_default();
+        let is_new = uplink.admit_packet(&mut info, get_source, datagram).await;
         let Some(adapter) = adapter.upgrade() else { return };
         match is_new {
             true => adapter.forward_datagram(datagram, info, destination),

@@ -1,7 +1,8 @@
 //! UDP datagrams to a multicast group, one message each.
 //!
-//! This host does not get the datagrams that it sends to a group, so a peer's datagram never returns to the overlay.
-//! The other gateway of a pair does get them, and recognizes them by their source port, which derives from the group.
+//! A datagram that a gateway has sent to a group never returns to the overlay. Its own host does not get it
+//! on the same interface. Every other listener recognizes it by its source port, which derives from the
+//! group, together with [`GATEWAY_MARK`].
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use flatwire_client::Bytes;
-use flatwire_model::Profile;
+use flatwire_model::{ClusterVersion, Profile};
 use nix::net::if_::if_nametoindex;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 use tokio::task::JoinSet;
@@ -20,7 +21,6 @@ use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::departure::confirm_departure;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
-use crate::handover::PacketIdentity;
 use crate::lan::{LanStatus, TIME_TO_LIVE_MARGIN};
 use crate::message::Message;
 use crate::receipt::Injection;
@@ -28,8 +28,10 @@ use crate::service::{Adapter, SILENT_SENDER_CAUSE};
 use crate::silence::{FIRST_MESSAGE_TIMEOUT, SilenceMonitor};
 use crate::uplink::Uplink;
 
-/// How long after a takeover the partner may still send to a group. From then on every source port is
-/// selected, since a device may have chosen a gateway's by chance.
+/// The ECN codepoint ECT(1). A device may choose a gateway's port by chance, but does not also set this.
+/// Unlike a DSCP value, no switch removes it, and it changes no priority.
+const GATEWAY_MARK: u8 = 0b01;
+/// How long after a takeover the partner may still send to a group.
 const PARTNER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -49,28 +51,37 @@ impl MulticastGroup {
         socket.bind_device(Some(self.interface.as_bytes()))?;
         socket.bind(&self.address.into())?;
         match self.address.ip() {
-            IpAddr::V4(group) => socket
-                .join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface_index))?,
-            IpAddr::V6(group) => socket.join_multicast_v6(&group, interface_index)?,
+            IpAddr::V4(group) => {
+                socket.set_recv_tos_v4(true)?;
+                let interface = InterfaceIndexOrAddress::Index(interface_index);
+                socket.join_multicast_v4_n(&group, &interface)?
+            }
+            IpAddr::V6(group) => {
+                socket.set_recv_tclass_v6(true)?;
+                socket.join_multicast_v6(&group, interface_index)?
+            }
         }
         Ok(socket)
     }
 
+    /// All services of the group share one port.
     fn open_injector(&self, uplink: &Uplink) -> std::io::Result<DatagramSocket> {
+        let socket = Socket::new(Domain::for_address(self.address), Type::DGRAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind_device(Some(self.interface.as_bytes()))?;
         let wildcard: IpAddr = if self.address.is_ipv4() {
+            socket.set_multicast_loop_v4(false)?;
+            socket.set_tos_v4(GATEWAY_MARK.into())?;
             Ipv4Addr::UNSPECIFIED.into()
         } else {
+            socket.set_multicast_loop_v6(false)?;
+            socket.set_tclass_v6(GATEWAY_MARK.into())?;
             Ipv6Addr::UNSPECIFIED.into()
         };
-        let (label, is_urgent) = (self.address.to_string(), uplink.service.is_urgent());
-        let injector = DatagramSocket::bind((wildcard, 0).into(), &label, is_urgent)?;
-        let socket = injector.socket.get_socket();
-        socket.bind_device(Some(self.interface.as_bytes()))?;
-        match wildcard {
-            IpAddr::V4(_) => socket.set_multicast_loop_v4(false)?,
-            IpAddr::V6(_) => socket.set_multicast_loop_v6(false)?,
-        }
-        Ok(injector)
+        iter_derived_ports(&self.address.to_string())
+            .find(|&port| socket.bind(&SocketAddr::new(wildcard, port).into()).is_ok())
+            .ok_or(std::io::ErrorKind::AddrInUse)?;
+        DatagramSocket::new(socket.into(), uplink.service.is_urgent())
     }
 
     /// Returns the time after which a publisher of `profile` is silent, if it sends at regular intervals.
@@ -90,7 +101,7 @@ pub(crate) struct MulticastAdapter {
     group: MulticastGroup,
     interface_index: u32,
     /// `None` if the service only receives.
-    listener: Option<DeviceSocket>,
+    listener: Option<Arc<DeviceSocket>>,
     injector: DatagramSocket,
     /// Has the group's address while the listener expects a datagram.
     silence: Mutex<SilenceMonitor<SocketAddr>>,
@@ -107,8 +118,10 @@ impl MulticastAdapter {
         let (service, MulticastGroup { address, interface, .. }) = (&uplink.service, group);
         let describe_failure = || format!("cannot use group {address} on interface {interface:?}");
         let interface_index = if_nametoindex(interface.as_str()).with_context(describe_failure)?;
-        let listener = (service.flow.is_some())
-            .then(|| DeviceSocket::new(group.open_listener(interface_index)?, service.is_urgent()));
+        let listener = service.flow.is_some().then(|| {
+            let key = format_args!("{interface_index} {address}");
+            uplink.open_listener(key, || group.open_listener(interface_index))
+        });
         let adapter = Arc::new(Self {
             group: group.clone(),
             interface_index,
@@ -137,27 +150,37 @@ impl MulticastAdapter {
         expect_datagram(FIRST_MESSAGE_TIMEOUT);
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let gateway_ports = Vec::from_iter(iter_derived_ports(&group.address.to_string()));
-        let is_selected = |source: &SocketAddr| match group.publisher {
-            Some(address) => address == source.ip(),
-            None => {
-                !gateway_ports.contains(&source.port())
-                    || self.uplink.get_active_duration() >= PARTNER_TIMEOUT
-            }
-        };
         loop {
             let mut info = listener.receive_packet(&mut buffer, &mut clock).await;
+            let is_selected = |source: &SocketAddr| match group.publisher {
+                Some(address) => address == source.ip(),
+                None => {
+                    !gateway_ports.contains(&source.port())
+                        || !self.is_from_gateway(*source, info.traffic_class)
+                }
+            };
             let Some(source) = info.source.filter(is_selected) else { continue };
             let datagram = &buffer[..info.length];
-            let identify_datagram =
-                || PacketIdentity::new(service.id, source.to_string().as_bytes(), datagram);
-            let message = Message::Multicast(service.id, Bytes::copy_from_slice(datagram)).encode();
-            if self.uplink.flow.gate.admit_packet(&mut info.age, identify_datagram).await
-                && !self.uplink.record_standby_message(&message)
-            {
-                self.uplink.send_datagram(message, info.age, source);
+            if self.uplink.admit_packet(&mut info, || source.to_string().into(), datagram).await {
+                let message = Message::Multicast(service.id, Bytes::copy_from_slice(datagram));
+                self.uplink.send_datagram(message.encode(), info.age, source);
             }
             expect_datagram(Duration::ZERO);
         }
+    }
+
+    /// Returns whether a gateway has sent a datagram from one of the group's derived ports. Raises an
+    /// alarm if that is not the partner.
+    fn is_from_gateway(&self, source: SocketAddr, traffic_class: u8) -> bool {
+        let is_marked = traffic_class & GATEWAY_MARK != 0;
+        if self.uplink.get_active_duration() < PARTNER_TIMEOUT {
+            return is_marked || self.uplink.precedes_version(ClusterVersion::V4);
+        }
+        if is_marked {
+            let detail = "a gateway has sent the datagram, which could loop; set publisher";
+            self.uplink.raise_device_alarm(AlarmKind::MessageUnexpected, source, detail);
+        }
+        is_marked
     }
 
     /// Returns the datagram's number.

@@ -63,7 +63,12 @@ impl DatagramSocket {
         let ports = iter_derived_ports(label).filter(|_| address.port() == 0);
         let addresses =
             Vec::from_iter(ports.map(|port| SocketAddr::new(address.ip(), port)).chain([address]));
-        let socket = UdpSocket::bind(&addresses[..])?;
+        Self::new(UdpSocket::bind(&addresses[..])?, is_urgent)
+    }
+
+    /// `socket` must be bound.
+    pub(super) fn new(socket: UdpSocket, is_urgent: bool) -> io::Result<Self> {
+        let address = socket.local_addr()?;
         setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
         let is_wildcard = address.ip().is_unspecified();
         setsockopt(&socket, sockopt::Ipv4PacketInfo, &is_wildcard)?;
