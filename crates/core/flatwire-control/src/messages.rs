@@ -23,6 +23,8 @@ pub use crate::presence::{ClientKey, Presence, SoleHomes};
 pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
 /// Most committed flows in one [`FlowPage`] or [`OperationResult::Listed`].
 pub const MAX_PAGE_FLOW_COUNT: usize = 1_024;
+/// The leader refuses the open of a further flow from an endpoint with this many.
+pub const MAX_SOURCE_FLOW_COUNT: usize = 131_072;
 
 /// The bits of a term from this one up are its epoch, which advances when the ledger may have lost
 /// committed entries.

@@ -22,6 +22,8 @@ use crate::ingress::Ingress;
 
 /// Most operations of one endpoint that await a planner, whether or not their connections remain.
 const MAX_PENDING_OPERATION_COUNT: usize = 16_384;
+/// The same limit for the put of a trip or alarm.
+const MAX_URGENT_OPERATION_COUNT: usize = MAX_PENDING_OPERATION_COUNT + 65_536;
 /// Most lists of one endpoint that await a planner. Further ones are `Pending` at once.
 const MAX_PENDING_LIST_COUNT: usize = 4;
 
@@ -239,7 +241,11 @@ impl Operations {
         has_other_home: bool,
     ) -> Result<(), Refusal> {
         let count = self.pending_counts.entry(pending.client.endpoint).or_default();
-        if *count >= MAX_PENDING_OPERATION_COUNT {
+        let max_count = match &pending.operation {
+            Operation::Put { put, .. } if put.is_urgent() => MAX_URGENT_OPERATION_COUNT,
+            _ => MAX_PENDING_OPERATION_COUNT,
+        };
+        if *count >= max_count {
             return Err(Refusal::Overloaded);
         }
         *count += 1;

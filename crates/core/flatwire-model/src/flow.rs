@@ -41,6 +41,12 @@ pub enum FlowClass {
     Other,
 }
 
+impl FlowClass {
+    /// Every class, in the order of the discriminants.
+    pub const ALL: [Self; 5] =
+        [Self::Trip, Self::Alarm, Self::Control, Self::Telemetry, Self::Other];
+}
+
 /// What the two routes of a flow must not have in common, in increasing order of strength.
 #[derive(
     Clone,

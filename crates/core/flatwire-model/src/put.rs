@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::flow::FlowSpec;
+use crate::flow::{FlowClass, FlowSpec};
 use crate::ids::{EndpointId, FlowId};
 
 /// One attempt to change the flow `name` of an endpoint. `E` is as in [`FlowSpec`].
@@ -21,6 +21,13 @@ pub struct FlowPut<E = EndpointId> {
     pub request_id: Option<u64>,
     /// Whether the client reaches no other home than the one that gets this attempt.
     pub is_sole_home: bool,
+}
+
+impl<E> FlowPut<E> {
+    /// Returns whether the put requests a trip or an alarm, for which every queue of puts has a reserve.
+    pub fn is_urgent(&self) -> bool {
+        self.change.get_spec().is_some_and(|spec| spec.class <= FlowClass::Alarm)
+    }
 }
 
 /// The new value of a flow name.

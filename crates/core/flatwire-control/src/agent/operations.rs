@@ -8,6 +8,8 @@ use crate::messages::{MAX_SUBMIT_OPERATION_COUNT, Operation, OperationToken};
 
 /// Most operations without a result.
 const MAX_OPERATION_COUNT: usize = 32_768;
+/// The same limit for the put of a trip or alarm.
+const MAX_URGENT_OPERATION_COUNT: usize = MAX_OPERATION_COUNT + 65_536;
 /// An operation without a result is reported as pending after this time.
 pub const OPERATION_TIMEOUT_NS: u64 = 5 * NS_PER_S;
 
@@ -40,7 +42,11 @@ impl Operations {
         operation: Operation,
     ) -> bool {
         self.remove(token);
-        if self.entries.len() >= MAX_OPERATION_COUNT {
+        let max_count = match &operation {
+            Operation::Put { put, .. } if put.is_urgent() => MAX_URGENT_OPERATION_COUNT,
+            _ => MAX_OPERATION_COUNT,
+        };
+        if self.entries.len() >= max_count {
             return false;
         }
         let deadline_ns = now_ns + OPERATION_TIMEOUT_NS;

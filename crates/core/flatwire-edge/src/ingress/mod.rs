@@ -54,7 +54,10 @@ pub(crate) struct Ingress {
     claims: FxHashMap<ClaimKey, Box<Claim>>,
     /// The `claims` whose name is known.
     claim_names: BTreeSet<(EndpointId, String, FlowId)>,
+    /// The flows on which each connection has a sender session.
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
+    /// The flows whose session a connection has released, and whose receipts still reach it.
+    released_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
     /// The ends of restart drains, of restrictions to one egress, and of the retention of removed flows.
     timeouts: BTreeSet<(u64, FlowId)>,
     scan: Scan,
@@ -196,10 +199,11 @@ impl Ingress {
         if let Some(name) = &claim.name {
             self.claim_names.remove(&(key.1, name.clone(), key.0));
         }
-        if let Some(flows) =
-            claim.connection.and_then(|connection| self.connection_claims.get_mut(&connection))
-        {
-            flows.remove(&key.0);
+        for index in [&mut self.connection_claims, &mut self.released_claims] {
+            if let Some(flows) = claim.connection.and_then(|connection| index.get_mut(&connection))
+            {
+                flows.remove(&key.0);
+            }
         }
         Some(claim)
     }

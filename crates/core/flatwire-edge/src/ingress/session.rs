@@ -1,5 +1,6 @@
 //! The methods of [`Ingress`] that serve senders.
 
+use flatwire_control::messages::MAX_SOURCE_FLOW_COUNT;
 use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::{
     MAX_SESSION_MESSAGE_COUNT, Message, Rejection, RelayEvent, SessionRank, Verdict,
@@ -13,8 +14,9 @@ use crate::context::{Client, Context};
 use crate::identity::FlowIdentity;
 use crate::receipt::Receipt;
 
-/// Most flows that one connection may claim.
-const MAX_CLAIM_COUNT: usize = 131_072;
+/// A connection with this many claims may claim only flows that are installed, whose number the planners
+/// limit. The excess covers sessions that are moving between two flows of a name.
+const MAX_CLAIM_COUNT: usize = MAX_SOURCE_FLOW_COUNT + 32_768;
 
 /// Most by which an origin may follow the relay's time. A sender states a lower bound, so this covers
 /// only clocks that exceed their drift limit, by up to 0.5% of a ping interval.
@@ -39,13 +41,13 @@ impl Ingress {
     ) -> Result<(), String> {
         let (key, connection) = ((flow, client.endpoint), client.connection);
         rank.started_ns = rank.started_ns.min(now_ns as i64);
-        if self
-            .connection_claims
-            .get(&connection)
-            .is_some_and(|flows| flows.len() >= MAX_CLAIM_COUNT)
-        {
+        if self.connection_claims.get(&connection).is_some_and(|flows| {
+            flows.len() >= MAX_CLAIM_COUNT
+                && !flows.contains(&flow)
+                && self.get_owned_flow(key).is_none()
+        }) {
             return Err(format!(
-                "the connection exceeds the limit of {MAX_CLAIM_COUNT} claimed flows"
+                "the connection has {MAX_CLAIM_COUNT} claims, and flow {flow} is not open"
             ));
         }
         let current = self.claims.get(&key).filter(|current| current.rank.session == rank.session);
@@ -121,13 +123,18 @@ impl Ingress {
             claim.reported_status = None;
             if self.get_owned_flow((flow, client.endpoint)).is_none() {
                 self.take_claim((flow, client.endpoint));
+            } else if let Some(flows) = self.connection_claims.get_mut(&client.connection) {
+                flows.remove(&flow);
+                self.released_claims.entry(client.connection).or_default().insert(flow);
             }
         }
     }
 
     /// Keeps the claims on installed flows, so that their sessions can resume and older ones cannot.
     pub(crate) fn handle_disconnect(&mut self, client: Client) {
-        for flow in self.connection_claims.remove(&client.connection).unwrap_or_default() {
+        let indices = [&mut self.connection_claims, &mut self.released_claims];
+        let flows = indices.map(|index| index.remove(&client.connection));
+        for flow in flows.into_iter().flatten().flatten() {
             self.handle_release(client, flow);
             self.claims.entry((flow, client.endpoint)).and_modify(|claim| claim.connection = None);
         }

@@ -20,6 +20,7 @@ fn start_with_reused_identifier(relays: &[usize]) -> (Harness, usize) {
     let mut harness = Harness::start(build_single_homed_grant());
     let grant = Arc::new(build_other_grant());
     let receiver = harness.start_client(grant.spec.destinations[0], true);
+    harness.listed_grants = Some(vec![grant.clone()]);
     for &relay in relays {
         let install = Instruction::Install { grant: grant.clone(), is_ingress_enabled: true };
         harness.queue_input(relay, 0, RelayInput::Control(EdgeInput::Instruction(install)));

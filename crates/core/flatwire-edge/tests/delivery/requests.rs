@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation, OperationResult};
-use flatwire_edge::{Edge, describe_grant};
-use flatwire_flow::api::{OperationReply, Rejection, RelayEvent, RequestId};
+use flatwire_edge::{Edge, EdgeOutput, describe_grant};
+use flatwire_flow::api::{ClientRequest, OperationReply, Rejection, RelayEvent, RequestId};
 use flatwire_flow::{EndpointCore, EndpointEvent, OperationError};
 use flatwire_model::{
-    ExpectedRevision, FlowChange, FlowId, FlowPut, Grant, NS_PER_MS, Refusal, RelayId,
+    ExpectedRevision, FlowChange, FlowClass, FlowId, FlowPut, FlowSpec, Grant, NS_PER_MS, Refusal,
+    RelayId,
 };
 
 use crate::harness::*;
@@ -27,6 +28,7 @@ fn isolated_home_grants_no_flow_that_was_closed_through_the_other() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4), (1, 3)]);
     harness.queue_input(1, 0, RelayInput::Control(REMOVAL));
+    harness.listed_grants = Some(Vec::new());
     harness.scripted_results = vec![OperationResult::Refused(Refusal::Conflict)];
     let opener = harness.start_sender();
     let attacher = harness.start_client(harness.grant.spec.source, false);
@@ -108,6 +110,90 @@ fn sender_learns_of_a_close_that_it_missed_while_one_home_is_down() {
     harness.reconnect(SENDER, 0);
     harness.run_ms(10);
     assert_eq!(harness.send(SENDER, "trip"), Err(Rejection::NotOpen));
+}
+
+#[test]
+fn sender_outlasts_homes_that_lack_its_open_flow() {
+    for relays in [&[0][..], &[0, 1]] {
+        for listed_grants in [None, Some(vec![Arc::new(build_dual_homed_grant())])] {
+            let mut harness = Harness::start(build_dual_homed_grant());
+            harness.listed_grants = listed_grants;
+            harness.set_down_links(&[(1, 3)]);
+            for &relay in relays {
+                harness.queue_input(relay, 0, RelayInput::Control(REMOVAL));
+            }
+            harness.run_ms(3_000);
+            let install =
+                Instruction::Install { grant: harness.grant.clone(), is_ingress_enabled: true };
+            harness.broadcast_control(EdgeInput::Instruction(install));
+            harness.run_ms(1_500);
+            harness.send(SENDER, "trip").unwrap();
+            harness.run_ms(10);
+            assert_eq!(harness.get_payloads(RECEIVER), ["trip"], "relays = {relays:?}");
+        }
+    }
+}
+
+#[test]
+fn sender_ends_one_round_trip_after_a_close_by_another_process() {
+    for is_other_home_down in [false, true] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.listed_grants = Some(Vec::new());
+        if is_other_home_down {
+            harness.crash_relay(1);
+        }
+        harness.broadcast_control(REMOVAL);
+        harness.run_ms(6);
+        let expected = EndpointEvent::FlowEnded { flow: FLOW, reason: Rejection::NotOpen };
+        assert!(harness.iter_events(SENDER).any(|event| *event == expected));
+    }
+}
+
+#[test]
+fn connection_at_the_limit_of_claims_keeps_its_open_flows() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let connection = harness.clients[SENDER].homes[0].1.unwrap();
+    let Relay { edge, offset_ns, .. } = &mut harness.relays[0];
+    let now_ns = harness.now_ns + *offset_ns;
+    let mut is_claim_taken = |flow| {
+        let claim = ClientRequest::Claim {
+            flow,
+            rank: Default::default(),
+            names: Vec::new(),
+            is_sole_home: false,
+            names_receivers: true,
+            awaits_forwarding: false,
+        };
+        edge.handle_request(now_ns, connection, claim);
+        std::iter::from_fn(|| edge.poll_output()).all(|output| {
+            !matches!(output, EdgeOutput::Event { event: RelayEvent::Detached { .. }, .. })
+        })
+    };
+    // The session on `FLOW` is the first of 163,840 claims.
+    assert!((1..163_840).all(|index| is_claim_taken(FlowId(FLOW.0 + index))));
+    assert!(is_claim_taken(FlowId(FLOW.0 + 1)));
+    assert!(!is_claim_taken(FlowId(1 << 30)));
+}
+
+#[test]
+fn waiting_opens_of_telemetry_leave_room_for_a_trip() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.is_planner_silent = true;
+    let trip = describe_grant(&build_network(), &harness.grant, |_| true).spec;
+    let telemetry = FlowSpec { class: FlowClass::Telemetry, ..trip.clone() };
+    let core = &mut harness.clients[SENDER].core;
+    for index in 0..=16_384 {
+        core.reserve_flow(0, format!("telemetry-{index}"), telemetry.clone());
+    }
+    core.reserve_flow(0, "last".into(), trip);
+    harness.run_ms(5);
+    assert_eq!(
+        find_open_error(&harness, SENDER),
+        Some(OperationError::Refused(Refusal::Overloaded))
+    );
+    assert!(
+        matches!(harness.operations.last(), Some((_, Operation::Put { put, .. })) if put.name == "last")
+    );
 }
 
 /// Removes a circuit at its sender's only reachable home. Returns the sender's state once the

@@ -266,6 +266,8 @@ fn sender_that_a_circuit_does_not_cover_runs_until_its_flow_is_closed() {
     harness.run_until_outcomes();
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
     remove_flow(&mut harness, FLOW);
+    harness.listed_grants = Some(Vec::new());
+    harness.run_ms(100);
     assert_eq!(list_end_reasons(&harness, SENDER), [Rejection::NotOpen]);
 }
 
@@ -399,6 +401,8 @@ fn sender_follows_no_circuit_with_a_longer_bound_than_its_open_reported() {
         flows.drain(..).for_each(|flow| remove_flow(&mut harness, flow));
         flows.push(circuit.flow);
     }
+    harness.listed_grants = Some(Vec::new());
+    harness.run_ms(100);
     assert_eq!(list_end_reasons(&harness, sender), [Rejection::NotOpen]);
 }
 

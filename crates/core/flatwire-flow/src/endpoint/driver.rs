@@ -144,6 +144,7 @@ impl EndpointCore {
         self.operations.handle_timeout(&mut self.context, now_ns);
         self.finish_closes(now_ns);
         self.sender.handle_timeout(&mut self.context, now_ns);
+        self.send_due_operations(now_ns);
         if let Some(receiver) = &mut self.receiver {
             receiver.handle_timeout(now_ns);
         }
@@ -244,7 +245,8 @@ impl EndpointCore {
                 sender.handle_claim_forwarded(context, now_ns, flow, is_acknowledged)
             }
             RelayEvent::Status { flow, status } => {
-                sender.handle_status(context, now_ns, home_index, flow, Some(status))
+                sender.handle_status(context, now_ns, home_index, flow, Some(status));
+                self.send_due_operations(now_ns);
             }
             RelayEvent::SenderFenced { flow, rival } => {
                 sender.handle_fenced(context, home_index, offset, flow, rival)

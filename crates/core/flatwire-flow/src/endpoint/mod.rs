@@ -1,5 +1,6 @@
 //! The client library's logic for one or two home relays.
 
+mod abandoned_puts;
 mod acknowledger;
 mod driver;
 mod event;
@@ -292,14 +293,16 @@ impl EndpointCore {
             self.sender.finish_close(&mut self.context, now_ns, request, is_closed);
         }
         for flow in std::mem::take(&mut self.operations.unlisted_flows) {
-            self.sender.handle_unlisted_circuit(&mut self.context, flow);
+            self.sender.handle_unlisted_flow(&mut self.context, flow);
         }
+        self.send_due_operations(now_ns);
+    }
+
+    /// Starts the cancellation of abandoned puts and the check of removed flows, if those are due.
+    fn send_due_operations(&mut self, now_ns: u64) {
+        self.operations.start_due_cancellation(&mut self.context);
         let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
-        self.operations.check_flows(
-            &mut self.context,
-            deadline_ns,
-            &mut self.sender.removed_circuits,
-        );
+        self.operations.check_flows(&mut self.context, deadline_ns, &mut self.sender.removed_flows);
     }
 
     fn submit_operation(

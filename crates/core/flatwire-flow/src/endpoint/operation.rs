@@ -8,6 +8,7 @@ use flatwire_model::{
     MAX_NAME_BYTES, NS_PER_MS, Refusal,
 };
 
+use super::abandoned_puts::AbandonedPuts;
 use super::home::Context;
 use super::{EndpointEvent, OperationError};
 use crate::api::{ClientRequest, FlowInfo, FlowOperation, OperationReply, RequestId};
@@ -33,6 +34,8 @@ struct Operation {
     /// A home's answer to `Find` that awaits the other's, because that home may be cut off.
     unconfirmed_grant: Option<Box<FlowInfo>>,
     has_abandoned_attempt: bool,
+    /// Whether the put repeats one that has ended as `Pending`, and so is responsible for its attempts.
+    is_repetition: bool,
     /// The homes that answered `NotFound`.
     not_found_mask: u8,
     listed_flows: Vec<FlowInfo>,
@@ -67,12 +70,14 @@ impl Operation {
     /// Returns whether an earlier attempt may still take effect after `refusal`, which a relay can give
     /// without the planners. It refuses no put for its destinations that asks for a cancellation.
     fn may_outlive_refusal(&self, refusal: &Refusal) -> bool {
-        self.has_abandoned_attempt
-            && self.get_put().is_some_and(|put| match refusal {
-                Refusal::Overloaded => true,
-                Refusal::InvalidRequest(_) => put.expected == ExpectedRevision::default(),
-                _ => false,
-            })
+        self.get_put().is_some_and(|put| match refusal {
+            Refusal::Overloaded => self.has_abandoned_attempt,
+            Refusal::InvalidRequest(_) => {
+                (self.has_abandoned_attempt || self.is_repetition)
+                    && put.expected == ExpectedRevision::default()
+            }
+            _ => false,
+        })
     }
 }
 
@@ -95,6 +100,16 @@ fn check_names(operation: &FlowOperation) -> Result<(), Refusal> {
     Err(Refusal::InvalidRequest(cause))
 }
 
+/// Returns false if a restored ledger has given the identifier of `known` to the flow of `info`.
+pub(super) fn is_same_flow(known: &FlowInfo, info: &FlowInfo) -> bool {
+    known.name == info.name && (known.spec == info.spec || known.flow.is_circuit())
+}
+
+/// Returns the `after` of a list that starts at `flow`.
+fn to_cursor(flow: FlowId) -> Option<FlowId> {
+    flow.0.checked_sub(1).map(FlowId)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Operations {
     operations: BTreeMap<RequestId, Box<Operation>>,
@@ -103,8 +118,7 @@ pub(super) struct Operations {
     /// The operations whose results the application no longer awaits.
     cancelled_requests: BTreeSet<RequestId>,
     request_count: u64,
-    /// The condition of the next put.
-    expected: ExpectedRevision,
+    abandoned_puts: AbandonedPuts,
     /// The initial `preferred_home_index` of the next operation.
     preferred_home_index: usize,
     /// The closes and replaces that have just ended, and whether each has closed its name.
@@ -113,8 +127,8 @@ pub(super) struct Operations {
     held_closes: BTreeSet<RequestId>,
     /// The time from which the next call of `release_closes` checks all of `held_closes`.
     close_scan_ns: u64,
-    /// The core's own list request, and the flows that it checks.
-    flow_check: Option<(RequestId, BTreeSet<FlowId>)>,
+    /// The core's own list request, and the flows that it checks and that no page has listed.
+    flow_check: Option<(RequestId, BTreeMap<FlowId, Arc<FlowInfo>>)>,
     /// The checked flows that the planners have not listed.
     pub unlisted_flows: BTreeSet<FlowId>,
 }
@@ -134,6 +148,8 @@ impl Operations {
         {
             self.held_closes.insert(request);
         }
+        let is_repetition = matches!(&operation, FlowOperation::Put(put)
+            if verdict.is_ok() && self.abandoned_puts.handle_submission(request, put));
         let operation = Operation {
             operation,
             starts_session,
@@ -144,6 +160,7 @@ impl Operations {
             attempt: 0,
             unconfirmed_grant: None,
             has_abandoned_attempt: false,
+            is_repetition,
             not_found_mask: 0,
             listed_flows: Vec::new(),
         };
@@ -154,6 +171,13 @@ impl Operations {
             Err(refusal) => self.fail(context, request, OperationError::Refused(refusal)),
         }
         request
+    }
+
+    /// Sends the puts that have waited for a cancellation, if that may start.
+    pub(crate) fn start_due_cancellation(&mut self, context: &mut Context) {
+        for request in self.abandoned_puts.poll_cancellation() {
+            self.send_attempt(context, request);
+        }
     }
 
     /// Sends each held close, unless `find_hold_ns` returns a time until which it may have to wait.
@@ -186,10 +210,12 @@ impl Operations {
         &mut self,
         context: &mut Context,
         deadline_ns: u64,
-        flows: &mut BTreeSet<FlowId>,
+        flows: &mut BTreeMap<FlowId, Arc<FlowInfo>>,
     ) {
-        if self.flow_check.is_none() && !flows.is_empty() {
-            let list = FlowOperation::List { after: None, has_other_home: false };
+        if self.flow_check.is_none()
+            && let Some(&first) = flows.keys().next()
+        {
+            let list = FlowOperation::List { after: to_cursor(first), has_other_home: false };
             let request = self.submit(context, deadline_ns, list, false);
             self.flow_check = Some((request, std::mem::take(flows)));
         }
@@ -204,9 +230,10 @@ impl Operations {
 
     /// Resends the operations that were lost with, or were waiting for, a connection to this home.
     pub(crate) fn handle_connection_change(&mut self, context: &mut Context, home_index: usize) {
-        for operation in self.operations.values_mut() {
+        for (&request, operation) in &mut self.operations {
             if operation.home_index.take_if(|index| *index == home_index).is_some() {
                 operation.has_abandoned_attempt = true;
+                self.abandoned_puts.finish_attempt(request);
             }
         }
         for request in self.operations.keys().copied().collect::<Vec<_>>() {
@@ -235,6 +262,7 @@ impl Operations {
         let operation = self.operations.get_mut(&request)?;
         let is_latest = attempt.0 >> ATTEMPT_SHIFT == u64::from(operation.attempt);
         operation.home_index.take_if(|index| *index == home_index && is_latest)?;
+        self.abandoned_puts.finish_attempt(request);
         let is_first_opinion = operation.unconfirmed_grant.is_none();
         let reply = match (reply, &operation.unconfirmed_grant) {
             (OperationReply::Pending, Some(info)) => OperationReply::Granted(info.clone()),
@@ -257,21 +285,24 @@ impl Operations {
             }
             OperationReply::Granted(info) => {
                 let info = Arc::<FlowInfo>::from(info);
-                self.expected.observe_grant(info.flow);
+                self.abandoned_puts.handle_grant(info.flow);
                 if self.remove(request)?.starts_session {
                     return Some(SessionStart { request, info });
                 }
                 context.events.push_back(EndpointEvent::Opened { request, result: Ok(info) });
             }
             OperationReply::Refused(refusal) if operation.may_outlive_refusal(&refusal) => {
-                self.expected.cancels_puts |= refusal != Refusal::Overloaded;
+                if refusal != Refusal::Overloaded {
+                    self.abandoned_puts.hold_request(request);
+                }
                 self.retry_at_other_home(now_ns, home_index, request)
             }
             OperationReply::Refused(refusal) => {
                 self.fail(context, request, OperationError::Refused(refusal))
             }
             OperationReply::StaleRevision(revision) => {
-                self.expected.observe_stale_attempt(operation.get_put()?.expected, revision);
+                let sent = operation.get_put()?.expected;
+                self.abandoned_puts.handle_stale_attempt(request, sent, revision);
                 self.send_attempt(context, request);
             }
             OperationReply::NotFound if operation.get_put().is_some() => {
@@ -301,8 +332,21 @@ impl Operations {
                 self.finished_closes.push((request, true));
                 context.events.push_back(EndpointEvent::Closed { request, result: Ok(was_open) });
             }
-            OperationReply::Listed { flows, has_more } => {
-                let after = flows.last().map(|info| info.flow);
+            OperationReply::Listed { mut flows, mut has_more } => {
+                let mut after = flows.last().map(|info| info.flow);
+                if let Some((_, checked)) =
+                    self.flow_check.as_mut().filter(|check| check.0 == request)
+                {
+                    // A check reads only the pages that can hold its flows.
+                    for info in flows.drain(..) {
+                        if checked.get(&info.flow).is_some_and(|known| is_same_flow(known, &info)) {
+                            checked.remove(&info.flow);
+                        }
+                    }
+                    let next = checked.keys().copied().find(|&flow| Some(flow) > after);
+                    has_more &= next.is_some();
+                    after = next.and_then(to_cursor);
+                }
                 operation.operation = FlowOperation::List { after, has_other_home: false };
                 operation.listed_flows.extend(flows);
                 if has_more {
@@ -328,7 +372,9 @@ impl Operations {
                 Some(operation) if operation.deadline_ns > now_ns => {
                     self.send_attempt(context, request)
                 }
-                Some(operation) if operation.was_sent => self.abandon_operation(context, request),
+                Some(operation) if operation.was_sent || self.abandoned_puts.is_held(request) => {
+                    self.abandon_operation(context, request)
+                }
                 _ => self.fail(context, request, OperationError::Disconnected),
             }
         }
@@ -348,13 +394,13 @@ impl Operations {
         }
     }
 
-    /// Ends `request` as `Pending`. The next put cancels an attempt that is still in progress.
+    /// Ends `request` as `Pending`. The answer to the next put cancels an attempt that is still in progress.
     fn abandon_operation(&mut self, context: &mut Context, request: RequestId) {
         let operation = &self.operations[&request];
         if let Some(home_index) = operation.home_index {
             self.preferred_home_index = 1 - home_index;
         }
-        self.expected.cancels_puts |= operation.get_put().is_some();
+        operation.get_put().into_iter().for_each(|put| self.abandoned_puts.insert_put(put));
         self.fail(context, request, OperationError::Pending)
     }
 
@@ -372,6 +418,7 @@ impl Operations {
         if let Some(operation) = self.operations.get_mut(&request)
             && operation.home_index.is_none()
             && !self.held_closes.contains(&request)
+            && !self.abandoned_puts.is_held(request)
             && let Some(home_index) = attached_homes.min_by_key(|&index| {
                 (!context.is_responsive(index), index != operation.preferred_home_index)
             })
@@ -381,7 +428,8 @@ impl Operations {
             let is_sole_home = context.is_sole_home(home_index);
             match &mut operation.operation {
                 FlowOperation::Put(put) => {
-                    (put.expected, put.is_sole_home) = (self.expected, is_sole_home)
+                    put.expected = self.abandoned_puts.get_expected_revision();
+                    put.is_sole_home = is_sole_home;
                 }
                 FlowOperation::List { has_other_home, .. } => *has_other_home = !is_sole_home,
                 FlowOperation::Find { .. } => {}
@@ -395,6 +443,15 @@ impl Operations {
 
     fn fail(&mut self, context: &mut Context, request: RequestId, error: OperationError) {
         let Some(operation) = self.remove(request) else { return };
+        // A relay gives these results without the planners, so they cancel nothing.
+        if let Some(put) = operation.get_put().filter(|_| operation.is_repetition)
+            && matches!(
+                error,
+                OperationError::Disconnected | OperationError::Refused(Refusal::Overloaded)
+            )
+        {
+            self.abandoned_puts.insert_put(put);
+        }
         context.events.push_back(match operation.operation {
             FlowOperation::Put(FlowPut { change: FlowChange::Close(_), .. }) => {
                 self.finished_closes.push((request, false));
@@ -415,10 +472,7 @@ impl Operations {
     ) {
         match (self.flow_check.take_if(|(check, _)| *check == request), result) {
             (None, result) => context.events.push_back(EndpointEvent::Listed { request, result }),
-            (Some((_, mut flows)), Ok(listed)) => {
-                listed.iter().for_each(|info| _ = flows.remove(&info.flow));
-                self.unlisted_flows = flows;
-            }
+            (Some((_, flows)), Ok(_)) => self.unlisted_flows = flows.into_keys().collect(),
             (Some(_), Err(_)) => {}
         }
     }
@@ -427,6 +481,7 @@ impl Operations {
         let operation = self.operations.remove(&request)?;
         self.timeouts.remove(&(operation.deadline_ns, request));
         self.cancelled_requests.remove(&request);
+        self.abandoned_puts.remove_request(request);
         self.held_closes.remove(&request);
         if operation.get_put().is_some_and(|put| matches!(put.change, FlowChange::Replace(_))) {
             self.finished_closes.push((request, false));

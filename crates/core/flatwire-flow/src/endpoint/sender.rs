@@ -13,7 +13,7 @@ use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowState, NS_PER_S, NS_PER_
 pub(super) use self::snapshot::SenderSnapshot;
 use self::succession::compute_move_ns;
 use super::home::{Context, Home};
-use super::operation::SessionStart;
+use super::operation::{SessionStart, is_same_flow};
 use super::outcome::{MessageKey, Outcomes};
 use super::rank::{FenceResponse, LocalRank};
 use super::session::{Phase, Session};
@@ -49,8 +49,8 @@ pub(super) struct Sender {
     closes: BTreeMap<RequestId, MessageKey>,
     /// The `next_retry_ns` of the sessions that have a fault.
     retries: BTreeSet<(u64, FlowId)>,
-    /// The circuits that one home has removed. Only the planners know whether they are closed.
-    pub removed_circuits: BTreeSet<FlowId>,
+    /// The flows that the homes lack. Only the planners know whether they are closed.
+    pub removed_flows: BTreeMap<FlowId, Arc<FlowInfo>>,
     pub outcomes: Outcomes,
 }
 
@@ -71,12 +71,21 @@ impl Sender {
             let result = Err(OperationError::Fenced);
             return context.events.push_back(EndpointEvent::Opened { request, result });
         }
-        let is_other_flow = |known: &FlowInfo| {
-            known.name != info.name || known.spec != info.spec && !flow.is_circuit()
-        };
         self.remove_session_if_fenced(flow);
-        if self.sessions.get(&flow).is_some_and(|session| is_other_flow(&session.info)) {
+        if self.sessions.get(&flow).is_some_and(|session| !is_same_flow(&session.info, &info)) {
             self.end_closed_session(context, flow);
+        }
+        // The grant shows that the name's earlier online flows are closed.
+        for earlier in Vec::from_iter(self.iter_named_flows(&info.name)) {
+            if earlier != flow
+                && !handle.is_circuit()
+                && self
+                    .sessions
+                    .get(&earlier)
+                    .is_some_and(|session| session.is_probably_closed(context))
+            {
+                self.handle_unlisted_flow(context, earlier);
+            }
         }
         let flow = self.resolve_handle(handle);
         if !self.sessions.contains_key(&flow) {
@@ -224,6 +233,9 @@ impl Sender {
             Phase::Fenced => return Err(Rejection::Fenced),
             Phase::Active => {}
         }
+        if session.is_absent_at_attached_homes(context) {
+            return Err(Rejection::NotOpen);
+        }
         if payload.len() > session.info.spec.max_message_bytes as usize {
             return Err(Rejection::TooLarge);
         }
@@ -359,8 +371,9 @@ impl Sender {
         self.update_session(context, now_ns, flow);
     }
 
-    /// Ends the session on a circuit that the planners do not list, unless a home has it again.
-    pub(crate) fn handle_unlisted_circuit(&mut self, context: &mut Context, flow: FlowId) {
+    /// Ends the session on a flow that the planners do not list, unless a home has it again. The
+    /// answer to this core's own close reports the end instead.
+    pub(crate) fn handle_unlisted_flow(&mut self, context: &mut Context, flow: FlowId) {
         if self
             .sessions
             .get(&flow)
@@ -458,29 +471,37 @@ impl Sender {
     fn update_session(&mut self, context: &mut Context, now_ns: u64, flow: FlowId) {
         self.advance_succession(context, now_ns, flow);
         let Some(session) = self.sessions.get_mut(&flow) else { return };
-        if session.is_closed(context) {
-            // The answer to this core's own close reports the end.
-            if !session.is_closing {
-                self.end_closed_session(context, flow);
+        if matches!(session.phase, Phase::Fenced) {
+            if session.is_probably_closed(context) && !session.is_closing {
+                self.release_session(context, flow);
             }
             return;
         }
-        if matches!(session.phase, Phase::Fenced) {
+        if session.is_probably_closed(context) && session.is_closing {
             return;
         }
         session.repeat_unanswered_claim(context);
         let (is_removed, required_home) =
             (session.is_removed(context), session.find_required_home(context));
-        if !is_removed && required_home.is_none() {
+        let needs_claim: [_; MAX_HOME_COUNT] = std::array::from_fn(|index| {
+            session.is_removed_at(index) || required_home == Some(index)
+        });
+        if !is_removed && !needs_claim.contains(&true) {
             session.next_retry_ns = None;
         } else if session.next_retry_ns.is_none() {
             session.next_retry_ns = Some(now_ns + FIRST_RETRY_DELAY_NS);
         } else if session.next_retry_ns <= Some(now_ns) {
-            self.removed_circuits.extend(is_removed.then_some(flow));
-            if let Some((home_index, offset)) = required_home {
+            self.removed_flows.extend(is_removed.then(|| (flow, session.info.clone())));
+            for (home_index, offset) in context.iter_attached().filter(|home| needs_claim[home.0]) {
                 session.send_claim(context, home_index, offset);
             }
             session.next_retry_ns = Some(now_ns + RETRY_INTERVAL_NS);
+        }
+        let is_probably_closed = session.is_probably_closed(context);
+        if !std::mem::replace(&mut session.was_probably_closed, is_probably_closed)
+            && is_probably_closed
+        {
+            self.removed_flows.insert(flow, session.info.clone());
         }
         self.retries.extend(session.next_retry_ns.map(|retry_ns| (retry_ns, flow)));
         let is_starting = matches!(session.phase, Phase::Starting { .. });

@@ -70,6 +70,8 @@ pub(super) struct Session {
     fenced_ns: u64,
     /// Set during a fault: the time of the next request that it calls for.
     pub next_retry_ns: Option<u64>,
+    /// The latest result of [`Self::is_probably_closed`]. The planners are asked at once when it turns true.
+    pub was_probably_closed: bool,
     /// Whether this core's close of the flow awaits its answer.
     pub is_closing: bool,
     /// The time after which no message of an earlier session can be delivered.
@@ -150,6 +152,7 @@ impl Session {
             awaits_forwarding: false,
             fenced_ns: 0,
             next_retry_ns: None,
+            was_probably_closed: false,
             is_closing: false,
             drained_ns: now_ns,
             started_ns: now_ns,
@@ -287,9 +290,9 @@ impl Session {
     }
 
     /// Returns the only home that the client reaches, if the flow has no protection and must be moved there.
-    pub(crate) fn find_required_home(&self, context: &Context) -> Option<(usize, ClockOffset)> {
+    pub(crate) fn find_required_home(&self, context: &Context) -> Option<usize> {
         let needs_request = |health: &RouteHealth| health.local_route_counts.contains(&0);
-        context.iter_attached().find(|&(home_index, _)| {
+        context.iter_attached().map(|(index, _)| index).find(|&home_index| {
             self.info.spec.protection == Protection::None
                 && context.is_sole_home(home_index)
                 && self.get_health(context, home_index).is_some_and(needs_request)
@@ -297,16 +300,32 @@ impl Session {
     }
 
     /// Returns whether no home has the flow, or it is no circuit and [`Self::is_removed`].
-    pub(crate) fn is_closed(&self, context: &Context) -> bool {
-        (0..context.homes.len()).all(|index| self.is_absent(index))
+    pub(crate) fn is_probably_closed(&self, context: &Context) -> bool {
+        self.is_absent_at_all_homes(context)
             || !self.info.flow.is_circuit() && self.is_removed(context)
     }
 
-    /// Returns whether one home has removed the flow, and the other has no route for it. A change of
-    /// homes can do that to a circuit that is still open.
+    /// Returns whether no home has the flow, or one has removed it and the other has no route for it.
+    /// A change of homes can do that to a flow that is still open, so only the ledger ends a session.
     pub(crate) fn is_removed(&self, context: &Context) -> bool {
-        (0..MAX_HOME_COUNT).any(|index| self.is_absent(index) && self.was_installed[index])
-            && self.compute_health(context).state == FlowState::Down
+        self.is_absent_at_all_homes(context)
+            || (0..MAX_HOME_COUNT).any(|index| self.is_removed_at(index))
+                && self.compute_health(context).state == FlowState::Down
+    }
+
+    /// Returns whether a home has had the flow and lacks it. It then deletes the claim with the flow.
+    pub(crate) fn is_removed_at(&self, home_index: usize) -> bool {
+        self.is_absent(home_index) && self.was_installed[home_index]
+    }
+
+    /// Returns whether a home is attached, and each such home would reject a message as `NotOpen`.
+    pub(crate) fn is_absent_at_attached_homes(&self, context: &Context) -> bool {
+        (0..MAX_HOME_COUNT).any(|index| self.is_absent(index))
+            && context.iter_attached().all(|(index, _)| self.is_absent(index))
+    }
+
+    fn is_absent_at_all_homes(&self, context: &Context) -> bool {
+        (0..context.homes.len()).all(|index| self.is_absent(index))
     }
 
     fn is_absent(&self, home_index: usize) -> bool {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use flatwire_admission::SoleHome;
-use flatwire_control::messages::{MAX_PAGE_FLOW_COUNT, Operation, OperationResult};
+use flatwire_control::messages::{
+    MAX_PAGE_FLOW_COUNT, MAX_SOURCE_FLOW_COUNT, Operation, OperationResult,
+};
 use flatwire_model::{
     EndpointId, FlowChange, FlowId, FlowPut, FlowSpec, Grant, Refusal, RelayId, validate_name,
 };
@@ -202,6 +204,10 @@ impl Leader {
             return self.propose_write(key, revision, None);
         };
         let verdict = check_request(context.state, &key.1, &spec, closed_flow)
+            .and_then(|()| match closed_flow {
+                None => self.check_flow_count(context, key.0),
+                Some(_) => Ok(()),
+            })
             .and_then(|()| match is_declined {
                 true => Err(create_frame_refusal(context.state, requester.relay)),
                 false => Ok(()),
@@ -218,6 +224,20 @@ impl Leader {
             context,
             QueuedOpen { name, spec, sole_homes, arrival_ns, has_moved_flows: false },
         );
+    }
+
+    /// Refuses a pending open of `source` if its open flows and pending opens exceed the limit.
+    fn check_flow_count(&self, context: &Context, source: EndpointId) -> Result<(), Refusal> {
+        let free_count =
+            MAX_SOURCE_FLOW_COUNT.saturating_sub(context.state.count_source_flows(source));
+        let mut opens = (self.pending_writes.iter())
+            .filter(|(key, write)| key.0 == source && write.closed_flow.is_none());
+        if self.pending_writes.len() <= free_count || opens.nth(free_count).is_none() {
+            return Ok(());
+        }
+        Err(Refusal::InvalidRequest(format!(
+            "an endpoint can be the source of at most {MAX_SOURCE_FLOW_COUNT} flows"
+        )))
     }
 
     /// Proposes the pending write of `key`.

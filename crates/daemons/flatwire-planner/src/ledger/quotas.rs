@@ -45,6 +45,11 @@ fn iter_online_grants<'a>(
 }
 
 impl LedgerState {
+    /// Counts the open flows of all classes from `source`.
+    pub(crate) fn count_source_flows(&self, source: EndpointId) -> usize {
+        FlowClass::ALL.iter().filter_map(|&class| self.open_flow_counts.get(&(source, class))).sum()
+    }
+
     /// Returns the online flows in `scope` that are past a `max_flows` of `next`, each with its `source/name`.
     /// Circuits count first, and then the oldest flows. Unless `is_forced`, such a flow is a refusal.
     pub(crate) fn check_flow_counts(

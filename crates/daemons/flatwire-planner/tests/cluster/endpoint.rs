@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, OperationResult, OperationToken};
 use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
-use flatwire_flow::api::ClientRequest;
+use flatwire_flow::api::{ClientRequest, RequestId};
 use flatwire_flow::{EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput, OperationError};
 use flatwire_model::{FlowClass, FlowId, FlowSpec, NS_PER_MS, NS_PER_S, Protection, RelayId};
 
@@ -29,14 +29,18 @@ pub(crate) struct TestEndpoint {
     pub homes: [Home; 2],
     /// The destination of the next open.
     pub destination: String,
-    core: EndpointCore,
+    pub core: EndpointCore,
 }
 
 impl TestEndpoint {
     /// Starts a cluster in which the endpoint has a quota of one flow.
     pub(crate) async fn start(seed: u64) -> Self {
+        Self::start_with_quota(seed, Some(1)).await
+    }
+
+    pub(crate) async fn start_with_quota(seed: u64, max_flows: Option<u32>) -> Self {
         let mut network = create_network(3, 64);
-        network.policy.rules[0].max_flows = Some(1);
+        network.policy.rules[0].max_flows = max_flows;
         network.endpoints[INGRESS.to_index()].home_relays = HOME_RELAYS.into();
         let cluster = Cluster::start(network, seed).await;
         let now_ns = cluster.get_now_ns();
@@ -76,7 +80,7 @@ impl TestEndpoint {
         self.wait_for_open().await
     }
 
-    pub(crate) fn start_open(&mut self, name: &str) {
+    pub(crate) fn start_open(&mut self, name: &str) -> RequestId {
         let spec = FlowSpec {
             source: format!("e{}", INGRESS.0),
             destinations: vec![self.destination.clone()],
@@ -87,7 +91,7 @@ impl TestEndpoint {
             message_interval_ns: NS_PER_S,
             protection: Protection::Full,
         };
-        self.core.reserve_flow(self.cluster.get_now_ns(), name.into(), spec);
+        self.core.reserve_flow(self.cluster.get_now_ns(), name.into(), spec)
     }
 
     pub(crate) async fn wait_for_open(&mut self) -> Result<FlowId, OperationError> {

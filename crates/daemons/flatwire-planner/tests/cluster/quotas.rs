@@ -1,7 +1,7 @@
 //! Changes of `max_flows` beside circuits, and across a restore.
 
 use flatwire_config::SecretKey;
-use flatwire_control::messages::OperationResult;
+use flatwire_control::messages::{MAX_SOURCE_FLOW_COUNT, OperationResult};
 use flatwire_control::operator::OperatorReply;
 use flatwire_model::{
     EndpointId, FlowClass, FlowRule, FlowSpec, NamePattern, Network, Protection, Refusal, RelayId,
@@ -111,4 +111,31 @@ async fn restore_keeps_every_flow_and_admits_none_past_a_lowered_max_flows() {
         }
         expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("d", spec)).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_opens_do_not_exceed_the_limit_of_an_endpoint() {
+    let mut network = create_network(1, 64);
+    network.endpoints[EGRESS.to_index()].home_relays = vec![INGRESS];
+    let mut cluster = Cluster::start(network, 1).await;
+    let spec = FlowSpec {
+        deadline_ns: 4 * flatwire_model::NS_PER_S,
+        protection: Protection::None,
+        ..create_spec(FlowClass::Alarm)
+    };
+    let mut refusals = Vec::new();
+    for indices in Vec::from_iter(0..MAX_SOURCE_FLOW_COUNT + 5).chunks(3_000) {
+        let create_open = |index| create_open_with_spec(&format!("{index}"), spec.clone());
+        let results = cluster.run_operations(indices.iter().map(create_open)).await;
+        refusals.extend(results.into_iter().filter_map(|result| match result {
+            OperationResult::Granted(_) => None,
+            result => Some(result),
+        }));
+    }
+    let cause = "an endpoint can be the source of at most 131072 flows";
+    assert_eq!(
+        refusals.first(),
+        Some(&OperationResult::Refused(Refusal::InvalidRequest(cause.into())))
+    );
+    assert_eq!(refusals.len(), 5);
 }

@@ -1,8 +1,10 @@
 //! An open or close takes effect at most once, and not after an answer that has cancelled it.
 
+use std::collections::BTreeMap;
+
 use flatwire_control::messages::{Operation, OperationResult};
-use flatwire_flow::OperationError;
 use flatwire_flow::api::{ClientRequest, FlowOperation, RequestId};
+use flatwire_flow::{EndpointEvent, OperationError};
 use flatwire_model::{
     ExpectedRevision, FlowChange, FlowClass, FlowId, FlowPut, FlowSpec, NS_PER_MS, NodeId,
     Protection, RelayId,
@@ -200,6 +202,49 @@ async fn requests_of_a_nearer_process_for_other_names_starve_no_open() {
     cluster.assert_converged([flow]).await;
 }
 
+/// Starts an open each 40 ms, through an outage of the planners that outlasts the client's timeout. The
+/// application follows each `Pending` with the same open, or else with that of a new name.
+async fn open_through_outage(is_repeated: bool) {
+    const OPEN_COUNT: usize = 375;
+    let mut endpoint = TestEndpoint::start_with_quota(3, None).await;
+    let planners = endpoint.cluster.list_planners();
+    endpoint.cluster.planner_delays_ms.extend(planners.iter().map(|&planner| (planner, 20)));
+    endpoint.cluster.partitioned.extend(planners.into_iter().map(NodeId::Planner));
+    let (mut names, mut granted_count) = (BTreeMap::new(), 0);
+    for time_ms in 0..24_000 {
+        if time_ms % 40 == 0 && time_ms / 40 < OPEN_COUNT {
+            let name = format!("flow-{time_ms}");
+            names.insert(endpoint.start_open(&name), name);
+        }
+        if time_ms == 17_000 {
+            endpoint.cluster.partitioned.clear();
+        }
+        endpoint.advance_time(1).await;
+        while let Some(event) = endpoint.core.poll_event() {
+            let EndpointEvent::Opened { request, result } = event else { continue };
+            let name = names.remove(&request).unwrap();
+            if result == Err(OperationError::Pending) {
+                let name = if is_repeated { name } else { format!("{name}-again") };
+                names.insert(endpoint.start_open(&name), name);
+            } else {
+                result.unwrap();
+                granted_count += 1;
+            }
+        }
+    }
+    assert_eq!(granted_count, OPEN_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_opens_are_granted_after_an_outage() {
+    open_through_outage(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancellations_of_abandoned_opens_starve_no_other() {
+    open_through_outage(false).await;
+}
+
 /// Runs `operation` for a client whose attempts take `delay_ms` to reach its relay, while another process
 /// repeats `create_competitor` without a pause. It makes at most `attempt_count` attempts.
 async fn run_with_competitor(
@@ -235,7 +280,7 @@ async fn requests_of_a_nearer_process_for_the_same_name_starve_no_change() {
         let spec = FlowSpec { deadline_ns, ..create_spec(FlowClass::Trip) };
         create_put(spec.source, "a", FlowChange::Replace(spec))
     };
-    for delay_ms in [1, 20, 43, 600] {
+    for delay_ms in [1, 20, 43, 600, 1_500] {
         println!("delay_ms {delay_ms}");
         let (mut cluster, limits) = (start_cluster(5).await, (delay_ms, 4));
         cluster.advance_time(3_000).await;
@@ -253,6 +298,17 @@ async fn requests_of_a_nearer_process_for_the_same_name_starve_no_change() {
                 .await;
         assert_eq!(result, OperationResult::Closed { was_open: true });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nearer_process_that_repeats_the_same_refused_change_starves_no_request() {
+    let create_refused_open =
+        || create_open_with_spec("a", FlowSpec { deadline_ns: 1, ..create_spec(FlowClass::Trip) });
+    let mut cluster = start_cluster(5).await;
+    let result =
+        run_with_competitor(&mut cluster, create_refused_open(), (200, 4), create_refused_open)
+            .await;
+    assert!(matches!(result, OperationResult::Refused(_)), "{result:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -101,6 +101,8 @@ pub(crate) struct Harness {
     pub operations: Vec<(usize, Operation)>,
     /// The planner's next results, last first.
     pub scripted_results: Vec<OperationResult>,
+    /// If set, the answer to every list, which then takes none of `scripted_results`.
+    pub listed_grants: Option<Vec<Arc<Grant>>>,
     /// Whether operations get no result at all.
     pub is_planner_silent: bool,
     /// Events for connections that belong to no client.
@@ -140,6 +142,7 @@ impl Harness {
             copies: Vec::new(),
             operations: Vec::new(),
             scripted_results: Vec::new(),
+            listed_grants: None,
             is_planner_silent: false,
             unrouted_events: Vec::new(),
             has_wall_clock: false,

@@ -142,12 +142,21 @@ impl Harness {
                 self.operations.push((index, operation))
             }
             EdgeOutput::Operation { token, operation } => {
-                let result = self.scripted_results.pop().unwrap_or(match operation {
-                    Operation::Put { ref put, .. } if put.change.get_spec().is_some() => {
-                        OperationResult::Granted(FLOW)
+                let is_list = matches!(operation, Operation::List { .. });
+                let list = self.listed_grants.clone().filter(|_| is_list).map(|grants| {
+                    OperationResult::Listed {
+                        grants,
+                        has_more: false,
+                        sole_homes: Default::default(),
                     }
-                    _ => OperationResult::Pending,
                 });
+                let result =
+                    list.or_else(|| self.scripted_results.pop()).unwrap_or(match operation {
+                        Operation::Put { ref put, .. } if put.change.get_spec().is_some() => {
+                            OperationResult::Granted(FLOW)
+                        }
+                        _ => OperationResult::Pending,
+                    });
                 self.operations.push((index, operation));
                 self.queue_input(
                     index,

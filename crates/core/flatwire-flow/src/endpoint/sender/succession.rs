@@ -117,7 +117,7 @@ impl Sender {
         let session = &self.sessions[&flow];
         let keeps_handles = |next| session.is_covered_by(&self.sessions[&next].info);
         match session.successor {
-            Some(next) if session.is_closed(context) && keeps_handles(next) => {
+            Some(next) if session.is_probably_closed(context) && keeps_handles(next) => {
                 self.activate_session(context, now_ns, next)
             }
             Some(next) => self.update_session(context, now_ns, next),
