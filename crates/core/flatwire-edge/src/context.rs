@@ -127,9 +127,8 @@ impl Context {
 
     pub(crate) fn send_endpoint_key(&mut self, client: Client) {
         let other_home = self.find_other_home(client.endpoint).unwrap_or(self.relay);
-        let public_key = self.network.get_relay(other_home).public_key;
-        let name = &self.network.get_endpoint(client.endpoint).name;
-        if let Some(key) = self.endpoint_keys.derive_key(public_key, name) {
+        if let Some(key) = self.endpoint_keys.derive_key(&self.network, other_home, client.endpoint)
+        {
             self.send_event(client.connection, RelayEvent::EndpointKey(key));
         }
     }

@@ -13,8 +13,10 @@ const TAG_BYTES: usize = 32;
 const NONCE_BYTES: usize = 16;
 /// A datagram has one tag for each: the keys of two homes, and the one before a change.
 const MAX_KEY_COUNT: usize = 3;
-/// How long a key stays valid after the relays have replaced it.
+/// How long a datagram has a tag of a key that the relays have replaced, for a partner that lacks the new one.
 const KEY_OVERLAP: Duration = Duration::from_secs(60);
+/// How long such a key is accepted, which a revoked client may know. The partner asks for its key every 0.25 s.
+const ACCEPTANCE_OVERLAP: Duration = Duration::from_secs(1);
 /// How many of the latest nonces an echo may have.
 const MAX_ECHO_AGE: u64 = 25;
 
@@ -73,18 +75,26 @@ impl Authenticator {
         self.keys.retain(|(other, time)| *other != key && now - *time < KEY_OVERLAP);
         self.keys.insert(0, (key, now));
         self.keys.truncate(MAX_KEY_COUNT);
+        // A revoked client may have raised the accepted nonce above all of the partner's.
+        if self.common_key.is_some_and(|common| self.iter_accepted_keys().all(|key| *key != common))
+        {
+            (self.accepted_nonce, self.common_key) = (None, None);
+        }
     }
 
-    fn iter_keys(&self) -> impl Iterator<Item = hmac::Key> {
-        self.keys.iter().map(|(key, _)| hmac::Key::new(hmac::HMAC_SHA256, key))
+    fn iter_accepted_keys(&self) -> impl Iterator<Item = &Key> {
+        let is_accepted = |(_, time): &&(Key, Instant)| self.keys[0].1 - *time < ACCEPTANCE_OVERLAP;
+        self.keys.iter().filter(is_accepted).map(|(key, _)| key)
     }
 
     pub(crate) fn seal_datagram(&mut self, payload: &[u8]) -> Vec<u8> {
         (self.nonce, self.has_accepted) = (self.nonce + 1, false);
         let content = [payload, &self.nonce.to_be_bytes(), &self.echo.to_be_bytes()].concat();
         let mut tags = [[0; TAG_BYTES]; MAX_KEY_COUNT];
-        for (tag, key) in tags.iter_mut().zip(self.iter_keys()) {
-            tag.copy_from_slice(hmac::sign(&key, &content).as_ref());
+        for (tag, (key, _)) in tags.iter_mut().zip(&self.keys) {
+            tag.copy_from_slice(
+                hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &content).as_ref(),
+            );
         }
         [&content, tags.as_flattened()].concat()
     }
@@ -129,7 +139,7 @@ impl Authenticator {
     /// Reverses the partner's [`Self::encrypt_state`].
     pub(crate) fn decrypt_state(&self, bytes: &[u8]) -> Option<Vec<u8>> {
         let (ciphertext, &nonce) = bytes.split_last_chunk()?;
-        self.keys.iter().find_map(|(key, _)| {
+        self.iter_accepted_keys().find_map(|key| {
             let (mut state, nonce) =
                 (ciphertext.to_vec(), aead::Nonce::assume_unique_for_key(nonce));
             let length =
@@ -142,17 +152,13 @@ impl Authenticator {
     /// Returns the key, the payload, the nonce and the echo if any tag is valid.
     fn verify_datagram<'a>(&self, datagram: &'a [u8]) -> Option<(Key, &'a [u8], Nonce, Nonce)> {
         let (content, tags) = datagram.split_last_chunk::<{ MAX_KEY_COUNT * TAG_BYTES }>()?;
-        let key_index = self.iter_keys().position(|key| {
+        let key = self.iter_accepted_keys().find(|&key| {
+            let key = hmac::Key::new(hmac::HMAC_SHA256, key);
             tags.chunks(TAG_BYTES).any(|tag| hmac::verify(&key, content, tag).is_ok())
         })?;
         let (rest, &echo) = content.split_last_chunk::<NONCE_BYTES>()?;
         let (payload, &nonce) = rest.split_last_chunk::<NONCE_BYTES>()?;
-        Some((
-            self.keys[key_index].0,
-            payload,
-            Nonce::from_be_bytes(nonce),
-            Nonce::from_be_bytes(echo),
-        ))
+        Some((*key, payload, Nonce::from_be_bytes(nonce), Nonce::from_be_bytes(echo)))
     }
 }
 
@@ -216,7 +222,21 @@ mod tests {
         first.add_key(start, [2; 32]);
         assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Ok(ACTIVE));
         assert_eq!(second.open_datagram(&first.seal_datagram(ACTIVE)), Ok(ACTIVE));
-        first.add_key(start + KEY_OVERLAP, [2; 32]);
+        first.add_key(start + Duration::from_secs(1), [2; 32]);
         assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Err(Invalid));
+        assert_eq!(first.decrypt_state(&second.encrypt_state(vec![1]).unwrap()), None);
+        assert_eq!(second.open_datagram(&first.seal_datagram(ACTIVE)), Ok(ACTIVE));
+    }
+
+    #[test]
+    fn nonce_of_a_replaced_key_does_not_block_the_partner() {
+        let (mut first, mut second) = create_pair();
+        assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Ok(ACTIVE));
+        let mut revoked = create_authenticator(1, 2);
+        revoked.nonce += 1 << 60;
+        assert_eq!(first.open_datagram(&revoked.seal_datagram(ACTIVE)), Ok(ACTIVE));
+        let now = Instant::now() + ACCEPTANCE_OVERLAP;
+        [&mut first, &mut second].into_iter().for_each(|gateway| gateway.add_key(now, [2; 32]));
+        assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Ok(ACTIVE));
     }
 }

@@ -285,6 +285,7 @@ impl Edge {
         self.context.slot_times =
             flatwire_model::TimeGrid::from_slots(&network, self.context.relay);
         self.context.network = network;
+        self.context.endpoint_keys.clear_keys();
         self.context.reachable_relays = None;
         self.egress.handle_network(&self.context, now_ns);
         self.ingress.rebuild_routes(&self.context);

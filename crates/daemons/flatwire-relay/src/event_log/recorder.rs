@@ -56,6 +56,8 @@ struct Client {
     is_gateway: bool,
     /// The flow name of each unanswered `Open`.
     opens: BTreeMap<RequestId, String>,
+    /// When another session took each flow that this client has not claimed again.
+    fence_times_ns: BTreeMap<FlowId, u64>,
 }
 
 pub(crate) struct Recorder {
@@ -203,6 +205,7 @@ impl Recorder {
                     reports_outcomes: *confirms_pauses,
                     is_gateway: *is_gateway,
                     opens: BTreeMap::new(),
+                    fence_times_ns: BTreeMap::new(),
                 });
                 self.clients.extend(client.map(|client| (connection, client)));
             }
@@ -215,7 +218,10 @@ impl Recorder {
             (ClientRequest::Send(message), Some(&mut Client { endpoint, is_gateway, .. })) => {
                 let key = (message.flow, message.sequence);
                 match self.find_outgoing_grant(endpoint, message.flow) {
-                    Some(grant) if self.is_probe(is_gateway, &message.payload) => {
+                    Some(grant)
+                        if self.is_probe(is_gateway, &message.payload)
+                            || self.is_for_partner(connection, message.flow, message.origin_ns) =>
+                    {
                         self.submitted_probes.insert(key, now_ns + grant.bound_ns);
                     }
                     Some(grant) => {
@@ -234,6 +240,7 @@ impl Recorder {
             ) => {
                 if let Some(grant) = self.find_outgoing_grant(endpoint, *flow)
                     && !self.is_probe(is_gateway, payload)
+                    && !self.is_for_partner(connection, *flow, *origin_ns)
                 {
                     let trip =
                         self.classify_trip(Trip::new(now_ns, grant, *origin_ns, payload), None);
@@ -266,6 +273,15 @@ impl Recorder {
         }
     }
 
+    /// Returns whether a gateway has read a packet that arrived after its partner took `flow`, as
+    /// after a stall. The partner has read it too, so it is not this client's trip.
+    fn is_for_partner(&self, connection: ConnectionId, flow: FlowId, origin_ns: u64) -> bool {
+        self.clients.get(&connection).is_some_and(|client| {
+            client.is_gateway
+                && client.fence_times_ns.get(&flow).is_some_and(|&time_ns| origin_ns >= time_ns)
+        })
+    }
+
     pub(crate) fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.clients.remove(&connection);
     }
@@ -284,6 +300,16 @@ impl Recorder {
                 self.handle_answer(now_ns, connection, flow, sequence, Err(rejection))
             }
             RelayEvent::Receipt { .. } => self.handle_receipt(now_ns, event),
+            RelayEvent::SenderFenced { flow, .. } => {
+                if let Some(client) = self.clients.get_mut(&connection) {
+                    client.fence_times_ns.entry(flow).or_insert(now_ns);
+                }
+            }
+            RelayEvent::Claimed { flow, .. } => {
+                if let Some(client) = self.clients.get_mut(&connection) {
+                    client.fence_times_ns.remove(&flow);
+                }
+            }
             RelayEvent::Deliver(ref message) => {
                 if let Some(grant) = self.find_trip_grant(message.flow)
                     && let Some(&Client { endpoint, is_gateway, .. }) =

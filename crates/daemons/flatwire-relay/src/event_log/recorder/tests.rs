@@ -156,6 +156,27 @@ fn only_the_probes_of_a_gateway_have_no_rows() {
 }
 
 #[test]
+fn fenced_gateway_fails_only_the_trips_from_before_the_fence() {
+    for (is_gateway, expected_count) in [(true, 1), (false, 3)] {
+        let mut recorder = create_recorder();
+        recorder.clients.values_mut().for_each(|client| client.is_gateway = is_gateway);
+        let (flow, rival) = (FLOW, Default::default());
+        recorder.handle_event(10, SENDER, &RelayEvent::SenderFenced { flow, rival });
+        for origin_ns in [9, 11] {
+            let (payload, rejection) = (Default::default(), Rejection::Expired);
+            let report = ClientRequest::ReportRejection { flow, origin_ns, payload, rejection };
+            recorder.handle_request(20, SENDER, &report);
+        }
+        let message = Message { flow, sequence: 1, origin_ns: 19, ..Message::default() };
+        recorder.handle_request(20, SENDER, &ClientRequest::Send(message));
+        let rejection = Rejection::Fenced;
+        recorder.handle_event(20, SENDER, &RelayEvent::Rejected { flow, sequence: 1, rejection });
+        count_outcomes(&mut recorder);
+        assert_eq!(take_rows(&recorder, EventStream::Trips).len(), expected_count);
+    }
+}
+
+#[test]
 fn failed_trips_are_counted_until_the_window_ends() {
     let mut recorder = create_recorder();
     let (flow, payload, rejection) = (FLOW, Default::default(), Rejection::Expired);
