@@ -1,6 +1,6 @@
 //! The capacity that a flow keeps while a leg has less protection than it had.
 //!
-//! A leg uses its present routes, its claimed ones, or those that it plans to have after a hold time,
+//! A leg uses its present routes, its claimed ones, or a set on the way from one to the other,
 //! and never two of these sets at once. So on each link and for each window length it takes the largest
 //! of their demands, not the sum. The ledger books the excess of that over the flow's booked routes.
 
@@ -62,6 +62,23 @@ struct LegRoutes {
     present: Vec<Route>,
     claimed: Vec<Route>,
     planned: Vec<Route>,
+    /// A present route and a claimed one, with which the leg can return without an interruption.
+    transitional: Vec<Route>,
+}
+
+impl LegRoutes {
+    fn list_sets(&self) -> [&[Route]; 4] {
+        [&self.present, &self.claimed, &self.planned, &self.transitional]
+    }
+
+    /// Iterates over the candidates for `transitional`. A leg that still has a claimed route needs none.
+    fn iter_transitions(&self) -> impl Iterator<Item = Vec<Route>> {
+        let has_claimed_route = self.present.iter().any(|route| self.claimed.contains(route));
+        let present = self.present.iter().filter(move |_| !has_claimed_route);
+        present.flat_map(|route| {
+            self.claimed.iter().map(|claimed| vec![route.clone(), claimed.clone()])
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,8 +98,8 @@ impl Claim {
     /// Lists the claimed and planned routes that are not booked.
     fn list_unbooked_routes(&self) -> Vec<&Route> {
         let routes = self.legs.iter().flat_map(|leg| {
-            let mut union = Vec::from_iter(&leg.present);
-            for routes in [&leg.claimed, &leg.planned] {
+            let mut union = Vec::new();
+            for routes in leg.list_sets() {
                 union.extend(subtract_multiset(routes, union.clone()));
             }
             union
@@ -103,22 +120,21 @@ impl Claim {
 
     fn compute_link_excess(&self, direction: DirectedLinkId) -> DemandSum {
         let needed = self.legs.iter().fold(DemandSum::ZERO, |sum, leg| {
-            let [present, claimed, planned] = [&leg.present, &leg.claimed, &leg.planned]
-                .map(|routes| self.sum_demands(routes, direction));
-            sum.add(&present.max(&claimed).max(&planned))
+            let demands =
+                leg.list_sets().into_iter().map(|routes| self.sum_demands(routes, direction));
+            sum.add(&demands.fold(DemandSum::ZERO, |max, demand| max.max(&demand)))
         });
         needed.saturating_sub(&self.sum_demands(&self.booked, direction))
     }
 
     /// Returns how many more routes than the booked ones may start or end at `relay`.
     fn count_excess_ends(&self, relay: RelayId) -> usize {
-        let count_ends = |routes: &Vec<Route>| {
+        let count_ends = |routes: &[Route]| {
             let ends = routes.iter().flat_map(|route| [route.ingress, route.egress]);
             ends.filter(|&end| end == relay).count()
         };
-        let legs = self.legs.iter().map(|leg| {
-            count_ends(&leg.present).max(count_ends(&leg.claimed)).max(count_ends(&leg.planned))
-        });
+        let legs =
+            self.legs.iter().filter_map(|leg| leg.list_sets().map(count_ends).into_iter().max());
         legs.sum::<usize>().saturating_sub(count_ends(&self.booked))
     }
 }
@@ -141,21 +157,39 @@ impl Ledger {
         booked: Vec<Route>,
         keeps_deferred_routes: bool,
     ) -> bool {
-        let (mut claim, previous) = (Claim::new(grant, booked), self.claims.get(&grant.flow));
+        let (mut claim, previous) =
+            (Claim::new(grant, booked), self.claims.get(&grant.flow).cloned());
         for (index, leg) in claim.legs.iter_mut().enumerate() {
             leg.claimed = claimed.get(index).cloned().unwrap_or_default();
-            if let Some(previous) = previous.filter(|_| keeps_deferred_routes) {
+            if let Some(previous) = previous.as_ref().filter(|_| keeps_deferred_routes) {
                 leg.planned.clone_from(&previous.legs[index].planned);
             }
         }
-        let is_needed =
-            claim.legs.iter().any(|leg| !leg.claimed.is_empty() || !leg.planned.is_empty());
-        self.replace_claim(grant.flow, is_needed.then_some(claim))
+        let had_excess = self.release_claim(grant.flow);
+        if claim.legs.iter().all(|leg| leg.claimed.is_empty() && leg.planned.is_empty()) {
+            return had_excess;
+        }
+        for index in 0..claim.legs.len() {
+            let transitions = Vec::from_iter(claim.legs[index].iter_transitions());
+            let fits = |routes: &Vec<Route>| {
+                let mut candidate = claim.clone();
+                candidate.legs[index].transitional.clone_from(routes);
+                self.change_excess(&candidate, Change::Add);
+                let is_covered = self.check_supply(routes).is_ok();
+                self.change_excess(&candidate, Change::Subtract);
+                is_covered
+            };
+            claim.legs[index].transitional = transitions.into_iter().find(fits).unwrap_or_default();
+        }
+        let is_changed = previous.as_deref() != Some(&claim);
+        self.insert_claim(grant.flow, claim);
+        had_excess && is_changed
     }
 
     /// Frees the capacity that is kept for `flow`. Returns whether there was any.
     pub fn release_claim(&mut self, flow: FlowId) -> bool {
-        self.replace_claim(flow, None)
+        let claim = self.has_claim(flow).then(|| Arc::make_mut(&mut self.claims).remove(&flow));
+        claim.flatten().is_some_and(|claim| self.change_excess(&claim, Change::Subtract))
     }
 
     /// Frees the capacity that is kept for any flow.
@@ -194,7 +228,7 @@ impl Ledger {
         let mut remainder = Claim::clone(&claim);
         for (_, leg) in remainder.legs.iter_mut().enumerate().filter(|(index, _)| is_freed(*index))
         {
-            (leg.claimed, leg.planned) = (Vec::new(), Vec::new());
+            *leg = LegRoutes { present: std::mem::take(&mut leg.present), ..LegRoutes::default() };
         }
         self.change_excess(&claim, Change::Subtract);
         self.change_excess(&remainder, Change::Add);
@@ -230,27 +264,19 @@ impl Ledger {
             claim.legs.iter_mut().enumerate().filter(|(index, _)| is_changed(*index))
         {
             leg.present.clone_from(&repair.legs[index].routes);
+            leg.transitional.clear();
             let deferred = repair.deferred.iter().filter(|(leg_index, _)| *leg_index == index);
             leg.planned =
                 leg.present.iter().chain(deferred.map(|(_, route)| route)).cloned().collect();
         }
-        self.replace_claim(grant.flow, Some(claim));
+        self.release_claim(grant.flow);
+        self.insert_claim(grant.flow, claim);
         Ok(())
     }
 
-    /// Returns whether that has changed a claim with an excess.
-    fn replace_claim(&mut self, flow: FlowId, claim: Option<Claim>) -> bool {
-        if self.claims.get(&flow).map(Arc::as_ref) == claim.as_ref() {
-            return false;
-        }
-        let previous = Arc::make_mut(&mut self.claims).remove(&flow);
-        let had_excess =
-            previous.is_some_and(|previous| self.change_excess(&previous, Change::Subtract));
-        if let Some(claim) = claim {
-            self.change_excess(&claim, Change::Add);
-            Arc::make_mut(&mut self.claims).insert(flow, Arc::new(claim));
-        }
-        had_excess
+    fn insert_claim(&mut self, flow: FlowId, claim: Claim) {
+        self.change_excess(&claim, Change::Add);
+        Arc::make_mut(&mut self.claims).insert(flow, Arc::new(claim));
     }
 
     /// Returns whether `claim` has an excess. That is computed for each change, since it is larger than the routes.

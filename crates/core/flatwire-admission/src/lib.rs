@@ -62,7 +62,8 @@ pub use plan::{
 pub use repair::client_homes::{ClientHomes, SoleHome};
 pub use repair::home_move::find_home_move;
 pub use repair::{
-    Repair, find_repair, find_repair_for_clients, has_idle_repair, needs_client_homes, needs_repair,
+    Repair, find_idle_repair, find_repair, find_repair_for_clients, needs_client_homes,
+    needs_repair,
 };
 pub use search::reuse::reuse_routes;
 pub use search::{

@@ -196,10 +196,10 @@ pub fn find_repair_for_clients(
     search_repair(View::new(ledger, outages, share), grant, clients)
 }
 
-/// Returns whether `grant` has a repair on idle links. If not, no release of capacity can help it.
-pub fn has_idle_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> bool {
+/// Finds a repair of `grant` on idle links. Without one, no release of capacity can help it.
+pub fn find_idle_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
     let view = View::new(ledger, outages, Share::Whole).to_idle();
-    search_repair(view, grant, &ClientHomes::UNRESTRICTED).is_some()
+    search_repair(view, grant, &ClientHomes::UNRESTRICTED)
 }
 
 fn search_repair(mut view: View, grant: &Grant, clients: &ClientHomes) -> Option<Repair> {

@@ -30,6 +30,8 @@ pub struct Outages {
     pub directions: BTreeSet<DirectedLinkId>,
     /// The relays that left service so recently that they may only have stalled.
     pub recent_relays: BTreeSet<RelayId>,
+    /// The directions that have left service repeatedly, and will probably do so again.
+    pub flapping_directions: BTreeSet<DirectedLinkId>,
 }
 
 impl Outages {
@@ -44,6 +46,38 @@ impl Outages {
                     && !self.directions.contains(&hop.direction)
                     && is_relay_live(network.get_receiver(hop.direction))
             })
+    }
+
+    /// Returns the outages for a second search, if the `found` routes for `spec` cross a flapping link. They
+    /// include the flapping links, except those of the `present` routes and of a home that has no other.
+    pub fn exclude_flapping_links<'a>(
+        &self,
+        network: &Network,
+        spec: &FlowSpec,
+        present: &[Leg],
+        found: impl IntoIterator<Item = &'a Route>,
+    ) -> Option<Self> {
+        if self.flapping_directions.is_empty() {
+            return None;
+        }
+        let mut excluded = self.flapping_directions.clone();
+        let present_hops = present.iter().flat_map(|leg| &leg.routes).flat_map(Route::iter_hops);
+        let endpoints = spec.destinations.iter().chain([&spec.source]);
+        let homes = endpoints.flat_map(|&endpoint| &network.get_endpoint(endpoint).home_relays);
+        let is_unstable =
+            |port| self.flapping_directions.contains(port) || self.directions.contains(port);
+        let needed_ports = homes
+            .map(|&home| &network.get_relay(home).ports)
+            .filter(|ports| ports.iter().all(is_unstable));
+        for direction in
+            present_hops.map(|hop| hop.direction).chain(needed_ports.flatten().copied())
+        {
+            excluded.remove(&direction);
+            excluded.remove(&direction.to_reverse());
+        }
+        let mut hops = found.into_iter().flat_map(Route::iter_hops);
+        hops.any(|hop| excluded.contains(&hop.direction))
+            .then(|| Self { directions: &self.directions | &excluded, ..self.clone() })
     }
 
     /// Returns whether `route` works for `leg` of a flow of `spec`, and crosses nothing that is draining.

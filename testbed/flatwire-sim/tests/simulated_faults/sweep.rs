@@ -28,6 +28,12 @@ fn outages_on_full_links_end_with_every_flow_protected() {
         .for_each(|seed| assert_eq!(list_outage_failures(seed), [], "seed {seed}"));
 }
 
+/// In this seed, `trip11` gets a single route that shares a full link with each of its claimed routes.
+#[test]
+fn flow_returns_from_a_route_that_overlaps_both_claimed_ones() {
+    assert_eq!(list_outage_failures(64), []);
+}
+
 #[test]
 fn operator_actions_keep_every_promise_and_every_reported_state() {
     for seed in [13, 14, 29, 30] {

@@ -12,7 +12,7 @@ use crate::search::view::View;
 use crate::topology::Outages;
 
 /// Finds a route for as many legs of `grant` as fit, of those whose working routes do not serve
-/// `clients`. It replaces the route of an unprotected leg, and is the third of a protected one.
+/// `clients`. It is the third of a protected leg that has a pair, and otherwise replaces the leg's route.
 pub fn find_home_move(
     ledger: &Ledger,
     outages: &Outages,
@@ -26,13 +26,14 @@ pub fn find_home_move(
         let is_allowed = |ends| clients.allows_ends(spec, leg, ends);
         let is_unserved =
             !health.live.is_empty() && !health.live.iter().any(|route| is_allowed(get_ends(route)));
-        let search = |ends @ (ingress, egress)| match spec.protection {
-            Protection::None => {
-                let request = RouteRequest::new(&view, spec, leg.destination);
-                let request = request.with_ends(ingress, egress);
-                append_repaired_leg(&view, request, grant, leg, &health, &repair)
+        let search = |ends @ (ingress, egress)| {
+            if spec.protection != Protection::None && leg.routes.len() >= 2 {
+                return set_third_route(&view, grant, leg, ends, &repair);
             }
-            _ => set_third_route(&view, grant, leg, ends, &repair),
+            let single =
+                RouteRequest { route_count: 1, ..RouteRequest::new(&view, spec, leg.destination) };
+            let request = single.with_ends(ingress, egress);
+            append_repaired_leg(&view, request, grant, leg, &health, &repair)
         };
         let extended = (list_ends(network, outages, spec, leg).into_iter())
             .filter(|&ends| is_unserved && is_allowed(ends))

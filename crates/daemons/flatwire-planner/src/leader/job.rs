@@ -34,6 +34,8 @@ pub(crate) struct SearchJob {
     pub(super) released: Vec<Reservation>,
     /// Applied with `released`, so that no search sees the capacity of a claimed route as free.
     pub(super) claim_updates: Vec<ClaimUpdate>,
+    /// Booked only while the opens are searched, also if they do not fit.
+    pub(super) missing_routes: Vec<Reservation>,
     pub(super) outages: Arc<Outages>,
     /// Whether the ledger's room for planned replacements must be derived from `outages` again.
     pub(super) updates_reserves: bool,
@@ -80,6 +82,7 @@ impl SearchJob {
             mut ledger,
             released,
             claim_updates,
+            missing_routes,
             outages,
             updates_reserves,
             task_lists,
@@ -112,8 +115,18 @@ impl SearchJob {
                 }
                 _ => LIST_TIME_LIMIT,
             };
+            let missing_routes = if has_opens { &missing_routes[..] } else { &[] };
+            for Reservation { grant, routes } in missing_routes {
+                output
+                    .ledger
+                    .overbook_routes(&grant.spec, routes)
+                    .expect("a search has found these routes");
+            }
             let searched_count =
                 output.search_list(executor, is_parallel, &outages, &tasks, get_time_limit);
+            for Reservation { grant, routes } in missing_routes {
+                output.ledger.release_routes(&grant.spec, routes);
+            }
             output.skipped_tasks.extend(tasks.drain(searched_count..));
         }
         if let Some(task) = move_task {

@@ -347,6 +347,9 @@ impl Leader {
                         legs: repair.legs,
                     });
                 }
+                SearchResult::Unclaimed(missing) => {
+                    self.repairs.defer_unclaimed_flow(context, missing)
+                }
                 SearchResult::Unrepaired(grant, failure) => {
                     self.repairs.defer_flow(context, &grant, failure)
                 }

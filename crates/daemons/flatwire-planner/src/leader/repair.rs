@@ -21,6 +21,8 @@ use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
 /// How long after a change of the outages a flow with a failed route may wait for the homes of its clients.
 const REPAIR_ANSWER_TIMEOUT_NS: u64 = 75 * NS_PER_MS;
+/// Each job with opens books the missing routes of this many flows. The others follow as those are repaired.
+const MAX_MISSING_FLOW_COUNT: usize = 64;
 const MAX_JOB_REPAIR_COUNT: usize = 128;
 /// Most uncommitted repairs without precedence. More would queue ahead of the commits of new flows.
 const MAX_SHARED_REPAIR_COUNT: usize = 64;
@@ -33,10 +35,12 @@ pub(super) struct RepairQueue {
     /// The active flows that are degraded or down, whether or not a repair can help them.
     impaired: BTreeSet<FlowId>,
     settling: SettlingFlows,
-    /// The queued flows that get one search for a route to or from another home.
-    home_moves: BTreeMap<FlowId, SoleHome>,
+    /// The queued flows that get one search for a route to or from another home, with the report that asks for it.
+    home_moves: BTreeMap<FlowId, Option<SoleHome>>,
     /// The flows whose claim in the speculative ledger may be outdated.
     changed_claims: BTreeSet<FlowId>,
+    /// For each flow that lacks protection and has no claim, the routes that it would get on idle links.
+    missing_routes: BTreeMap<RepairKey, Reservation>,
     pub presence: PresenceCache,
     pub returning: ReturningCircuits,
     trip_priority: TripPriority,
@@ -58,6 +62,17 @@ fn count_live_routes(context: &Context, outages: &Outages, grant: &Grant) -> usi
 fn needs_new_routes(context: &Context, record: &FlowRecord) -> bool {
     record.phase == FlowPhase::Active
         && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
+}
+
+/// Returns whether a protected leg of `grant` has one working route, and an end with a second home.
+fn may_miss_sole_home(context: &Context, grant: &Grant) -> bool {
+    let network = context.state.get_network();
+    let is_dual_homed = |endpoint| network.get_endpoint(endpoint).home_relays.len() > 1;
+    grant.spec.protection != Protection::None
+        && grant.legs.iter().any(|leg| {
+            leg.routes.iter().filter(|route| context.is_in_service(route)).count() == 1
+                && (is_dual_homed(grant.spec.source) || is_dual_homed(leg.destination))
+        })
 }
 
 /// Returns the most uncommitted repairs beside which one of `class` may start. A link that is out of
@@ -95,6 +110,22 @@ impl RepairQueue {
             ClaimUpdate::new(state, flow, keeps_deferred_routes)
         };
         claiming.map(create_update).collect()
+    }
+
+    /// Like [`Self::defer_flow`]. New flows then leave the capacity for the `missing` routes.
+    pub(crate) fn defer_unclaimed_flow(&mut self, context: &Context, missing: Reservation) {
+        self.defer_flow(context, &missing.grant, RepairFailure::Capacity);
+        self.missing_routes.insert(create_repair_key(&missing.grant), missing);
+    }
+
+    /// Lists the missing routes of the most urgent flows that are still open and unchanged.
+    pub(crate) fn list_missing_routes(&mut self, context: &Context) -> Vec<Reservation> {
+        self.missing_routes.retain(|&(_, flow), missing| {
+            context.state.get_flow(flow).is_some_and(|record| {
+                record.phase == FlowPhase::Active && record.grant.version == missing.grant.version
+            })
+        });
+        self.missing_routes.values().take(MAX_MISSING_FLOW_COUNT).cloned().collect()
     }
 
     /// Records that the routes which are booked for `flow` have changed.
@@ -204,7 +235,7 @@ impl RepairQueue {
             )
             && !self.settling.is_settling(context, record)
         {
-            self.home_moves.insert(grant.flow, home);
+            self.home_moves.insert(grant.flow, Some(home));
             self.states.set_state(create_repair_key(grant), RepairState::Due);
         }
     }
@@ -232,7 +263,7 @@ impl RepairQueue {
                 .or(has_timed_out.then_some(clients))?;
         }
         let unserved_clients = match self.home_moves.get(&grant.flow) {
-            Some(&home) if is_unprotected => Some(ClientHomes::Known(vec![home])),
+            Some(&Some(home)) if is_unprotected => Some(ClientHomes::Known(vec![home])),
             Some(_) => Some(presence.request_client_homes(context, spec, Some(grant.flow))?),
             None => None,
         };
@@ -339,6 +370,7 @@ impl RepairQueue {
         tracing::debug!(context.now_ns, grant.name, ?failure, "no new route fits");
         self.changed_claims.insert(grant.flow);
         let live_route_count = count_live_routes(context, &self.searched_outages, grant);
+        self.missing_routes.remove(&create_repair_key(grant));
         let (key, release_count) = (create_repair_key(grant), self.searched_release_count);
         self.states.record_failure(
             context.now_ns,
@@ -346,6 +378,13 @@ impl RepairQueue {
             SearchConditions { live_route_count, release_count },
         );
         if failure == RepairFailure::Topology
+            && may_miss_sole_home(context, grant)
+            && self.states.request_home_check(key)
+        {
+            // No partner will follow, so the next search checks that the working route serves the clients.
+            self.home_moves.insert(grant.flow, None);
+            self.trip_priority.remove_flow(grant.flow);
+        } else if failure == RepairFailure::Topology
             && Arc::ptr_eq(&self.searched_outages, context.outages)
         {
             self.states.set_state(key, RepairState::Infeasible);

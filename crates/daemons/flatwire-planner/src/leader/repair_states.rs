@@ -58,6 +58,7 @@ pub(super) struct Failures {
     pub first_ns: u64,
     backoff_ns: u64,
     pub last_conditions: SearchConditions,
+    has_checked_homes: bool,
 }
 
 struct Entry {
@@ -139,8 +140,20 @@ impl RepairStates {
             Some(_) => RepairState::Backoff { due_ns: now_ns + backoff_ns },
             None => RepairState::Due,
         };
+        let has_checked_homes = previous.is_some_and(|failures| failures.has_checked_homes);
         self.move_entry(key, state).failures =
-            Some(Failures { first_ns, backoff_ns, last_conditions: conditions });
+            Some(Failures { first_ns, backoff_ns, last_conditions: conditions, has_checked_homes });
+    }
+
+    /// Makes the flow of `key` due and returns true, once after each change of its routes. A search for it has failed.
+    pub(crate) fn request_home_check(&mut self, key: RepairKey) -> bool {
+        let failures = self.entries.get_mut(&key.1).and_then(|entry| entry.failures.as_mut());
+        let is_first = failures
+            .is_some_and(|failures| !std::mem::replace(&mut failures.has_checked_homes, true));
+        if is_first {
+            self.set_state(key, RepairState::Due);
+        }
+        is_first
     }
 
     pub(crate) fn record_release(&mut self) {

@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use flatwire_admission::{
     ClientHomes, Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome,
-    check_bound, find_fallback_repair, find_home_move, find_moves, find_placement_from,
-    find_planned_repair, find_repair_for_clients, has_idle_repair, keeps_homes_in_service,
-    needs_client_homes, reuse_routes,
+    check_bound, find_fallback_repair, find_home_move, find_idle_repair, find_moves,
+    find_placement_from, find_planned_repair, find_repair_for_clients, keeps_homes_in_service,
+    needs_client_homes, needs_repair, reuse_routes,
 };
-use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Leg, Refusal, Route};
+use flatwire_model::{
+    Circuit, FlowClass, FlowSpec, FlowState, Grant, Leg, Refusal, Route, assess_flow,
+};
 
 use super::claims::{find_claimed_repair, search_within_claim};
 use super::release::find_release;
 use super::route_cache::CachedRoutes;
-use crate::ledger::{Standing, has_same_links};
+use crate::ledger::{Reservation, Standing, has_same_links};
 
 /// An open that awaits its route search.
 #[derive(Clone)]
@@ -75,6 +77,9 @@ pub(super) enum SearchResult {
     Unmovable(QueuedOpen, Refusal),
     Repaired(Arc<Grant>, Repair),
     Unrepaired(Arc<Grant>, RepairFailure),
+    /// A flow lacks protection and capacity, and has no claim, as in a ledger of an earlier release.
+    /// It would get these routes on idle links.
+    Unclaimed(Reservation),
 }
 
 impl MoveTask {
@@ -131,7 +136,20 @@ impl RepairTask {
                 .all(|(old, new)| clients.allows_replacement(network, outages, grant, [old, new]))
         };
         let find_routes = |ledger: &Ledger, grant: &Grant, _: &[Route]| {
-            find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve)
+            let search = |outages: &Outages| {
+                find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve)
+            };
+            let is_complete = |repair: &Repair| {
+                !needs_repair(
+                    network,
+                    outages,
+                    &Grant { legs: repair.legs.clone(), ..grant.clone() },
+                )
+            };
+            let repair = search(outages)?;
+            let stable =
+                outages.exclude_flapping_links(network, &grant.spec, &grant.legs, &repair.added);
+            stable.and_then(|stable| search(&stable)).filter(is_complete).or(Some(repair))
         };
         let mut repair = find_planned(*clients == ClientHomes::UNRESTRICTED)
             .or_else(|| find_routes(ledger, grant, &[]))
@@ -142,9 +160,16 @@ impl RepairTask {
                 let unserved = self.unserved_clients.as_ref().filter(|_| *may_use_reserve)?;
                 find_home_move(ledger, outages, grant, unserved)
             });
+        let mut missing_routes = Vec::new();
         if repair.is_none() && has_time {
-            if !has_idle_repair(ledger, outages, grant) {
+            let Some(idle_repair) = find_idle_repair(ledger, outages, grant) else {
                 return SearchResult::Unrepaired(grant.clone(), RepairFailure::Topology);
+            };
+            if !ledger.has_claim(grant.flow)
+                && !standing.has_routes()
+                && assess_flow(network, grant, |_| true).state != FlowState::Protected
+            {
+                missing_routes = idle_repair.added;
             }
             // Dropping a standing route frees nothing.
             if *may_use_reserve && !standing.has_routes() {
@@ -183,7 +208,13 @@ impl RepairTask {
             {
                 SearchResult::Unrepaired(grant.clone(), RepairFailure::SoleHome)
             }
-            None => SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity),
+            None if missing_routes.is_empty() => {
+                SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity)
+            }
+            None => SearchResult::Unclaimed(Reservation {
+                grant: grant.clone(),
+                routes: missing_routes,
+            }),
         }
     }
 }
@@ -214,8 +245,11 @@ impl SearchTask {
     ) -> Option<SearchResult> {
         let Self::Open(open, Some(cached)) = self else { return None };
         let clients = ClientHomes::Known(open.sole_homes.clone());
-        let placement =
-            reuse_routes(ledger, outages, &open.spec, &clients, cached.take_routes(ledger)?)?;
+        let routes = cached.take_routes(ledger)?;
+        let placement = reuse_routes(ledger, outages, &open.spec, &clients, routes)?;
+        if outages.exclude_flapping_links(ledger.network(), &open.spec, &[], routes).is_some() {
+            return None;
+        }
         let result = SearchResult::Placed(open.clone(), placement);
         result.book_routes(ledger).is_ok().then_some(result)
     }
@@ -224,8 +258,16 @@ impl SearchTask {
         match self {
             Self::Open(open, _) => {
                 let clients = ClientHomes::Known(open.sole_homes.clone());
-                match find_placement_from(ledger, outages, &open.spec, &clients) {
-                    Ok(placement) => SearchResult::Placed(open.clone(), placement),
+                let search =
+                    |outages: &Outages| find_placement_from(ledger, outages, &open.spec, &clients);
+                match search(outages) {
+                    Ok(placement) => {
+                        let (network, routes) = (ledger.network(), placement.iter_routes());
+                        let stable =
+                            outages.exclude_flapping_links(network, &open.spec, &[], routes);
+                        let detour = stable.and_then(|stable| search(&stable).ok());
+                        SearchResult::Placed(open.clone(), detour.unwrap_or(placement))
+                    }
                     Err(refusal) => self.create_failure(refusal),
                 }
             }
@@ -275,7 +317,10 @@ impl SearchResult {
                 ledger.book_routes(&open.spec, routes, Purpose::Setup)
             }
             Self::Repaired(grant, repair) => ledger.book_repair(grant, repair),
-            Self::Refused(..) | Self::Unmovable(..) | Self::Unrepaired(..) => Ok(()),
+            Self::Refused(..)
+            | Self::Unmovable(..)
+            | Self::Unrepaired(..)
+            | Self::Unclaimed(..) => Ok(()),
         }
     }
 }

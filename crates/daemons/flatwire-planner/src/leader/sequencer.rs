@@ -267,6 +267,10 @@ impl Sequencer {
             ledger: self.ledger.take()?,
             released,
             claim_updates,
+            missing_routes: match task_lists[1].is_empty() {
+                true => Vec::new(),
+                false => repairs.list_missing_routes(context),
+            },
             outages: context.outages.clone(),
             updates_reserves,
             move_task,

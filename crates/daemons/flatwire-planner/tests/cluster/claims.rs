@@ -7,8 +7,8 @@ use flatwire_config::{KeyKind, SecretKey};
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_control::operator::OperatorReply;
 use flatwire_model::{
-    DirectedLinkId, EndpointId, FlowClass, FlowSpec, FlowState, Link, NS_PER_MS, NS_PER_S, Network,
-    PlannerId, Protection, RelayId, Schedule, assess_flow,
+    ClusterVersion, DirectedLinkId, EndpointId, FlowClass, FlowSpec, FlowState, Link, NS_PER_MS,
+    NS_PER_S, Network, PlannerId, Protection, RelayId, Schedule, assess_flow,
 };
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -27,8 +27,16 @@ const DETOUR: RelayId = RelayId(4);
 /// Starts a grid whose first link has a third of the capacity of the others. The path through
 /// [`DETOUR`] is 6 ms longer than that through [`TRANSIT`]. Only protected flows get a disjoint path.
 async fn start_full_grid(spec: &FlowSpec) -> (Cluster, SecretKey) {
+    start_full_grid_of_version(spec, ClusterVersion::LATEST).await
+}
+
+async fn start_full_grid_of_version(
+    spec: &FlowSpec,
+    version: ClusterVersion,
+) -> (Cluster, SecretKey) {
     let (mut network, key) = (create_network(0, 1), SecretKey::generate(KeyKind::Authority));
     (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    network.cluster_version = version;
     network.links.clear();
     network.relays.iter_mut().for_each(|relay| relay.ports.clear());
     let mut links = vec![[1, 2], [2, 3], [3, 5], [2, 4], [4, 5], [1, 0], [1, 7], [1, 6]];
@@ -125,7 +133,11 @@ async fn wait_until_protected(cluster: &mut Cluster, timeout_s: u64) -> usize {
     count_impaired_flows(cluster, &[])
 }
 
-fn set_link_state(cluster: &mut Cluster, direction: DirectedLinkId, is_in_service: bool) {
+pub(crate) fn set_link_state(
+    cluster: &mut Cluster,
+    direction: DirectedLinkId,
+    is_in_service: bool,
+) {
     let (network, now_ns) = (cluster.network.clone(), cluster.get_now_ns());
     for direction in [direction, direction.to_reverse()] {
         let has_neighbor = cluster.relays.contains_key(&network.get_receiver(direction));
@@ -186,6 +198,32 @@ async fn new_trips_get_no_claimed_capacity_also_from_a_new_leader() {
         cluster.start_relay(TRANSIT);
         assert_eq!(wait_until_protected(&mut cluster, 10).await, 0, "{interruption:?}");
     }
+}
+
+/// A backup of cluster version 3 has no claims, so new flows take the capacity of the dropped routes.
+#[tokio::test(start_paused = true)]
+async fn flows_without_routes_or_claims_get_released_capacity_before_new_flows() {
+    let spec = create_telemetry_spec();
+    let (mut cluster, key) = start_full_grid_of_version(&spec, ClusterVersion::V3).await;
+    cluster.crash_relay(TRANSIT);
+    cluster.wait_until(2_000, |cluster| count_claims(cluster) > 0).await;
+    cluster.advance_time(100).await;
+    cluster.crash_relay(DETOUR);
+    cluster.advance_time(3_000).await;
+    let backup = create_backup(&cluster);
+    restore_backup(&mut cluster, &key, &backup);
+    let rival = FlowSpec { class: FlowClass::Trip, destinations: vec![EndpointId(2)], ..spec };
+    submit_opens(&mut cluster, 6_000, || rival.clone()).await;
+    cluster.start_relay(TRANSIT);
+    submit_opens(&mut cluster, 6_000, || rival.clone()).await;
+    assert!(count_impaired_flows(&cluster, &[]) > 10);
+    let records = cluster.read_leader_records();
+    for record in records.iter().filter(|record| record.grant.spec == rival) {
+        cluster.submit_operation(INGRESS, create_close(&record.grant.name));
+        submit_opens(&mut cluster, 40, || rival.clone()).await;
+    }
+    submit_opens(&mut cluster, 5_000, || rival.clone()).await;
+    assert_eq!(count_impaired_flows(&cluster, &[]), 0);
 }
 
 #[tokio::test(start_paused = true)]

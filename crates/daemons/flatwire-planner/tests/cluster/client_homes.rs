@@ -10,6 +10,7 @@ use flatwire_model::{
 };
 
 use crate::circuits::create_circuit;
+use crate::claims::set_link_state;
 use crate::harness::Cluster;
 use crate::network::{call_leader, create_next_version, create_stage, update_relays};
 use crate::workload::*;
@@ -202,6 +203,51 @@ async fn protected_flow_has_a_route_between_the_sole_homes_of_its_clients_while_
     attach_client(&mut cluster, sender, INGRESS);
     cluster.advance_time(1_200).await;
     assert_eq!(read_ends(&cluster), pair_ends);
+}
+
+/// The source's homes are 1 and 7, and the destination's 5 and 4. After the cuts, every path crosses 7>6.
+#[tokio::test(start_paused = true)]
+async fn protected_flow_without_a_pair_gets_a_route_between_the_sole_homes_of_its_clients() {
+    let all_ends = [INGRESS, SECOND_INGRESS].map(|home| [[home, EGRESS], [home, SECOND_EGRESS]]);
+    for (ends, is_known_early) in
+        all_ends.as_flattened().iter().flat_map(|&ends| [(ends, true), (ends, false)])
+    {
+        let (mut cluster, _) = start_dual_homed_cluster(false).await;
+        let flow = expect_grant(
+            cluster
+                .run_operation(INGRESS, create_open_with_spec("a", create_spec(FlowClass::Alarm)))
+                .await,
+        );
+        let attach_clients = |cluster: &mut Cluster| {
+            (0..2).for_each(|side| attach_client(cluster, get_client(flow, side).0, ends[side]))
+        };
+        if is_known_early {
+            attach_clients(&mut cluster);
+        }
+        for relays in [[1, 3], [1, 2], [0, 2], [0, 6], [7, 5]] {
+            let direction = cluster.network.find_direction(RelayId(relays[0]), RelayId(relays[1]));
+            set_link_state(&mut cluster, direction.unwrap(), false);
+        }
+        cluster.advance_time(300).await;
+        if !is_known_early {
+            attach_clients(&mut cluster);
+            cluster.advance_time(1_000).await;
+            let (endpoint, home) = (get_client(flow, 0).1, ends[0]);
+            cluster.run_operation(home, Operation::MoveFlow { flow, endpoint, home }).await;
+            cluster.advance_time(300).await;
+        }
+        let crosses_bridge = |route: &Route| {
+            let bridge = cluster.network.find_direction(SECOND_INGRESS, RelayId(6));
+            route.iter_hops().any(|hop| Some(hop.direction) == bridge)
+        };
+        let routes = read_routes(&cluster);
+        assert!(
+            routes
+                .iter()
+                .any(|route| [route.ingress, route.egress] == ends && crosses_bridge(route)),
+            "{ends:?}, {is_known_early}: {routes:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,6 +12,7 @@ mod endpoint;
 mod epochs;
 mod failover;
 mod faults;
+mod flapping;
 mod flows;
 mod full_links;
 mod harness;
