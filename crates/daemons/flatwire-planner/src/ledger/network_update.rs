@@ -8,7 +8,7 @@ use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
 };
 use flatwire_model::{
-    AdminState, CircuitEntry, FlowId, Grant, Leg, Network, Refusal, RelayId, Route,
+    AdminState, CircuitEntry, ClusterVersion, FlowId, Grant, Leg, Network, Refusal, RelayId, Route,
     is_route_intact, iter_home_relays,
 };
 use serde::{Deserialize, Serialize};
@@ -315,7 +315,11 @@ impl LedgerState {
                 if entry.is_some() {
                     return create_error("is a circuit of the version, which does not permit it");
                 }
-                if !is_forced {
+                // The version itself removes this circuit. At cluster version 1 each replica repeats
+                // this test, so its result must stay that of earlier releases.
+                let is_removed_circuit = record.standing.is_circuit
+                    && self.get_network().cluster_version >= ClusterVersion::V2;
+                if !is_forced && !is_removed_circuit {
                     return create_error(
                         "would lose an endpoint or its permission; close it, or use --force to close it",
                     );

@@ -3,6 +3,8 @@
 //! Each relay reports its flows before it is first served in an epoch. The leader commits the routes
 //! that differ, and only then decides whether a flow fits.
 
+mod excess_flows;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{Ledger, Outages, Purpose, find_restored_placement};
@@ -11,6 +13,7 @@ use flatwire_model::{
     AdminState, DirectedLinkId, FlowId, FlowSpec, Grant, Leg, Protection, RelayId, Route,
 };
 
+use self::excess_flows::list_closed_excess_flows;
 use super::announcement::RelayReport;
 use crate::epoch;
 use crate::leader::Context;
@@ -66,6 +69,12 @@ pub(super) fn plan_recovery(context: &Context, reports: &Reports) -> Vec<Command
         (!context.has_registration(relay) && is_report_usable(context, report))
             .then_some((relay, flows))
     }));
+    let closed_flows = list_closed_excess_flows(context, reports, &reported);
+    if !closed_flows.is_empty() {
+        return Vec::from_iter(
+            closed_flows.into_iter().map(|flow| Command::Close { flow, close_id: None }),
+        );
+    }
     let candidates = list_candidates(context, &reported);
     if candidates.is_empty() {
         return Vec::new();

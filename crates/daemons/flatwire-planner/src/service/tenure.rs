@@ -342,7 +342,10 @@ impl Tenure {
                 && let Some(record) = context.state.get_flow(*flow)
             {
                 let flow = format_flow(context.state.get_network(), &record.grant);
-                tracing::warn!(flow, "closing a restored flow for which no route fits");
+                tracing::warn!(
+                    flow,
+                    "closing a restored flow that fits no route or exceeds max_flows"
+                );
             }
         }
         for commands in commands.chunks(MAX_RECOVERY_BATCH_COMMAND_COUNT) {

@@ -25,7 +25,10 @@ fn create_unlimited_spec() -> FlowSpec {
 }
 
 fn list_online_names(cluster: &Cluster) -> Vec<String> {
-    let grants = cluster.read_leader_records().into_iter().map(|record| record.grant);
+    // A closed flow stays booked while a home of its source is down.
+    let records = cluster.read_leader_records().into_iter();
+    let open = records.filter(|record| record.phase != flatwire_planner::FlowPhase::Stopping);
+    let grants = open.map(|record| record.grant);
     grants.filter(|grant| !grant.flow.is_circuit()).map(|grant| grant.name.clone()).collect()
 }
 
@@ -83,34 +86,63 @@ async fn lowered_max_flows_applies_although_it_was_already_exceeded() {
     assert!(list_online_names(&cluster).is_empty());
 }
 
-/// The faults are those under which the relays' reports show least about which flows run.
-#[tokio::test(start_paused = true)]
-async fn restore_keeps_every_flow_and_admits_none_past_a_lowered_max_flows() {
-    for (is_home_down, is_home_restarted) in
-        [(false, false), (true, false), (false, true), (true, true)]
-    {
-        let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
-        let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
-        if is_home_down {
-            cluster.crash_relay(SECOND_HOME);
-        }
-        restore_backup(&mut cluster, &key, &backup);
-        if is_home_restarted {
-            cluster.start_relay(INGRESS);
-        }
-        cluster.advance_time(8_000).await;
-        assert_eq!(list_online_names(&cluster), ["a", "b", "c"]);
-        assert_eq!(cluster.relays[&INGRESS].flows.len(), 3);
-
-        let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
-        for name in ["a", "b", "c"] {
-            let result =
-                cluster.run_operation(INGRESS, create_open_with_spec("d", spec.clone())).await;
-            assert!(matches!(result, OperationResult::Refused(Refusal::Policy(_))), "{result:?}");
-            cluster.run_operation(INGRESS, create_close(name)).await;
-        }
-        expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("d", spec)).await);
+/// Restores a backup from before [`lower_max_flows_after_backup`], with `restarted_relays` started again.
+async fn restore_with_faults(is_home_down: bool, restarted_relays: &[RelayId]) -> Cluster {
+    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
+    let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
+    if is_home_down {
+        cluster.crash_relay(SECOND_HOME);
     }
+    restore_backup(&mut cluster, &key, &backup);
+    restarted_relays.iter().for_each(|&relay| cluster.start_relay(relay));
+    cluster.advance_time(8_000).await;
+    cluster
+}
+
+/// Asserts that the source gets no further flow until it has closed all of `names`.
+async fn assert_quota_is_enforced(cluster: &mut Cluster, names: &[&str]) {
+    assert_eq!(list_online_names(cluster), names);
+    assert_eq!(cluster.relays[&INGRESS].flows.len(), names.len());
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    for name in names {
+        let result = cluster.run_operation(INGRESS, create_open_with_spec("d", spec.clone())).await;
+        assert!(matches!(result, OperationResult::Refused(Refusal::Policy(_))), "{result:?}");
+        cluster.run_operation(INGRESS, create_close(name)).await;
+    }
+    expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("d", spec)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_keeps_the_running_flow_and_reopens_none_past_a_lowered_max_flows() {
+    for (is_home_down, restarted_relays) in
+        [(false, &[][..]), (true, &[]), (false, &[INGRESS]), (true, &[INGRESS]), (false, &[EGRESS])]
+    {
+        let mut cluster = restore_with_faults(is_home_down, restarted_relays).await;
+        assert_quota_is_enforced(&mut cluster, &["c"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_closes_no_flow_for_max_flows_if_no_relay_shows_which_one_runs() {
+    let mut cluster = restore_with_faults(true, &[INGRESS, EGRESS]).await;
+    assert_quota_is_enforced(&mut cluster, &["a", "b", "c"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue I5")]
+async fn restore_applies_max_flows_although_the_homes_of_both_ends_have_restarted() {
+    let cluster = restore_with_faults(true, &[INGRESS, EGRESS]).await;
+    assert_eq!(list_online_names(&cluster).len(), 1, "known issue I5");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_reopens_closed_flows_within_max_flows() {
+    let (mut cluster, key) = start_with_flows(Some(SECOND_HOME)).await;
+    let backup = lower_max_flows_after_backup(&mut cluster, &key).await;
+    publish_change(&mut cluster, &key, set_max_flows(2)).await;
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(8_000).await;
+    assert_eq!(list_online_names(&cluster), ["a", "c"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -138,4 +170,17 @@ async fn concurrent_opens_do_not_exceed_the_limit_of_an_endpoint() {
         Some(&OperationResult::Refused(Refusal::InvalidRequest(cause.into())))
     );
     assert_eq!(refusals.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn circuit_is_removed_together_with_its_rule_without_force() {
+    let (mut cluster, key) = start_past_max_flows().await;
+    publish_change(&mut cluster, &key, |network| {
+        network.circuits.set_circuits(Vec::new());
+        network.policy.rules =
+            vec![FlowRule { destinations: vec![NamePattern::new("e5")], ..FlowRule::allow_all() }];
+    })
+    .await;
+    assert_eq!(cluster.read_leader_records().len(), 3);
+    assert_eq!(list_online_names(&cluster), ["a", "b", "c"]);
 }

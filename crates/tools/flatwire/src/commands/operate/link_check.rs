@@ -45,7 +45,7 @@ impl LinkCheck {
         next: &Network,
         network_file: &Path,
     ) -> Self {
-        if current.version == next.version {
+        if current == next {
             let bytes = std::fs::read(get_record_file(network_file)).unwrap_or_default();
             let stored = serde_json::from_slice::<Self>(&bytes).ok();
             return stored.filter(|check| check.version == next.version).unwrap_or_default();
@@ -125,14 +125,16 @@ impl LinkCheck {
     }
 }
 
-/// Iterates over the active links of `next` that are new, or whose cells or limits differ in `current`.
+/// Iterates over the active links of `next` that are new, or whose line differs in `current`.
 fn iter_changed_links<'a>(
     current: &Network,
     next: &'a Network,
 ) -> impl Iterator<Item = (LinkId, &'a Link)> {
-    let describe_line = |link: &Link| {
-        let latencies_ns = (link.min_latency_ns, link.floor_latency_ns, link.latency_ns);
-        (link.state == AdminState::Removed, link.addresses, link.schedules, latencies_ns)
+    // Only the fields that are reset here cannot stop a link.
+    let describe_line = |link: &Link| Link {
+        state: if link.state == AdminState::Removed { link.state } else { AdminState::Active },
+        shared_risk_groups: Vec::new(),
+        ..link.clone()
     };
     let is_changed = move |&(index, link): &(usize, &Link)| {
         link.state == AdminState::Active
@@ -144,4 +146,33 @@ fn iter_changed_links<'a>(
         .enumerate()
         .filter(is_changed)
         .map(|(index, link)| (LinkId::from_index(index), link))
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{PreSharedKeyId, RelayId, SiteId};
+
+    use super::*;
+
+    fn count_changed_links(apply_change: impl FnOnce(&mut Link)) -> usize {
+        let mut current = Network::default();
+        for name in ["a", "b"] {
+            current.add_relay(name, SiteId(0)).unwrap();
+        }
+        current.add_link(Link::new([RelayId(0), RelayId(1)], 0, 64_000)).unwrap();
+        let mut next = current.clone();
+        apply_change(&mut next.links[0]);
+        iter_changed_links(&current, &next).count()
+    }
+
+    #[test]
+    fn any_change_of_a_link_but_its_groups_is_checked() {
+        assert_eq!(count_changed_links(|link| link.dscp = 46), 1);
+        assert_eq!(count_changed_links(|link| link.capacity_bps *= 2), 1);
+        assert_eq!(
+            count_changed_links(|link| link.pre_shared_key = Some(PreSharedKeyId([1; 8]))),
+            1
+        );
+        assert_eq!(count_changed_links(|link| link.shared_risk_groups.push("river".into())), 0);
+    }
 }

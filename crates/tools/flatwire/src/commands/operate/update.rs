@@ -81,15 +81,11 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
         }
         link_check =
             LinkCheck::new(&client, &current, next.get_network(), &arguments.network_file).await;
+        // The version may be committed although this process is killed, or gets no answer.
+        store_link_check(&link_check, &arguments.network_file, false);
         commit_version(&client, &next, arguments.force).await
     };
     if let Err(error) = submit_network.await {
-        // Without a leader's answer, the version may be committed.
-        if let Some(ConnectError::Unreachable { .. }) = error.downcast_ref()
-            && link_check.has_links()
-        {
-            store_link_check(&link_check, &arguments.network_file, false);
-        }
         discard_version(&client, &arguments.network_file, &next).await;
         return Err(error);
     }
