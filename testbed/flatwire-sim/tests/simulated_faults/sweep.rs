@@ -34,6 +34,12 @@ fn flow_returns_from_a_route_that_overlaps_both_claimed_ones() {
     assert_eq!(list_outage_failures(64), []);
 }
 
+/// In this seed, `control35` drops its only route, and the replacement ends at the other home.
+#[test]
+fn replacement_of_a_dropped_route_is_used_only_after_its_new_egress_has_the_flow() {
+    assert_eq!(list_outage_failures(85), []);
+}
+
 #[test]
 fn operator_actions_keep_every_promise_and_every_reported_state() {
     for seed in [13, 14, 29, 30] {

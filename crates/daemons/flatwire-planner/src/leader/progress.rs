@@ -486,13 +486,16 @@ fn needs_staged_switch(context: &Context, record: &FlowRecord) -> bool {
 }
 
 /// Returns whether a reroute gives an unprotected flow another egress. An ingress that switched
-/// first would report the flow as restored while that egress still discards its messages.
+/// first would report the flow as restored while that egress still discards its messages. The earlier
+/// egress is unknown if the route was dropped and released before its replacement.
 fn moves_only_egress(record: &FlowRecord) -> bool {
     let is_vacated =
         |retired: &Route| iter_egresses(&record.grant).all(|egress| egress != retired.egress);
+    let vacated_routes = record.list_vacated_routes();
+    let follows_release = vacated_routes.is_empty() && record.grant.version > 1;
     record.phase == FlowPhase::Active
         && record.grant.spec.protection == Protection::None
-        && record.list_vacated_routes().into_iter().any(is_vacated)
+        && (follows_release || vacated_routes.into_iter().any(is_vacated))
 }
 
 /// Returns whether each leg to which `retired` can have belonged still has a route on its links.

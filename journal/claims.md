@@ -1,0 +1,52 @@
+# A flow's claim on capacity
+
+## Problem
+
+A repair on a full link drops the failed route, waits for its hold time, and then books the replacement. In 0.12.0 nothing kept the freed capacity for that flow.
+Of 40 trips on a full link, 3 had no route for good after one relay's crash and return ([12.1](bugs/12.1-repair-loses-capacity.md)). A pair that moves to one home while the other is down has the same gap:
+its old route is released, and new flows can fill those links before the home returns.
+
+The aim: after any faults and opens that end with everything in service, every flow is `protected`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the tested replacement, and book it after the hold time | Not enough. A second fault, a new leader or a single route for a protected flow loses the capacity again. With only this part, the simulator's sweep fails 3 of 16 seeds, and the planners' 1 of 8 |
+| Keep dropped routes booked, and add the flow's present routes to them | Not built. The flow's own replacement must be able to use that capacity, or a protected flow that has lost both routes gets none |
+| **Count the largest of the flow's sets of routes**, for each link and window length | Chosen. All earlier routes fitted together, and still do |
+| A log command for claims | Not needed. The reroutes in the log determine them, and no command's result depends on them. So a leader of this release has them in a mixed group too |
+
+A claim belongs to one destination. With one claim for the whole flow, the repair of one destination could take the capacity of another, and the return would have to interrupt a working one.
+
+## What the sweep found
+
+`generate_outage_scenario` fills the links of a random grid, fails one to three relays or conduits for 2 to 6 s, restarts the leader, and requests 300 further flows meanwhile. A seed takes about 3 s.
+
+| Seed | Failure | Cause | Change |
+|---|---|---|---|
+| 64 | A trip stayed `degraded` with a valid claim | Its single route shared a full link with each claimed route, so neither fitted beside it | The leader also keeps the capacity for that route plus one claimed route, if it is free |
+| 85 | One owed message was lost | The replacement of a released route ended at the other home, and the ingress switched before that egress had the flow. The release had erased the earlier egress | Such a reroute is staged |
+
+**Rejected for seed 64:** dropping the last working route for a hold time. That always restores protection, but loses messages that an unprotected flow would deliver.
+So one case remains: the single route fitted only in the capacity of both claimed routes, and has no partner. The flow then delivers, and stays `degraded` until capacity is released.
+
+## Ledgers without claims
+
+A ledger of 0.12.0 can have flows without routes, and an image below cluster version 4 stores no claims.
+
+| Option | Flows without a route after all rivals had closed, while new rivals kept opening |
+|---|---|
+| Search again at every release, before the opens | 30. One release was too small for a flow, and a new rival took it |
+| **Opens leave room for the route that the flow would get on idle links** | 0 |
+
+That room is booked only while opens are searched, since it need not fit and must not block repairs. Other flows are not given larger budgets to make room: on a full link that would interrupt them.
+
+## Costs
+
+- While a home is down, the routes through it stay unavailable to other flows. Other repairs cannot borrow them either; borrowing for a more urgent class was not built.
+- An unprotected flow whose link is out of service for its loss or latency now drops that route after 2 s, if a replacement fits only in its capacity. It then delivers nothing for a hold time, where it used to deliver some messages for as long as the fault lasted.
+  The leader's link state does not tell a silent link from a lossy one.
+- A restore does not test claims against the routes that flows got after the backup. A return always passes the admission test, so no link is booked twice, but two flows can then claim the same capacity.
+
+**Wrong guess.** That all 40 trips of the script would get the detour while the relay is down. It is 6 ms longer, and only 18 trips have a working route meanwhile. In 0.12.0, 24 had, probably on the capacity of the 3 that lost theirs.
