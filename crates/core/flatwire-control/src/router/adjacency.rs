@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use flatwire_model::{MAX_RECORD_BODY_BYTES, NS_PER_MS, RelayId};
 
-use super::wire::{Advertisement, FloodPacket, UPDATE_HEADER_BYTES};
+use super::wire::{Advertisement, FloodPacket, LinkDigest, UPDATE_HEADER_BYTES};
 
 const WINDOW_PACKETS: usize = 8;
 /// After a transmission that empties the queues, further changes accumulate for this long.
@@ -25,7 +25,8 @@ struct SentUpdate {
 pub(crate) enum Confirmation {
     /// It is advertised as down.
     Pending,
-    /// The neighbor has an earlier network version with an equal digest. Each packet is compared again.
+    /// The neighbor has an earlier network version whose digest shows no relevant change. It is compared
+    /// again after each change of that digest, the network or the link state.
     ByDigest,
     /// The neighbor has had this relay's version. Later ones change the link only once both ends have them.
     ByVersion,
@@ -38,6 +39,8 @@ pub(crate) struct Adjacency {
     pub confirmation: Confirmation,
     /// The neighbor's network version, or 0 before its first packet.
     pub network_version: u64,
+    /// That of the neighbor's latest packet, once its database has arrived.
+    pub link_digest: Option<LinkDigest>,
     in_flight: VecDeque<SentUpdate>,
     pending_acks: Vec<u32>,
     pub is_sync_due: bool,
@@ -59,6 +62,7 @@ impl Adjacency {
             unsent_origins,
             confirmation: Confirmation::Pending,
             network_version: 0,
+            link_digest: None,
             in_flight: VecDeque::new(),
             pending_acks: Vec::new(),
             next_packet_id: first_packet_id,

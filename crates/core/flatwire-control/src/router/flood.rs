@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId};
 
 use super::adjacency::{Adjacency, Confirmation};
+use super::link_changes::LinkChanges;
 use super::wire::{
     Advertisement, BootTag, FloodPacket, LinkDigest, NeighborState, SLOW_PORT_SHIFT,
-    compute_link_digest,
+    compute_link_digest, has_slow_port_bits,
 };
 
 /// After boot, links have this long to enter service before they are advertised as down, and
@@ -24,8 +25,9 @@ const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 pub(crate) struct Flood {
     relay: RelayId,
     boot_tag: BootTag,
-    /// Of all links of the network.
-    network_digest: LinkDigest,
+    link_changes: LinkChanges,
+    /// Whether the digests of outdated neighbors must be compared again.
+    is_comparison_due: bool,
     /// The relays whose advertised boot has changed, until the owner takes them.
     pub restarted_relays: BTreeMap<RelayId, BootTag>,
     database: BTreeMap<RelayId, Advertisement>,
@@ -47,7 +49,8 @@ impl Flood {
         Self {
             relay,
             boot_tag,
-            network_digest: compute_link_digest(network, &network.links),
+            link_changes: LinkChanges::new(network),
+            is_comparison_due: false,
             restarted_relays: BTreeMap::new(),
             database: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
@@ -101,7 +104,8 @@ impl Flood {
 
     /// Notifies the neighbors of the new network version, and advertises any added ports.
     pub(crate) fn handle_network_change(&mut self, network: &Network) {
-        self.network_digest = compute_link_digest(network, &network.links);
+        self.link_changes.handle_network_change(network);
+        self.is_comparison_due = true;
         self.adjacencies.values_mut().for_each(|adjacency| adjacency.is_sync_due = true);
         self.is_origination_due = true;
     }
@@ -127,21 +131,16 @@ impl Flood {
         let NeighborState { is_starting, network_version, link_digest, has_backlog } = state;
         let Some(adjacency) = self.adjacencies.get_mut(&port) else { return };
         adjacency.network_version = network_version;
-        let has_same_link = || {
-            [self.network_digest, compute_port_digest(network, self.relay, port)]
-                .contains(&link_digest)
-        };
-        let confirmation = match adjacency.confirmation {
-            Confirmation::ByVersion => Confirmation::ByVersion,
-            // Until its database has arrived, this relay may count on an egress that has restarted.
-            Confirmation::Pending if has_backlog => Confirmation::Pending,
-            _ if network_version >= network.version => Confirmation::ByVersion,
-            // A neighbor that missed an update may not supply the schedule that the ledger assumes.
-            _ if has_same_link() => Confirmation::ByDigest,
-            _ => Confirmation::Pending,
-        };
-        self.is_origination_due |=
-            std::mem::replace(&mut adjacency.confirmation, confirmation) != confirmation;
+        // Until its database has arrived, this relay may count on an egress that has restarted.
+        if adjacency.confirmation == Confirmation::Pending && has_backlog {
+            adjacency.link_digest = None;
+        } else if adjacency.confirmation != Confirmation::ByVersion {
+            if network_version >= network.version {
+                (adjacency.confirmation, self.is_origination_due) = (Confirmation::ByVersion, true);
+            }
+            self.is_comparison_due |=
+                adjacency.link_digest.replace(link_digest) != Some(link_digest);
+        }
         let neighbor = network.get_receiver(network.get_relay(self.relay).ports[port.to_index()]);
         let stored = self.database.get(&neighbor).copied().unwrap_or_default();
         if is_starting && !stored.is_starting {
@@ -151,6 +150,37 @@ impl Flood {
                 neighbor,
                 Advertisement { sequence_number, is_starting, ..stored },
             );
+        }
+    }
+
+    /// Decides which links to outdated neighbors are advertised as up. Such a neighbor, or a relay behind
+    /// it, may not supply the schedule that the ledger assumes.
+    fn compare_digests(&mut self, network: &Network) {
+        let Self { relay, link_changes, database, .. } = self;
+        for (&port, adjacency) in &mut self.adjacencies {
+            let Some(digest) =
+                adjacency.link_digest.filter(|_| adjacency.confirmation != Confirmation::ByVersion)
+            else {
+                continue;
+            };
+            let direction = network.get_relay(*relay).ports[port.to_index()];
+            let ends = [*relay, network.get_receiver(direction)];
+            // Without the bits for outdated neighbors, other relays could not tell where the group ends.
+            let is_unchanged =
+                [link_changes.network_digest, compute_port_digest(network, *relay, port)]
+                    .contains(&digest)
+                    || has_slow_port_bits(network, *relay)
+                        && link_changes.is_group_unchanged(
+                            network,
+                            database,
+                            ends,
+                            direction.to_link(),
+                            digest,
+                        );
+            let confirmation =
+                if is_unchanged { Confirmation::ByDigest } else { Confirmation::Pending };
+            self.is_origination_due |=
+                std::mem::replace(&mut adjacency.confirmation, confirmation) != confirmation;
         }
     }
 
@@ -199,6 +229,7 @@ impl Flood {
                 self.restarted_relays.insert(origin, advertisement.boot_tag);
             }
             *stored = advertisement;
+            self.is_comparison_due = true;
             self.is_changed = true;
             // An advertisement from an earlier boot is superseded if it no longer holds.
             self.is_origination_due |= source.is_some() && origin == self.relay;
@@ -274,6 +305,9 @@ impl Flood {
         mut send_packet: impl FnMut(PortIndex, (NeighborState, FloodPacket)),
     ) {
         self.is_origination_due |= self.boot_end_ns.take_if(|end_ns| *end_ns <= now_ns).is_some();
+        if std::mem::take(&mut self.is_comparison_due) {
+            self.compare_digests(network);
+        }
         let is_starting = self.is_starting();
         if self.is_origination_due && now_ns >= self.next_origination_ns {
             self.is_origination_due = false;
@@ -282,7 +316,11 @@ impl Flood {
                 adjacency.is_none_or(|adjacency| adjacency.confirmation == Confirmation::Pending)
             });
             if has_slow_port_bits(network, self.relay) {
-                down_ports |= (down_ports & self.slow_ports) << SLOW_PORT_SHIFT;
+                let outdated_ports = self.select_ports(network, |adjacency| {
+                    adjacency
+                        .is_some_and(|adjacency| adjacency.confirmation == Confirmation::ByDigest)
+                });
+                down_ports |= (down_ports & self.slow_ports | outdated_ports) << SLOW_PORT_SHIFT;
             }
             let current =
                 Advertisement { down_ports, is_starting, boot_tag: self.boot_tag, ..stored };
@@ -309,7 +347,7 @@ impl Flood {
                     network_version: network.version,
                     link_digest: match has_only_later_neighbors {
                         true => compute_port_digest(network, self.relay, port),
-                        false => self.network_digest,
+                        false => self.link_changes.network_digest,
                     },
                     has_backlog,
                 };
@@ -317,10 +355,6 @@ impl Flood {
             }
         }
     }
-}
-
-fn has_slow_port_bits(network: &Network, relay: RelayId) -> bool {
-    network.relays.get(relay.to_index()).is_some_and(|relay| relay.ports.len() <= SLOW_PORT_SHIFT)
 }
 
 fn compute_port_digest(network: &Network, relay: RelayId, port: PortIndex) -> LinkDigest {

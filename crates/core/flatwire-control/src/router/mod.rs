@@ -2,6 +2,7 @@
 
 mod adjacency;
 mod flood;
+mod link_changes;
 pub(crate) mod routes;
 mod wire;
 

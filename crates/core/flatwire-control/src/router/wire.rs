@@ -1,7 +1,8 @@
 //! The layout of a control record's body.
 
 use flatwire_model::{
-    ControlDatagram, ControlPriority, Link, Network, NodeId, PlannerId, RecordBody, RelayId,
+    ControlDatagram, ControlPriority, Link, Network, NodeId, PlannerId, PortIndex, RecordBody,
+    RelayId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,13 +49,36 @@ pub(crate) fn compute_link_digest<'a>(
 pub(crate) struct Advertisement {
     pub sequence_number: u64,
     /// Bit `i` is set if the link on port `i` is out of service. On a relay with at most
-    /// [`SLOW_PORT_SHIFT`] ports, bit `SLOW_PORT_SHIFT + i` is also set if that link is only slow. Release
-    /// 0.11.0 passes such bits on, and ignores them.
+    /// [`SLOW_PORT_SHIFT`] ports, bit `SLOW_PORT_SHIFT + i` is also set if that link is only slow. That bit
+    /// alone is set if the link is in service, and the neighbor has an earlier network version. A release that
+    /// does not know such a bit passes it on, and ignores it.
     pub down_ports: u64,
     /// Whether the relay forwards but cannot deliver messages yet.
     pub is_starting: bool,
     /// Shows a restart to a relay that was cut off while this one was starting.
     pub boot_tag: BootTag,
+}
+
+impl Advertisement {
+    pub(crate) fn is_port_down(&self, port: PortIndex) -> bool {
+        self.down_ports >> port.to_index() & 1 == 1
+    }
+
+    /// Returns whether `origin` has put the link on `port` in service for a neighbor with an earlier version.
+    pub(crate) fn has_outdated_neighbor(
+        &self,
+        network: &Network,
+        origin: RelayId,
+        port: PortIndex,
+    ) -> bool {
+        has_slow_port_bits(network, origin)
+            && !self.is_port_down(port)
+            && self.down_ports >> (SLOW_PORT_SHIFT + port.to_index()) & 1 == 1
+    }
+}
+
+pub(crate) fn has_slow_port_bits(network: &Network, relay: RelayId) -> bool {
+    network.relays.get(relay.to_index()).is_some_and(|relay| relay.ports.len() <= SLOW_PORT_SHIFT)
 }
 
 /// A relay's own state, as it appears in every flood record.

@@ -123,6 +123,43 @@ fn no_route_reaches_a_changed_link_between_two_outdated_relays() {
 }
 
 #[test]
+fn outdated_relays_return_to_service_if_only_other_links_have_changed() {
+    for is_border_link in [false, true] {
+        let mut grid = Grid::new(3, 3, 2_000_000);
+        let changed_link = *list_links(&grid, if is_border_link { 4 } else { 0 })
+            .iter()
+            .find(|link| list_links(&grid, if is_border_link { 7 } else { 1 }).contains(link))
+            .unwrap();
+        return_outdated_relays(&mut grid, &[7, 8], changed_link);
+        grid.run_for_ms(1_000);
+        assert_down_links(&grid, Vec::from_iter(is_border_link.then_some(changed_link)).as_slice());
+    }
+}
+
+#[test]
+fn outdated_group_leaves_service_once_a_changed_link_joins_it() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    let find_link =
+        |grid: &Grid, a, b| grid.network.find_direction(RelayId(a), RelayId(b)).unwrap().to_link();
+    let (changed_link, border_link) = (find_link(&grid, 6, 7), find_link(&grid, 5, 8));
+    return_outdated_relays(&mut grid, &[6, 7, 8], changed_link);
+    let set_links = |grid: &mut Grid, links: &[LinkId], is_in_service| {
+        for direction in links.iter().flat_map(|link| link.to_directions()) {
+            let (now_ns, port) = (grid.now_ns, grid.network.get_port(direction));
+            let sender = grid.network.get_sender(direction).to_index();
+            grid.get_relay(sender).handle_link_state(now_ns, port, is_in_service);
+        }
+        grid.run_for_ms(1_000);
+        grid.get_relay(0).get_status().down_links
+    };
+    let failed_links =
+        [find_link(&grid, 3, 6), find_link(&grid, 4, 7), changed_link, find_link(&grid, 7, 8)];
+    assert!(!set_links(&mut grid, &failed_links, false).contains(&border_link));
+    assert!(!set_links(&mut grid, &failed_links[3..], true).contains(&border_link));
+    assert!(set_links(&mut grid, &[changed_link], true).contains(&border_link));
+}
+
+#[test]
 fn changed_link_of_a_returning_relay_stays_down_until_it_has_the_current_network() {
     let mut grid = Grid::new(3, 3, 2_000_000);
     let changed_link = list_links(&grid, 8)[0];
