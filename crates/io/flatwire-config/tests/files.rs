@@ -370,17 +370,22 @@ fn later_cluster_version_is_refused_with_the_remedy() {
     assert!(error.to_string().contains("install one that supports it"));
 }
 
-/// Release 0.11.0 wrote the fixture.
+/// Releases 0.11.0 and 0.12.0 wrote the fixtures.
 #[test]
-fn network_of_cluster_version_2_verifies_and_is_stored_as_release_0_11_0_stores_it() {
-    let fixture =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-5-network.toml");
-    let original = SignedNetwork::read(&fixture).unwrap();
-    let forwarded = SignedNetwork::from_bytes(&original.to_bytes()).unwrap();
-    assert_eq!(forwarded.get_network().cluster_version, ClusterVersion::V2);
+fn network_of_an_earlier_cluster_version_verifies_and_is_stored_as_its_release_stores_it() {
+    for (format, cluster_version) in [(5, ClusterVersion::V2), (6, ClusterVersion::V3)] {
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join(format!("tests/fixtures/version-{format}-network.toml"));
+        let original = SignedNetwork::read(&fixture).unwrap();
+        let forwarded = SignedNetwork::from_bytes(&original.to_bytes()).unwrap();
+        assert_eq!(forwarded.get_network().cluster_version, cluster_version);
 
-    let directory = TempDir::new().unwrap();
-    let stored_file = directory.path().join("stored.toml");
-    original.write(&stored_file).unwrap();
-    assert_eq!(fs::read_to_string(&stored_file).unwrap(), fs::read_to_string(&fixture).unwrap());
+        let directory = TempDir::new().unwrap();
+        let stored_file = directory.path().join("stored.toml");
+        original.write(&stored_file).unwrap();
+        assert_eq!(
+            fs::read_to_string(&stored_file).unwrap(),
+            fs::read_to_string(&fixture).unwrap()
+        );
+    }
 }

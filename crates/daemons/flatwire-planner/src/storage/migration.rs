@@ -164,15 +164,16 @@ mod tests {
     /// The log of 0.4.0 has a refused version 2 that later releases would accept, and that of 0.5.0
     /// has a version 3 that 0.4.0 would refuse. That of 0.9.0 has a version 2 that closes a flow past its
     /// `max_flows`, and ends in the transition to version 3. That of 0.10.0 has two versions, services and
-    /// circuits, and needs no migration, like that of 0.11.0 in format 9. Each backup is that release's state after its log.
+    /// circuits, and needs no migration, like those of 0.11.0 and 0.12.0 in formats 9 and 10. Each backup is that release's state after its log.
     #[test]
     fn migrated_logs_give_the_state_that_their_release_derived() {
-        for (release, network_version, flow_count) in [
-            ("0.4.0", 1, 77),
-            ("0.5.0", 3, 80),
-            ("0.9.0", 3, 3),
-            ("0.10.0", 3, 5),
-            ("0.11.0", 3, 4),
+        for (release, network_version, flow_count, format) in [
+            ("0.4.0", 1, 77, FIRST_GATED_FORMAT),
+            ("0.5.0", 3, 80, FIRST_GATED_FORMAT),
+            ("0.9.0", 3, 3, FIRST_GATED_FORMAT),
+            ("0.10.0", 3, 5, FIRST_GATED_FORMAT),
+            ("0.11.0", 3, 4, 9),
+            ("0.12.0", 3, 6, 10),
         ] {
             let read_fixture = |extension| {
                 let directory = env!("CARGO_MANIFEST_DIR");
@@ -187,10 +188,7 @@ mod tests {
             let storage = Storage::open_directory(&directory).unwrap();
             // The row of the format version has no checksum.
             let unchecked = Storage { checksum_bytes: 0, ..storage.clone() };
-            assert_eq!(
-                unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(),
-                Some(FIRST_GATED_FORMAT + u32::from(release == "0.11.0"))
-            );
+            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(format));
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
             let mut state =
                 LedgerState::from_image(decode_image(&snapshot.snapshot).unwrap()).unwrap();

@@ -238,3 +238,9 @@ fn backup_of_cluster_version_2_has_the_bytes_that_release_0_11_0_writes() {
     let bytes = read_fixture("release-0.11.0.backup");
     assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
 }
+
+#[test]
+fn backup_of_cluster_version_3_has_the_bytes_that_release_0_12_0_writes() {
+    let bytes = read_fixture("release-0.12.0.backup");
+    assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
+}
