@@ -88,8 +88,7 @@ impl TableFollower {
     fn apply_version(&self, page: ServicePage) {
         let ServicePage { version, cluster_version, services: rows, .. } = page;
         let groups = self.config.list_groups_with(&rows, |row, cause| {
-            let detail = format_args!("the service of services.csv does not run: {cause}");
-            self.alarms.raise_for_device(&row.name, AlarmKind::DeviceError, "", detail);
+            self.alarms.raise_for_device(&row.name, AlarmKind::DeviceError, "", cause);
         });
         let previous = self.catalogs.borrow().clone();
         self.catalogs.send_replace(Arc::new(previous.create_successor(groups, &self.lan)));

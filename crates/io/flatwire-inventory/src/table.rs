@@ -18,8 +18,18 @@ use crate::quoting::validate_quoting;
 pub const MAX_FILE_BYTES: u64 = 4 << 30;
 /// The header must be among this many first rows.
 const MAX_HEADER_ROW_COUNT: usize = 50;
-/// Shorter column names, such as `state` or `x_km`, are one edit away from unrelated ones.
+/// Shorter column names, such as `state` or `x_km`, differ by one letter from unrelated ones.
 const MIN_DISTINCTIVE_NAME_LENGTH: usize = 7;
+/// From this length on, a name with a missing, an added or a transposed letter is still no unrelated one.
+const MIN_SHORT_NAME_LENGTH: usize = 4;
+const UNIT_SUFFIXES: [&str; 7] = ["_ms", "_us", "_s", "_bps", "_bytes", "_percent", "_messages"];
+/// Columns, and what IEC 61850 or the gateway's file calls them.
+const SYNONYMS: [(&str, &[&str]); 4] = [
+    ("app_id", &["applicationid"]),
+    ("control_block", &["gocbref", "gocb", "cbname"]),
+    ("source_interface", &["interface"]),
+    ("destination_interface", &["interface"]),
+];
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 /// Reads a text file in Unicode normal form C, so that equal names compare equal.
@@ -253,17 +263,36 @@ pub fn parse_table<T>(
 /// Other columns are ignored, so a misspelled optional one would give every row its default.
 fn check_spelling(header: &Row<'_>) -> Result<(), FileError> {
     for absent in header.table.absent_columns.borrow().iter() {
-        let is_other_end =
-            |column: &str| absent.get(1..2) == Some("_") && column.get(1..) == absent.get(1..);
-        let is_similar =
-            |column: &&String| strsim::osa_distance(column, absent) == 1 && !is_other_end(column);
-        if absent.len() >= MIN_DISTINCTIVE_NAME_LENGTH
-            && let Some(column) = header.get_columns().iter().find(is_similar)
-        {
+        let mut columns = header.get_columns().iter();
+        if let Some(column) = columns.find(|column| is_similar_name(column, absent)) {
             return Err(header.create_similar_column_error(absent, column));
         }
     }
     Ok(())
+}
+
+/// Returns `name` without the breaks between its words, which `APPID` and `DeadlineMs` lack.
+fn join_words(name: &str) -> String {
+    name.replace('_', "")
+}
+
+fn strip_unit(name: &str) -> &str {
+    UNIT_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(name)
+}
+
+/// Returns whether `column` looks like another spelling of `expected`.
+fn is_similar_name(column: &str, expected: &str) -> bool {
+    let (letters, expected_letters) = (join_words(column), join_words(expected));
+    let is_other_end = expected.get(1..2) == Some("_") && column.get(1..) == expected.get(1..);
+    let is_substitution = strsim::hamming(&letters, &expected_letters) == Ok(1);
+    let min_length = if is_substitution { MIN_DISTINCTIVE_NAME_LENGTH } else { MIN_SHORT_NAME_LENGTH };
+    let stem = strip_unit(expected);
+    letters == expected_letters
+        || strsim::osa_distance(&letters, &expected_letters) == 1
+            && expected.len() >= min_length
+            && !is_other_end
+        || stem.len() >= MIN_SHORT_NAME_LENGTH && join_words(strip_unit(column)) == join_words(stem)
+        || SYNONYMS.iter().any(|(name, others)| *name == expected && others.contains(&&*letters))
 }
 
 /// Validates the quoting of the header and the rows, and returns the table's decimal mark. There is
@@ -296,13 +325,13 @@ fn scan_records(
 }
 
 fn validate_header(header: &Row<'_>, required_columns: &[&str]) -> Result<(), FileError> {
-    let mut columns = BTreeSet::new();
-    for column in &header.table.columns {
-        if !columns.insert(column.as_str()) && !column.is_empty() {
+    let (columns, mut joined_names) = (header.get_columns(), BTreeSet::new());
+    for column in columns {
+        if !joined_names.insert(join_words(column)) && !column.is_empty() {
             return Err(header.create_error(format!("the header has column {column} twice")));
         }
     }
-    match required_columns.iter().find(|column| !columns.contains(**column)) {
+    match required_columns.iter().find(|column| !columns.iter().any(|name| name == *column)) {
         Some(column) => Err(header.create_error(format!(
             "the header lacks column {column}; required columns: {}",
             required_columns.join(", ")

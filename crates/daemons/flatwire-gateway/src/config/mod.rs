@@ -1,5 +1,6 @@
 //! The gateway's configuration file.
 
+mod conflicts;
 mod flow_table;
 mod group;
 mod profile;
@@ -17,10 +18,11 @@ use flatwire_config::{FileError, FormatVersion};
 use serde::Deserialize;
 use toml::Spanned;
 
+use self::conflicts::{check_addresses, describe_duplication, find_duplication};
 pub(crate) use self::group::ServiceGroup;
 #[cfg(test)]
 pub(crate) use self::profile::FlowOverrides;
-use self::routed::{IpTable, MulticastTable, check_conflict};
+use self::routed::{IpTable, MulticastTable};
 pub(crate) use self::service::{Device, Service};
 use self::service::{GooseTable, TcpTable, UdpTable};
 
@@ -165,19 +167,9 @@ impl GatewayConfig {
             if other.name == service.name {
                 return Err(format!("service name {:?} is already defined", service.name));
             }
-            check_conflict(&service, other)?;
-            if let (
-                Device::Goose { interface, filter },
-                Device::Goose { interface: other_interface, filter: other_filter },
-            ) = (&service.device, &other.device)
-                && interface == other_interface
-                && filter.overlaps(other_filter)
-                && let Some(peer) = service.peers.iter().find(|peer| other.peers.contains(peer))
-            {
-                return Err(format!(
-                    "service {:?} already carries these frames to {peer:?}",
-                    other.name
-                ));
+            check_addresses(&service, other)?;
+            if find_duplication(&service, other).is_some() {
+                return Err(describe_duplication(&service, other));
             }
         }
         self.services.push(service);

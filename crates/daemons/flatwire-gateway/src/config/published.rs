@@ -1,18 +1,22 @@
 //! The gateway's end of the rows of `services.csv`.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use flatwire_client::{FlowOptions, Protection};
 use flatwire_model::{Service as Row, ServiceContract, Transport, combine_contracts};
 
+use super::conflicts::{check_addresses, describe_duplication, find_duplication};
 use super::{Device, GatewayConfig, Service, ServiceGroup};
 use crate::goose::FrameFilter;
 use crate::ip::Subnets;
 use crate::udp::MulticastGroup;
 
 impl GatewayConfig {
-    /// Returns the groups of the file and of `rows`. `report_row` gets each row that cannot run, and the cause.
+    /// Returns the groups of the file and of `rows`. `report_row` gets each row that cannot run or
+    /// that duplicates messages, and the alarm's text.
     pub(crate) fn list_groups_with(
         &self,
         rows: &[Row],
@@ -20,20 +24,48 @@ impl GatewayConfig {
     ) -> Vec<ServiceGroup> {
         let mut flows = BTreeMap::<&str, Vec<(&Row, Service)>>::new();
         let mut groups = self.list_groups();
-        let file_names = std::collections::HashSet::<_>::from_iter(
-            self.services.iter().map(|service| &service.name),
-        );
-        for row in rows {
-            match self.convert_row(row) {
-                Ok(_) if file_names.contains(&row.name) || file_names.contains(&row.flow) => {
-                    report_row(
-                        row,
-                        "a service of the gateway's file has its name, or that of its flow".into(),
-                    )
-                }
-                Ok(service) => flows.entry(&row.flow).or_default().push((row, service)),
-                Err(cause) => report_row(row, cause),
+        let file_names = HashSet::<_>::from_iter(self.services.iter().map(|service| &service.name));
+        let refuse_row = |row, cause: String| {
+            report_row(row, format!("the service of services.csv does not run: {cause}"))
+        };
+        let convert_row = |row: &Row| {
+            if file_names.contains(&row.name) || file_names.contains(&row.flow) {
+                return Err("a service of the gateway's file has its name, or that of its flow".into());
             }
+            let service = self.convert_row(row)?;
+            self.services.iter().try_for_each(|other| check_addresses(&service, other))?;
+            Ok(service)
+        };
+        let mut services = Vec::from_iter(rows.iter().filter_map(|row| {
+            Some((row, convert_row(row).map_err(|cause| refuse_row(row, cause)).ok()?))
+        }));
+        // A row that covers another comes first, so that the other is the one that does not run.
+        let mut order = Vec::from_iter(0..services.len());
+        order.sort_by_key(|&index| rank_selection(&services[index].1));
+        let (mut senders, mut duplicates) = (HashMap::<_, Vec<&Service>>::new(), HashSet::new());
+        for (row, service) in order.into_iter().map(|index| &services[index]) {
+            let Some(key) = get_group_key(service) else { continue };
+            let earlier = senders.entry(key).or_default();
+            let others = self.services.iter().chain(earlier.iter().copied());
+            let matches = others.filter_map(|other| Some((find_duplication(service, other)?, other)));
+            match matches.max_by_key(|(is_covered, _)| *is_covered) {
+                Some((true, other)) => {
+                    refuse_row(row, describe_duplication(service, other));
+                    duplicates.insert(&row.name);
+                    continue;
+                }
+                // Without the row, its other messages would be lost.
+                Some((false, other)) => report_row(
+                    row,
+                    format!("some messages arrive twice: {}", describe_duplication(service, other)),
+                ),
+                None => {}
+            }
+            earlier.push(service);
+        }
+        services.retain(|(row, _)| !duplicates.contains(&row.name));
+        for (row, service) in services {
+            flows.entry(&row.flow).or_default().push((row, service));
         }
         groups.extend(flows.into_iter().map(|(name, members)| {
             let (first, protocol) = (&members[0].1, members[0].0.transport.get_protocol());
@@ -111,6 +143,25 @@ impl GatewayConfig {
     }
 }
 
+/// Returns the MAC or IP group from which a row's `service` takes messages.
+fn get_group_key(service: &Service) -> Option<(Option<[u8; 6]>, Option<SocketAddr>)> {
+    match &service.device {
+        Device::Goose { filter, .. } => Some((Some(*filter.groups.first()?), None)),
+        Device::Multicast(group) if service.flow.is_some() => Some((None, Some(group.address))),
+        _ => None,
+    }
+}
+
+/// Returns a key that is lower for a row's `service` that selects more, or has more peers.
+fn rank_selection(service: &Service) -> (usize, Reverse<usize>) {
+    let condition_count = match &service.device {
+        Device::Goose { filter, .. } => filter.app_id.iter().len() + filter.control_block.iter().len(),
+        Device::Multicast(group) => group.publisher.iter().len(),
+        _ => 0,
+    };
+    (condition_count, Reverse(service.peers.len()))
+}
+
 /// A row without `protection` takes whatever its circuit has.
 fn convert_contract(contract: ServiceContract, peers: &[String]) -> FlowOptions {
     FlowOptions {
@@ -121,5 +172,63 @@ fn convert_contract(contract: ServiceContract, peers: &[String]) -> FlowOptions 
         burst_messages: contract.burst_messages,
         peak_messages_per_second: contract.peak_messages_per_second.into(),
         protection: contract.protection.unwrap_or(Protection::None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{GooseSelection, Profile, Protocol};
+
+    use super::*;
+
+    const GROUP: [u8; 6] = [1, 0x0c, 0xcd, 1, 0, 1];
+
+    fn read_config(endpoint: &str, tables: &str) -> GatewayConfig {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let header = format!("format_version = 1\nendpoint = '{endpoint}'\nrelays = ['a']\ninterface = 'lan0'");
+        std::fs::write(&file, format!("{header}\n{tables}")).unwrap();
+        GatewayConfig::read(file.path()).unwrap()
+    }
+
+    fn build_row(name: &str, transport: Transport) -> Row {
+        Row {
+            name: name.into(),
+            source: "west".into(),
+            destinations: vec!["east".into()],
+            flow: "flow".into(),
+            profile: Profile::Goose,
+            contract: Profile::Goose.to_contract(Protocol::Goose),
+            transport,
+        }
+    }
+
+    fn build_goose_row(name: &str, app_id: Option<u16>, interface: Option<&str>) -> Row {
+        let selection = GooseSelection {
+            group: GROUP,
+            app_id,
+            control_block: None,
+            max_time_ms: None,
+            source_interface: interface.map(Into::into),
+            destination_interface: interface.map(Into::into),
+        };
+        build_row(name, Transport::Goose(selection))
+    }
+
+    #[test]
+    fn row_whose_frames_another_service_carries_does_not_run() {
+        let table = "[[goose]]\nname = 'file'\npeers = ['east']\ninterface = 'lan1'\ngroups = ['01:0c:cd:01:00:01']";
+        let rows = [
+            build_goose_row("narrow", Some(1), Some("lan0")),
+            build_goose_row("wide", None, None),
+            build_goose_row("copy-of-file", Some(1), Some("lan1")),
+            build_goose_row("other-lan", None, Some("lan2")),
+        ];
+        let reported = std::cell::RefCell::new(Vec::new());
+        let groups = read_config("west", table)
+            .list_groups_with(&rows, |row, _| reported.borrow_mut().push(row.name.clone()));
+        let services = groups.iter().flat_map(|group| &group.services);
+        let names = Vec::from_iter(services.map(|service| &service.name));
+        assert_eq!(names, ["file", "wide", "other-lan"]);
+        assert_eq!(reported.into_inner(), ["narrow", "copy-of-file"]);
     }
 }

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use flatwire_client::RelayAddress;
 use flatwire_model::ip_service::{
-    find_overlap, validate_group, validate_ip_contract, validate_prefixes,
+    validate_group, validate_ip_contract, validate_prefixes,
 };
 use flatwire_model::{MAX_INTERFACE_NAME_BYTES, Profile, Protocol};
 use ipnet::IpNet;
@@ -83,26 +83,5 @@ impl IpTable {
         validate_ip_contract(flow.class, flow.max_message_bytes)?;
         let device = Device::Ip(Subnets::new(&name, local_prefixes, peer_prefixes, relays));
         Service::new(name, peers, flow, false, Profile::Ip, device)
-    }
-}
-
-/// Fails if a datagram would reach a peer through both services, or if their peers share an address.
-pub(super) fn check_conflict(service: &Service, other: &Service) -> Result<(), String> {
-    let name = &other.name;
-    if let (Device::Ip(subnets), Device::Ip(used)) = (&service.device, &other.device)
-        && let Some((prefix, used)) = find_overlap(&subnets.peer_prefixes, &used.peer_prefixes)
-    {
-        Err(format!("{prefix} overlaps {used} of the peer of service {name:?}"))
-    } else if let (Device::Multicast(group), Device::Multicast(used)) =
-        (&service.device, &other.device)
-        && (group.address, &group.interface) == (used.address, &used.interface)
-        && group.publisher.zip(used.publisher).is_none_or(|(first, second)| first == second)
-        && service.flow.is_some()
-        && other.flow.is_some()
-        && let Some(peer) = service.peers.iter().find(|peer| other.peers.contains(peer))
-    {
-        Err(format!("service {name:?} already carries these datagrams to {peer:?}"))
-    } else {
-        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
 
 use flatwire_gateway::hash_text;
+use flatwire_model::ip_service::shares_port;
 use flatwire_model::{GooseSelection, Protocol, Service, Transport};
 use ipnet::IpNet;
 
@@ -22,6 +23,8 @@ pub(super) struct ServiceIndex {
     selections: HashMap<[u8; 6], HashMap<Option<u16>, Vec<usize>>>,
     /// By source and multicast group.
     groups: HashMap<(String, SocketAddr), Vec<usize>>,
+    /// The groups of `groups` by source and port, each with its first service.
+    group_ports: HashMap<(String, u16), BTreeMap<SocketAddr, usize>>,
     /// For each gateway, the prefixes of its peers, without those that another contains.
     routes: HashMap<String, BTreeMap<IpNet, usize>>,
 }
@@ -61,11 +64,17 @@ impl ServiceIndex {
             }
             Transport::Udp { listen, .. } | Transport::Tcp { listen, .. } => {
                 let key = (service.source.clone(), service.transport.get_protocol(), listen.port());
+                let groups = self.group_ports.get(&(service.source.clone(), listen.port()));
+                if let Some((_, &other)) = (groups.into_iter().flatten())
+                    .find(|(group, _)| key.1 == Protocol::Udp && shares_port(*listen, **group))
+                {
+                    return Err(describe_shared_port(&self.services[other], *listen));
+                }
                 let listeners = self.listeners.entry(key).or_default();
                 let mut others = listeners.iter().map(|&index| &self.services[index]);
                 let has_address = |other: &&Service| {
                     matches!(other.transport, Transport::Udp { listen: used, .. } | Transport::Tcp { listen: used, .. }
-                        if used == *listen || used.ip().is_unspecified() || listen.ip().is_unspecified())
+                        if used.ip().to_canonical() == listen.ip().to_canonical() || used.ip().is_unspecified() || listen.ip().is_unspecified())
                 };
                 if let Some(other) = others.find(has_address) {
                     return Err(format!(
@@ -76,11 +85,22 @@ impl ServiceIndex {
                 listeners.push(index);
             }
             Transport::Multicast(selection) => {
+                let (source, port) = (service.source.clone(), selection.group.port());
+                let listeners = self.listeners.get(&(source.clone(), Protocol::Udp, port));
+                for other in listeners.into_iter().flatten().map(|&index| &self.services[index]) {
+                    if let Transport::Udp { listen, .. } = other.transport
+                        && shares_port(listen, selection.group)
+                    {
+                        return Err(describe_shared_port(other, listen));
+                    }
+                }
+                let groups = self.group_ports.entry((source, port)).or_default();
+                groups.entry(selection.group).or_insert(index);
                 let indices =
                     self.groups.entry((service.source.clone(), selection.group)).or_default();
                 for other in indices.iter().map(|&index| &self.services[index]) {
                     if let Transport::Multicast(used) = &other.transport
-                        && used.source_interface == selection.source_interface
+                        && let Some(hint) = compare_interfaces(&used.source_interface, &selection.source_interface)
                         && used
                             .publisher
                             .zip(selection.publisher)
@@ -91,7 +111,7 @@ impl ServiceIndex {
                             .find(|name| other.destinations.contains(name))
                     {
                         return Err(format!(
-                            "service {:?} already carries these datagrams to {name:?}",
+                            "service {:?} already carries these datagrams to {name:?}{hint}",
                             other.name
                         ));
                     }
@@ -140,6 +160,49 @@ impl ServiceIndex {
     }
 }
 
+fn describe_shared_port(other: &Service, listen: SocketAddr) -> String {
+    format!(
+        "this service and {:?} share a port at {:?}, since listen {listen} includes the group's address",
+        other.name, other.source
+    )
+}
+
+/// Returns `None` if the interfaces are different LANs of a gateway, and else the end of an error message.
+/// An empty one is the `interface` of the gateway's file, which can be any.
+fn compare_interfaces(first: &Option<String>, second: &Option<String>) -> Option<&'static str> {
+    match (first, second) {
+        _ if first == second => Some(""),
+        (Some(_), Some(_)) => None,
+        _ => Some("; if their LANs differ, state the interface in both rows"),
+    }
+}
+
+/// Fails if a frame of one flow can be for either of two LANs. Before cluster version 4 a frame names no service.
+pub(super) fn check_unnamed_frames(services: &[Service]) -> Result<(), String> {
+    let mut groups = HashMap::<_, BTreeMap<_, Vec<(&Service, &GooseSelection)>>>::new();
+    for service in services {
+        let Transport::Goose(selection) = &service.transport else { continue };
+        let lans = groups.entry((&service.flow, selection.group)).or_default();
+        let other_lans = lans.iter().filter(|(lan, _)| **lan != &selection.destination_interface);
+        if let Some((other, _)) = other_lans.flat_map(|(_, rows)| rows).find(|(_, other)| {
+            other.app_id.zip(selection.app_id).is_none_or(|(first, second)| first == second)
+                && may_share_control_block(selection, other)
+        }) {
+            return Err(format!(
+                "services {:?} and {:?} carry equal frames to different LANs, which needs cluster version 4; give one a flow of its own in column flow",
+                other.name, service.name
+            ));
+        }
+        lans.entry(&selection.destination_interface).or_default().push((service, selection));
+    }
+    Ok(())
+}
+
+fn may_share_control_block(first: &GooseSelection, second: &GooseSelection) -> bool {
+    let references = first.control_block.as_ref().zip(second.control_block.as_ref());
+    references.is_none_or(|(first, second)| first == second)
+}
+
 fn can_share_flow(first: &Service, second: &Service) -> bool {
     let describe_flow = |Service { source, destinations, contract, transport, .. }: &Service| {
         let protocol = transport.get_protocol();
@@ -157,29 +220,25 @@ fn check_selections(
     other: &Service,
 ) -> Result<(), String> {
     let Transport::Goose(other_selection) = &other.transport else { return Ok(()) };
-    let references = selection.control_block.as_ref().zip(other_selection.control_block.as_ref());
-    if references.is_some_and(|(first, second)| first != second) {
+    if !may_share_control_block(selection, other_selection) {
         return Ok(());
     }
     let feeds = |(first, outgoing): (&Service, &GooseSelection),
                  (second, incoming): (&Service, &GooseSelection)| {
-        first.destinations.contains(&second.source)
-            && outgoing.destination_interface == incoming.source_interface
+        compare_interfaces(&outgoing.destination_interface, &incoming.source_interface)
+            .filter(|_| first.destinations.contains(&second.source))
     };
     let (new, old) = ((service, selection), (other, other_selection));
-    let shared_destination =
-        service.destinations.iter().find(|name| other.destinations.contains(name));
-    match shared_destination {
-        Some(name)
-            if (&service.source, &selection.source_interface)
-                == (&other.source, &other_selection.source_interface) =>
-        {
-            Err(format!("service {:?} already carries these frames to {name:?}", other.name))
-        }
-        _ if feeds(new, old) || feeds(old, new) => Err(format!(
-            "this service and {:?} select the same frames, and one delivers to the other's source; tell them apart by app_id or control_block",
-            other.name
-        )),
-        _ => Ok(()),
+    if service.source == other.source
+        && let Some(name) = service.destinations.iter().find(|name| other.destinations.contains(name))
+        && let Some(hint) = compare_interfaces(&selection.source_interface, &other_selection.source_interface)
+    {
+        return Err(format!("service {:?} already carries these frames to {name:?}{hint}", other.name));
     }
+    feeds(new, old).or_else(|| feeds(old, new)).map_or(Ok(()), |hint| {
+        Err(format!(
+            "this service and {:?} select the same frames, and one delivers to the other's source; tell them apart by app_id or control_block{hint}",
+            other.name
+        ))
+    })
 }

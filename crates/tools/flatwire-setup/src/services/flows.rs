@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use flatwire_inventory::Flow;
 use flatwire_model::{
-    EndpointId, FlowClass, FlowRule, FlowSpec, NS_PER_MS, NS_PER_S, NamePattern, Network, Protocol,
+    ClusterVersion, EndpointId, FlowClass, FlowRule, FlowSpec, NS_PER_MS, NS_PER_S, NamePattern, Network, Protocol,
     Service, combine_contracts,
 };
 
+use super::conflicts::check_unnamed_frames;
 use crate::DeploymentInventory;
 
 /// A TCP flow's rate grows in steps of at most a quarter, so most new services change no circuit.
@@ -50,6 +51,9 @@ impl DeploymentInventory {
         let (network, mut flows) = (&self.network, Vec::new());
         if network.services.is_empty() {
             return Ok(());
+        }
+        if previous.cluster_version < ClusterVersion::V4 {
+            check_unnamed_frames(&network.services).map_err(|cause| anyhow!("services.csv: {cause}"))?;
         }
         let circuits =
             HashMap::<_, _>::from_iter(previous.circuits.iter_circuits().map(|circuit| {

@@ -137,3 +137,29 @@ fn compact_trip_profile_fits_a_ring_of_2_048_kbit_s_lines() {
     let expected = (40_000_000, flatwire_model::Protection::Full);
     assert_eq!((circuit.spec.deadline_ns, circuit.spec.protection), expected);
 }
+
+#[test]
+fn rows_are_compared_with_every_default_that_their_gateway_can_have() {
+    let workspace = create_workspace();
+    let configure_pair = |first: &str, second: &str| {
+        let header = "name,profile,source,destinations,group,source_interface,destination_interface,protocol,listen,connect";
+        workspace.edit_table("services", |_| format!("{header}\nfirst,{first}\nsecond,{second}\n"));
+        workspace.configure_network().map(drop).map_err(|error| error.to_string())
+    };
+    let trip = "goose,north-gateway,center-gateway,01:0c:cd:01:00:01";
+    let reverse = "goose,center-gateway,north-gateway,01:0c:cd:01:00:01,lan0,lan1";
+    let group = "c37118,north-gateway,center-gateway,239.1.1.1:4713";
+    let format_udp = |listen| format!("c37118,north-gateway,center-gateway,,,,udp,{listen},192.0.2.9:1");
+    for (first, second, expected) in [
+        (trip, format!("{trip},lan0"), "state the interface in both rows"),
+        (group, format!("{group},lan0"), "state the interface in both rows"),
+        (trip, reverse.to_owned(), "delivers to the other's source"),
+        (group, format_udp("0.0.0.0:4713"), "share a port"),
+        (group, format_udp("[::]:4713"), "share a port"),
+    ] {
+        for error in [configure_pair(first, &second), configure_pair(&second, first)] {
+            assert!(error.as_ref().is_err_and(|error| error.contains(expected)), "{error:?}");
+        }
+    }
+    assert_eq!(configure_pair(group, &format_udp("192.0.2.1:4713")), Ok(()));
+}
