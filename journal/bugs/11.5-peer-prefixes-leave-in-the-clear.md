@@ -12,3 +12,5 @@ The sibling in the other direction: a peer's packet for a local subnet whose rou
 **Tests.** `test_ip_routes.py`: the first three tests, and `test_lost_address_holds_lan_down_and_its_return_restores_the_source`. All fail on 0.12.0.
 
 **Cost.** One policy rule for each IP version on a host with an IP service. A more specific route no longer diverts a part of a peer's prefix, also where an administrator meant it to.
+
+A model tester also found that a standby's static or blackhole route to the peer kept its service from starting after a takeover (19.3). The gateway's own table ends that.

@@ -6,7 +6,7 @@
 |---|---|---|
 | 9 to 14 of 100 sparse packets were lost beside 200 busy connections | Connections shared 1,024 hashed entries | An exact map of up to 65,536 connections, whose key also has the protocol |
 | Later fragments behind AH or IPv6 options vanished | Their data was parsed as a header, and what did not parse was dropped silently | Only the IP header must be valid |
-| A packet that waited in the TUN device or for a token arrived late, `confirmed` | It was sent with an age of zero | Its age counts from the last time that the device was seen empty |
+| A packet that waited in the TUN device or for a token arrived late, `confirmed` | It was sent with an age of zero (also 19.2) | Its age counts from the last time that the device was seen empty |
 
 The other silent exits of the tunnel now count too (`ip/drops.rs`): a full sparse queue, a sparse packet that has to use the padding, the device's own queue, a packet that the kernel refuses, and one that was routed into the wrong tunnel.
 

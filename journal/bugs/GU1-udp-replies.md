@@ -77,3 +77,17 @@ With several peers that lack `connect`, the first datagram within 10 s after a s
 **What remains, for any gateway.** Let A ask, the device send x, B ask, and the device send y. If the device answers once, y is B's and must reach B. If it answers twice, y is A's.
 The gateway's inputs are equal in both runs, so it misdirects y in one or fails it in both. The same holds for an event and a continuation that is later than any fixed timeout.
 `first_continuation_that_follows_another_request_reaches_no_other_client` is the expected failure.
+
+## One client at a time
+
+The argument above shows that y's addressee is unknown once B has asked. It does not show that B must be allowed to ask. 0.13.0 takes the option that 0.12.0 rejected:
+a device that answers at a fixed port, or without `connect`, serves one client until 10 s after that client's last request. That replaces the four states and three timers of `udp/requests.rs` with two end times.
+It also settles the event that went to the client with an open request: the device has one client, who gets all that it sends, and `message_failed` reports each surplus datagram that a first client misses.
+
+**Tests.** `no_datagram_of_a_reply_reaches_another_client` runs random polls against a device that sends up to two datagrams for each, at any delay below 10 s. `device_that_answers_serves_one_client_at_a_time` replaces the expected failure.
+`test_device_that_replies_to_a_fixed_port_serves_one_client_at_a_time` replaces three tests in which two clients took turns, and the plan `udp-polls` now waits for one client of such a device instead of all three.
+
+**Costs.** A client that keeps polling excludes the others, whose polls fail with an alarm. If two ask before the device has first answered, both fail for 10 s.
+Taking turns was rejected: each change needs 10 s without requests, so a stray tool would stop the production master for half of the time.
+
+**What remains.** Several peers that all have `connect`, as above. A datagram that is more than 10 s late. After a restart of the device's gateway, only the first datagram is checked against the requests from before it.

@@ -111,16 +111,15 @@ def poll_device(
 
 
 def wait_for_replies(cluster: Cluster) -> None:
+    """A device that does not reply to the port that asked serves one client at a time."""
     start = time.monotonic()
-    expected = {
-        f"{kind}/{index}" for kind in DEVICE_KINDS for index in range(CLIENT_COUNT)
-    }
+    expected = {f"source-port/{index}" for index in range(CLIENT_COUNT)}
+    expected.update(DEVICE_KINDS)
 
     def list_unanswered_clients() -> list[str]:
         replies = select_events(cluster.record.read_events(), "udp_reply")
-        return sorted(
-            expected - {event["client"] for event in replies if event["time"] > start}
-        )
+        clients = {event["client"] for event in replies if event["time"] > start}
+        return sorted(expected - clients - {name.split("/")[0] for name in clients})
 
     wait_until_empty(list_unanswered_clients)
 

@@ -32,7 +32,9 @@ pub struct MulticastSelection {
 /// Returns whether a UDP socket at `listen` has the port of a socket for `group`. An IPv6 wildcard includes IPv4.
 pub fn shares_port(listen: SocketAddr, group: SocketAddr) -> bool {
     let address = listen.ip().to_canonical();
-    address.is_unspecified() && listen.port() == group.port() && (address.is_ipv6() || group.is_ipv4())
+    address.is_unspecified()
+        && listen.port() == group.port()
+        && (address.is_ipv6() || group.is_ipv4())
 }
 
 /// Returns the reason why no gateway can carry the datagrams from `publisher` to `group`.

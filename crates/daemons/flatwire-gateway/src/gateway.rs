@@ -23,6 +23,7 @@ use crate::monitor::{GroupDirectory, serve_monitor};
 use crate::priority::maintain_priority;
 use crate::redundancy::{Partner, StandbyCause, TAKEOVER_TIMEOUT, Takeover};
 use crate::table::TableFollower;
+use crate::udp::persist_ports;
 
 /// How long a gateway without services of its own waits for the published ones, before it takes messages.
 const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,6 +43,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     reserve_descriptors();
     let (config, alarms) = (Arc::new(config), Alarms::new());
     alarms.start_logger(config.syslog_socket.clone())?;
+    persist_ports(config.port_file.clone(), alarms.clone());
     let lan =
         LanMonitor::start(&config, alarms.clone()).context("cannot monitor the interfaces")?;
     let catalog = Catalog::default().create_successor(config.list_groups(), &lan);

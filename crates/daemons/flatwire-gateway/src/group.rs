@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 use crate::alarm::Alarms;
 use crate::catalog::GroupEntry;
-use crate::config::{Device, Service};
+use crate::config::{Device, Service, UNKNOWN_SERVICE_CAUSE};
 use crate::device_socket::Listener;
 use crate::flow::OutgoingFlow;
 use crate::lan::LanStatus;
@@ -283,24 +283,11 @@ impl RunningGroup {
         let group = self.flow.get_group();
         ensure!(group.peers.contains(&delivery.flow.source), "that is not a peer");
         let message = Message::decode(&delivery.payload).context("it has no gateway's header")?;
-        let (protocol, id, body) = match message {
-            Message::Probe(probe) => {
-                return Ok(Injection::Complete(self.handle_probe(delivery, probe)));
-            }
-            Message::Frame(frame) => {
-                let service = group.services.iter().find(|service| service.takes_frame(&frame));
-                (Protocol::Goose, service.map(|service| service.id), frame)
-            }
-            Message::Segment(id, body) => (Protocol::Tcp, Some(id), body),
-            Message::Datagram(id, body) => (Protocol::Udp, Some(id), body),
-            Message::Multicast(id, body) => (Protocol::Multicast, Some(id), body),
-            Message::Packet(id, body) => (Protocol::Ip, Some(id), body),
-        };
-        ensure!(protocol == group.protocol, "its protocol is {protocol}, not {}", group.protocol);
-        let service = id.and_then(|id| self.find_service(id));
-        Ok(service
-            .context("the peer has other services on this flow")?
-            .inject_message(delivery, &body))
+        if let Message::Probe(probe) = message {
+            return Ok(Injection::Complete(self.handle_probe(delivery, probe)));
+        }
+        let (id, body) = group.select_service(message)?;
+        Ok(self.find_service(id).context(UNKNOWN_SERVICE_CAUSE)?.inject_message(delivery, &body))
     }
 
     fn find_service(&self, id: ServiceId) -> Option<Arc<RunningService>> {

@@ -1,8 +1,9 @@
 //! The framing of the messages between gateways.
 //!
-//! A GOOSE frame has no header, so it adds nothing to a trip's booking: its first byte is odd, since its
-//! destination is a multicast address, and its own fields select the service. Any other message starts
-//! with an even type. The answer to a probe is its outcome, which needs no flow in the other direction.
+//! A GOOSE frame adds nothing to a trip's booking. Its first byte is odd, since its destination is a multicast address.
+//! From cluster version 4 on, the frame of a row has a header in place of the first five bytes of that address, which the
+//! row states. Any other message starts with an even type. The answer to a probe is its outcome, which needs no flow in
+//! the other direction.
 
 use aws_lc_rs::digest::{SHA256, digest};
 use flatwire_client::Bytes;
@@ -20,8 +21,9 @@ const SEGMENT_TYPE: u8 = 2;
 const DATAGRAM_TYPE: u8 = 4;
 const MULTICAST_TYPE: u8 = 6;
 const PACKET_TYPE: u8 = 8;
+const ROW_FRAME_TYPE: u8 = 10;
 
-/// The [`hash_text`] of a service's name.
+/// The [`hash_text`] of a service's name, or a [`crate::config::Service::row_id`].
 pub(crate) type ServiceId = u32;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub(crate) struct Probe {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Message {
     Frame(Bytes),
+    /// The bytes are a frame without its first `HEADER_BYTES`.
+    RowFrame(ServiceId, Bytes),
     Segment(ServiceId, Bytes),
     /// The bytes are an envelope and a datagram.
     Datagram(ServiceId, Bytes),
@@ -55,6 +59,7 @@ impl Message {
         };
         match self {
             Self::Frame(frame) => frame,
+            Self::RowFrame(service, body) => add_header(ROW_FRAME_TYPE, service, body),
             Self::Segment(service, body) => add_header(SEGMENT_TYPE, service, body),
             Self::Datagram(service, body) => add_header(DATAGRAM_TYPE, service, body),
             Self::Multicast(service, body) => add_header(MULTICAST_TYPE, service, body),
@@ -90,6 +95,7 @@ impl Message {
         let (service, body) =
             (u32::from_be_bytes(*rest.first_chunk()?), message.slice(HEADER_BYTES..));
         match message_type {
+            ROW_FRAME_TYPE => Some(Self::RowFrame(service, body)),
             SEGMENT_TYPE => Some(Self::Segment(service, body)),
             DATAGRAM_TYPE => Some(Self::Datagram(service, body)),
             MULTICAST_TYPE => Some(Self::Multicast(service, body)),
@@ -127,6 +133,7 @@ mod tests {
         let probe = Probe { sequence: 1, digest: 2, table_version: None, clients: vec![(3, 4)] };
         for (message, expected) in [
             (Message::Frame(body.clone()), &b"\x01body"[..]),
+            (Message::RowFrame(service, body.clone()), b"\x0a\x3b\x52\x6b\x8e\x01body"),
             (Message::Segment(service, body.clone()), b"\x02\x3b\x52\x6b\x8e\x01body"),
             (Message::Multicast(service, body.clone()), b"\x06\x3b\x52\x6b\x8e\x01body"),
             (Message::Packet(service, body.clone()), b"\x08\x3b\x52\x6b\x8e\x01body"),

@@ -17,6 +17,7 @@ use crate::device_socket::{DeviceSocket, Listener, PacketInfo};
 use crate::flow::{OutgoingFlow, compute_interval_ns};
 use crate::goose::name_publisher;
 use crate::handover::{Activation, PacketIdentity, Verdict};
+use crate::message::ServiceId;
 use crate::recent::{MessageRange, RecentMessages};
 
 pub(crate) struct Uplink {
@@ -70,6 +71,17 @@ impl Uplink {
     /// Returns whether a peer may run a release without `version`.
     pub(crate) fn precedes_version(&self, version: flatwire_model::ClusterVersion) -> bool {
         self.alarms.get_cluster_version().is_some_and(|current| current < version)
+    }
+
+    /// Returns the service's [`Service::row_id`], once every peer reads it.
+    pub(crate) fn get_row_id(&self) -> Option<ServiceId> {
+        let version = self.alarms.get_cluster_version();
+        self.service.row_id.filter(|_| version >= Some(flatwire_model::ClusterVersion::V4))
+    }
+
+    /// Returns the identifier by which the service's messages name it.
+    pub(crate) fn get_message_id(&self) -> ServiceId {
+        self.get_row_id().unwrap_or(self.service.id)
     }
 
     pub(crate) fn raise_device_alarm(

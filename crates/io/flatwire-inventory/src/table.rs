@@ -285,7 +285,8 @@ fn is_similar_name(column: &str, expected: &str) -> bool {
     let (letters, expected_letters) = (join_words(column), join_words(expected));
     let is_other_end = expected.get(1..2) == Some("_") && column.get(1..) == expected.get(1..);
     let is_substitution = strsim::hamming(&letters, &expected_letters) == Ok(1);
-    let min_length = if is_substitution { MIN_DISTINCTIVE_NAME_LENGTH } else { MIN_SHORT_NAME_LENGTH };
+    let min_length =
+        if is_substitution { MIN_DISTINCTIVE_NAME_LENGTH } else { MIN_SHORT_NAME_LENGTH };
     let stem = strip_unit(expected);
     letters == expected_letters
         || strsim::osa_distance(&letters, &expected_letters) == 1

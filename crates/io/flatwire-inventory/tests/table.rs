@@ -148,12 +148,27 @@ fn no_pair_of_stray_marks_removes_a_row() {
 #[test]
 fn other_spelling_of_an_optional_column_is_never_ignored() {
     let parse_header = |columns: &str| {
-        parse_table(Path::new("services.csv"), &format!("name,{columns}\nx,1\n"), &["name"], |row| {
-            let columns = ["app_id", "class", "control_block", "max_time_ms", "state", "x_km"];
-            Ok(columns.map(|column| row.get_optional_text(column).is_some()))
-        })
+        parse_table(
+            Path::new("services.csv"),
+            &format!("name,{columns}\nx,1\n"),
+            &["name"],
+            |row| {
+                let columns = ["app_id", "class", "control_block", "max_time_ms", "state", "x_km"];
+                Ok(columns.map(|column| row.get_optional_text(column).is_some()))
+            },
+        )
     };
-    for columns in ["APPID", "AppID", "ap_id", "clas", "calss", "MaxTime", "max_time_s", "gocbRef", "APPID,app_id"] {
+    for columns in [
+        "APPID",
+        "AppID",
+        "ap_id",
+        "clas",
+        "calss",
+        "MaxTime",
+        "max_time_s",
+        "gocbRef",
+        "APPID,app_id",
+    ] {
         assert!(parse_header(columns).is_err(), "{columns}");
     }
     for columns in ["App ID", "stage", "y_km", "x", "note"] {

@@ -40,7 +40,8 @@ pub(super) fn find_duplication(service: &Service, other: &Service) -> Option<boo
         _ => return None,
     };
     let results = results.into_iter().chain([compare_fields(&service.peers, &other.peers)]);
-    let [overlaps, is_covered] = results.fold([true; 2], |all, result| [all[0] && result[0], all[1] && result[1]]);
+    let [overlaps, is_covered] =
+        results.fold([true; 2], |all, result| [all[0] && result[0], all[1] && result[1]]);
     overlaps.then_some(is_covered)
 }
 

@@ -1,12 +1,16 @@
 //! The services that share a flow in each direction.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use flatwire_client::FlowOptions;
+use anyhow::{Context, bail, ensure};
+use flatwire_client::{Bytes, FlowOptions};
 use flatwire_model::{FlowOverhead, Protocol};
 
 use super::{Device, Service};
-use crate::message::hash_text;
+use crate::message::{HEADER_BYTES, Message, ServiceId, hash_text};
+
+pub(crate) const UNKNOWN_SERVICE_CAUSE: &str = "the peer has other services on this flow";
 
 /// Services with equal peers, class and protocol. A service of the gateway's file is a group of one.
 #[derive(Debug, PartialEq)]
@@ -20,6 +24,8 @@ pub(crate) struct ServiceGroup {
     /// Whether the services are rows of `services.csv`, whose flow is a circuit.
     pub is_published: bool,
     pub services: Vec<Arc<Service>>,
+    /// The index in `services` for each [`Service::row_id`].
+    pub row_indices: HashMap<ServiceId, usize>,
 }
 
 impl ServiceGroup {
@@ -33,7 +39,51 @@ impl ServiceGroup {
             flow
         });
         let (name, peers) = (service.name.clone(), service.peers.clone());
-        Self { name, peers, protocol, flow, is_published: false, services: vec![service.into()] }
+        Self {
+            name,
+            peers,
+            protocol,
+            flow,
+            is_published: false,
+            services: vec![service.into()],
+            row_indices: HashMap::new(),
+        }
+    }
+
+    /// Returns the [`Service::id`] for which a peer's `message` is, and what that service must put on its LAN.
+    pub(crate) fn select_service(&self, message: Message) -> anyhow::Result<(ServiceId, Bytes)> {
+        let find_row = |id| self.row_indices.get(&id).map(|&index| &self.services[index]);
+        let (protocol, id, body) = match message {
+            Message::Probe(_) => bail!("a probe is for no service"),
+            Message::Frame(frame) => (Protocol::Goose, self.match_frame(&frame)?, frame),
+            Message::RowFrame(id, rest) => {
+                let group =
+                    find_row(id).and_then(|service| service.incoming.as_ref()?.groups.first());
+                let frame =
+                    [&group.context(UNKNOWN_SERVICE_CAUSE)?[..HEADER_BYTES], &rest].concat();
+                (Protocol::Goose, id, frame.into())
+            }
+            Message::Segment(id, body) => (Protocol::Tcp, id, body),
+            Message::Datagram(id, body) => (Protocol::Udp, id, body),
+            Message::Multicast(id, body) => (Protocol::Multicast, id, body),
+            Message::Packet(id, body) => (Protocol::Ip, id, body),
+        };
+        ensure!(protocol == self.protocol, "its protocol is {protocol}, not {}", self.protocol);
+        Ok((find_row(id).map_or(id, |service| service.id), body))
+    }
+
+    /// Returns the service for a `frame` that names none. Fails if that could be for either of two LANs.
+    fn match_frame(&self, frame: &[u8]) -> anyhow::Result<ServiceId> {
+        let mut matches = self.services.iter().filter(|service| service.takes_frame(frame));
+        let first = matches.next().context(UNKNOWN_SERVICE_CAUSE)?;
+        if let Some(other) = matches.find(|other| other.device != first.device) {
+            bail!(
+                "it may be for service {:?} or {:?}; raise the cluster version to 4, or give one a flow of its own",
+                first.name,
+                other.name
+            );
+        }
+        Ok(first.id)
     }
 
     /// Returns whether `other` differs only in its services, and in the size of its flow.

@@ -19,7 +19,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use self::conflicts::{check_addresses, describe_duplication, find_duplication};
-pub(crate) use self::group::ServiceGroup;
+pub(crate) use self::group::{ServiceGroup, UNKNOWN_SERVICE_CAUSE};
 #[cfg(test)]
 pub(crate) use self::profile::FlowOverrides;
 use self::routed::{IpTable, MulticastTable};
@@ -28,6 +28,7 @@ use self::service::{GooseTable, TcpTable, UdpTable};
 
 const DEFAULT_MONITOR_PORT: u16 = 9471;
 const DEFAULT_SYSLOG_SOCKET: &str = "/dev/log";
+pub(crate) const BLOCK_LIST_EXTENSION: &str = "prefixes";
 const MAX_SERVICE_COUNT: usize = 4_096;
 
 #[derive(Deserialize)]
@@ -88,8 +89,19 @@ pub struct GatewayConfig {
     pub(crate) syslog_socket: PathBuf,
     /// Keeps the prefixes of the IP services' peers for the next boot.
     pub(crate) block_list_file: PathBuf,
+    /// Keeps the ports of the UDP clients for the next start.
+    pub(crate) port_file: PathBuf,
     pub(crate) redundancy: Option<RedundancyConfig>,
     pub(crate) services: Vec<Service>,
+}
+
+/// Returns a file of the gateway with `config_file`: in the unit's state directory, or else beside `config_file`.
+pub(crate) fn get_state_path(config_file: &Path, extension: &str) -> PathBuf {
+    let path = config_file.with_extension(extension);
+    match (std::env::var_os("STATE_DIRECTORY"), path.file_name()) {
+        (Some(directory), Some(name)) => Path::new(&directory).join(name),
+        _ => path,
+    }
 }
 
 /// A cause with the byte offset of the value that it refers to.
@@ -121,7 +133,8 @@ impl GatewayConfig {
                 .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_MONITOR_PORT).into()),
             syslog_socket: directory
                 .join(file.syslog_socket.unwrap_or(DEFAULT_SYSLOG_SOCKET.into())),
-            block_list_file: crate::ip::get_block_list_path(path),
+            block_list_file: get_state_path(path, BLOCK_LIST_EXTENSION),
+            port_file: get_state_path(path, "ports"),
             redundancy: file.redundancy,
             services: Vec::new(),
         };

@@ -2,16 +2,19 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use flatwire_client::{FlowOptions, Protection};
 use flatwire_model::{Service as Row, ServiceContract, Transport, combine_contracts};
+use macaddr::MacAddr6;
 
 use super::conflicts::{check_addresses, describe_duplication, find_duplication};
 use super::{Device, GatewayConfig, Service, ServiceGroup};
 use crate::goose::FrameFilter;
 use crate::ip::Subnets;
+use crate::message::{ServiceId, hash_text};
 use crate::udp::MulticastGroup;
 
 impl GatewayConfig {
@@ -30,7 +33,9 @@ impl GatewayConfig {
         };
         let convert_row = |row: &Row| {
             if file_names.contains(&row.name) || file_names.contains(&row.flow) {
-                return Err("a service of the gateway's file has its name, or that of its flow".into());
+                return Err(
+                    "a service of the gateway's file has its name, or that of its flow".into()
+                );
             }
             let service = self.convert_row(row)?;
             self.services.iter().try_for_each(|other| check_addresses(&service, other))?;
@@ -47,7 +52,8 @@ impl GatewayConfig {
             let Some(key) = get_group_key(service) else { continue };
             let earlier = senders.entry(key).or_default();
             let others = self.services.iter().chain(earlier.iter().copied());
-            let matches = others.filter_map(|other| Some((find_duplication(service, other)?, other)));
+            let matches =
+                others.filter_map(|other| Some((find_duplication(service, other)?, other)));
             match matches.max_by_key(|(is_covered, _)| *is_covered) {
                 Some((true, other)) => {
                     refuse_row(row, describe_duplication(service, other));
@@ -67,7 +73,8 @@ impl GatewayConfig {
         for (row, service) in services {
             flows.entry(&row.flow).or_default().push((row, service));
         }
-        groups.extend(flows.into_iter().map(|(name, members)| {
+        groups.extend(flows.into_iter().map(|(name, mut members)| {
+            let row_indices = assign_row_ids(&mut members);
             let (first, protocol) = (&members[0].1, members[0].0.transport.get_protocol());
             let contract = combine_contracts(protocol, members.iter().map(|(row, _)| row.contract));
             ServiceGroup {
@@ -81,6 +88,7 @@ impl GatewayConfig {
                     .map(|total| convert_contract(total, &first.peers)),
                 is_published: true,
                 services: members.into_iter().map(|(_, service)| service.into()).collect(),
+                row_indices,
             }
         }));
         groups
@@ -143,6 +151,35 @@ impl GatewayConfig {
     }
 }
 
+/// Returns the hash of the name of `row` and of the place to which it delivers. An IP packet states that itself.
+fn compute_row_id(row: &Row) -> Option<ServiceId> {
+    let format_lan = |group: &dyn Display, interface: &Option<String>| {
+        format!("{group} {}", interface.as_deref().unwrap_or_default())
+    };
+    let target = match &row.transport {
+        Transport::Tcp { connect, .. } | Transport::Udp { connect, .. } => connect.to_string(),
+        Transport::Goose(row) => format_lan(&MacAddr6::from(row.group), &row.destination_interface),
+        Transport::Multicast(row) => format_lan(&row.group, &row.destination_interface),
+        Transport::Ip { .. } => return None,
+    };
+    Some(hash_text(&format!("{} {target}", row.name)))
+}
+
+/// Gives each service of one flow its row's identifier, unless another has that too. Returns their indices.
+fn assign_row_ids(members: &mut [(&Row, Service)]) -> HashMap<ServiceId, usize> {
+    let row_ids = Vec::from_iter(members.iter().map(|(row, _)| compute_row_id(row)));
+    let mut counts = HashMap::<_, u32>::new();
+    for id in members.iter().map(|(_, service)| service.id).chain(row_ids.iter().flatten().copied())
+    {
+        *counts.entry(id).or_default() += 1;
+    }
+    let assign_id = |(index, ((_, service), id)): (_, (&mut (_, Service), Option<ServiceId>))| {
+        service.row_id = id.filter(|id| counts[id] == 1);
+        Some((service.row_id?, index))
+    };
+    members.iter_mut().zip(row_ids).enumerate().filter_map(assign_id).collect()
+}
+
 /// Returns the MAC or IP group from which a row's `service` takes messages.
 fn get_group_key(service: &Service) -> Option<(Option<[u8; 6]>, Option<SocketAddr>)> {
     match &service.device {
@@ -155,7 +192,9 @@ fn get_group_key(service: &Service) -> Option<(Option<[u8; 6]>, Option<SocketAdd
 /// Returns a key that is lower for a row's `service` that selects more, or has more peers.
 fn rank_selection(service: &Service) -> (usize, Reverse<usize>) {
     let condition_count = match &service.device {
-        Device::Goose { filter, .. } => filter.app_id.iter().len() + filter.control_block.iter().len(),
+        Device::Goose { filter, .. } => {
+            filter.app_id.iter().len() + filter.control_block.iter().len()
+        }
         Device::Multicast(group) => group.publisher.iter().len(),
         _ => 0,
     };
@@ -180,12 +219,15 @@ mod tests {
     use flatwire_model::{GooseSelection, Profile, Protocol};
 
     use super::*;
+    use crate::message::{HEADER_BYTES, Message};
 
     const GROUP: [u8; 6] = [1, 0x0c, 0xcd, 1, 0, 1];
 
     fn read_config(endpoint: &str, tables: &str) -> GatewayConfig {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let header = format!("format_version = 1\nendpoint = '{endpoint}'\nrelays = ['a']\ninterface = 'lan0'");
+        let header = format!(
+            "format_version = 1\nendpoint = '{endpoint}'\nrelays = ['a']\ninterface = 'lan0'"
+        );
         std::fs::write(&file, format!("{header}\n{tables}")).unwrap();
         GatewayConfig::read(file.path()).unwrap()
     }
@@ -212,6 +254,47 @@ mod tests {
             destination_interface: interface.map(Into::into),
         };
         build_row(name, Transport::Goose(selection))
+    }
+
+    fn create_group(endpoint: &str, rows: &[Row]) -> ServiceGroup {
+        read_config(endpoint, "").list_groups_with(rows, |_, cause| panic!("{cause}")).remove(0)
+    }
+
+    #[test]
+    fn frame_reaches_the_lan_of_its_row_or_none() {
+        let rows = [("a", "lan0"), ("b", "lan1")]
+            .map(|(name, lan)| build_goose_row(name, None, Some(lan)));
+        let (source, destination) = (create_group("west", &rows), create_group("east", &rows));
+        let frame =
+            flatwire_client::Bytes::from([&GROUP[..], &[2; 6], &[0x88, 0xb8, 0, 1]].concat());
+        for service in &source.services {
+            let message = Message::RowFrame(service.row_id.unwrap(), frame.slice(HEADER_BYTES..));
+            assert_eq!(message.clone().encode().len(), frame.len());
+            assert_eq!(destination.select_service(message).unwrap(), (service.id, frame.clone()));
+        }
+        assert!(destination.select_service(Message::Frame(frame.clone())).is_err());
+        let result = create_group("east", &rows[1..]).select_service(Message::Frame(frame));
+        assert_eq!(result.unwrap().0, hash_text("b"));
+    }
+
+    #[test]
+    fn message_of_a_renamed_row_reaches_no_other_device() {
+        let build_rows = |names: [&str; 2]| {
+            [0, 1].map(|index| {
+                let address = ([192, 0, 2, 1], 1 + index as u16).into();
+                build_row(names[index], Transport::Tcp { listen: address, connect: address })
+            })
+        };
+        let source = create_group("west", &build_rows(["a", "b"]));
+        let select_service = |names, id| {
+            let destination = create_group("east", &build_rows(names));
+            let (id, _) = destination.select_service(Message::Segment(id, "".into())).unwrap();
+            destination.services.iter().position(|service| service.id == id)
+        };
+        let Service { id, row_id, .. } = *source.services[0];
+        assert_eq!(select_service(["a", "b"], row_id.unwrap()), Some(0));
+        assert_eq!(select_service(["a", "b"], id), Some(0));
+        assert_eq!(select_service(["b", "a"], row_id.unwrap()), None);
     }
 
     #[test]

@@ -3,9 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use flatwire_client::RelayAddress;
-use flatwire_model::ip_service::{
-    validate_group, validate_ip_contract, validate_prefixes,
-};
+use flatwire_model::ip_service::{validate_group, validate_ip_contract, validate_prefixes};
 use flatwire_model::{MAX_INTERFACE_NAME_BYTES, Profile, Protocol};
 use ipnet::IpNet;
 use serde::Deserialize;

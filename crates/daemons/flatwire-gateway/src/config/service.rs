@@ -25,6 +25,9 @@ const MAX_GROUP_COUNT: usize = 256;
 pub(crate) struct Service {
     pub name: String,
     pub id: ServiceId,
+    /// Names a row together with the place to which it delivers, so that a gateway with another version of the row
+    /// refuses the message. `None` for a service of the file, an IP service, and a row whose hash is not unique.
+    pub row_id: Option<ServiceId>,
     pub peers: Vec<String>,
     /// Its own part of its flow. `None` if it only receives.
     pub flow: Option<FlowOptions>,
@@ -109,6 +112,7 @@ impl Service {
         let carries_trips = matches!(device, Device::Goose { .. }) || flow.class == FlowClass::Trip;
         Ok(Self {
             id: hash_text(&name),
+            row_id: None,
             incoming: None,
             name,
             peers,

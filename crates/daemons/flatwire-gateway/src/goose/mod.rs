@@ -30,6 +30,7 @@ use crate::departure::confirm_departure;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::flow::compute_interval_ns;
 use crate::lan::LanStatus;
+use crate::message::{HEADER_BYTES, Message};
 use crate::receipt::Injection;
 use crate::service::Adapter;
 use crate::uplink::{Uplink, append_frame_identity};
@@ -54,17 +55,6 @@ pub(crate) struct FrameFilter {
 }
 
 impl FrameFilter {
-    /// Returns whether some frame matches both filters.
-    pub(crate) fn overlaps(&self, other: &Self) -> bool {
-        let intersects = |first: &[[u8; 6]], second: &[[u8; 6]]| {
-            first.iter().any(|address| second.contains(address))
-        };
-        intersects(&self.groups, &other.groups)
-            && (self.publishers.is_empty()
-                || other.publishers.is_empty()
-                || intersects(&self.publishers, &other.publishers))
-    }
-
     /// Returns the least number of control blocks that the filter selects.
     pub(crate) fn count_devices(&self) -> usize {
         self.groups.len().max(self.publishers.len()).max(self.control_block_count.into()).max(1)
@@ -234,6 +224,10 @@ impl GooseAdapter {
         frame: Bytes,
         age: Duration,
     ) {
+        let frame = match self.uplink.get_row_id() {
+            Some(id) => Message::RowFrame(id, frame.slice(HEADER_BYTES..)).encode(),
+            None => frame,
+        };
         let send = || self.uplink.send_message(frame.clone(), age, summary.control_block).is_ok();
         let Some(sender) = self.uplink.get_sender() else {
             // Raises the alarm for a flow that is not open.

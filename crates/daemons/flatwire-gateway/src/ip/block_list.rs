@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Context;
 use flatwire_config::file::replace_file;
@@ -23,15 +23,6 @@ pub(super) struct BlockList {
     pub table: u32,
     pub prefixes: BTreeSet<IpNet>,
     pub exemptions: BTreeSet<Exemption>,
-}
-
-/// Returns the file of the gateway with `config_file`: in the unit's state directory, or else beside `config_file`.
-pub(crate) fn get_block_list_path(config_file: &Path) -> PathBuf {
-    let path = config_file.with_extension("prefixes");
-    match (std::env::var_os("STATE_DIRECTORY"), path.file_name()) {
-        (Some(directory), Some(name)) => Path::new(&directory).join(name),
-        _ => path,
-    }
 }
 
 impl BlockList {

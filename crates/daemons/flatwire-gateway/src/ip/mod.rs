@@ -29,7 +29,6 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-pub(crate) use self::block_list::get_block_list_path;
 use self::drops::Drops;
 pub(crate) use self::local_subnets::{LanRoute, LocalSubnets, list_lan_routes};
 pub use self::routes::block_stored_prefixes;

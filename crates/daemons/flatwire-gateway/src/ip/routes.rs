@@ -19,10 +19,10 @@ use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::route::RouteType;
 
 use super::Subnets;
-use super::block_list::{BlockList, Exemption, get_block_list_path};
+use super::block_list::{BlockList, Exemption};
 use super::policy_rules::update_rules;
 use crate::alarm::{AlarmKind, Alarms};
-use crate::config::GatewayConfig;
+use crate::config::{BLOCK_LIST_EXTENSION, GatewayConfig, get_state_path};
 use crate::message::hash_text;
 use crate::route::{MAIN_TABLE, Route, list_routes};
 
@@ -36,7 +36,7 @@ pub(crate) type RouteErrors = BTreeMap<IpNet, String>;
 
 /// Blocks the prefixes that the gateway with `config_file` has stored. It is meant for a boot, before the network is up.
 pub fn block_stored_prefixes(config_file: &Path) -> anyhow::Result<()> {
-    let list = BlockList::read(&get_block_list_path(config_file))?;
+    let list = BlockList::read(&get_state_path(config_file, BLOCK_LIST_EXTENSION))?;
     if !list.prefixes.is_empty()
         && let Some(cause) = apply_list(&list, &list, &[])?.into_values().next()
     {

@@ -91,7 +91,7 @@ impl MessageSink for Arc<Uplink> {
         payload: Bytes,
         is_held: impl Fn() -> bool + Send + 'static,
     ) -> Result<(), Rejection> {
-        let message = Message::Segment(self.service.id, payload).encode();
+        let message = Message::Segment(self.get_message_id(), payload).encode();
         self.send_holdable_message(message, Duration::ZERO, self.get_device(), is_held)
     }
 

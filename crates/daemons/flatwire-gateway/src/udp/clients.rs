@@ -13,7 +13,7 @@ use super::envelope::{ClientId, Destination, Envelope};
 use super::requests::{REMEDY, Requests};
 use crate::message::hash_text;
 
-/// Most clients that a service remembers. A new one replaces the one that has been idle longest.
+/// Most clients that a service remembers. A new one replaces the one whose [`Activity`] expires first.
 pub(super) const MAX_CLIENT_COUNT: usize = 256;
 /// How long after its last request a client may still get a reply.
 pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,6 +21,47 @@ pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_STREAM_COUNT: u32 = 10;
 /// A client that sends no longer than this after its first request may have ended.
 const MIN_SENDING_DURATION: Duration = Duration::from_secs(2);
+/// A datagram that follows the client's latest request by this much was not asked for.
+const MIN_REPORT_DELAY: Duration = Duration::from_secs(1);
+/// For how long a client that gets such datagrams, or is the first, outlasts those that only poll.
+const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(3_600);
+
+/// How likely a device is to send to a client again. The gateways at both ends keep the same clients by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Activity {
+    request_time: Instant,
+    /// The time of the latest datagram in either direction.
+    time: Instant,
+    is_first: bool,
+    has_reports: bool,
+}
+
+impl Activity {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { request_time: now, time: now, is_first: false, has_reports: false }
+    }
+
+    pub(super) fn record_request(&mut self, now: Instant, is_first: bool) {
+        (self.request_time, self.time, self.is_first) = (now, now, is_first);
+    }
+
+    pub(super) fn record_reply(&mut self, now: Instant) {
+        self.time = now;
+        self.has_reports |= now >= self.request_time + MIN_REPORT_DELAY;
+    }
+
+    pub(super) fn compute_expiry(&self) -> Instant {
+        if self.is_first || self.has_reports {
+            self.time + SUBSCRIPTION_DURATION
+        } else {
+            self.time
+        }
+    }
+
+    pub(super) fn is_subscribed(&self, now: Instant) -> bool {
+        self.has_reports && now < self.compute_expiry()
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Client {
@@ -28,9 +69,7 @@ pub(super) struct Client {
     /// The address to which it last sent, if `listen` is a wildcard.
     pub local_address: Option<IpAddr>,
     first_request_time: Instant,
-    request_time: Instant,
-    /// The time of its latest datagram in either direction.
-    active_time: Instant,
+    activity: Activity,
     /// The datagrams for it since its last request. A request does not reset a count of `MIN_STREAM_COUNT`.
     reply_count: u32,
     /// Its requests, less the datagrams for it since.
@@ -51,12 +90,12 @@ impl Client {
     /// Returns whether `successor` becomes the first client. Behind a firewall that sends no ICMP error,
     /// a restarted program shows itself only by sending from the same host, while its old port is silent.
     fn yields_to(&self, successor: &Self, now: Instant) -> bool {
-        let is_silent = now >= self.request_time + REPLY_TIMEOUT;
+        let is_silent = now >= self.activity.request_time + REPLY_TIMEOUT;
         if successor.has_stream() {
             false
         } else if successor.address.ip() == self.address.ip() {
-            let keeps_sending =
-                successor.request_time >= successor.first_request_time + MIN_SENDING_DURATION;
+            let keeps_sending = successor.activity.request_time
+                >= successor.first_request_time + MIN_SENDING_DURATION;
             self.is_unreachable
                 || is_silent && keeps_sending && !(self.has_stream() && successor.is_answered)
         } else {
@@ -86,8 +125,7 @@ impl ClientTable {
             address,
             local_address,
             first_request_time: now,
-            request_time: now,
-            active_time: now,
+            activity: Activity::new(now),
             reply_count: 0,
             unanswered_count: 1,
             is_superseded: false,
@@ -99,19 +137,21 @@ impl ClientTable {
             ensure!(known.address == address, "its address has the same hash as {}", known.address);
             (client.first_request_time, client.is_answered) =
                 (known.first_request_time, known.is_answered);
+            client.activity.has_reports = known.activity.has_reports;
             client.unanswered_count = known.unanswered_count.saturating_add(1);
             client.reply_count = if known.has_stream() { known.reply_count } else { 0 };
         } else {
             let is_replaced = |first: &Client| {
-                first.yields_to(&client, now) || now >= first.active_time + REPLY_TIMEOUT
+                first.yields_to(&client, now) || now >= first.activity.time + REPLY_TIMEOUT
             };
             if self.get_first().is_none_or(is_replaced) {
                 self.set_first(key, address);
             }
             self.remove_idle_client();
         }
-        self.clients.insert(key, client);
         let is_first = self.first_key == Some(key);
+        client.activity.record_request(now, is_first);
+        self.clients.insert(key, client);
         let requester = if is_first { self.requests.record_reply(now)? } else { None };
         let destination = requester.map_or(Destination::AllPeers { is_first }, Destination::Client);
         Ok(Envelope { source: key, destination })
@@ -120,7 +160,7 @@ impl ClientTable {
     fn remove_idle_client(&mut self) {
         if self.clients.len() >= MAX_CLIENT_COUNT {
             let others = self.clients.iter().filter(|(key, _)| Some(**key) != self.first_key);
-            let oldest = others.min_by_key(|(_, client)| client.active_time);
+            let oldest = others.min_by_key(|(_, client)| client.activity.compute_expiry());
             oldest.map(|(key, _)| *key).and_then(|key| self.clients.remove(&key));
         }
     }
@@ -146,10 +186,11 @@ impl ClientTable {
             .filter(|first| key.is_none() || key == self.first_key && first.is_unreachable)
         {
             let successors = self.clients.iter().filter(|(_, other)| {
-                other.request_time > first.request_time && first.yields_to(other, now)
+                other.activity.request_time > first.activity.request_time
+                    && first.yields_to(other, now)
             });
             if let Some((&key, &Client { address, .. })) =
-                successors.max_by_key(|(_, other)| other.request_time)
+                successors.max_by_key(|(_, other)| other.activity.request_time)
             {
                 self.set_first(key, address);
             }
@@ -158,7 +199,8 @@ impl ClientTable {
         let is_unsolicited = |client: &Client| {
             client.is_superseded
                 && Some(client.address.ip()) == first_ip
-                && (client.unanswered_count == 0 || now >= client.request_time + REPLY_TIMEOUT)
+                && (client.unanswered_count == 0
+                    || now >= client.activity.request_time + REPLY_TIMEOUT)
         };
         let key = key.filter(|key| !self.clients.get(key).is_some_and(is_unsolicited));
         let key = (key.or(self.first_key))
@@ -169,9 +211,10 @@ impl ClientTable {
         ensure!(
             self.first_key != Some(key)
                 || requester.is_none_or(|id| self.requests.admit_request(now, id)),
-            "the device has yet to answer another client; {REMEDY}"
+            "the device may still answer another client; {REMEDY}"
         );
-        (client.active_time, client.is_answered) = (now, true);
+        client.activity.record_reply(now);
+        client.is_answered = true;
         client.unanswered_count = client.unanswered_count.saturating_sub(1);
         client.reply_count = client.reply_count.saturating_add(1);
         Ok(*client)
@@ -182,7 +225,7 @@ impl ClientTable {
         self.clients.iter().any(|(&key, client)| {
             Some(key) != recipient.or(self.first_key)
                 && client.unanswered_count > 0
-                && now < client.request_time + REPLY_TIMEOUT
+                && now < client.activity.request_time + REPLY_TIMEOUT
         })
     }
 
@@ -256,6 +299,19 @@ mod tests {
             assert_eq!(find_address(&mut table, now, None), Some(first));
         }
         assert_eq!(table.clients.len(), MAX_CLIENT_COUNT);
+    }
+
+    #[test]
+    fn subscriber_with_rare_reports_outlasts_clients_that_poll_once() {
+        let (mut table, start) = (ClientTable::default(), Instant::now());
+        let [_, key] = [1, 2].map(|port| record_request(&mut table, start, build_address(1, port)));
+        for port in 0..2_000 {
+            let now = start + MIN_REPORT_DELAY + Duration::from_millis(port.into());
+            if port % 500 == 0 {
+                assert_eq!(find_address(&mut table, now, key), Some(build_address(1, 2)));
+            }
+            record_request(&mut table, now, build_address(2, port));
+        }
     }
 
     #[test]

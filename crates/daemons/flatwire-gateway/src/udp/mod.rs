@@ -6,10 +6,12 @@
 mod clients;
 mod envelope;
 mod multicast;
+mod ports;
 mod requests;
 mod socket;
 mod streams;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -21,10 +23,11 @@ use flatwire_client::Bytes;
 use flatwire_model::{ClusterVersion, Profile};
 use tokio::task::JoinSet;
 
-use self::clients::{ClientTable, MAX_CLIENT_COUNT, REPLY_TIMEOUT};
+use self::clients::{Activity, ClientTable, MAX_CLIENT_COUNT, REPLY_TIMEOUT};
 pub(crate) use self::envelope::Envelope;
 use self::envelope::{CONFIGURED_DEVICE, ClientId, Destination};
 pub(crate) use self::multicast::{MulticastAdapter, MulticastGroup};
+pub(crate) use self::ports::persist_ports;
 use self::requests::{AmbiguousReply, REMEDY, Requests};
 use self::socket::DatagramSocket;
 use self::streams::{Sender, StreamMonitor};
@@ -50,7 +53,7 @@ const RESTART_CAUSE: &str =
 /// The socket through which one of the peers' clients reaches the `connect` device.
 struct Session {
     socket: Arc<DatagramSocket>,
-    request_time: Instant,
+    activity: Activity,
     /// Dropping it ends the socket's reader.
     _reader: JoinSet<()>,
 }
@@ -209,6 +212,11 @@ impl UdpAdapter {
             }
             Some(device) if device.ip().to_canonical() == source.ip().to_canonical() => {
                 state.reply_address = info.local_address;
+                if let Destination::Client(id) = destination
+                    && let Some(session) = state.sessions.get_mut(&id)
+                {
+                    session.activity.record_reply(now);
+                }
                 if state.may_divert_event(now, destination) {
                     let detail = format_args!(
                         "a datagram that followed a reply went only to that client, also if it was an event; {REMEDY}"
@@ -242,7 +250,7 @@ impl UdpAdapter {
         if !has_flow {
             return;
         }
-        let message = Message::Datagram(self.uplink.service.id, envelope.encode(datagram));
+        let message = Message::Datagram(self.uplink.get_message_id(), envelope.encode(datagram));
         self.uplink.send_datagram(message.encode(), info.age, source);
         if let Some(streams) = &mut state.streams {
             streams.record_datagram(now, Sender::Device(source.ip()), datagram);
@@ -311,7 +319,7 @@ impl UdpAdapter {
             {
                 ensure!(
                     requests.admit_request(now, source),
-                    "the device has yet to answer another client; {REMEDY}"
+                    "the device may still answer another client; {REMEDY}"
                 );
                 state.is_requester_first = is_first && service.peers.len() == 1;
             }
@@ -323,9 +331,12 @@ impl UdpAdapter {
             };
             let socket = match needs_no_session {
                 true => self.socket.clone(),
-                false => self
-                    .open_session(&mut state.sessions, source)
-                    .context("cannot bind a socket")?,
+                false => {
+                    let session = self.open_session(&mut state.sessions, source);
+                    let session = session.context("cannot bind a socket")?;
+                    session.activity.record_request(now, is_first);
+                    session.socket.clone()
+                }
             };
             return Ok(Some(Recipient { socket, address, local_address: state.reply_address }));
         }
@@ -337,29 +348,37 @@ impl UdpAdapter {
         Ok(Some(Recipient { socket: self.socket.clone(), address, local_address }))
     }
 
-    fn open_session(
+    fn open_session<'a>(
         self: &Arc<Self>,
-        sessions: &mut BTreeMap<ClientId, Session>,
+        sessions: &'a mut BTreeMap<ClientId, Session>,
         id: ClientId,
-    ) -> io::Result<Arc<DatagramSocket>> {
-        if let Some(session) = sessions.get_mut(&id) {
-            session.request_time = Instant::now();
-            return Ok(session.socket.clone());
+    ) -> io::Result<&'a mut Session> {
+        if sessions.len() >= MAX_CLIENT_COUNT && !sessions.contains_key(&id) {
+            let oldest =
+                sessions.iter().min_by_key(|(_, session)| session.activity.compute_expiry());
+            let session = oldest.map(|(id, _)| *id).and_then(|id| sessions.remove(&id));
+            if session.is_some_and(|session| session.activity.is_subscribed(Instant::now())) {
+                let detail = format_args!(
+                    "the service exceeds {MAX_CLIENT_COUNT} clients, and has closed a port to which the device sends"
+                );
+                self.uplink.raise_alarm(AlarmKind::MessageFailed, detail);
+            }
         }
-        if sessions.len() >= MAX_CLIENT_COUNT {
-            let oldest = sessions.iter().min_by_key(|(_, session)| session.request_time);
-            oldest.map(|(id, _)| *id).and_then(|id| sessions.remove(&id));
-        }
+        let entry = match sessions.entry(id) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
         let service = &self.uplink.service;
         let label = format!("{}/{}/{}/{}", self.endpoint, service.name, id.endpoint, id.client);
         let socket =
             DatagramSocket::bind((self.local_address, 0).into(), &label, service.is_urgent())?;
         let (socket, mut reader) = (Arc::new(socket), JoinSet::new());
         reader.spawn(read_datagrams(Arc::downgrade(self), socket.clone(), Destination::Client(id)));
-        let session =
-            Session { socket: socket.clone(), request_time: Instant::now(), _reader: reader };
-        sessions.insert(id, session);
-        Ok(socket)
+        Ok(entry.insert(Session {
+            socket,
+            activity: Activity::new(Instant::now()),
+            _reader: reader,
+        }))
     }
 
     /// Returns whether the address of `device` is resolved within a short time.

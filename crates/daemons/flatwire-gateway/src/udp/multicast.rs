@@ -15,7 +15,8 @@ use nix::net::if_::if_nametoindex;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 use tokio::task::JoinSet;
 
-use super::socket::{DatagramSocket, iter_derived_ports};
+use super::ports::iter_derived_ports;
+use super::socket::DatagramSocket;
 use super::streams::STREAM_TIMEOUT;
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
@@ -162,7 +163,10 @@ impl MulticastAdapter {
             let Some(source) = info.source.filter(is_selected) else { continue };
             let datagram = &buffer[..info.length];
             if self.uplink.admit_packet(&mut info, || source.to_string().into(), datagram).await {
-                let message = Message::Multicast(service.id, Bytes::copy_from_slice(datagram));
+                let message = Message::Multicast(
+                    self.uplink.get_message_id(),
+                    Bytes::copy_from_slice(datagram),
+                );
                 self.uplink.send_datagram(message.encode(), info.age, source);
             }
             expect_datagram(Duration::ZERO);

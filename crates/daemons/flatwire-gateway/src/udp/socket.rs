@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::ops::RangeInclusive;
 use std::os::fd::AsRawFd;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
@@ -16,13 +15,10 @@ use nix::sys::socket::{
 };
 use socket2::InterfaceIndexOrAddress;
 
+use super::ports::{PORTS, PortLease};
 use crate::departure::convert_timestamp;
 use crate::device_socket::{DeviceSocket, convert_address};
-use crate::message::hash_text;
 
-/// Above the range from which Linux chooses a port.
-const DERIVED_PORTS: RangeInclusive<u16> = 61_000..=u16::MAX;
-const PORT_CANDIDATE_COUNT: u32 = 8;
 /// Most departures and errors that are stored, and most reports that one call reads.
 const MAX_REPORT_COUNT: usize = 1_024;
 /// `SCM_TSTAMP_SND`: the driver has taken the datagram. The other timestamps precede each queue.
@@ -32,14 +28,6 @@ const TIMESTAMPING_FLAGS: u32 = libc::SOF_TIMESTAMPING_SOFTWARE
     | libc::SOF_TIMESTAMPING_TX_SOFTWARE
     | libc::SOF_TIMESTAMPING_OPT_ID
     | libc::SOF_TIMESTAMPING_OPT_TSONLY;
-
-/// Iterates over the ports that a socket with `label` tries, in order.
-pub(super) fn iter_derived_ports(label: &str) -> impl Iterator<Item = u16> {
-    (0..PORT_CANDIDATE_COUNT).map(move |index| {
-        let offset = hash_text(&format!("{label}/{index}")) % DERIVED_PORTS.len() as u32;
-        DERIVED_PORTS.start() + offset as u16
-    })
-}
 
 /// The contents of the socket's error queue.
 #[derive(Default)]
@@ -55,15 +43,18 @@ struct Reports {
 pub(super) struct DatagramSocket {
     pub socket: DeviceSocket,
     reports: Mutex<Reports>,
+    /// It is dropped after the socket.
+    _lease: Option<PortLease>,
 }
 
 impl DatagramSocket {
     /// If `address` has no port, `label` selects one, so that a device can keep sending to it after a restart.
     pub(super) fn bind(address: SocketAddr, label: &str, is_urgent: bool) -> io::Result<Self> {
-        let ports = iter_derived_ports(label).filter(|_| address.port() == 0);
-        let addresses =
-            Vec::from_iter(ports.map(|port| SocketAddr::new(address.ip(), port)).chain([address]));
-        Self::new(UdpSocket::bind(&addresses[..])?, is_urgent)
+        let (socket, lease) = match address.port() {
+            0 => PORTS.bind_port(label, |port| UdpSocket::bind((address.ip(), port)))?,
+            _ => (UdpSocket::bind(address)?, None),
+        };
+        Ok(Self { _lease: lease, ..Self::new(socket, is_urgent)? })
     }
 
     /// `socket` must be bound.
@@ -78,7 +69,11 @@ impl DatagramSocket {
         }
         let flags = TimestampingFlag::from_bits_retain(TIMESTAMPING_FLAGS);
         setsockopt(&socket, sockopt::Timestamping, &flags)?;
-        Ok(Self { socket: DeviceSocket::new(socket.into(), is_urgent)?, reports: Mutex::default() })
+        Ok(Self {
+            socket: DeviceSocket::new(socket.into(), is_urgent)?,
+            reports: Mutex::default(),
+            _lease: None,
+        })
     }
 
     pub(super) fn join_group(&self, (group, interface_index): (IpAddr, u32)) -> io::Result<()> {

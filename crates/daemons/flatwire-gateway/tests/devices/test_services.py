@@ -21,6 +21,7 @@ from testbed import (
     FLATWIRE,
     PORTS,
     Gateway,
+    build_frame,
     create_lan,
     format_table,
     open_raw_socket,
@@ -325,3 +326,21 @@ def test_imported_trip_crosses_between_libiec61850_devices_and_is_supervised(
         grid.gateways[1].close()
         grid.gateways[0].read_alarm("peer_lost", "east")
         assert run_test(grid.gateways[0]).returncode == 1
+
+
+def test_equal_frames_of_two_lans_reach_the_lans_of_their_rows(grid: Grid) -> None:
+    lans = [[create_lan(2) for _ in grid.gateways] for _ in range(2)]
+    rows = [
+        f"system-{index},goose,west,east,4000,{WEST_GROUP},{west[0]},{east[0]}"
+        for index, (west, east) in enumerate(lans)
+    ]
+    header = "name,profile,source,destinations,deadline_ms,group,source_interface,destination_interface"
+    grid.services_file.write_text("\n".join([header, *rows]))
+    grid.publish_rows(None)
+    grid.wait_for_health(1)
+    subscribers = [collect_frames(east[1]) for _, east in lans]
+    frames = [build_frame(WEST_GROUP, index) for index in range(2)]
+    for (west, _), frame in zip(lans, frames, strict=True):
+        open_raw_socket(west[1]).send(frame)
+    wait_until(lambda: sum(map(len, subscribers)) == len(frames))
+    assert subscribers == [[frame] for frame in frames]

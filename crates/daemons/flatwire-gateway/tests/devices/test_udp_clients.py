@@ -2,6 +2,7 @@
 
 import select
 import socket
+import time
 
 import pytest
 from conftest import StartGateway
@@ -29,7 +30,7 @@ def exchange_datagram(
 
     def try_exchange() -> bool:
         sender.sendto(payload, address)
-        while select.select([receiver], [], [], 0.1)[0]:
+        while select.select([receiver], [], [], 0.005 if sources else 0.1)[0]:
             datagram, source = receiver.recvfrom(2_048)
             sources.extend([source] * (datagram == payload))
         return bool(sources)
@@ -215,42 +216,9 @@ def start_clients(
     return [(open_device()[0], addresses[endpoint]) for endpoint in endpoints]
 
 
-def poll_in_turn(
-    clients: list[tuple[socket.socket, Address]], device: socket.socket, listen: Address
-) -> None:
-    """Each client polls until it has a reply, which must be its own. `device` answers every request at `listen`."""
-    masters = list({master for master, _ in clients})
-    for master, address in clients:
-
-        def try_poll(
-            master: socket.socket = master, address: Address = address
-        ) -> bool:
-            master.sendto(b"%d" % master.fileno(), address)
-            while select.select([device], [], [], 0.1)[0]:
-                device.sendto(device.recv(16), listen)
-            readers = select.select(masters, [], [], 0.1)[0]
-            assert all(int(reader.recv(16)) == reader.fileno() for reader in readers)
-            return master in readers
-
-        wait_until(try_poll)
-
-
 def format_device_service(endpoints: list[str], **addresses: str) -> str:
     peers = str(sorted(set(endpoints)))
     return format_udp("west", **addresses).replace('["west"]', peers)
-
-
-@pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
-def test_reply_to_a_fixed_port_goes_only_to_the_client_that_asked(
-    start_gateway: StartGateway, endpoints: list[str]
-) -> None:
-    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
-    table = format_device_service(
-        endpoints, connect=connect, listen="{}:{}".format(*listen)
-    )
-    start_gateway("east", table).wait_until_protected()
-    clients = start_clients(start_gateway, endpoints)
-    poll_in_turn(clients * 3, device, listen)
 
 
 @pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
@@ -277,23 +245,6 @@ def test_reply_after_a_restart_without_connect_goes_to_no_other_client(
         assert first.recv(16) == b"hello"
 
 
-def test_replies_to_a_repeated_request_go_only_to_the_client_that_asked(
-    start_gateway: StartGateway,
-) -> None:
-    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
-    table = format_udp("west", connect=connect, listen="{}:{}".format(*listen))
-    start_gateway("east", table).wait_until_protected()
-    clients = start_clients(start_gateway, ["west", "west"])
-    poll_in_turn(clients, device, listen)
-    (first, address), (second, _) = clients
-    for request in [b"poll", b"repeated poll"]:
-        exchange_datagram(second, address, device, request)
-    for _ in range(2):
-        device.sendto(b"reply", listen)
-    while select.select([first], [], [], 1)[0]:
-        assert first.recv(16) != b"reply"
-
-
 def collect_datagrams(receiver: socket.socket, timeout_s: float) -> list[bytes]:
     """Return the datagrams that arrive until none has for `timeout_s`."""
     datagrams = []
@@ -302,36 +253,60 @@ def collect_datagrams(receiver: socket.socket, timeout_s: float) -> list[bytes]:
     return datagrams
 
 
-def start_fixed_port_device(
-    start_gateway: StartGateway, endpoints: list[str]
-) -> tuple[Gateway, socket.socket, Address, str]:
-    """Return the gateway of a `connect` device, the device, its gateway's `listen` address and the service."""
-    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
-    table = format_device_service(
-        endpoints, connect=connect, listen="{}:{}".format(*listen)
-    )
-    east = start_gateway("east", table)
-    east.wait_until_protected()
-    return east, device, listen, table
+class FixedPortDevice:
+    """A `connect` device that has answered the second of two clients at `listen`. The first gets its events."""
+
+    def __init__(self, start_gateway: StartGateway, endpoints: list[str]) -> None:
+        self.socket, connect = open_device()
+        self.listen = ("127.0.0.1", next(PORTS))
+        addresses = {endpoint: ("127.0.0.1", next(PORTS)) for endpoint in endpoints}
+        gateways = [
+            start_gateway(name, format_udp("east", listen="{}:{}".format(*address)))
+            for name, address in addresses.items()
+        ]
+        self.first, self.second = (open_device()[0] for _ in endpoints)
+        self.first_address, self.second_address = (
+            addresses[name] for name in endpoints
+        )
+
+        self.table = format_device_service(
+            endpoints, connect=connect, listen="{}:{}".format(*self.listen)
+        )
+        self.gateway = start_gateway("east", self.table)
+        for gateway in [self.gateway, *gateways]:
+            gateway.wait_until_protected()
+        # An oversized datagram makes its sender the first client, but does not reach the device.
+        self.first.sendto(bytes(2_000), self.first_address)
+        gateways[0].read_alarm("message_rejected")
+        exchange_datagram(self.second, self.second_address, self.socket, b"poll")
+        exchange_datagram(self.socket, self.listen, self.second, b"reply")
 
 
 @pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
-def test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client(
+def test_device_that_replies_to_a_fixed_port_serves_one_client_at_a_time(
     start_gateway: StartGateway, endpoints: list[str]
 ) -> None:
-    east, device, listen, _ = start_fixed_port_device(start_gateway, endpoints)
-    clients = start_clients(start_gateway, endpoints)
-    (first, _), (second, second_address) = clients
-    poll_in_turn(clients, device, listen)
-    second.sendto(b"poll", second_address)
-    assert device.recv(16) == b"poll"
-    for part in [b"first part", b"second part"]:
-        device.sendto(part, listen)
-    east.read_alarm("message_failed", "followed a reply")
-    assert b"second part" not in collect_datagrams(first, 0.5)
-    assert collect_datagrams(second, 0.2)[-2:] == [b"first part", b"second part"]
-    device.sendto(b"event", listen)
-    assert first.recv(16) == b"event"
+    device = FixedPortDevice(start_gateway, endpoints)
+    for request in [b"poll 1", b"repeated poll"]:
+        exchange_datagram(device.second, device.second_address, device.socket, request)
+    device.socket.sendto(b"part", device.listen)
+    device.first.sendto(b"other poll", device.first_address)
+    device.gateway.read_alarm("device_error", "may still answer another client")
+
+    def has_surplus_alarm() -> bool:
+        """Another alarm about the device suppresses those of the next second."""
+        device.socket.sendto(b"part", device.listen)
+        time.sleep(0.15)
+        return device.gateway.count_alarms("message_failed") > 10
+
+    wait_until(has_surplus_alarm)
+    device.gateway.read_alarm("message_failed", "followed a reply")
+    exchange_datagram(device.socket, device.listen, device.second, b"last part")
+    assert b"other poll" not in collect_datagrams(device.socket, 0.1)
+    assert not collect_datagrams(device.first, 0.1)
+    if endpoints[0] == endpoints[1]:
+        exchange_datagram(device.socket, device.listen, device.first, b"event")
+        exchange_datagram(device.first, device.first_address, device.socket, b"poll 2")
 
 
 @pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
@@ -339,16 +314,30 @@ def test_second_datagram_of_a_reply_to_a_fixed_port_reaches_no_other_client(
 def test_reply_to_a_fixed_port_after_a_restart_goes_to_no_other_client(
     start_gateway: StartGateway, endpoints: list[str], has_next_request: bool
 ) -> None:
-    east, device, listen, table = start_fixed_port_device(start_gateway, endpoints)
-    clients = start_clients(start_gateway, endpoints)
-    (first, first_address), (second, second_address) = clients
-    poll_in_turn(clients, device, listen)
-    exchange_datagram(second, second_address, device, b"poll")
-    east.close()
-    east = start_gateway("east", table)
+    device = FixedPortDevice(start_gateway, endpoints)
+    exchange_datagram(device.second, device.second_address, device.socket, b"poll 1")
+    device.gateway.close()
+    east = start_gateway("east", device.table)
     east.wait_until_protected()
     if has_next_request:
-        exchange_datagram(first, first_address, device, b"other poll")
-    device.sendto(b"value", listen)
+        exchange_datagram(
+            device.first, device.first_address, device.socket, b"other poll"
+        )
+    device.socket.sendto(b"value", device.listen)
     wait_until(lambda: east.count_alarms("message"))
-    assert b"value" not in collect_datagrams(first, 0.3)
+    assert b"value" not in collect_datagrams(device.first, 0.3)
+
+
+def test_subscriber_keeps_its_port_beside_clients_that_poll_once(
+    start_gateway: StartGateway,
+) -> None:
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    start_gateway("east", format_udp("west", connect=connect))
+    table = format_udp("east", listen="{}:{}".format(*listen))
+    start_gateway("west", table + "flow.peak_messages_per_second = 100\n")
+    subscriber = open_device()[0]
+    source = exchange_datagram(subscriber, listen, device, b"subscribe")
+    for index in range(260):
+        with open_device()[0] as poller:
+            exchange_datagram(poller, listen, device, b"%d" % index)
+    exchange_datagram(device, source, subscriber, b"report")

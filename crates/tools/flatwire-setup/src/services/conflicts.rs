@@ -100,7 +100,8 @@ impl ServiceIndex {
                     self.groups.entry((service.source.clone(), selection.group)).or_default();
                 for other in indices.iter().map(|&index| &self.services[index]) {
                     if let Transport::Multicast(used) = &other.transport
-                        && let Some(hint) = compare_interfaces(&used.source_interface, &selection.source_interface)
+                        && let Some(hint) =
+                            compare_interfaces(&used.source_interface, &selection.source_interface)
                         && used
                             .publisher
                             .zip(selection.publisher)
@@ -230,10 +231,15 @@ fn check_selections(
     };
     let (new, old) = ((service, selection), (other, other_selection));
     if service.source == other.source
-        && let Some(name) = service.destinations.iter().find(|name| other.destinations.contains(name))
-        && let Some(hint) = compare_interfaces(&selection.source_interface, &other_selection.source_interface)
+        && let Some(name) =
+            service.destinations.iter().find(|name| other.destinations.contains(name))
+        && let Some(hint) =
+            compare_interfaces(&selection.source_interface, &other_selection.source_interface)
     {
-        return Err(format!("service {:?} already carries these frames to {name:?}{hint}", other.name));
+        return Err(format!(
+            "service {:?} already carries these frames to {name:?}{hint}",
+            other.name
+        ));
     }
     feeds(new, old).or_else(|| feeds(old, new)).map_or(Ok(()), |hint| {
         Err(format!(

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use anyhow::{anyhow, ensure};
 use flatwire_inventory::Flow;
 use flatwire_model::{
-    ClusterVersion, EndpointId, FlowClass, FlowRule, FlowSpec, NS_PER_MS, NS_PER_S, NamePattern, Network, Protocol,
-    Service, combine_contracts,
+    ClusterVersion, EndpointId, FlowClass, FlowRule, FlowSpec, NS_PER_MS, NS_PER_S, NamePattern,
+    Network, Protocol, Service, combine_contracts,
 };
 
 use super::conflicts::check_unnamed_frames;
@@ -53,7 +53,8 @@ impl DeploymentInventory {
             return Ok(());
         }
         if previous.cluster_version < ClusterVersion::V4 {
-            check_unnamed_frames(&network.services).map_err(|cause| anyhow!("services.csv: {cause}"))?;
+            check_unnamed_frames(&network.services)
+                .map_err(|cause| anyhow!("services.csv: {cause}"))?;
         }
         let circuits =
             HashMap::<_, _>::from_iter(previous.circuits.iter_circuits().map(|circuit| {

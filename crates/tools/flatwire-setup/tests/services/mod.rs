@@ -149,7 +149,8 @@ fn rows_are_compared_with_every_default_that_their_gateway_can_have() {
     let trip = "goose,north-gateway,center-gateway,01:0c:cd:01:00:01";
     let reverse = "goose,center-gateway,north-gateway,01:0c:cd:01:00:01,lan0,lan1";
     let group = "c37118,north-gateway,center-gateway,239.1.1.1:4713";
-    let format_udp = |listen| format!("c37118,north-gateway,center-gateway,,,,udp,{listen},192.0.2.9:1");
+    let format_udp =
+        |listen| format!("c37118,north-gateway,center-gateway,,,,udp,{listen},192.0.2.9:1");
     for (first, second, expected) in [
         (trip, format!("{trip},lan0"), "state the interface in both rows"),
         (group, format!("{group},lan0"), "state the interface in both rows"),
