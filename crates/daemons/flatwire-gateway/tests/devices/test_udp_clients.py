@@ -9,7 +9,7 @@ from conftest import StartGateway
 from device_host import DeviceHost
 from test_lan_faults import format_udp
 
-from testbed import PORTS, Gateway, wait_until
+from testbed import PORTS, wait_until
 
 Address = tuple[str, int]
 
