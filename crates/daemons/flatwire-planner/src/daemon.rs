@@ -157,11 +157,12 @@ async fn wait_for_options(
     sync: &mut NetworkSync,
 ) -> Result<PlannerOptions, PlannerError> {
     let result = load_options(config, lost_planner_names, sync.current.get_network());
-    let Err(error @ PlannerError::Config(_)) = &result else { return result };
-    if config.node.list_keys().is_empty() {
-        return result;
-    }
-    tracing::warn!(%error, "waiting for the relay's network version, which may list another key");
+    let error = match &result {
+        Err(error @ PlannerError::Config(_)) if !config.node.list_keys().is_empty() => error,
+        Err(error @ PlannerError::UnknownPlanner(name)) if *name != config.node.name => error,
+        _ => return result,
+    };
+    tracing::warn!(%error, "waiting for the relay's network version, which may list another key or planner");
     let _ = sync.from_relay.wait_for(Option::is_some).await;
     loop {
         sync.adopt_relay_version();

@@ -464,3 +464,19 @@ async fn rollback_of_every_disk_reuses_no_identifier_and_closes_the_lost_flow() 
         assert_eq!(list_flow_names(&scada).await, ["new"]);
     }
 }
+
+#[tokio::test]
+async fn lost_planner_may_be_one_that_only_the_relays_version_lists() {
+    let mut ring = Ring::start().await;
+    publish_change(&ring, |network| {
+        let id = network.add_planner("second", RelayId(1)).unwrap();
+        let key = flatwire_config::SecretKey::generate(flatwire_config::KeyKind::Node);
+        network.planners[id.to_index()].public_key = key.to_public_key();
+    })
+    .await;
+    ring.planners[0] = None;
+    let state_directory = &ring.deployment.planners[0].config.node.state_directory;
+    std::fs::remove_file(state_directory.join("network.toml")).unwrap();
+    ring.restart_planner_at(0, "--lost-planner second");
+    assert_flow_opens(&ring, "after").await;
+}

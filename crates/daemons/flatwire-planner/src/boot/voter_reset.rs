@@ -1,7 +1,7 @@
-//! Replaces the voters of a log that predates the removal of most of them.
+//! Replaces the voters of a log if most of them are removed, or are declared lost and silent.
 //!
-//! No version removes a majority of the voters, so such a log has lost entries. Its voters can elect no
-//! leader, since relays do not forward for a removed planner.
+//! No version removes a majority of the running voters, so such a log may have lost entries. Its voters can
+//! elect no leader, since relays do not forward for a removed planner.
 
 use std::collections::BTreeSet;
 
@@ -22,11 +22,12 @@ pub(super) fn plan_voter_reset(
 ) -> Option<Entry> {
     let (network, reports, floor) =
         (&poller.network, round.reports.as_ref()?, round.clearance.floor);
-    let is_removed = |id: &&PlannerId| {
+    let is_absent = |id: &&PlannerId| {
         network.planners.get(id.to_index()).is_some_and(|entry| entry.state == AdminState::Removed)
+            || poller.lost_planners.contains(id) && !reports.contains_key(id)
     };
     let has_quorum =
-        |voters: &BTreeSet<_>| 2 * voters.iter().filter(is_removed).count() < voters.len();
+        |voters: &BTreeSet<_>| 2 * voters.iter().filter(is_absent).count() < voters.len();
     let (&first_holder, _) =
         reports.iter().find(|(_, report)| report.last_log_id == Some(floor))?;
     let members = list_members(network);

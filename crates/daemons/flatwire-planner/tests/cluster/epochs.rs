@@ -314,14 +314,15 @@ async fn old_ledger_keeps_its_voters_while_a_successor_is_silent_or_the_version_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue TT2")]
 async fn admission_resumes_without_a_lost_planner_after_a_rollback_across_one_replacement() {
-    let (mut cluster, _, signed, mut members) = roll_back_across_replacements(3, 1).await;
+    let (mut cluster, kept, signed, mut members) = roll_back_across_replacements(3, 1).await;
     cluster.lost_planners.insert(members.remove(1));
     start_with_committed_network(&mut cluster, &members, &signed);
     cluster.advance_time(10_000).await;
     assert!(cluster.planners[&members[0]].handle.get_status().voters.contains(&members[0]));
-    assert!(cluster.find_leader().is_some(), "known issue TT2");
+    assert!(cluster.find_leader().is_some());
+    let new = cluster.open_flow("new").await;
+    cluster.assert_converged([kept, new]).await;
 }
 
 #[tokio::test(start_paused = true)]
