@@ -2,7 +2,7 @@
 
 use flatwire_model::timing::{
     CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, HopTiming, INGRESS_ALLOWANCE_NS, LinkLatency,
-    compute_status_interval_ns,
+    compute_reverse_cell_ns, compute_status_interval_ns,
 };
 use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Path, Refusal, Route};
 
@@ -26,6 +26,11 @@ pub fn compute_delay_limit_ns(bound_ns: u64, hop_count: usize) -> u64 {
 
 /// Returns the most by which crossing `direction` makes a record's carried age exceed its true age.
 pub fn compute_hop_uncertainty_ns(network: &Network, direction: DirectedLinkId) -> u64 {
+    compute_latency_uncertainty_ns(network, direction) + compute_reverse_cell_ns(network, direction)
+}
+
+/// Returns the part of [`compute_hop_uncertainty_ns`] that is not serialization.
+fn compute_latency_uncertainty_ns(network: &Network, direction: DirectedLinkId) -> u64 {
     let report_age_ns = compute_status_interval_ns(network.get_schedule(direction));
     // The age is charged from the reverse direction's minimum, which has the same floor.
     let latency = LinkLatency::new(network.get_link(direction));
@@ -34,10 +39,7 @@ pub fn compute_hop_uncertainty_ns(network: &Network, direction: DirectedLinkId) 
 
 /// Returns the largest age uncertainty among the paths of `route`.
 pub(crate) fn compute_route_uncertainty_ns(network: &Network, route: &Route) -> u64 {
-    let sum_hops = |path: &Path| {
-        path.hops.iter().map(|hop| compute_hop_uncertainty_ns(network, hop.direction)).sum()
-    };
-    route.paths.iter().map(sum_hops).max().unwrap_or_default()
+    compute_leg_uncertainty_ns(network, std::iter::once(route), compute_hop_uncertainty_ns)
 }
 
 /// The worst-case delay of one path, term by term.
@@ -56,7 +58,7 @@ pub struct PathDelay {
 impl PathDelay {
     /// Computes the delay of `path`, which belongs to `route` of `leg`.
     pub fn new(network: &Network, spec: &FlowSpec, leg: &Leg, route: &Route, path: &Path) -> Self {
-        let uncertainty_ns = compute_leg_uncertainty_ns(network, leg.routes.iter());
+        let uncertainty_ns = compute_leg_uncertainty_ns(network, leg.routes.iter(), compute_hop_uncertainty_ns);
         Self::with_uncertainty(network, spec, route, path, uncertainty_ns)
     }
 
@@ -81,8 +83,11 @@ impl PathDelay {
 fn compute_leg_uncertainty_ns<'a>(
     network: &Network,
     routes: impl Iterator<Item = &'a Route>,
+    compute_hop_ns: impl Fn(&Network, DirectedLinkId) -> u64,
 ) -> u64 {
-    routes.map(|route| compute_route_uncertainty_ns(network, route)).fold(0, u64::max)
+    let sum_hops =
+        |path: &Path| path.hops.iter().map(|hop| compute_hop_ns(network, hop.direction)).sum();
+    routes.flat_map(|route| &route.paths).map(sum_hops).fold(0, u64::max)
 }
 
 /// Returns the largest worst-case delay among the paths of `routes`, which form one leg.
@@ -91,7 +96,17 @@ pub(crate) fn compute_leg_delay_ns<'a>(
     spec: &FlowSpec,
     routes: impl Iterator<Item = &'a Route> + Clone,
 ) -> u64 {
-    let uncertainty_ns = compute_leg_uncertainty_ns(network, routes.clone());
+    compute_leg_delay_with(network, spec, routes, compute_hop_uncertainty_ns)
+}
+
+/// Like [`compute_leg_delay_ns`], with the age uncertainty `compute_hop_ns` for each hop.
+fn compute_leg_delay_with<'a>(
+    network: &Network,
+    spec: &FlowSpec,
+    routes: impl Iterator<Item = &'a Route> + Clone,
+    compute_hop_ns: impl Fn(&Network, DirectedLinkId) -> u64,
+) -> u64 {
+    let uncertainty_ns = compute_leg_uncertainty_ns(network, routes.clone(), compute_hop_ns);
     let paths = routes.flat_map(|route| route.paths.iter().map(move |path| (route, path)));
     paths
         .map(|(route, path)| {
@@ -105,11 +120,28 @@ pub(crate) fn compute_max_delay_ns(network: &Network, spec: &FlowSpec, legs: &[L
     legs.iter().map(|leg| compute_leg_delay_ns(network, spec, leg.routes.iter())).fold(0, u64::max)
 }
 
-/// Checks that every path of `grant` keeps its bound with the latencies and schedules of `network`.
+/// Checks that every path of the stored `grant` keeps its bound with the latencies and schedules of `network`.
+/// It omits the reverse cells' serialization, which the grants of releases before 0.13.0 do not allow for.
 pub fn check_bound(network: &Network, grant: &Grant) -> Result<(), Refusal> {
-    let least_feasible_ns = compute_max_delay_ns(network, &grant.spec, &grant.legs);
-    if least_feasible_ns > grant.bound_ns {
-        return Err(Refusal::Deadline { least_feasible_ns });
+    let delays_ns = grant.legs.iter().map(|leg| {
+        let routes = leg.routes.iter();
+        compute_leg_delay_with(network, &grant.spec, routes, compute_latency_uncertainty_ns)
+    });
+    check_delay(delays_ns.fold(0, u64::max), grant.bound_ns)
+}
+
+/// Like [`check_bound`], for the grant and network `next` that replace `previous`. The whole delay must
+/// also be within the bound, or no longer than before.
+pub fn check_changed_bound(previous: (&Network, &Grant), next: (&Network, &Grant)) -> Result<(), Refusal> {
+    check_bound(next.0, next.1)?;
+    let compute_delay_ns = |(network, grant): (_, &Grant)| compute_max_delay_ns(network, &grant.spec, &grant.legs);
+    let delay_ns = compute_delay_ns(next);
+    check_delay(delay_ns, next.1.bound_ns).or_else(|_| check_delay(delay_ns, compute_delay_ns(previous)))
+}
+
+fn check_delay(delay_ns: u64, bound_ns: u64) -> Result<(), Refusal> {
+    if delay_ns > bound_ns {
+        return Err(Refusal::Deadline { least_feasible_ns: delay_ns });
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Refusal, ass
 
 use crate::search::search_placement;
 use crate::{
-    ClientHomes, Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair,
+    ClientHomes, Ledger, Outages, Purpose, Repair, check_changed_bound, find_repair, needs_repair,
 };
 
 /// Most flows for which other routes are searched on behalf of one request.
@@ -106,7 +106,7 @@ fn preserves_guarantees(
         leg.routes
             .extend(old_leg.routes.iter().filter(|route| repair.removed.contains(route)).cloned());
     }
-    check_bound(network, &moved).is_ok()
+    check_changed_bound((network, grant), (network, &moved)).is_ok()
 }
 
 /// Returns the shared-risk groups that every route of `leg` crosses. A move must add none: the flow

@@ -14,7 +14,7 @@ use self::client_homes::{ClientHomes, get_ends, is_route_working, list_ends};
 use self::third_route::{
     find_third_route, has_other_ends, is_third_route_outdated, revise_third_route, uses_four_homes,
 };
-use crate::bound::{check_bound, compute_route_uncertainty_ns};
+use crate::bound::{check_changed_bound, compute_route_uncertainty_ns};
 use crate::ledger::Ledger;
 use crate::link::Share;
 use crate::search::routes::RouteRequest;
@@ -365,7 +365,8 @@ fn append_standby_routes<'a>(
 fn keeps_bound_with_route(network: &Network, grant: &Grant, leg: &Leg, route: &Route) -> bool {
     let mut extended = leg.clone();
     extended.routes.push(route.clone());
-    check_bound(network, &Grant { legs: vec![extended], ..grant.clone() }).is_ok()
+    let next = Grant { legs: vec![extended], ..grant.clone() };
+    check_changed_bound((network, grant), (network, &next)).is_ok()
 }
 
 /// Appends the standby `route` to `leg` with budgets that allow for the age uncertainty of the other

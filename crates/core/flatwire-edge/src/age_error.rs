@@ -1,6 +1,6 @@
 //! The amount by which a healthy route can overstate a message's age.
 
-use flatwire_model::timing::HopTiming;
+use flatwire_model::timing::{HopTiming, compute_reverse_cell_ns};
 use flatwire_model::{Leg, Network, Path};
 
 /// Returns the largest age error of the paths of `leg`.
@@ -12,5 +12,5 @@ pub(crate) fn compute_age_error_ns(network: &Network, leg: &Leg) -> u64 {
 fn compute_path_error_ns(network: &Network, path: &Path) -> u64 {
     let directions = path.hops.iter().map(|hop| hop.direction);
     let known = directions.filter(|direction| direction.to_link().to_index() < network.links.len());
-    known.map(|direction| HopTiming::new(network, direction).mapping_ns).sum()
+    known.map(|id| HopTiming::new(network, id).mapping_ns + compute_reverse_cell_ns(network, id)).sum()
 }

@@ -82,7 +82,8 @@ impl LinkLatency {
         self.filter_excess_ns() + FILTER_ERROR_NS + SLACK_QUANTUM_NS
     }
 
-    /// Returns the most that the link adds to an age, without the drift since the neighbor's report.
+    /// Returns the most that the link adds to an age, without [`compute_reverse_cell_ns`] and the drift
+    /// since the neighbor's report.
     pub fn compute_age_error_ns(&self) -> u64 {
         self.filter_excess_ns() + AGE_MARGIN_NS + SLACK_QUANTUM_NS
     }
@@ -91,6 +92,13 @@ impl LinkLatency {
 /// Returns the longest time between two reports of a relay that sends on `schedule`.
 pub fn compute_status_interval_ns(schedule: Schedule) -> u64 {
     (50 * NS_PER_MS).max(16 * schedule.period_ns())
+}
+
+/// Returns the serialization time of one cell in the reverse of `direction`. A hop's age is its round
+/// trip less the least latency, so it can include this time.
+pub fn compute_reverse_cell_ns(network: &Network, direction: DirectedLinkId) -> u64 {
+    let cell = Schedule { cells_per_slot: 1, ..network.get_schedule(direction.to_reverse()) };
+    (cell.slot_wire_bits() * NS_PER_S).div_ceil(network.get_link(direction).capacity_bps)
 }
 
 /// The parts of one hop's delay that do not depend on the flow.

@@ -120,9 +120,9 @@ fn send_trips_with_input(line: &Link, relay_input: RelayInputMode) {
 }
 
 #[test]
-fn trips_cross_eight_e1_lines_in_40_ms() {
-    let schedule = Schedule { cell_bytes: 192, period_us: 1_250, cells_per_slot: 1 };
-    let line = Link::new([RelayId(0); 2], MS / 2, 2_048_000);
+fn trips_cross_eight_lines_of_3_mbps_in_40_ms() {
+    let schedule = Schedule { cell_bytes: 192, period_us: 1_000, cells_per_slot: 1 };
+    let line = Link::new([RelayId(0); 2], MS / 2, 3_000_000);
     send_trips_over_eight_hops(&Link { schedules: [schedule; 2], ..line });
 }
 

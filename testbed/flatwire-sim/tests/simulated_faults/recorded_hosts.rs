@@ -12,6 +12,8 @@ use crate::grid::{Grid, MS};
 const SITE_COUNT: usize = 9;
 const PLANE_COUNT: usize = 3;
 const SCHEDULE: Schedule = Schedule { cell_bytes: 700, period_us: 1_000, cells_per_slot: 1 };
+/// The serialization of eight reverse cells at 100 Mbit/s, which every age includes.
+const REVERSE_CELLS_NS: u64 = 490 * NS_PER_US;
 
 /// Creates the ladder of `flatwire-lab/src/separate_hosts.md`, with a trip flow in each direction for each pair of planes.
 pub(crate) fn create_ladder(duration_s: f64) -> Grid {
@@ -83,7 +85,7 @@ fn contended_hosts_break_no_safety_check_and_cost_few_trips() {
     let expected_ns = three_planes.latency.p50_ns..three_planes.latency.p50_ns + 5 * MS / 2;
     assert!(expected_ns.contains(&latency.p50_ns), "{latency} is outside {expected_ns:?}");
     // The links' fastest recent cells alone exceed the least latency by 2.5 ms at p99. Release 0.9.0 has 5.4 ms.
-    assert!(delivery_overstatement.p99_ns < 7 * MS / 2, "{delivery_overstatement}");
+    assert!(delivery_overstatement.p99_ns < 7 * MS / 2 + REVERSE_CELLS_NS, "{delivery_overstatement}");
     let [.., floor_fraction] = three_planes.missed_fractions;
     assert!(
         misses.len() as f64 <= 1.5 * floor_fraction * *trip_count as f64,
@@ -100,7 +102,7 @@ fn ages_on_contended_hosts_stay_tight_upper_bounds_at_the_drift_limit() {
     let failures = result.list_failures();
     assert!(failures.iter().all(|(name, _)| name == "OwedMiss"), "{failures:?}");
     let overstatement = &result.messages.as_ref().unwrap().delivery_overstatement;
-    assert!(overstatement.p99_ns < 13 * MS / 4, "{overstatement}");
+    assert!(overstatement.p99_ns < 13 * MS / 4 + REVERSE_CELLS_NS, "{overstatement}");
 }
 
 #[test]

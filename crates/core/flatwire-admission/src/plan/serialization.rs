@@ -1,6 +1,7 @@
 //! Limits the slots on the path of a trip that lacks the time to serialize them.
 
 use flatwire_model::budget::BUDGET_GRID_NS;
+use flatwire_model::timing::compute_reverse_cell_ns;
 use flatwire_model::{DirectedLinkId, NS_PER_S, Network, Schedule, compute_record_bytes};
 
 use super::LARGE_FLOW_COUNT;
@@ -23,10 +24,23 @@ pub(super) fn compute_serialization_ns(
     (schedule.slot_wire_bits() * NS_PER_S).div_ceil(network.get_link(direction).capacity_bps)
 }
 
+/// Returns the part of the delay of `path` that its slots and the cells of its reverse directions take.
+pub(super) fn sum_path_serialization_ns(network: &Network, path: &[DirectedLinkId]) -> u64 {
+    let compute_hop_ns = |&id: &DirectedLinkId| {
+        compute_serialization_ns(network, id, network.get_schedule(id)) + compute_reverse_cell_ns(network, id)
+    };
+    path.iter().map(compute_hop_ns).sum()
+}
+
 impl Optimizer<'_> {
+    /// Like [`sum_path_serialization_ns`], with the schedules of the link models.
     fn sum_serialization_ns(&self, path: &[DirectedLinkId]) -> u64 {
         let get_schedule = |id: DirectedLinkId| self.links[id.to_index()].schedule;
-        path.iter().map(|&id| compute_serialization_ns(&self.network, id, get_schedule(id))).sum()
+        let compute_hop_ns = |&id: &DirectedLinkId| {
+            let reverse_cell = Schedule { cells_per_slot: 1, ..get_schedule(id.to_reverse()) };
+            [get_schedule(id), reverse_cell].map(|schedule| compute_serialization_ns(&self.network, id, schedule))
+        };
+        path.iter().flat_map(compute_hop_ns).sum()
     }
 
     /// Returns the slack that a circuit leaves for the larger slots of a later plan, which would otherwise

@@ -160,6 +160,8 @@ impl Optimizer<'_> {
         self.limit_serialization();
         for (id, link) in self.network.iter_directions().zip(&mut self.links) {
             self.network.set_schedule(id, link.schedule);
+        }
+        for (id, link) in self.network.iter_directions().zip(&mut self.links) {
             link.fixed_delay_ns = HopTiming::new(&self.network, id).total_ns();
             link.uncertainty_ns = compute_hop_uncertainty_ns(&self.network, id);
         }

@@ -14,7 +14,7 @@ use super::load::list_hop_loads;
 use super::optimizer::{Optimizer, keeps_bound};
 use super::periods::{BASE_PERIOD_US, PERIOD_STEP_US};
 use super::problem::Problem;
-use super::serialization::compute_serialization_ns;
+use super::serialization::sum_path_serialization_ns;
 use super::slots::{MAX_CAPACITY_PERCENT, compute_guaranteed_rate};
 use crate::bound::{PathDelay, compute_delay_limit_ns};
 use crate::demand::Traffic;
@@ -92,9 +92,7 @@ impl Problem<'_> {
                             delay.spacing_delay_ns + delay.hops_ns + delay.uncertainty_ns,
                         );
                     let directions = Vec::from_iter(path.hops.iter().map(|hop| hop.direction));
-                    let present_ns: u64 = (directions.iter())
-                        .map(|&id| compute_serialization_ns(network, id, network.get_schedule(id)))
-                        .sum();
+                    let present_ns = sum_path_serialization_ns(network, &directions);
                     let limit_ns = limits_ns.entry(directions).or_insert(u64::MAX);
                     *limit_ns = (*limit_ns).min(present_ns + slack_ns);
                 }

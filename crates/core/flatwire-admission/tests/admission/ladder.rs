@@ -1,6 +1,6 @@
 //! Protected trips over eight hops of slow or jittery lines. `--nocapture` prints the least deadlines.
 
-use flatwire_admission::{Outages, find_placement};
+use flatwire_admission::{Outages, check_bound, check_changed_bound, find_placement};
 use flatwire_model::*;
 
 use crate::support::*;
@@ -66,10 +66,16 @@ fn assert_admitted(line: &Link, spec: &FlowSpec, flow_count: usize) {
 }
 
 #[test]
-fn a_trip_crosses_eight_e1_lines_in_40_ms() {
-    for cell_bytes in [192, 237] {
-        assert_admitted(&create_line(2_048_000, 500, 1_250, cell_bytes), &create_trip(40), 1);
+fn a_trip_crosses_eight_e1_lines_in_48_ms() {
+    for (cell_bytes, deadline_ms) in [(192, 45), (237, 48)] {
+        let line = create_line(2_048_000, 500, 1_250, cell_bytes);
+        assert_admitted(&line, &create_trip(deadline_ms), 1);
     }
+}
+
+#[test]
+fn a_trip_crosses_eight_lines_of_3_mbps_in_40_ms() {
+    assert_admitted(&create_line(3_000_000, 500, 1_000, 192), &create_trip(40), 1);
 }
 
 #[test]
@@ -88,7 +94,7 @@ fn the_default_goose_profile_crosses_eight_e3_lines_in_40_ms() {
 #[test]
 fn a_jittery_line_costs_its_jitter_once() {
     for (latencies_us, deadline_ms, flow_count) in
-        [([200, 750, 1_500], 45, 6), ([200, 450, 1_500], 40, 6), ([300, 500, 1_950], 40, 6)]
+        [([200, 750, 1_500], 45, 6), ([200, 450, 1_500], 40, 6), ([300, 500, 1_850], 40, 6)]
     {
         let [least_us, floor_us, limit_us] = latencies_us;
         let line = Link {
@@ -103,7 +109,7 @@ fn a_jittery_line_costs_its_jitter_once() {
 #[test]
 fn a_flow_is_refused_if_its_records_would_block_a_tight_trip() {
     let mut ledger = create_ledger(&create_ladder(&create_line(2_048_000, 500, 1_250, 192)));
-    let trip = admit_flow(&mut ledger, &create_trip(38)).unwrap();
+    let trip = admit_flow(&mut ledger, &create_trip(46)).unwrap();
     let mut route = trip.legs[0].routes[0].clone();
     route.paths[0].hops.iter_mut().for_each(|hop| hop.budget = BudgetIndex(80));
     let slow = FlowSpec { message_interval_ns: NS_PER_S, ..create_trip(1_000) };
@@ -112,4 +118,19 @@ fn a_flow_is_refused_if_its_records_would_block_a_tight_trip() {
     ledger.release_routes(&trip.spec, trip.iter_routes());
     ledger.book_routes(&slow, [&route], purpose).unwrap();
     assert!(ledger.book_routes(&trip.spec, trip.iter_routes(), purpose).is_err());
+}
+
+#[test]
+fn grant_without_room_for_the_reverse_cells_stays_valid_but_may_not_get_slower() {
+    let network = create_ladder(&create_line(2_048_000, 500, 1_250, 192));
+    let mut grant = admit_flow(&mut create_ledger(&network), &create_trip(45)).unwrap();
+    grant.bound_ns = 40 * NS_PER_MS;
+    assert_eq!(check_changed_bound((&network, &grant), (&network, &grant)), Ok(()));
+    let mut next = network.clone();
+    for hop in grant.iter_routes().flat_map(Route::iter_hops) {
+        let direction = hop.direction.to_reverse();
+        next.set_schedule(direction, Schedule { cell_bytes: 200, ..network.get_schedule(direction) });
+    }
+    assert_eq!(check_bound(&next, &grant), Ok(()));
+    assert!(check_changed_bound((&network, &grant), (&next, &grant)).is_err());
 }

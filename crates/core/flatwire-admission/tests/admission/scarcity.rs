@@ -124,11 +124,11 @@ fn create_ladder_trips(flow_count: usize) -> Vec<ForecastFlow> {
 }
 
 #[test]
-fn trips_cross_eight_e1_lines_and_get_advice_for_slower_ones() {
+fn trips_cross_eight_lines_of_3_mbps_and_get_advice_for_slower_ones() {
     let create_network =
         |rate_bps| create_ladder(&Link::new([RelayId(0); 2], 500 * NS_PER_US, rate_bps));
     let forecast = create_ladder_trips(1);
-    assert_eq!(count_admitted(&plan_flows(&create_network(2_048_000), &forecast)), 2);
+    assert_eq!(count_admitted(&plan_flows(&create_network(3_000_000), &forecast)), 2);
     let slower = create_network(1_000_000);
     assert_eq!(count_admitted(&plan_flows(&slower, &forecast)), 0);
     check_advice(&slower, &forecast);
@@ -199,7 +199,7 @@ fn tight_trips_cost_no_alarm_that_fits_beside_them() {
             flow
         })
     };
-    let counts = [18_250, 19_000, 19_750, 20_500, 21_250, 22_750, 24_250].map(|deadline_us| {
+    let counts = [19_750, 20_500, 21_250, 22_000, 22_750, 24_250, 25_750].map(|deadline_us| {
         let mut forecast =
             Vec::from_iter(create_sized_flows(FlowClass::Trip, [0, 3], 3, 1, deadline_us));
         forecast.extend(create_flows(FlowClass::Trip, [3, 4], 1));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use flatwire_admission::{
     ClientHomes, Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome,
-    check_bound, find_fallback_repair, find_home_move, find_idle_repair, find_moves,
+    check_changed_bound, find_fallback_repair, find_home_move, find_idle_repair, find_moves,
     find_placement_from, find_planned_repair, find_repair_for_clients, keeps_homes_in_service,
     needs_client_homes, needs_repair, reuse_routes,
 };
@@ -116,7 +116,7 @@ impl RepairTask {
                 |old: &&Route| old_leg.routes.iter().any(|route| has_same_links(route, old));
             leg.routes.extend(self.unsettled_routes.iter().filter(is_in_leg).cloned());
         }
-        check_bound(ledger.network(), &joint).ok()?;
+        check_changed_bound((ledger.network(), &self.grant), (ledger.network(), &joint)).ok()?;
         Some(Repair { settle_ns: joint.bound_ns, ..repair })
     }
 
