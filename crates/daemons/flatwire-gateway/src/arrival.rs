@@ -10,9 +10,10 @@ use flatwire_sys::clock::{read_unslewed_time_ns, read_wall_time_ns};
 
 use crate::handover::TimeRange;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(5);
-/// A longer time between two samples is a stall of this thread or of the whole machine.
-const MIN_STALL_NS: i64 = 15 * NS_PER_MS as i64;
+const TICK_INTERVAL: Duration = Duration::from_millis(2);
+/// A longer time between two samples is a stall of this thread or of the whole machine. The runtime
+/// rounds a tick up by 1 ms.
+const MIN_STALL_NS: i64 = 5 * NS_PER_MS as i64;
 /// After a pause, the kernel stamps the adapter's backlog at about the time when this thread
 /// resumes. That window extends this fraction of the stall to each side.
 const RESUME_WINDOW_DIVISOR: i64 = 8;
@@ -194,7 +195,7 @@ mod tests {
             time_ns: time_ms * MS,
             wall_time_ns: (time_ms + WALL_OFFSET_MS + step_ms) * MS,
         };
-        let mut history = ClockHistory::new(build_sample(995, 0));
+        let mut history = ClockHistory::new(build_sample(997, 0));
         for sample in [build_sample(1_000, 0), build_sample(read_ms, step_ms)] {
             history.record_sample(sample);
             history.record_tick();
@@ -208,6 +209,11 @@ mod tests {
     #[test]
     fn packets_stamped_at_the_end_of_a_pause_are_as_old_as_the_pause() {
         assert_eq!(compute_ages_ms(4_000, 0, &[3_990, 3_999]), [3_000, 3_000]);
+    }
+
+    #[test]
+    fn packets_stamped_at_the_end_of_a_short_pause_are_as_old_as_the_pause() {
+        assert_eq!(compute_ages_ms(1_008, 0, &[1_008]), [8]);
     }
 
     #[test]
