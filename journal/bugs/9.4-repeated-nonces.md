@@ -34,7 +34,7 @@ That is 13 to 24%, where I had estimated 10%. The random nonce would win it back
 idle both times. The padding therefore ends in a salt. My first idea was the fill time, but the pacer spins to a cut-off from a generator that is rolled back too, so that repeats to
 tens of nanoseconds. The neighbor's latest cell index does not repeat, so the salt has both. With SIV and no salt the link test still fails.
 
-**Open.** The neighbors drop the restored relay's cells as replays until its indices have caught up, so it stays cut off for as long as the snapshot was old, unless it is restarted. It could exit
+**Left open, and [fixed later](12.4-snapshot-cuts-off-relay.md).** The neighbors drop the restored relay's cells as replays until its indices have caught up, so it stays cut off for as long as the snapshot was old, unless it is restarted. It could exit
 when a neighbor acknowledges a cell that it never sent, but then one compromised relay could stop its neighbors.
 On a host with a VM generation counter it now exits; see [K28](K28-snapshot-with-memory.md#the-generation-counter).
 

@@ -67,3 +67,24 @@ Jitter alone lowers no age, and no error exceeds the pause. `pause_within_twice_
 
 For a while, the check `age` therefore excused an error after a pause of at most 5 ms that real-time stalls surround. The review [restored it](../changed-checks.md): its one failure was probably that other bug,
 and no run on real processes has shown a hidden pause. So `clock-pauses` can fail for this issue on a host that stalls for milliseconds; the errors then start at the pause.
+
+### Falls within the tolerance
+
+Ages now include a fall of the filtered round trip that is too small to prove a pause. The link holds the earlier round trip, and lowers it at the 50 ppm by which the neighbor's report surely follows a pause.
+It states no correction, since the two ends would answer each other's falls without end.
+
+| Range of the latency | Ages too low by, after a pause of 1, 2 and 3 ms: before | Now |
+|---|---|---|
+| 4 ms | 0.85, 0, 0 | 0.03, 0, 0 |
+| 5 ms | 0.85, 1.85, 0 | 0, 0, 0 |
+| 7 ms | 0.33, 1.33, 2.33 | 0, 0, 0.11 |
+
+| Variant | Mean overstatement over eight jittery hops | Verdict |
+|---|---|---|
+| No hold | 0.75 ms | |
+| It falls at 200 ppm | 0.89 ms | 0.17 ms too low at 4 ms, and unsound at the drift limit |
+| It falls at 50 ppm | 1.09 ms | It could exceed the bound's `U`, and outlasted the correction of a long pause |
+| The same, limited to what `U` allows, and cleared by a correction | 1.07 ms | Chosen |
+
+The limit leaves a link with a tight declared floor less of this protection. `pause_within_twice_the_jitter_is_added_to_every_age` now passes. What no fast cell has shown yet remains;
+`pause_that_no_fast_cell_has_shown_yet_is_added_to_every_age` is its expected failure.

@@ -10,3 +10,6 @@ Asking after each receive call would also cover two opposite steps within the mi
 **Tests.** `step_of_the_wall_clock_makes_no_arrival_early` and `opposite_steps_between_two_reads_make_no_arrival_early` test the conversion. No test steps the clock under a running relay's read.
 
 **What failed.** The timer first expired at the largest time. `faketime` added its offset to that, the sum overflowed, and the relay of the deployment test did not start with a clock of 1971. It now expires in 2242.
+
+**Steps within one read.** The pacer now asks the kernel after each receive call that returns a cell, in place of once for each read. Each link compares a count of steps, so a step that one link finds also counts for the others.
+That costs one `poll` for each further link with a cell, at any load. Only the conversion has a test, since stepping the host's clock would disturb the other tests.

@@ -15,6 +15,8 @@ pub enum ForwarderCommand {
     /// Like [`Self::Send`], for a record that has waited in the [`RecordFeeder`](crate::RecordFeeder).
     /// It keeps its claim on the link and the source that its route had.
     SendHeld(OutboundRecord, RouteSource),
+    /// Like [`Self::SendHeld`], for a spare copy, or a record that has lost its claim in a stall.
+    SendOverdue(OutboundRecord, RouteSource),
     /// An output of [`LinkKeyExchange`](crate::LinkKeyExchange).
     KeyExchange(KeyExchangeCommand),
     /// Adds, removes and reschedules links. This is the only command that allocates.

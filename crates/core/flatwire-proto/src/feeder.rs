@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{
     CopyPriority, NS_PER_MS, Network, OutboundRecord, RelayId, Schedule, compute_record_bytes,
 };
@@ -19,14 +20,22 @@ const LEAD_NS: u64 = 10 * NS_PER_MS;
 const PEAK_RATE_FACTOR: u64 = 2;
 /// The time at the peak rate that one call may release at once.
 const PEAK_BURST_NS: u64 = NS_PER_MS;
-/// Most waiting spare copies. Further ones are dropped, as in the queue of a link.
+/// Most waiting spare copies of one kind. Those that expire last are dropped.
 const MAX_COPY_COUNT: usize = 1_024;
 
-/// The waiting records of one link, by deadline and then by arrival.
+/// By deadline and then by arrival.
+type RecordMap = BTreeMap<(u64, u64), Box<(OutboundRecord, RouteSource)>>;
+
+/// The waiting records of one link.
 #[derive(Debug, Default)]
 struct FeedQueue {
     schedule: Schedule,
-    records: BTreeMap<(u64, u64), Box<(OutboundRecord, RouteSource)>>,
+    /// The records with a claim on the link.
+    records: RecordMap,
+    /// Spare copies, and records that have waited through a stall. They get the time that the others leave.
+    spare_records: RecordMap,
+    /// The time of the latest call.
+    updated_ns: u64,
     /// When the link has sent the released records, at its own rate and at the peak rate.
     busy_until_ns: u64,
     peak_until_ns: u64,
@@ -42,7 +51,36 @@ impl FeedQueue {
     }
 
     fn get_next_release_ns(&self) -> Option<u64> {
-        self.records.keys().next().map(|&(deadline_ns, _)| self.compute_release_ns(deadline_ns))
+        let deadline_ns = self.records.keys().next().map(|&(deadline_ns, _)| deadline_ns);
+        let deadline_ns = deadline_ns.or((!self.spare_records.is_empty()).then_some(u64::MAX))?;
+        Some(self.compute_release_ns(deadline_ns))
+    }
+
+    /// Ends the claims of the waiting records if a call at `now_ns` is so late that the link may have been
+    /// idle. They no longer fit before their deadlines, and would make later records miss theirs.
+    fn detect_stall(&mut self, now_ns: u64) {
+        let previous_ns = std::mem::replace(&mut self.updated_ns, now_ns);
+        let idle_ns = self.busy_until_ns.max(previous_ns + LEAD_NS + self.schedule.period_ns());
+        if now_ns > idle_ns && !self.records.is_empty() {
+            self.spare_records.append(&mut self.records);
+        }
+    }
+
+    /// Removes the next record whose time has come, and drops the expired ones before it.
+    fn pop_command(&mut self, now_ns: u64) -> Option<ForwarderCommand> {
+        self.detect_stall(now_ns);
+        self.get_next_release_ns().filter(|&time_ns| time_ns <= now_ns)?;
+        if let Some((_, entry)) = self.records.pop_first() {
+            self.charge_record(now_ns, &entry.0);
+            return Some(ForwarderCommand::SendHeld(entry.0, entry.1));
+        }
+        let mut entries = std::iter::from_fn(|| self.spare_records.pop_first());
+        let (_, entry) = entries.find(|((deadline_ns, _), entry)| match entry.0 {
+            OutboundRecord::Copy { .. } => *deadline_ns > now_ns,
+            _ => deadline_ns + MAX_BOUND_NS > now_ns,
+        })?;
+        self.charge_record(now_ns, &entry.0);
+        Some(ForwarderCommand::SendOverdue(entry.0, entry.1))
     }
 
     fn charge_record(&mut self, now_ns: u64, record: &OutboundRecord) {
@@ -70,8 +108,8 @@ pub struct RecordFeeder {
     relay: RelayId,
     /// By port.
     links: Vec<FeedQueue>,
-    /// The spare copies of other classes than trips, at the rate of the fastest link.
-    copies: FeedQueue,
+    /// The spare copies of trips, those that other classes need, and the optional ones, each at the rate of the fastest link.
+    copies: [FeedQueue; 3],
     route_source: RouteSource,
     sequence: u64,
 }
@@ -105,40 +143,46 @@ impl RecordFeeder {
 
     /// Returns the next waiting record whose time has come.
     pub fn poll_command(&mut self, now_ns: u64) -> Option<ForwarderCommand> {
-        let mut queues = self.links.iter_mut().chain([&mut self.copies]);
-        let queue = queues
-            .find(|queue| queue.get_next_release_ns().is_some_and(|time_ns| time_ns <= now_ns))?;
-        let (record, source) = *queue.records.pop_first()?.1;
-        queue.charge_record(now_ns, &record);
-        Some(ForwarderCommand::SendHeld(record, source))
+        self.links.iter_mut().chain(&mut self.copies).find_map(|queue| queue.pop_command(now_ns))
     }
 
     /// Returns the time at which [`Self::poll_command`] has a record.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.links.iter().chain([&self.copies]).filter_map(FeedQueue::get_next_release_ns).min()
+        self.links.iter().chain(&self.copies).filter_map(FeedQueue::get_next_release_ns).min()
     }
 
     fn handle_record(&mut self, now_ns: u64, record: OutboundRecord) -> Option<OutboundRecord> {
-        let (queue, deadline_ns) = match &record {
+        self.sequence += 1;
+        match &record {
             OutboundRecord::Guaranteed { path, nominal_start_ns, .. } => {
                 let hop = path.first()?;
-                (self.links.get_mut(hop.port.to_index())?, nominal_start_ns + hop.budget.to_ns())
+                let queue = self.links.get_mut(hop.port.to_index())?;
+                let key @ (deadline_ns, _) = (nominal_start_ns + hop.budget.to_ns(), self.sequence);
+                queue.detect_stall(now_ns);
+                if queue.compute_release_ns(deadline_ns) <= now_ns
+                    && queue.records.range(..key).next().is_none()
+                {
+                    queue.charge_record(now_ns, &record);
+                    return Some(record);
+                }
+                queue.records.insert(key, Box::new((record, self.route_source)));
             }
-            OutboundRecord::Copy { header, .. } if header.priority == CopyPriority::Other => (
-                Some(&mut self.copies).filter(|queue| queue.records.len() < MAX_COPY_COUNT)?,
-                u64::MAX,
-            ),
+            OutboundRecord::Copy { header, origin_ns, max_age_ns, .. } => {
+                let queue = &mut self.copies[header.priority.max(CopyPriority::Trip) as usize - 1];
+                let key = (origin_ns + max_age_ns, self.sequence);
+                if queue.compute_release_ns(u64::MAX) <= now_ns
+                    && queue.spare_records.range(..key).next().is_none()
+                {
+                    queue.charge_record(now_ns, &record);
+                    return Some(record);
+                }
+                queue.spare_records.insert(key, Box::new((record, self.route_source)));
+                if queue.spare_records.len() > MAX_COPY_COUNT {
+                    queue.spare_records.pop_last();
+                }
+            }
             _ => return Some(record),
-        };
-        self.sequence += 1;
-        let key = (deadline_ns, self.sequence);
-        if queue.compute_release_ns(deadline_ns) <= now_ns
-            && queue.records.range(..key).next().is_none()
-        {
-            queue.charge_record(now_ns, &record);
-            return Some(record);
         }
-        queue.records.insert(key, Box::new((record, self.route_source)));
         None
     }
 
@@ -151,6 +195,7 @@ impl RecordFeeder {
         let schedules = self.links.iter().map(|queue| queue.schedule);
         let compute_rate =
             |schedule: &Schedule| schedule.slot_payload_bytes() * NS_PER_MS / schedule.period_ns();
-        self.copies.schedule = schedules.max_by_key(compute_rate).unwrap_or_default();
+        let fastest = schedules.max_by_key(compute_rate).unwrap_or_default();
+        self.copies.iter_mut().for_each(|queue| queue.schedule = fastest);
     }
 }

@@ -13,7 +13,7 @@ use crate::copies::{CopyRouter, CopyTimes, FloodTable, SpareCopy};
 use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::pause_backlog::{MAX_FALSE_PAUSE_NS, PauseBacklog};
-use crate::queue::{BulkClass, HopTimes, RecordClass};
+use crate::queue::{BulkClass, CONTROL_EXPIRY_NS, HopTimes, RecordClass};
 use crate::route_source::KnownRevision;
 use crate::session::PlaintextBuffer;
 use crate::slot_clock::has_slot_expired;
@@ -30,9 +30,7 @@ const MIN_RESIDENT_RECORDS: usize = 256;
 const CELL_RATE_PER_RESIDENT_RECORD: usize = 8;
 /// The driver takes the events after each read, which covers at most about 5 ms of cells.
 const RESIDENT_RECORDS_PER_EVENT: usize = 8;
-/// Time after which a queued control record is dropped. Its sender has retried by then.
-const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
-/// The same for a bulk record.
+/// Time after which a queued bulk record is dropped.
 const BULK_EXPIRY_NS: u64 = NS_PER_S;
 /// The offsets of all links also fall by this much when their hosts get faster.
 const MIN_PAUSE_NS: u64 = 2 * HOST_LATENCY_NS;
@@ -159,6 +157,8 @@ pub struct Forwarder {
     known_revision: KnownRevision,
     /// The time at which `known_revision` is derived again, since a neighbor may have fallen silent.
     revision_check_ns: u64,
+    /// See [`Self::take_released_bytes`].
+    released_bytes: u64,
 }
 
 impl Forwarder {
@@ -183,6 +183,7 @@ impl Forwarder {
             announced_revision: 0,
             known_revision: KnownRevision::default(),
             revision_check_ns: 0,
+            released_bytes: 0,
         };
         forwarder.set_network(now_ns, network);
         forwarder.copies.set_flood_table(FloodTable::new(network, relay).into());
@@ -206,7 +207,7 @@ impl Forwarder {
                     schedule.count_standard_cells() * 1_000_000 / schedule.period_us as usize;
                 MIN_RESIDENT_RECORDS.max(cell_rate / CELL_RATE_PER_RESIDENT_RECORD)
             });
-            if link.queue.advance_reservation(record_counts[0]) {
+            if link.advance_reservation(record_counts[0]) {
                 return true;
             }
             inbound_count += record_counts[1];
@@ -233,9 +234,12 @@ impl Forwarder {
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.
     pub fn handle_command(&mut self, now_ns: u64, command: ForwarderCommand) {
         match command {
-            ForwarderCommand::Send(record) => self.send_record(now_ns, &record, None),
+            ForwarderCommand::Send(record) => self.send_record(now_ns, &record, self.route_source, false),
             ForwarderCommand::SendHeld(record, source) => {
-                self.send_record(now_ns, &record, Some(source))
+                self.send_record(now_ns, &record, source, true)
+            }
+            ForwarderCommand::SendOverdue(record, source) => {
+                self.send_record(now_ns, &record, source, false)
             }
             ForwarderCommand::KeyExchange(command) => {
                 if let Some(link) = self.links.get_link_mut(command.port) {
@@ -283,9 +287,39 @@ impl Forwarder {
             self.check_clock(arrival_ns, port);
         }
         self.plaintext = Some(buffer);
+        self.release_cells(arrival_ns, port);
         if self.links.get_link(port).and_then(Link::find_stated_revision) != stated_revision {
             self.revision_check_ns = 0;
         }
+    }
+
+    /// Handles the held cells of `port` that wait no longer, once every cell that arrived by `now_ns` is opened.
+    fn release_cells(&mut self, now_ns: u64, port: PortIndex) {
+        let mut buffer = self.plaintext.take().expect("each call returns the buffer");
+        while let Some(link) = self.links.get_link_mut(port).filter(|link| link.has_held_cells())
+            && let Some(opened) = link.release_cell(now_ns, &mut buffer, &mut self.events)
+        {
+            self.released_bytes += opened.1.len() as u64;
+            self.handle_segments(now_ns, port, opened);
+            self.check_clock(now_ns, port);
+            self.revision_check_ns = 0;
+        }
+        self.plaintext = Some(buffer);
+    }
+
+    /// Calls [`Self::release_cells`] for each link whose socket has been read to its end.
+    fn release_expired_cells(&mut self, now_ns: u64) {
+        for port in (0..self.links.0.len()).map(PortIndex::from_index) {
+            let link = self.links.get_link(port);
+            if link.is_some_and(|link| link.has_held_cells() && !link.has_unread_cells()) {
+                self.release_cells(now_ns, port);
+            }
+        }
+    }
+
+    /// Returns the size of the cells that were handled after a wait for an earlier one, since the previous call.
+    pub fn take_released_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.released_bytes)
     }
 
     /// Forwards or queues the records of a cell that the link of `port` has opened.
@@ -405,6 +439,7 @@ impl Forwarder {
             may_hide_pause |= link.may_hide_pause();
             has_current_cell |= link.has_current_cell(now_ns);
         }
+        self.release_expired_cells(now_ns);
         if self.is_pause_suspected {
             self.detect_clock_pause(now_ns, false);
         }
@@ -448,6 +483,7 @@ impl Forwarder {
         buffer: &mut Vec<u8>,
     ) -> Option<Slot> {
         let prepare_ns = self.get_next_slot(port)?.prepare_ns;
+        self.release_expired_cells(prepare_ns);
         self.copies.detect_blockages(&mut self.links, prepare_ns);
         if prepare_ns >= self.revision_check_ns {
             let statements =
@@ -537,12 +573,13 @@ impl Forwarder {
         self.links.get_link(port).map(Link::get_statistics)
     }
 
-    /// `held_source` is set for the record of a [`ForwarderCommand::SendHeld`].
+    /// `was_held` is set for the record of a [`ForwarderCommand::SendHeld`].
     fn send_record(
         &mut self,
         now_ns: u64,
         record: &OutboundRecord,
-        held_source: Option<RouteSource>,
+        source: RouteSource,
+        was_held: bool,
     ) {
         match *record {
             OutboundRecord::Guaranteed {
@@ -554,7 +591,6 @@ impl Forwarder {
             } => {
                 let path: &ArrayVec<u8, { MAX_HOP_COUNT * HOP_ENTRY_BYTES }> =
                     &path.iter().flat_map(|hop| [hop.port.0, hop.budget.0]).collect();
-                let source = held_source.unwrap_or(self.route_source);
                 let record = RoutedRecord::Guaranteed {
                     nominal_start_ns,
                     origin_ns,
@@ -564,7 +600,7 @@ impl Forwarder {
                     path,
                     body,
                 };
-                self.links.forward_record(now_ns, record, held_source.is_some());
+                self.links.forward_record(now_ns, record, was_held);
             }
             OutboundRecord::Copy { header, origin_ns, included_pause_ns, max_age_ns, ref body } => {
                 let (age_excess, expiry_ns) = (AgeExcess::NONE, origin_ns + max_age_ns);

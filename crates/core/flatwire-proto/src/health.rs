@@ -61,12 +61,16 @@ pub(crate) struct LinkHealth {
     window_received_count: u64,
     window_lost_count: u64,
     has_high_loss: bool,
+    /// The link has been silent, or this relay has stalled, since the latest long gap in the cell indices.
+    has_outage: bool,
 }
 
 impl LinkHealth {
-    pub(crate) fn advance_time(&mut self, elapsed_ns: u64) {
-        self.step_ns = elapsed_ns;
-        self.active_ns += elapsed_ns;
+    /// Adds `elapsed_ns`, of which this relay was stalled for all but `active_ns`.
+    pub(crate) fn advance_time(&mut self, elapsed_ns: u64, active_ns: u64) {
+        self.step_ns = active_ns;
+        self.active_ns += active_ns;
+        self.has_outage |= elapsed_ns > active_ns && elapsed_ns >= MIN_SILENCE_TIMEOUT_NS;
     }
 
     /// Notes that either end has sent a slot `lateness_ns` after its time.
@@ -90,16 +94,23 @@ impl LinkHealth {
         self.is_latency_failure && self.active_ns < self.short_round_trip_end_ns
     }
 
-    /// Notes a fresh, authentic cell of `schedule` that follows `lost_count` missing ones.
-    pub(crate) fn record_cell(&mut self, schedule: Schedule, lost_count: u64, is_timely: bool) {
-        // A gap as long as the silence timeout is an outage, which the hold-down handles.
-        let lost_slot_count = lost_count / u64::from(schedule.cells_per_slot).max(1);
-        let is_outage = lost_slot_count.saturating_mul(schedule.period_ns())
-            >= compute_silence_timeout_ns(schedule.period_ns());
+    /// Notes an authentic cell with the highest index so far.
+    pub(crate) fn record_cell(&mut self, is_timely: bool) {
         self.has_timely_cell |= is_timely;
         let gap_ns = (self.active_ns - self.last_cell_ns).min(MIN_SILENCE_TIMEOUT_NS);
         self.delayed_ns = if is_timely { 0 } else { self.delayed_ns + gap_ns };
         self.last_cell_ns = self.active_ns;
+    }
+
+    /// Notes that a cell of `schedule` is read after `lost_count` missing ones.
+    pub(crate) fn record_sequence(&mut self, schedule: Schedule, lost_count: u64) {
+        // The hold-down handles an outage. A gap that made no outage, as in a socket that overflows
+        // while it is read, is loss however long it is. So is any gap while the loss is high.
+        let lost_slot_count = lost_count / u64::from(schedule.cells_per_slot).max(1);
+        let is_outage = lost_slot_count.saturating_mul(schedule.period_ns())
+            >= compute_silence_timeout_ns(schedule.period_ns())
+            && std::mem::take(&mut self.has_outage)
+            && !self.has_high_loss;
         self.window_received_count += 1;
         self.window_lost_count += if is_outage { 0 } else { lost_count };
         if self.active_ns - self.loss_window_start_ns >= LOSS_WINDOW_NS
@@ -138,6 +149,7 @@ impl LinkHealth {
 
     /// Returns the new state. `failure` is a condition that takes effect at once.
     pub(crate) fn update_state(&mut self, failure: Option<LinkState>) -> LinkState {
+        self.has_outage |= matches!(failure, Some(LinkState::Silent | LinkState::Connecting));
         let was_in_service = self.state.is_in_service();
         let state_age_ns = self.active_ns - self.state_changed_ns;
         // Only a received cell ends the hold-down: the link may have failed again before its timeout.

@@ -72,6 +72,8 @@ pub(crate) enum KeyRequest {
         retry_interval_ns: u64,
     },
     Read(HandshakeMessage),
+    /// The neighbor must take the next handshake for that of a new run.
+    ReplaceBootId,
     /// Frees a session, which the pacer thread must not do.
     Free(Box<Session>),
 }
@@ -84,7 +86,7 @@ struct PortState {
     peer_key: PublicKey,
     /// The forwarder discards the keys of a link that is removed.
     is_removed: bool,
-    /// Changes when the link is listed again, because its cell indices then restart.
+    /// Changes when the link is listed again or rolled back, because its cell indices then restart.
     boot_id: u64,
     required_suite: SuiteId,
     /// Empty while the relay has no pre-shared key for a link that requires one.
@@ -105,6 +107,8 @@ struct Attempts {
     suite_index: usize,
     count: usize,
     duration_ns: u64,
+    /// How often the suite's timeout has expired, for all suites together.
+    timeout_count: u64,
 }
 
 /// Runs the handshakes that the [`Forwarder`](crate::Forwarder) requests.
@@ -179,6 +183,11 @@ impl LinkKeyExchange {
                 state.read_response(&message)
             }
             KeyRequest::Read(message) => state.read_initiation(&message),
+            KeyRequest::ReplaceBootId => {
+                state.boot_id = generate_u64();
+                (state.initiations, state.attempts, state.response) = Default::default();
+                return;
+            }
             KeyRequest::Free(session) => return drop(session),
         };
         for action in actions.into_iter().flatten() {
@@ -261,7 +270,13 @@ impl PortState {
         let (attempts, alternate_count) = (&mut self.attempts, self.local_keys.len() - 1);
         if attempts.duration_ns >= self.suite_timeout_ns && attempts.count >= 2 * alternate_count {
             let suite_index = (attempts.suite_index + 1).checked_rem(self.suites.len())?;
-            *attempts = Attempts { suite_index, ..Attempts::default() };
+            let timeout_count = attempts.timeout_count + 1;
+            *attempts = Attempts { suite_index, timeout_count, ..Attempts::default() };
+            // After a memory snapshot, an end can repeat a message that the other's replay filter has seen
+            // with a higher cell index. That filter is finite, so new messages become ever rarer.
+            if suite_index == 0 && (timeout_count / self.suites.len() as u64).is_power_of_two() {
+                self.initiations.clear();
+            }
         }
         let alternate_index = (attempts.count / 2).checked_rem(alternate_count);
         let key_index =

@@ -39,7 +39,7 @@ impl Session {
         Some(session)
     }
 
-    /// Returns whether the neighbor's static key was replaced after this session's handshake.
+    /// Returns whether the neighbor's static key or the required suite changed after this session's handshake.
     pub(crate) fn is_expiring(&self) -> bool {
         self.expiry_ns < u64::MAX
     }
@@ -103,7 +103,7 @@ impl SessionTable {
     pub(crate) fn take_expired(&mut self, now_ns: u64) -> Option<Box<Session>> {
         self.sessions
             .iter_mut()
-            .find_map(|entry| entry.take_if(|session| session.expiry_ns <= now_ns))
+            .find_map(|entry| entry.take_if(|session| session.is_expiring() && session.expiry_ns <= now_ns))
     }
 
     /// Returns the part of `cell` that [`Self::seal_cell`] encrypts.

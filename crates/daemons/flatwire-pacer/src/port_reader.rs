@@ -18,8 +18,8 @@ pub(crate) struct ReadContext<'a> {
     pub clock: &'a RelayClock,
     /// Relay time less wall time.
     pub wall_offset_ns: i64,
-    /// Whether the wall clock was set since the previous read. Opposite steps leave the offset unchanged.
-    pub has_stepped: bool,
+    /// Returns how often the wall clock has been found set. Opposite steps leave the offset unchanged.
+    pub count_steps: &'a mut dyn FnMut() -> u64,
     pub batch: &'a mut ReceiveBatch,
     pub forwarder: &'a mut Forwarder,
 }
@@ -34,6 +34,8 @@ pub(crate) struct PortReader {
     cells_per_datagram: u64,
     /// Relay time less wall time when the socket was last empty.
     wall_offset_ns: Option<i64>,
+    /// The result of [`ReadContext::count_steps`] after the latest receive call with a cell.
+    step_count: u64,
     /// No waiting cell arrived much before this time.
     drained_ns: u64,
     /// Whether the latest read ended at `cell_budget`, and not at an empty socket.
@@ -68,7 +70,6 @@ impl PortReader {
         socket: &CellSocket,
         context: &mut ReadContext,
     ) -> u64 {
-        self.start_read(context.has_stepped);
         let mut byte_count = 0;
         while self.cell_budget > 0 {
             let max_count = ReceiveBatch::CAPACITY
@@ -77,6 +78,9 @@ impl PortReader {
             let is_drained = datagrams.len() < max_count;
             // A cell can also be stamped after a step that follows the start of this read.
             let offsets_ns = [context.wall_offset_ns, context.clock.read_wall_offset_ns()];
+            if datagrams.len() > 0 {
+                self.update_step_count((context.count_steps)());
+            }
             let now_ns = context.clock.now_ns();
             for datagram in datagrams {
                 let arrival_ns = (datagram.wall_time_ns)
@@ -103,7 +107,8 @@ impl PortReader {
     }
 
     /// After a step, no timestamp counts until the socket has been empty.
-    fn start_read(&mut self, has_stepped: bool) {
+    fn update_step_count(&mut self, step_count: u64) {
+        let has_stepped = std::mem::replace(&mut self.step_count, step_count) != step_count;
         self.wall_offset_ns = self.wall_offset_ns.filter(|_| !has_stepped);
     }
 
@@ -129,7 +134,7 @@ mod tests {
         let wall_offset_ns = Some(get_offset_ns(DRAINED_NS));
         let mut reader =
             PortReader { wall_offset_ns, drained_ns: DRAINED_NS, ..Default::default() };
-        reader.start_read(has_stepped);
+        reader.update_step_count(has_stepped.into());
         for arrival_ns in (DRAINED_NS..=READ_NS[1]).step_by(100) {
             let wall_time_ns = arrival_ns.strict_add_signed(-get_offset_ns(arrival_ns));
             let result_ns = reader.convert_timestamp(wall_time_ns, READ_NS.map(&get_offset_ns));

@@ -113,6 +113,8 @@ pub(crate) struct Worker {
     due_ns: u64,
     /// The earliest prepare time of the slots of the current or the coming window.
     window_ns: u64,
+    /// How often `Channels::wall_clock_steps` has reported a step.
+    wall_clock_step_count: u64,
     /// When the latest read began.
     read_ns: u64,
     forwarder: Forwarder,
@@ -155,6 +157,7 @@ impl Worker {
             stage: Stage::Read,
             due_ns: 0,
             window_ns: 0,
+            wall_clock_step_count: 0,
             read_ns: 0,
             forwarder,
             clock,
@@ -455,14 +458,20 @@ impl Worker {
         let mut context = ReadContext {
             clock: &self.clock,
             wall_offset_ns: self.clock.read_wall_offset_ns(),
-            has_stepped: self.channels.wall_clock_steps.take_step(),
+            count_steps: &mut || {
+                self.wall_clock_step_count += u64::from(self.channels.wall_clock_steps.take_step());
+                self.wall_clock_step_count
+            },
             batch: &mut self.batch,
             forwarder: &mut self.forwarder,
         };
         let byte_counts = self.ports.iter_mut().map(|port| port.receive_cells(&mut context));
-        let estimate_ns = byte_counts.map(estimate_read_ns).sum();
+        let mut estimate_ns = byte_counts.map(estimate_read_ns).sum();
         let backlog_ports = self.ports.iter().filter(|port| port.has_backlog());
         self.forwarder.finish_read(self.clock.now_ns(), backlog_ports.map(|port| port.index));
+        if let released_bytes @ 1.. = self.forwarder.take_released_bytes() {
+            estimate_ns += estimate_read_ns(released_bytes);
+        }
         while !self.channels.events.is_full()
             && let Some(event) = self.forwarder.poll_event()
         {
@@ -511,7 +520,7 @@ impl Worker {
         #[cfg(test)]
         crate::virtual_time::advance_time(tests::COMMAND_NS);
         let byte_count = match &command {
-            ForwarderCommand::Send(record) | ForwarderCommand::SendHeld(record, _) => {
+            ForwarderCommand::Send(record) | ForwarderCommand::SendHeld(record, _) | ForwarderCommand::SendOverdue(record, _) => {
                 estimate_record_bytes(record)
             }
             _ => MIN_BOOKED_RECORD_BYTES as u64,

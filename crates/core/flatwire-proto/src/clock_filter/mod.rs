@@ -85,6 +85,8 @@ pub(crate) struct SampleVerdict {
     pub estimated_latency_ns: u64,
     /// The local clock was stopped, as in a paused virtual machine.
     pub shows_clock_pause: bool,
+    /// The mapping of deadlines has fallen in a step, so the earlier cells were later than it showed.
+    pub has_mapping_step: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -111,6 +113,8 @@ pub(crate) struct ClockFilter {
     higher_report: Option<(Report, u64)>,
     /// The least round trip. It rises only by [`RELAXATION_PPM`], and only with timely cells.
     least_round_trip_ns: i64,
+    /// The filtered round trip before its recent falls, which may be pauses that jitter hides.
+    held_round_trip_ns: i64,
     /// `None` until the first timely cell.
     round_trip_limit: Option<RoundTripLimit>,
     declared: DeclaredDelay,
@@ -142,6 +146,7 @@ impl ClockFilter {
             report: None,
             higher_report: None,
             least_round_trip_ns: i64::MAX,
+            held_round_trip_ns: 0,
             round_trip_limit: None,
             declared: DeclaredDelay::default(),
             floor: RoundTripFloor::new(offset_ns),
@@ -192,6 +197,8 @@ impl ClockFilter {
         let elapsed_ns = arrival_ns.saturating_sub(self.updated_ns);
         let is_minimum_measured = !std::mem::take(&mut self.is_minimum_estimated);
         let fall_ns = self.minimum_ns - sample_ns;
+        let has_mapping_step = is_minimum_measured
+            && self.smoothed_ns - sample_ns > self.declared.latency.filter_excess_ns() as i64;
         self.update_offsets(elapsed_ns, sample_ns);
         let excess_ns = sample_ns - self.minimum_ns;
         // The cells that waited through a local pause arrive together, so this one follows any such pause.
@@ -217,9 +224,11 @@ impl ClockFilter {
         if is_timely_sample {
             self.floor.update_jitter(sample_ns);
         }
+        self.hold_round_trip(elapsed_ns);
         let mut verdict = SampleVerdict {
             shows_clock_pause: self.has_negative_round_trip()
                 && self.rate_limited_ns - sample_ns > self.declared.max_variation_ns(),
+            has_mapping_step,
             ..SampleVerdict::default()
         };
         if let Some(round_trip_ns) = self.round_trip_ns() {
@@ -262,7 +271,7 @@ impl ClockFilter {
         self.check_floor();
         if stated_ns > 0 || echoed_ns > 0 {
             self.clear_round_trips();
-            // A correction raises a minimum up to a late cell. Ages would count that delay as serialization.
+            // A correction raises a minimum up to a late cell, which must not confirm a disproved least latency.
             let floor_ns = self.floor.get_floor_ns().unwrap_or(i64::MAX);
             self.least_round_trip_ns = self.least_round_trip_ns.min(floor_ns);
         }
@@ -337,7 +346,7 @@ impl ClockFilter {
             .chain(self.report)
             .max_by_key(|report| report.offset_ns)?;
         let clock_difference_ns =
-            self.compute_outbound_ns(report, peer_time_ns) - self.compute_least_outbound_ns();
+            self.compute_outbound_ns(report, peer_time_ns) - self.compute_least_outbound_ns() + self.compute_hidden_pause_ns();
         Some(peer_time_ns as i64 - clock_difference_ns - AGE_MARGIN_NS as i64)
     }
 
@@ -348,20 +357,18 @@ impl ClockFilter {
         report.offset_ns + self.correction.get_total_ns() + drift_ns
     }
 
-    /// Returns a lower bound of an outbound cell's delay.
+    /// Returns a lower bound of an outbound cell's delay. It includes no serialization: a policed line
+    /// has none, and a round trip does not tell serialization from a slow inbound direction.
     fn compute_least_outbound_ns(&self) -> i64 {
         if !self.is_settled() {
             return 0;
         }
-        let DeclaredDelay { latency, inbound_cell_ns, outbound_cell_ns, .. } = self.declared;
+        let DeclaredDelay { latency, inbound_cell_ns, .. } = self.declared;
         let least_ns = latency.least_ns as i64;
         // A round trip below twice the least latency disproves it, perhaps for this direction alone.
         // That round trip still contains the inbound cell's serialization.
         let deficit_ns = (2 * least_ns).saturating_sub(self.least_round_trip_ns).max(0);
-        let latency_ns = (least_ns - deficit_ns - deficit_ns.min(inbound_cell_ns as i64)).max(0);
-        // A policed line serializes faster than its capacity, so the round trip must show that time.
-        let measured_ns = self.least_round_trip_ns - (latency.floor_ns + inbound_cell_ns) as i64;
-        measured_ns.clamp(latency_ns, least_ns + outbound_cell_ns as i64)
+        (least_ns - deficit_ns - deficit_ns.min(inbound_cell_ns as i64)).max(0)
     }
 
     /// Lets the limit follow an offset that slewed by `rise_ns` during an outage of `gap_ns`. After
@@ -417,7 +424,7 @@ impl ClockFilter {
 
     fn clear_round_trips(&mut self) {
         self.least_round_trip_ns = self.round_trip_ns().unwrap_or(i64::MAX);
-        self.round_trip_limit = None;
+        (self.held_round_trip_ns, self.round_trip_limit) = (0, None);
     }
 }
 

@@ -1,8 +1,8 @@
 //! What one link's latest cells show of a pause of the local clock, until the other links decide.
 
-use flatwire_model::timing::{FILTER_ERROR_NS, PAUSE_BACKLOG_NS, SEND_JITTER_NS};
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_ERROR_NS, PAUSE_BACKLOG_NS, SEND_JITTER_NS};
 
-use super::{ClockFilter, MAX_OFFSET_NS, ROUND_TRIP_MARGIN_NS};
+use super::{ClockFilter, MAX_OFFSET_NS, MINIMUM_RISE_PPM, ROUND_TRIP_MARGIN_NS, scale_by_ppm};
 use crate::pause_backlog::MAX_FALSE_PAUSE_NS;
 
 /// The sums omit the pauses that the forwarder has reported since the evidence began.
@@ -80,6 +80,23 @@ impl ClockFilter {
     /// Returns by how much the link's jitter and the filter's error may shorten the pause that its cells show.
     pub(crate) fn get_tolerance_ns(&self) -> u64 {
         self.floor.get_tolerance_ns() as u64 + FILTER_ERROR_NS
+    }
+
+    /// Lets the held round trip follow a fall no faster than the neighbor's report follows a pause.
+    pub(super) fn hold_round_trip(&mut self, elapsed_ns: u64) {
+        let Some(round_trip_ns) = self.round_trip_ns().filter(|_| self.is_settled()) else { return };
+        let decay_ns = scale_by_ppm(elapsed_ns, MINIMUM_RISE_PPM - 2 * CLOCK_DRIFT_PPM);
+        // A larger fall gets a correction.
+        let max_ns = round_trip_ns + self.get_tolerance_ns() as i64 + ROUND_TRIP_MARGIN_NS;
+        self.held_round_trip_ns = (self.held_round_trip_ns - decay_ns).clamp(round_trip_ns, max_ns);
+    }
+
+    /// Returns the recent fall of the round trip that is too small to prove a pause, as far as the delay
+    /// bound's age uncertainty has room for it.
+    pub(super) fn compute_hidden_pause_ns(&self) -> i64 {
+        let latency = self.declared.latency;
+        let max_ns = (latency.floor_ns + latency.least_ns + self.declared.outbound_cell_ns) as i64;
+        self.round_trip_ns().map_or(0, |round_trip_ns| (self.held_round_trip_ns.min(max_ns) - round_trip_ns).max(0))
     }
 
     /// Records that the local clock was stopped for `length_ns`.

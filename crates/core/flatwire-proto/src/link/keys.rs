@@ -17,18 +17,29 @@ const CONNECT_RETRY_NS: u64 = 40 * NS_PER_MS;
 const CONFIRMATION_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 /// Caps the public-key work that replayed handshake cells can cause.
 const MIN_READ_INTERVAL_NS: u64 = 10 * NS_PER_MS;
-/// How long a session outlives the replacement of the neighbor's static key, or of the required suite.
-const KEY_ROTATION_GRACE_NS: u64 = 60 * NS_PER_S;
+/// A session with an outdated suite or static key of the neighbor lasts for the rekey that replaces it: this
+/// time and [`OUTDATED_SESSION_REPLY_COUNT`] round trips, in which an initiator tries six suites.
+const OUTDATED_SESSION_TIMEOUT_NS: u64 = 3 * NS_PER_S;
+const OUTDATED_SESSION_REPLY_COUNT: u64 = 12;
 
 #[derive(Debug, Default)]
 pub(crate) struct HandshakeState {
-    pub rekey_ns: u64,
+    rekey_ns: u64,
+    /// The session expires soon at one end, so a failed initiation is repeated after a round trip.
+    is_session_outdated: bool,
     retry_ns: u64,
     next_read_ns: u64,
     /// A message that waits for a cell of its own.
     pub pending_cell: Option<OutgoingHandshake>,
     /// The previous message found no spare cell before this retry replaced it.
     pub is_urgent: bool,
+}
+
+impl HandshakeState {
+    /// Starts the rekey of an outdated session.
+    pub(super) fn request_rekey(&mut self) {
+        (self.rekey_ns, self.is_session_outdated) = (0, true);
+    }
 }
 
 impl Link {
@@ -47,6 +58,7 @@ impl Link {
             }
             KeyAction::Install(KeyRole::Current, session) => {
                 self.handshake.rekey_ns = now_ns + REKEY_INTERVAL_NS;
+                self.handshake.is_session_outdated = false;
                 self.handshake.retry_ns =
                     now_ns + 3 * self.config.compute_reply_time_ns() + CONFIRMATION_TIMEOUT_NS;
                 self.activate_session(session, events);
@@ -58,20 +70,21 @@ impl Link {
             KeyAction::SetStaticKeys { handshake_keys, has_new_requirement } => {
                 // The neighbor may need the session to fetch the version, so a new local key does not end it.
                 if has_new_requirement {
-                    self.sessions.limit_lifetime(now_ns + KEY_ROTATION_GRACE_NS);
+                    let replies_ns = OUTDATED_SESSION_REPLY_COUNT * self.config.compute_reply_time_ns();
+                    self.sessions.limit_lifetime(now_ns + OUTDATED_SESSION_TIMEOUT_NS + replies_ns);
                     self.handshake = HandshakeState::default();
+                    self.handshake.request_rekey();
                 }
                 self.handshake.pending_cell = None;
                 self.set_session(KeyRole::Handshake, Some(handshake_keys), events);
+                self.expire_sessions(now_ns, events);
             }
         }
     }
 
     /// Expires sessions and requests a handshake when one is due.
     pub(super) fn update_keys(&mut self, now_ns: u64, events: &mut EventQueue) {
-        if let Some(session) = self.sessions.take_expired(now_ns) {
-            self.push_key_request(KeyRequest::Free(session), events);
-        }
+        self.expire_sessions(now_ns, events);
         if now_ns < self.handshake.retry_ns {
             return;
         }
@@ -86,11 +99,33 @@ impl Link {
         }
         let retry_interval_ns = match self.is_bidirectional() {
             true if now_ns < self.handshake.rekey_ns => return,
+            true if self.handshake.is_session_outdated => {
+                CONNECT_RETRY_NS.max(self.config.compute_reply_time_ns()).min(REKEY_RETRY_NS)
+            }
             true => REKEY_RETRY_NS,
             false => CONNECT_RETRY_NS.max(4 * self.config.schedule.period_ns()),
         };
         self.handshake.retry_ns = now_ns + retry_interval_ns;
         self.push_key_request(KeyRequest::Initiate { retry_interval_ns }, events);
+    }
+
+    /// Ends the outdated sessions at their timeout, or at once if the link has no traffic that they could preserve.
+    fn expire_sessions(&mut self, now_ns: u64, events: &mut EventQueue) {
+        let time_ns = if self.is_bidirectional() { now_ns } else { u64::MAX };
+        while let Some(session) = self.sessions.take_expired(time_ns) {
+            self.push_key_request(KeyRequest::Free(session), events);
+        }
+    }
+
+    /// Starts the link again under a new boot identifier, because the neighbor has acknowledged a cell that
+    /// was not sent yet. This relay has resumed from a memory snapshot, and its cells count as replays.
+    pub(super) fn restart_link(&mut self, events: &mut EventQueue) {
+        for role in [KeyRole::Current, KeyRole::Previous, KeyRole::Next] {
+            self.set_session(role, None, events);
+        }
+        self.clear_peer();
+        (self.peer_boot_id, self.handshake) = Default::default();
+        self.push_key_request(KeyRequest::ReplaceBootId, events);
     }
 
     pub(super) fn handle_handshake_message(
@@ -105,15 +140,10 @@ impl Link {
         }
     }
 
-    /// Handles the proof that the neighbor sends with the session `role`: older keys are obsolete.
-    pub(super) fn confirm_session(&mut self, role: KeyRole, events: &mut EventQueue) {
-        if role == KeyRole::Next
-            && let Some(session) = self.sessions.replace_session(role, None)
-        {
+    /// Handles the proof that the neighbor sends with the session [`KeyRole::Next`].
+    pub(super) fn confirm_session(&mut self, events: &mut EventQueue) {
+        if let Some(session) = self.sessions.replace_session(KeyRole::Next, None) {
             self.activate_session(session, events);
-        }
-        if role != KeyRole::Previous {
-            self.set_session(KeyRole::Previous, None, events);
         }
     }
 
@@ -122,7 +152,7 @@ impl Link {
         self.handshake.pending_cell = None;
         if self.peer_boot_id.replace(session.peer_boot_id) != Some(session.peer_boot_id) {
             // The neighbor restarted, so its clock and cell indices are unrelated to the old ones.
-            self.peer = None;
+            self.clear_peer();
             self.set_session(KeyRole::Previous, None, events);
         } else if self.sessions.get_session(KeyRole::Previous).is_none() {
             let confirmed = self.sessions.replace_session(KeyRole::Current, None);
@@ -131,7 +161,7 @@ impl Link {
         self.set_session(KeyRole::Current, Some(session), events);
     }
 
-    fn set_session(
+    pub(super) fn set_session(
         &mut self,
         role: KeyRole,
         session: Option<Box<Session>>,

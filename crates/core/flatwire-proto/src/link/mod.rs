@@ -7,16 +7,18 @@ mod handshake_replay;
 mod keys;
 mod peer;
 mod receive;
+mod reorder;
 mod send;
 
 use backlog::Backlog;
 pub(crate) use config::LinkConfig;
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{ClockPause, ClockPauses, PortIndex, Schedule};
+use flatwire_model::{ClockPause, ClockPauses, NS_PER_US, PortIndex, Schedule};
 use handshake_replay::HandshakeReplayFilter;
 use keys::HandshakeState;
 use peer::Peer;
 pub(crate) use receive::RoutedRecord;
+use reorder::ReorderBuffer;
 
 use crate::event_queue::EventQueue;
 use crate::health::LinkHealth;
@@ -28,6 +30,10 @@ use crate::slot_clock::SlotClock;
 use crate::slot_offsets::LinkSlots;
 use crate::wire::cell::Stream;
 use crate::{ForwarderEvent, LinkState, LinkStatistics};
+
+/// The interval of 200,000 cells a second, the rate that a relay is designed for. A link reads an announced
+/// schedule up to that rate also above its declared capacity, which a later network version may have raised.
+const MIN_ANNOUNCED_CELL_NS: u64 = 5 * NS_PER_US;
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -55,6 +61,7 @@ pub(crate) struct Link {
     health: LinkHealth,
     /// The value of the latest [`ForwarderEvent::SlowLink`].
     is_only_slow: bool,
+    reorder_buffer: ReorderBuffer,
     reassemblers: [Reassembler; Stream::ALL.len()],
     peer_boot_id: Option<u64>,
     /// `None` until the first cell from the neighbor's present run.
@@ -91,6 +98,7 @@ impl Link {
             unmeasured_pauses: clock_pauses,
             is_only_slow: false,
             health: LinkHealth::default(),
+            reorder_buffer: ReorderBuffer::default(),
             reassemblers: Default::default(),
             peer_boot_id: None,
             peer: None,
@@ -113,6 +121,14 @@ impl Link {
         if let Some(peer) = &mut self.peer {
             peer.set_schedule(peer.schedule, &config);
         }
+    }
+
+    /// Does one step of the allocation of the link's memory, which makes the storage of `record_count`
+    /// records resident. Returns `false` once nothing is left to do.
+    pub(crate) fn advance_reservation(&mut self, record_count: usize) -> bool {
+        let cell_count = self.count_inbound_burst_cells() as usize;
+        self.queue.advance_reservation(record_count)
+            || self.reorder_buffer.advance_reservation(cell_count, self.config.inbound_schedule.cell_bytes)
     }
 
     pub(crate) fn get_schedules(&self) -> [Schedule; 2] {
@@ -189,10 +205,16 @@ impl Link {
         let schedule = self.get_inbound_schedule();
         let cell_count = (duration_ns * u64::from(schedule.cells_per_slot))
             .div_ceil(schedule.period_ns().max(1));
-        // An announced schedule cannot raise the limit above the link's capacity.
         let cell_ns =
             self.config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule });
-        cell_count.min(duration_ns.div_ceil(cell_ns))
+        cell_count.min(duration_ns.div_ceil(cell_ns.min(MIN_ANNOUNCED_CELL_NS)))
+    }
+
+    /// Discards the state for the neighbor's present run.
+    fn clear_peer(&mut self) {
+        self.peer = None;
+        self.reorder_buffer.clear_cells();
+        self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
     }
 
     fn is_silent(&self) -> bool {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{FILTER_ERROR_NS, SEND_JITTER_NS, compute_status_interval_ns};
-use flatwire_model::{AgeExcess, Schedule};
+use flatwire_model::{AgeExcess, BudgetIndex, HOP_ENTRY_BYTES, NS_PER_MS, NS_PER_S, Schedule};
 
 use super::LinkConfig;
 use crate::clock_filter::{ClockFilter, DeclaredDelay};
@@ -17,16 +17,40 @@ use crate::wire::timeline::Timeline;
 
 /// Frequent acknowledgements keep the send history of a fast link within the CPU cache.
 const STATUS_INTERVAL_CELLS: u64 = 48;
+/// Those acknowledgements are this many bytes of the control share apart, so they take an eighth of it at most.
+const STATUS_INTERVAL_SHARE_BYTES: u64 = 256;
 /// A retransmission request is sent in this many consecutive slots, since it can be lost too.
 const REQUEST_REPEAT_COUNT: u8 = 3;
 const MAX_PENDING_REQUESTS: usize = 32;
+/// For this long after an overtaken cell, a missing cell is requested only once it counts as lost.
+const REORDERING_TIMEOUT_NS: u64 = 10 * NS_PER_S;
+
+/// A record of a backlog counts as this much later than its remaining budgets, which exceeds what the
+/// allowances of its remaining hops can make up.
+const BACKLOG_LATENESS_NS: u64 = 500 * NS_PER_MS;
+
+/// The position of a new cell among those that have arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Arrival {
+    Latest,
+    Overtaken,
+}
 
 #[derive(Debug)]
 pub(crate) struct Peer {
-    pub timeline: Timeline,
+    timeline: Timeline,
+    /// That of the overtaken cells before the first slot of `timeline`.
+    previous_timeline: Timeline,
     /// The schedule on which the neighbor really sends.
     pub schedule: Schedule,
+    /// Every earlier cell has been read, or counts as lost.
     pub next_cell_index: u64,
+    /// The index after the highest one that has arrived.
+    end_cell_index: u64,
+    /// No missing cell below this index needs a further request.
+    requested_end_index: u64,
+    /// Until this time, the link counts as one that reorders cells.
+    reordering_end_ns: u64,
     pub last_arrival_ns: u64,
     /// The neighbor's next cell is overdue.
     pub is_inbound_interrupted: bool,
@@ -45,6 +69,10 @@ pub(crate) struct Peer {
     /// The neighbor announces its timeline and waits for a status.
     pub needs_status: bool,
     pub stated_revision: StatedRevision,
+    /// Cells that arrive until this time may belong to the backlog that the latest step of the mapping has shown.
+    backlog_end_ns: u64,
+    /// The slot time of the latest such cell.
+    backlog_slot_time_ns: u64,
     /// From the mapped deadline to the next nominal start.
     jitter_ns: i64,
     /// The latest status queued for the neighbor, and when.
@@ -57,8 +85,12 @@ impl Peer {
     pub(crate) fn new(timeline: Timeline, next_cell_index: u64, filter: ClockFilter) -> Self {
         Self {
             timeline,
+            previous_timeline: timeline,
             schedule: Schedule { cell_bytes: 0, period_us: 0, cells_per_slot: 0 },
             next_cell_index,
+            end_cell_index: next_cell_index,
+            requested_end_index: 0,
+            reordering_end_ns: 0,
             last_arrival_ns: 0,
             is_inbound_interrupted: false,
             is_outbound_interrupted: false,
@@ -69,6 +101,8 @@ impl Peer {
             acknowledged_cell_index: None,
             needs_status: true,
             stated_revision: StatedRevision::default(),
+            backlog_end_ns: 0,
+            backlog_slot_time_ns: 0,
             jitter_ns: 0,
             sent_status: None,
             requests: ArrayVec::new(),
@@ -77,14 +111,15 @@ impl Peer {
 
     /// Recomputes the allowances for a neighbor that sends on `schedule`.
     pub(crate) fn set_schedule(&mut self, schedule: Schedule, config: &LinkConfig) {
-        let [inbound_cell_ns, outbound_cell_ns] = [schedule, config.schedule].map(|schedule| {
-            config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule })
-        });
+        // A schedule above the capacity belongs to a network version that has raised the capacity.
+        let inbound_slot_ns = config.compute_serialization_ns(schedule).min(schedule.period_ns());
+        let inbound_cell_ns = inbound_slot_ns.div_ceil(schedule.cells_per_slot.max(1).into());
+        let outbound_cell_ns =
+            config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..config.schedule });
         self.schedule = schedule;
         self.cell_ns = inbound_cell_ns;
         // The filter's minimum includes the least latency and the first cell's serialization.
         let latency = config.latency;
-        let inbound_slot_ns = config.compute_serialization_ns(schedule);
         let serialization_ns = inbound_slot_ns - inbound_cell_ns;
         self.jitter_ns =
             (SEND_JITTER_NS + serialization_ns + latency.jitter_ns() + FILTER_ERROR_NS) as i64;
@@ -97,10 +132,68 @@ impl Peer {
         });
     }
 
+    /// Returns the timeline of `cell_index`, whose cell announces none.
+    pub(super) fn get_timeline(&self, cell_index: u64) -> Timeline {
+        if cell_index < self.timeline.first_cell_index() { self.previous_timeline } else { self.timeline }
+    }
+
+    /// Notes a new cell of `timeline`. Unless the link reorders cells, those that it follows are requested at once.
+    pub(super) fn record_arrival(&mut self, arrival_ns: u64, cell_index: u64, timeline: Timeline) -> Arrival {
+        if cell_index < self.end_cell_index {
+            if self.reordering_end_ns <= arrival_ns {
+                let next_cell_index = self.next_cell_index;
+                self.requests.retain(|(cells, _)| cells.start < next_cell_index);
+                self.requested_end_index = next_cell_index;
+            }
+            self.reordering_end_ns = arrival_ns + REORDERING_TIMEOUT_NS;
+            return Arrival::Overtaken;
+        }
+        if timeline != self.timeline {
+            self.previous_timeline = std::mem::replace(&mut self.timeline, timeline);
+        }
+        if self.reordering_end_ns <= arrival_ns {
+            self.request_cells(timeline.skip_unused_cells(self.end_cell_index)..cell_index);
+        }
+        self.end_cell_index = cell_index + 1;
+        Arrival::Latest
+    }
+
+    /// Moves `next_cell_index` past the indices that a change of the schedule has left unused, and returns it.
+    pub(super) fn advance_to_used_cell(&mut self) -> u64 {
+        self.next_cell_index = self.timeline.skip_unused_cells(self.next_cell_index);
+        self.next_cell_index
+    }
+
+    /// Returns the local time by which the predecessor of `cell_index` arrives, if it keeps the link's limits
+    /// or is as late as that cell. For a timely cell, no record in it has an earlier nominal start.
+    pub(super) fn compute_reorder_deadline_ns(&self, cell_index: u64, slot_time_ns: u64, send_delay_ns: u64) -> u64 {
+        let previous_ns = self.timeline.compute_slot_time_ns(cell_index.saturating_sub(1));
+        let send_ns = previous_ns.unwrap_or(slot_time_ns) + send_delay_ns.saturating_sub(SEND_JITTER_NS);
+        (self.filter.map_to_arrival_ns(send_ns) + self.jitter_ns).max(0) as u64
+    }
+
+    /// Notes the latest cell. If it `has_step`, further cells of a backlog follow within `gap_ns`.
+    pub(super) fn track_backlog(&mut self, slot_time_ns: u64, has_step: bool, gap_ns: u64) {
+        if has_step {
+            self.backlog_end_ns = self.last_arrival_ns + gap_ns;
+        }
+        if self.last_arrival_ns <= self.backlog_end_ns {
+            self.backlog_slot_time_ns = slot_time_ns;
+        }
+    }
+
     /// Returns the nominal start on the next hop of a record that started in `slot_time_ns`.
-    pub(crate) fn compute_nominal_start_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
-        (self.filter.map_to_arrival_ns(slot_time_ns) + timing.slack_ns + self.jitter_ns).max(0)
-            as u64
+    ///
+    /// Each cell of a backlog lowers the mapping, and so looks timely. Together they are a burst that no
+    /// flow has booked, so their records are overdue on all of their remaining `path`.
+    pub(crate) fn compute_nominal_start_ns(&self, timing: Timing, slot_time_ns: u64, path: &[u8]) -> u64 {
+        let mut start_ns = self.filter.map_to_arrival_ns(slot_time_ns) + timing.slack_ns + self.jitter_ns;
+        if slot_time_ns <= self.backlog_slot_time_ns {
+            let budgets = path.as_chunks::<HOP_ENTRY_BYTES>().0.iter().map(|hop| BudgetIndex(hop[1]));
+            let lateness_ns = BACKLOG_LATENESS_NS + budgets.map(BudgetIndex::to_ns).sum::<u64>();
+            start_ns = start_ns.min(self.last_arrival_ns.saturating_sub(lateness_ns) as i64);
+        }
+        start_ns.max(0) as u64
     }
 
     /// Returns a lower bound of the local time at which the record's age was zero, or 0, and
@@ -134,7 +227,13 @@ impl Peer {
         }
     }
 
+    /// Requests those of `cells` that have not been requested yet.
     pub(crate) fn request_cells(&mut self, cells: Range<u64>) {
+        let cells = cells.start.max(self.requested_end_index)..cells.end;
+        if cells.is_empty() {
+            return;
+        }
+        self.requested_end_index = cells.end;
         if self.requests.is_full() {
             self.requests.remove(0);
         }
@@ -163,14 +262,16 @@ impl Peer {
             acknowledged_cell_index: self
                 .requests
                 .first()
-                .map_or(self.next_cell_index, |(cells, _)| cells.start),
+                .map_or(self.next_cell_index, |(cells, _)| cells.start.min(self.next_cell_index)),
             known_revision: queue.get_known_revision(),
         };
         let interval_ns = compute_status_interval_ns(schedule);
+        let min_interval_ns = STATUS_INTERVAL_SHARE_BYTES / schedule.slot_control_bytes().max(1) * schedule.period_ns();
         let is_due = self.sent_status.is_none_or(|(sent, sent_ns)| {
             now_ns >= sent_ns + interval_ns
                 || status.acknowledged_cell_index
                     >= sent.acknowledged_cell_index + STATUS_INTERVAL_CELLS
+                    && now_ns >= sent_ns + min_interval_ns
                 || (sent.is_receiving, sent.is_delayed) != (status.is_receiving, status.is_delayed)
                 || sent.is_interrupted != status.is_interrupted
                 || sent.corrections != status.corrections

@@ -1,16 +1,17 @@
 //! The receive path of a link.
 
-use flatwire_model::timing::PAUSE_BACKLOG_NS;
+use flatwire_model::timing::{PAUSE_BACKLOG_NS, SEND_JITTER_NS};
 use flatwire_model::{AgeExcess, ControlPriority, Schedule};
 
 use super::Link;
-use super::peer::Peer;
+use super::peer::{Arrival, Peer};
+use super::reorder::CellHeader;
 use crate::RouteSource;
 use crate::clock_filter::ClockFilter;
 use crate::copies::{CopyTimes, FloodKey, SpareCopy};
 use crate::event_queue::EventQueue;
 use crate::reassembly::Reassembler;
-use crate::session::{OpenedCell, PlaintextBuffer};
+use crate::session::{KeyRole, OpenedCell, PlaintextBuffer};
 use crate::wire::Malformed;
 use crate::wire::cell::{read_segment, read_send_delay_ns};
 use crate::wire::link_message::LinkMessage;
@@ -42,8 +43,9 @@ pub(crate) enum RoutedRecord<'a> {
 }
 
 impl Link {
-    /// Authenticates `cell` and handles its header. Returns the slot time and the segments of a new
-    /// cell of the session, for [`Self::handle_segments`].
+    /// Authenticates `cell` and handles its header. Returns the slot time and the segments of the next
+    /// cell of the session, for [`Self::handle_segments`]. A cell that follows a missing one waits for
+    /// [`Self::release_cell`].
     pub(crate) fn open_cell<'a>(
         &mut self,
         arrival_ns: u64,
@@ -64,18 +66,68 @@ impl Link {
                 }
             }
             Some(OpenedCell::Session { role, cell_index, mut plaintext }) => {
-                self.confirm_session(role, events);
-                if self.peer.as_ref().is_some_and(|peer| cell_index < peer.next_cell_index) {
+                if role == KeyRole::Next {
+                    self.confirm_session(events);
+                }
+                if self.peer.as_ref().is_some_and(|peer| cell_index < peer.next_cell_index)
+                    || self.reorder_buffer.contains_cell(cell_index)
+                {
                     self.statistics.replayed_cells += 1;
                     return None;
                 }
-                match self.read_header(arrival_ns, cell_index, cell.len() as u16, &mut plaintext) {
-                    Ok(slot_time_ns) => return Some((slot_time_ns, plaintext)),
-                    Err(Malformed) => self.record_malformed_cell(),
+                let Ok((slot_time_ns, deadline_ns)) =
+                    self.read_header(arrival_ns, cell_index, cell.len() as u16, &mut plaintext)
+                else {
+                    self.record_malformed_cell();
+                    return None;
+                };
+                let session_number = (role != KeyRole::Previous).then_some(self.statistics.handshakes);
+                let header = CellHeader { cell_index, slot_time_ns, session_number };
+                if self.peer.as_mut()?.advance_to_used_cell() == cell_index {
+                    self.advance_sequence(header, events);
+                    return Some((slot_time_ns, plaintext));
                 }
+                self.reorder_buffer.insert_cell(header, plaintext, deadline_ns);
             }
         }
         None
+    }
+
+    pub(crate) fn has_held_cells(&self) -> bool {
+        !self.reorder_buffer.is_empty()
+    }
+
+    /// Like [`Self::open_cell`], for a held cell whose predecessors have arrived, or are lost if all cells
+    /// that arrived by `now_ns` have been opened.
+    pub(crate) fn release_cell<'a>(
+        &mut self,
+        now_ns: u64,
+        buffer: &'a mut PlaintextBuffer,
+        events: &mut EventQueue,
+    ) -> Option<(u64, &'a [u8])> {
+        let next_cell_index = self.peer.as_mut()?.advance_to_used_cell();
+        let (header, segments) = self.reorder_buffer.pop_cell(next_cell_index, now_ns)?;
+        let buffer = &mut buffer[..segments.len()];
+        buffer.copy_from_slice(segments);
+        self.advance_sequence(header, events);
+        Some((header.slot_time_ns, buffer))
+    }
+
+    /// Makes the cell of `header` the latest one that is read. The missing cells before it are lost.
+    fn advance_sequence(&mut self, header: CellHeader, events: &mut EventQueue) {
+        let peer = self.peer.as_mut().expect("read_header creates the peer");
+        let lost_count = header.cell_index.saturating_sub(peer.next_cell_index);
+        if lost_count > 0 {
+            peer.request_cells(peer.next_cell_index..header.cell_index);
+            self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
+            self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
+        }
+        peer.next_cell_index = header.cell_index + 1;
+        self.health.record_sequence(peer.schedule, lost_count);
+        // No later cell has the previous keys.
+        if header.session_number == Some(self.statistics.handshakes) {
+            self.set_session(KeyRole::Previous, None, events);
+        }
     }
 
     /// Passes the records that end in `segments` to `route_record`.
@@ -96,26 +148,32 @@ impl Link {
         self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
     }
 
-    /// Removes the send delay and any timeline from `plaintext`, updates the clock filter, detects
-    /// lost cells, and returns the cell's slot time on the neighbor's clock.
+    /// Removes the send delay and any timeline from `plaintext`, and updates the clock filter. Returns the
+    /// cell's slot time on the neighbor's clock, and the local time by which all earlier cells arrive.
     fn read_header(
         &mut self,
         arrival_ns: u64,
         cell_index: u64,
         cell_bytes: u16,
         plaintext: &mut &[u8],
-    ) -> Result<u64, Malformed> {
+    ) -> Result<(u64, u64), Malformed> {
         let send_delay_ns = read_send_delay_ns(plaintext)?;
         let announced = read_timeline(plaintext)?;
-        let timeline =
-            announced.or(self.peer.as_ref().map(|peer| peer.timeline)).ok_or(Malformed)?;
+        let known = self.peer.as_ref().map(|peer| peer.get_timeline(cell_index));
+        let timeline = announced.or(known).ok_or(Malformed)?;
         let slot_time_ns = timeline.compute_slot_time_ns(cell_index)?;
         let send_ns = slot_time_ns + send_delay_ns;
-        let is_first_cell = self.peer.is_none();
         let peer = self.peer.get_or_insert_with(|| {
             Peer::new(timeline, cell_index, ClockFilter::new(arrival_ns, send_ns))
         });
-        peer.timeline = timeline;
+        peer.last_arrival_ns = arrival_ns;
+        self.statistics.received_cells += 1;
+        self.backlog.record_cell();
+        // An overtaken cell is slower than the one that overtook it, so it adds nothing to the filter.
+        if peer.record_arrival(arrival_ns, cell_index, timeline) == Arrival::Overtaken {
+            let deadline_ns = peer.compute_reorder_deadline_ns(cell_index, slot_time_ns, send_delay_ns);
+            return Ok((slot_time_ns, deadline_ns));
+        }
         peer.needs_status |= announced.is_some();
         let Timeline { period_us, cells_per_slot, .. } = timeline;
         let schedule = Schedule { cell_bytes, period_us, cells_per_slot };
@@ -123,6 +181,8 @@ impl Link {
             peer.set_schedule(schedule, &self.config);
         }
         let verdict = peer.filter.add_sample(arrival_ns, slot_time_ns, send_delay_ns);
+        let gap_ns = self.config.schedule.period_ns().max(self.config.inbound_schedule.period_ns()) + SEND_JITTER_NS;
+        peer.track_backlog(slot_time_ns, verdict.has_mapping_step, gap_ns);
         if verdict.shows_clock_pause {
             self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns + PAUSE_BACKLOG_NS);
         }
@@ -130,27 +190,10 @@ impl Link {
         let queueing_ns = cell_index % u64::from(cells_per_slot) * peer.cell_ns;
         let limit_ns = self.config.latency.limit_ns.max(self.config.latency.floor_ns) + queueing_ns;
         self.statistics.delayed_cells += u64::from(verdict.estimated_latency_ns > limit_ns);
-
-        if peer.next_cell_index + u64::from(timeline.unused_cell_count)
-            == timeline.first_cell_index()
-        {
-            peer.next_cell_index = timeline.first_cell_index();
-        }
-        let lost_count = cell_index - peer.next_cell_index;
-        if lost_count > 0 {
-            peer.request_cells(peer.next_cell_index..cell_index);
-        }
-        if lost_count > 0 || is_first_cell {
-            self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
-        }
-        peer.next_cell_index = cell_index + 1;
-        peer.last_arrival_ns = arrival_ns;
-        self.statistics.received_cells += 1;
-        self.backlog.record_cell();
-        self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
         self.health.record_lateness(send_delay_ns);
-        self.health.record_cell(schedule, lost_count, verdict.is_timely);
-        Ok(slot_time_ns)
+        self.health.record_cell(verdict.is_timely);
+        let deadline_ns = peer.compute_reorder_deadline_ns(cell_index, slot_time_ns, send_delay_ns);
+        Ok((slot_time_ns, deadline_ns.min(arrival_ns + self.config.latency.jitter_ns())))
     }
 
     fn read_records(
@@ -162,7 +205,7 @@ impl Link {
         mut route_record: impl FnMut(RoutedRecord, &mut EventQueue),
     ) -> Result<(), Malformed> {
         let peer = self.peer.as_mut().expect("read_header creates the peer");
-        let mut handshake_message = None;
+        let (mut handshake_message, mut is_rolled_back) = (None, false);
         let total_pause_ns = self.queue.clock_pauses.get_total_ns();
         let compute_included_ns =
             |origin_ns| total_pause_ns - self.unmeasured_pauses.get_lost_ns(origin_ns);
@@ -177,7 +220,7 @@ impl Link {
                     } else {
                         peer.stated_revision.get_source(start_ns)
                     };
-                    let nominal_start_ns = peer.compute_nominal_start_ns(timing, start_ns);
+                    let nominal_start_ns = peer.compute_nominal_start_ns(timing, start_ns, path);
                     let (origin_ns, age_excess) = peer.compute_origin_ns(timing, start_ns);
                     route_record(
                         RoutedRecord::Guaranteed {
@@ -212,6 +255,11 @@ impl Link {
                     route_record(RoutedRecord::Bulk { path, body }, events);
                 }
                 Record::Link { body } => match LinkMessage::decode(body)? {
+                    LinkMessage::Status(status)
+                        if status.acknowledged_cell_index > self.clock.next_cell_index() =>
+                    {
+                        is_rolled_back = true
+                    }
                     LinkMessage::Status(status) => {
                         peer.handle_status(status, start_ns);
                         let Schedule { cells_per_slot, .. } = self.config.schedule;
@@ -229,7 +277,7 @@ impl Link {
                     }
                     LinkMessage::Retransmit(cells) => self.queue.retransmit_cells(cells),
                     LinkMessage::Handshake(message) => handshake_message = Some(message),
-                    LinkMessage::RekeyRequest => self.handshake.rekey_ns = 0,
+                    LinkMessage::RekeyRequest => self.handshake.request_rekey(),
                 },
             }
             Ok(())
@@ -238,7 +286,9 @@ impl Link {
             let reassembler = &mut self.reassemblers[segment.stream.ok_or(Malformed)? as usize];
             reassembler.read_segment(&segment, slot_time_ns, &mut handle_record)?;
         }
-        if let Some(message) = handshake_message {
+        if is_rolled_back {
+            self.restart_link(events);
+        } else if let Some(message) = handshake_message {
             self.handle_handshake_message(arrival_ns, message, events);
         }
         Ok(())

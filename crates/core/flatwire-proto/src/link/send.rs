@@ -80,7 +80,7 @@ impl Link {
     fn advance_time(&mut self, now_ns: u64) {
         let elapsed_ns = now_ns.saturating_sub(std::mem::replace(&mut self.last_fill_ns, now_ns));
         let limit_ns = self.config.schedule.period_ns() + SEND_JITTER_NS;
-        self.health.advance_time(elapsed_ns.min(limit_ns));
+        self.health.advance_time(elapsed_ns, elapsed_ns.min(limit_ns));
         if elapsed_ns > limit_ns {
             self.resume_ns = now_ns;
         }

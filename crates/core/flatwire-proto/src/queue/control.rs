@@ -2,11 +2,17 @@
 
 use std::collections::VecDeque;
 
-use flatwire_model::ControlPriority;
+use flatwire_model::{ControlPriority, NS_PER_MS, NS_PER_S};
 
-use super::pool::{RecordHandle, RecordPool};
+use super::pool::{RecordClass, RecordHandle, RecordPool};
 use crate::prefault::reserve_deque;
 
+/// Time after which a queued control record is dropped. Its sender has retried by then.
+pub(crate) const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
+/// A receipt that has waited this long is late. Admission may have booked nearly all free capacity for receipts.
+const RECEIPT_DELAY_NS: u64 = 50 * NS_PER_MS;
+/// Beyond the control share, late receipts send this many bytes for one of each other group.
+const LATE_RECEIPT_WEIGHT: u64 = 16;
 /// Most queued records of one priority.
 const PRIORITY_LIMIT: usize = 4_096;
 /// Most queued link messages.
@@ -16,9 +22,11 @@ const GROUP_COUNT: usize = 5;
 /// While both wait, setup sends this many bytes for one of telemetry, so status queries pass in a setup storm.
 const SETUP_WEIGHT: i64 = 7;
 
-/// Link messages go first. The groups then share the bytes equally.
+/// Link messages go first. The groups then share the bytes equally, unless receipts are late.
 #[derive(Debug, Default)]
 pub(crate) struct ControlQueue {
+    /// Whether receipts have [`LATE_RECEIPT_WEIGHT`].
+    pub prefers_receipts: bool,
     link: VecDeque<RecordHandle>,
     priorities: [VecDeque<RecordHandle>; ControlPriority::ALL.len()],
     /// Start tags of start-time fair queueing, in bytes.
@@ -70,6 +78,13 @@ impl ControlQueue {
         true
     }
 
+    pub(crate) fn has_late_receipt(&self, pool: &RecordPool, now_ns: u64) -> bool {
+        self.priorities[ControlPriority::Receipt as usize].front().is_some_and(|&handle| {
+            matches!(pool[handle].class, RecordClass::Control { expiry_ns, .. }
+                if expiry_ns + RECEIPT_DELAY_NS <= now_ns + CONTROL_EXPIRY_NS)
+        })
+    }
+
     pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
         self.record_count = self.record_count.checked_sub(1)?;
         if let Some(handle) = self.link.pop_front() {
@@ -92,9 +107,11 @@ impl ControlQueue {
             let handle = *self.priorities[priority].front()?;
             self.telemetry_credit_bytes += weight * pool[handle].bytes.len() as i64;
         }
+        let is_preferred = self.prefers_receipts && priority == ControlPriority::Receipt as usize;
+        let weight = if is_preferred { LATE_RECEIPT_WEIGHT } else { 1 };
         let handle = self.priorities[priority].pop_front()?;
         self.virtual_time = tag;
-        self.group_tags[get_group(priority)] = tag + pool[handle].bytes.len() as u64;
+        self.group_tags[get_group(priority)] = tag + (pool[handle].bytes.len() as u64).div_ceil(weight);
         Some(handle)
     }
 }

@@ -12,6 +12,7 @@ mod scheduler;
 use std::ops::Range;
 
 pub(crate) use bulk::BulkClass;
+pub(crate) use control::CONTROL_EXPIRY_NS;
 pub(crate) use copies::{CopyQueue, TYPICAL_COPY_BYTES};
 use debt::SupplyDebt;
 use flatwire_model::timing::SEND_JITTER_NS;
@@ -203,6 +204,8 @@ impl SendQueue {
         let used_bytes =
             self.write_segment(writer, Stream::Control, cell_index, self.control_quota_bytes);
         self.charge_control_share(used_bytes);
+        // Receipts have booked capacity beyond the share. Copies and other control records have none.
+        let has_late_receipt = self.scheduler.has_late_receipt(&self.pool);
         if !is_control_only {
             self.write_urgent_spare_records(writer, cell_index);
             self.write_segment(writer, Stream::Guaranteed, cell_index, usize::MAX);
@@ -210,11 +213,14 @@ impl SendQueue {
                 self.debt.clear_bytes();
             }
             self.write_segment(writer, Stream::Spare, cell_index, usize::MAX);
-            let share_bytes = writer.get_segment_buffer(usize::MAX).len() * TRIP_COPY_PERCENT / 100;
+            let copy_percent = if has_late_receipt { 0 } else { TRIP_COPY_PERCENT };
+            let share_bytes = writer.get_segment_buffer(usize::MAX).len() * copy_percent / 100;
             let limit_bytes = self.count_trip_copy_bytes().min(share_bytes);
             self.write_segment(writer, Stream::Copy, cell_index, limit_bytes);
         }
+        self.scheduler.control.prefers_receipts = has_late_receipt;
         self.write_segment(writer, Stream::Control, cell_index, usize::MAX);
+        self.scheduler.control.prefers_receipts = false;
         if !is_control_only {
             self.write_segment(writer, Stream::Copy, cell_index, usize::MAX);
             self.write_segment(writer, Stream::Bulk, cell_index, usize::MAX);

@@ -28,7 +28,7 @@ pub(crate) struct Scheduler {
     pub known_revision: KnownRevision,
     guaranteed: DeadlineQueue<MIN_GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
-    control: ControlQueue,
+    pub control: ControlQueue,
     pub copies: CopyQueue,
     pub bulk: BulkQueue,
     /// Slots up to this time are filled or were lost in a stall.
@@ -92,6 +92,10 @@ impl Scheduler {
         self.served_until_ns + URGENT_NS
     }
 
+    pub(crate) fn has_late_receipt(&self, pool: &RecordPool) -> bool {
+        self.control.has_late_receipt(pool, self.served_until_ns)
+    }
+
     pub(crate) fn has_link_message(&self) -> bool {
         self.control.has_link_message()
     }
@@ -128,6 +132,7 @@ impl Scheduler {
             }
             RecordClass::Guaranteed(times)
                 if times.eligible_ns <= self.served_until_ns && !times.was_held
+                    || times.get_deadline_ns() < self.served_until_ns
                     || times.source == RouteSource::Outdated =>
             {
                 self.overdue_count += 1;

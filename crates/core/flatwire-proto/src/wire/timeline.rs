@@ -36,6 +36,12 @@ impl Timeline {
         self.first_slot_index.saturating_mul(self.cells_per_slot.into())
     }
 
+    /// Returns the first cell index if `cell_index` is the first unused one, and otherwise `cell_index`.
+    pub(crate) fn skip_unused_cells(&self, cell_index: u64) -> u64 {
+        let end_index = cell_index + u64::from(self.unused_cell_count);
+        if end_index == self.first_cell_index() { end_index } else { cell_index }
+    }
+
     /// Returns the slot time of `cell_index`.
     pub(crate) fn compute_slot_time_ns(&self, cell_index: u64) -> Result<u64, Malformed> {
         cell_index

@@ -64,3 +64,63 @@ fn one_slot_drops_a_limited_number_of_expired_records() {
     harness.run_for(500 * MS);
     assert_eq!(harness.get_statistics(0, 1).dropped_records, 16_000);
 }
+
+/// Passes `record` through `feeder`, and then all that is due. Returns the number of commands.
+fn feed_record(harness: &mut Harness, feeder: &mut RecordFeeder, record: OutboundRecord) -> usize {
+    let now_ns = harness.nodes[0].to_local_ns(harness.now_ns);
+    let first = feeder.handle_command(now_ns, ForwarderCommand::Send(record));
+    let commands = first.into_iter().chain(std::iter::from_fn(|| feeder.poll_command(now_ns)));
+    commands.map(|command| harness.send_command(0, command)).count()
+}
+
+#[test]
+fn burst_that_waits_through_a_stall_delays_no_later_trip() {
+    let mut harness = Harness::connect_network(create_line(2, SCHEDULE, 100_000_000));
+    let mut feeder = RecordFeeder::new(&harness.network, RelayId(0));
+    let mut send_record = |harness: &mut Harness, budget, tag| {
+        let now_ns = harness.nodes[0].to_local_ns(harness.now_ns);
+        let record = OutboundRecord::Guaranteed {
+            path: [HopEntry { port: PortIndex(0), budget }].into_iter().collect(),
+            origin_ns: now_ns,
+            included_pause_ns: 0,
+            nominal_start_ns: now_ns + 1,
+            body: harness.create_body(tag, BODY_BYTES),
+        };
+        feed_record(harness, &mut feeder, record)
+    };
+    (0..RECORD_COUNT).for_each(|_| _ = send_record(&mut harness, BUDGET, u64::MAX));
+    // The burst is due 500 ms after the stall, and needs 1,586 ms.
+    harness.nodes[0].paused_until_ns = harness.now_ns + BUDGET.to_ns() - 500 * MS;
+    harness.run_for(BUDGET.to_ns() - 400 * MS);
+    for tag in 0..900 {
+        send_record(&mut harness, BudgetIndex(15), tag);
+        harness.run_for(2 * MS);
+    }
+    let deliveries = &mut harness.nodes[1].deliveries;
+    assert!(deliveries.len() as u64 > RECORD_COUNT);
+    deliveries.retain(|delivery| delivery.tag < u64::MAX);
+    harness.assert_delivered(1, 900, 10 * MS);
+}
+
+#[test]
+fn copies_of_a_trip_burst_reach_the_pacer_at_the_rate_of_the_link() {
+    let mut harness = Harness::connect_network(create_line(2, SCHEDULE, 100_000_000));
+    let mut feeder = RecordFeeder::new(&harness.network, RelayId(0));
+    let mut send_copy = |harness: &mut Harness, tag, max_age_ns| {
+        let record = OutboundRecord::Copy {
+            header: crate::receipts::create_trip_header(),
+            origin_ns: harness.nodes[0].to_local_ns(harness.now_ns),
+            included_pause_ns: 0,
+            max_age_ns,
+            body: harness.create_body(tag, BODY_BYTES),
+        };
+        feed_record(harness, &mut feeder, record)
+    };
+    let command_count: usize = (1..3_000).map(|tag| send_copy(&mut harness, tag, 1_000 * MS)).sum();
+    assert!(command_count <= 150, "{command_count} commands at once");
+    // A copy that expires sooner overtakes the waiting ones.
+    harness.run_for(2 * MS);
+    send_copy(&mut harness, 0, 40 * MS);
+    harness.run_for(10 * MS);
+    assert!(harness.nodes[1].deliveries.iter().any(|delivery| delivery.tag == 0));
+}

@@ -588,9 +588,15 @@ fn jitter_hides_no_more_than_the_pause() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K1")]
 fn pause_within_twice_the_jitter_is_added_to_every_age() {
-    assert_eq!(measure_hidden_pause_ns(5 * MS, 2 * MS), 0, "known issue K1");
+    assert_eq!(measure_hidden_pause_ns(5 * MS, 2 * MS), 0);
+}
+
+/// The fastest of the first ten cells after the pause is slower than the fastest before it.
+#[test]
+#[should_panic(expected = "known issue K1")]
+fn pause_that_no_fast_cell_has_shown_yet_is_added_to_every_age() {
+    assert_eq!(measure_hidden_pause_ns(7 * MS, 3 * MS), 0, "known issue K1");
 }
 
 /// Lists the milliseconds since a pause of `pause_ns` and the error of each age that is too low. The line

@@ -139,3 +139,27 @@ fn jitter_that_persists_is_detected_before_the_filter_absorbs_it() {
     harness.run_for(400 * MS);
     assert_eq!(harness.get_statistics(1, 0).state, LinkState::HighLatency);
 }
+
+#[test]
+fn backlog_of_a_clock_pause_or_a_latency_fall_delays_no_flow_of_a_later_relay() {
+    for is_pause in [true, false] {
+        let mut network = create_line(4, Schedule { cells_per_slot: 8, ..Schedule::default() }, 1_000_000_000);
+        network.links[2].schedules = [Schedule::default(); 2];
+        let mut harness = Harness::new(network);
+        harness.get_channel(0, 1).extra_latency_ns = if is_pause { 0 } else { 300 * MS as i64 };
+        harness.run_for(2_000 * MS);
+        for time_ms in 0..1_200 {
+            match time_ms {
+                300 if is_pause => harness.pause_with_clock(1, 300 * MS),
+                300 => harness.get_channel(0, 1).extra_latency_ns = 0,
+                _ => {}
+            }
+            harness.send_record(&[0, 1, 2, 3], 20 * MS, u64::MAX, 250);
+            harness.send_record(&[2, 3], 4 * MS, time_ms, 50);
+            harness.run_for(MS);
+        }
+        harness.run_for(500 * MS);
+        harness.nodes[3].deliveries.retain(|delivery| delivery.tag < u64::MAX);
+        harness.assert_delivered(3, 1_200, 8 * MS);
+    }
+}

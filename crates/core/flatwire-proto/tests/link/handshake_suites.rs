@@ -121,8 +121,26 @@ fn link_that_lists_a_key_never_runs_without_one() {
     }
     let mut harness = start_pair([VERSION_2; 2], [&[], &[1]], MS);
     set_requirement(&mut harness, 1, KEY_1);
-    harness.run_for(61_000 * MS);
+    harness.run_for(3_500 * MS);
     assert!(!harness.get_statistics(1, 0).state.is_in_service());
+}
+
+#[test]
+fn outdated_session_does_not_resume_after_an_outage() {
+    // The requirement changes during the outage, or just before it.
+    for (updated_relay, cut_ms) in [(0, 500), (1, 500), (0, 0), (1, 0)] {
+        let mut harness = start_pair([VERSION_2; 2], [&[]; 2], MS);
+        set_keys(&mut harness, updated_relay, &[1]);
+        (0..2).for_each(|relay| harness.get_channel(relay, 1 - relay).loss_rate = 1.0);
+        harness.run_for(cut_ms * MS);
+        set_requirement(&mut harness, updated_relay, KEY_1);
+        harness.run_for(200 * MS);
+        (0..2).for_each(|relay| harness.get_channel(relay, 1 - relay).loss_rate = 0.0);
+        let count_cells = |harness: &Harness| harness.get_statistics(updated_relay, 1 - updated_relay).received_cells;
+        let cell_count = count_cells(&harness);
+        harness.run_for(2_000 * MS);
+        assert_eq!(count_cells(&harness), cell_count);
+    }
 }
 
 #[test]

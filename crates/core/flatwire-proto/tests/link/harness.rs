@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::budget::BUDGET_GRID_NS;
-use flatwire_model::timing::HopTiming;
+use flatwire_model::timing::{HopTiming, compute_reverse_cell_ns};
 use flatwire_model::*;
 use flatwire_proto::*;
 use rand::{RngExt, SeedableRng};
@@ -48,6 +48,8 @@ pub(crate) struct Channel {
     /// The carrier transmits at this rate instead of the declared capacity.
     pub rate_bps: Option<u64>,
     pub loss_rate: f64,
+    /// Each cell takes a random time of up to this much longer, and may be overtaken.
+    pub reordering_ns: u64,
     /// Every cell sent, with its send time.
     pub capture: Vec<(u64, Vec<u8>)>,
     busy_until_ns: u64,
@@ -203,7 +205,10 @@ impl Harness {
         let directions = relays.windows(2).map(|pair| self.get_direction(pair[0], pair[1]));
         let bound_ns = directions
             .clone()
-            .map(|hop| HopTiming::new(&self.network, hop).total_ns() + budget_ns)
+            .map(|hop| {
+                let reverse_cell_ns = compute_reverse_cell_ns(&self.network, hop);
+                HopTiming::new(&self.network, hop).total_ns() + reverse_cell_ns + budget_ns
+            })
             .sum();
         let path =
             directions.map(|hop| HopEntry { port: self.network.get_port(hop), budget }).collect();
@@ -385,10 +390,13 @@ impl Harness {
         for cell in cells.chunks(slot.schedule.cell_bytes.into()) {
             channel.capture.push((send_ns, cell.to_vec()));
             channel.busy_until_ns = channel.busy_until_ns.max(send_ns) + cell_ns;
-            let arrival_ns = (channel.busy_until_ns + link.latency_ns)
+            let mut arrival_ns = (channel.busy_until_ns + link.latency_ns)
                 .strict_add_signed(channel.extra_latency_ns)
                 .max(channel.last_arrival_ns);
             channel.last_arrival_ns = arrival_ns;
+            if channel.reordering_ns > 0 {
+                arrival_ns += self.rng.random_range(0..=channel.reordering_ns);
+            }
             self.sequence += 1;
             if !self.rng.random_bool(channel.loss_rate) {
                 let port = self.network.get_port(direction.to_reverse());

@@ -1,7 +1,7 @@
 //! The least, floor and limit latencies: what they add to ages, and when a link leaves service.
 
-use flatwire_model::timing::LinkLatency;
-use flatwire_model::{NS_PER_US, Network, Schedule};
+use flatwire_model::timing::{LinkLatency, compute_reverse_cell_ns};
+use flatwire_model::{DirectedLinkId, NS_PER_US, Network, Schedule};
 use flatwire_proto::LinkState;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -46,7 +46,8 @@ fn measure_age_excess_ns(harness: &mut Harness) -> u64 {
 
 /// Returns the age uncertainty that admission books for the first link.
 fn compute_uncertainty_ns(network: &Network) -> u64 {
-    LinkLatency::new(&network.links[0]).compute_age_error_ns() + 10 * US
+    let reverse_cell_ns = compute_reverse_cell_ns(network, DirectedLinkId(0));
+    LinkLatency::new(&network.links[0]).compute_age_error_ns() + reverse_cell_ns + 10 * US
 }
 
 #[track_caller]
@@ -68,7 +69,7 @@ fn an_age_is_overstated_by_the_reverse_latency_less_the_least() {
 }
 
 #[test]
-fn serialization_adds_nothing_to_the_age_uncertainty() {
+fn serialization_adds_one_reverse_cell_to_the_age_uncertainty() {
     // A cell takes 1 ms at this capacity, unless the line is policed and has a faster port.
     for rate_bps in [None, Some(1_000_000_000)] {
         let schedule = Schedule { period_us: 2_000, ..Schedule::default() };
@@ -78,6 +79,32 @@ fn serialization_adds_nothing_to_the_age_uncertainty() {
         harness.run_for(200 * MS);
         let excess_ns = measure_age_excess_ns(&mut harness);
         assert!(excess_ns <= compute_uncertainty_ns(&harness.network), "{excess_ns}");
+    }
+}
+
+/// The harness checks each age. The last latency exceeds the limit.
+#[test]
+fn no_age_is_understated_on_a_line_that_keeps_its_least_latency() {
+    // A cell takes 5.7 ms at this capacity.
+    let schedule = Schedule { cell_bytes: 1_400, period_us: 7_000, cells_per_slot: 1 };
+    let rates_bps = [None, Some(4_000_000), Some(1_000_000_000)];
+    let directions = rates_bps.into_iter().flat_map(|rate_bps| {
+        [(500, 0), (500, 9_000), (4_000, 0), (13_000, 0), (13_000, 2_000), (24_000, 0)]
+            .map(|(latency_us, reordering_us)| (rate_bps, latency_us, reordering_us))
+    });
+    for (forward, reverse) in directions.clone().flat_map(|forward| directions.clone().map(move |reverse| (forward, reverse))) {
+        let mut network = create_declared_line(2, [500, 1_000, 15_000]);
+        (network.links[0].capacity_bps, network.links[0].schedules) = (2_048_000, [schedule; 2]);
+        let mut harness = Harness::new(network);
+        for (sender, (rate_bps, latency_us, reordering_us)) in [(0, forward), (1, reverse)] {
+            set_latency(&mut harness, sender, 1 - sender, latency_us);
+            let channel = harness.get_channel(sender, 1 - sender);
+            (channel.rate_bps, channel.reordering_ns) = (rate_bps, reordering_us * US);
+        }
+        harness.run_for(600 * MS);
+        harness.send_stream(&[0, 1], 0..20, 20 * MS);
+        harness.run_for(100 * MS);
+        assert!(harness.nodes[1].deliveries.len() >= 20, "{forward:?}, {reverse:?}");
     }
 }
 

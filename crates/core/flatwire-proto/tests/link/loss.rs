@@ -4,7 +4,7 @@ use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{ControlPriority, Schedule, compute_record_bytes};
 use flatwire_proto::LinkState;
 
-use crate::harness::{Harness, MS, create_line};
+use crate::harness::{Harness, LATENCY_NS, MS, create_line};
 
 fn connect_slow_link(period_ms: u32) -> Harness {
     let schedule = Schedule { cell_bytes: 1_400, period_us: period_ms * 1_000, cells_per_slot: 1 };
@@ -32,6 +32,36 @@ fn loss_in_bursts_takes_a_link_out_of_service() {
         run_loss_cycles(&mut harness, lost_ms, 100 - lost_ms, 10);
         assert_eq!(harness.get_statistics(1, 0).state, LinkState::HighLoss, "lost_ms = {lost_ms}");
     }
+}
+
+/// Cells wait in the socket, so their arrival times are timely and the link is never silent.
+#[test]
+fn socket_that_overflows_while_it_is_read_takes_a_link_out_of_service() {
+    let mut harness = Harness::connect_line(2);
+    let (port, first_index) = (harness.get_port(1, 0), harness.get_channel(0, 1).capture.len());
+    harness.get_channel(0, 1).loss_rate = 1.0;
+    harness.run_for(10 * MS);
+    for index in (0..2_000).filter(|index| index % 300 < 150) {
+        harness.run_for(if index < 150 { 3 * MS } else { 2 * MS });
+        let (send_ns, cell) = harness.get_channel(0, 1).capture[first_index + index].clone();
+        let node = &mut harness.nodes[1];
+        node.forwarder.handle_cell(node.to_local_ns(send_ns + LATENCY_NS + MS / 20), port, &cell);
+    }
+    assert_eq!(harness.get_statistics(1, 0).state, LinkState::HighLoss);
+}
+
+#[test]
+fn gaps_too_short_to_show_as_silence_between_slow_slots_count_as_loss() {
+    let mut network = create_line(2, Schedule::default(), 100_000_000);
+    network.links[0].schedules[1].period_us = 50_000;
+    let mut harness = Harness::new(network);
+    harness.run_for(2_000 * MS);
+    harness.assert_in_service(0, 1);
+    run_loss_cycles(&mut harness, 101, 99, 5);
+    harness.nodes[1].state_changes.clear();
+    run_loss_cycles(&mut harness, 101, 99, 20);
+    assert!(!harness.get_statistics(1, 0).state.is_in_service());
+    assert!(harness.nodes[1].state_changes.iter().all(|change| !change.1.is_in_service()));
 }
 
 #[test]

@@ -19,4 +19,7 @@ mod loss;
 mod outdated_routes;
 mod queue_key;
 mod random_pauses;
+mod receipts;
 mod reconfiguration;
+mod reordering;
+mod snapshot;

@@ -108,10 +108,26 @@ fn a_session_under_a_replaced_key_expires() {
         network.relays[0].public_key = create_private_key(9).to_public_key()
     });
     publish_network(&mut harness, 1);
-    harness.run_for(61_000 * MS);
+    harness.run_for(3_500 * MS);
     harness.send_stream(&[0, 1], 0..10, 4 * MS);
     harness.assert_delivered(1, 0, 0);
     assert!(!harness.get_statistics(1, 0).state.is_in_service());
+}
+
+#[test]
+fn relay_with_an_older_version_reads_a_schedule_above_its_declared_capacity() {
+    let schedule = Schedule { cell_bytes: 1_400, period_us: 10_000, cells_per_slot: 1 };
+    let mut harness = Harness::new(create_line(2, schedule, 2_048_000));
+    harness.run_for(1_000 * MS);
+    edit_network(&mut harness, |network| {
+        network.links[0].capacity_bps = 100_000_000;
+        network.links[0].schedules = [Schedule { period_us: 1_000, cells_per_slot: 8, ..schedule }; 2];
+    });
+    publish_network(&mut harness, 0);
+    harness.run_for(1_000 * MS);
+    let port = harness.get_port(1, 0);
+    assert_eq!(harness.nodes[1].forwarder.count_inbound_cells_per_slot(port), 80);
+    harness.assert_in_service(0, 1);
 }
 
 #[test]
