@@ -230,13 +230,18 @@ async fn flows_without_routes_or_claims_get_released_capacity_before_new_flows()
 async fn version_that_takes_claimed_capacity_needs_force() {
     let (mut cluster, key) = start_full_grid(&create_telemetry_spec()).await;
     cluster.crash_relay(TRANSIT);
-    cluster.wait_until(2_000, |cluster| count_claims(cluster) > 0).await;
-    cluster.advance_time(100).await;
+    let link = cluster.network.find_direction(JUNCTION, TRANSIT).unwrap().to_link();
+    // Only claims must remain on the link, or booked routes would refuse the version first.
+    let has_left_link = |cluster: &Cluster| {
+        let records = cluster.read_leader_records();
+        let mut routes = records.iter().flat_map(|record| record.grant.iter_routes());
+        routes.all(|route| route.iter_hops().all(|hop| hop.direction.to_link() != link))
+    };
+    cluster.wait_until(5_000, has_left_link).await;
     cluster.crash_relay(DETOUR);
     cluster.advance_time(3_000).await;
-    let link = cluster.network.find_direction(JUNCTION, TRANSIT).unwrap().to_link();
     let next = create_next_version(&cluster, &key, |network| {
-        let schedule = Schedule { cell_bytes: 1_000, period_us: 4_000, cells_per_slot: 1 };
+        let schedule = Schedule { cell_bytes: 192, period_us: 4_000, cells_per_slot: 1 };
         network.links[link.to_index()].schedules = [schedule; 2];
     });
     let reply = call_leader(&mut cluster, create_stage(&next, false)).await;
