@@ -58,7 +58,8 @@ pub struct PathDelay {
 impl PathDelay {
     /// Computes the delay of `path`, which belongs to `route` of `leg`.
     pub fn new(network: &Network, spec: &FlowSpec, leg: &Leg, route: &Route, path: &Path) -> Self {
-        let uncertainty_ns = compute_leg_uncertainty_ns(network, leg.routes.iter(), compute_hop_uncertainty_ns);
+        let uncertainty_ns =
+            compute_leg_uncertainty_ns(network, leg.routes.iter(), compute_hop_uncertainty_ns);
         Self::with_uncertainty(network, spec, route, path, uncertainty_ns)
     }
 
@@ -132,11 +133,16 @@ pub fn check_bound(network: &Network, grant: &Grant) -> Result<(), Refusal> {
 
 /// Like [`check_bound`], for the grant and network `next` that replace `previous`. The whole delay must
 /// also be within the bound, or no longer than before.
-pub fn check_changed_bound(previous: (&Network, &Grant), next: (&Network, &Grant)) -> Result<(), Refusal> {
+pub fn check_changed_bound(
+    previous: (&Network, &Grant),
+    next: (&Network, &Grant),
+) -> Result<(), Refusal> {
     check_bound(next.0, next.1)?;
-    let compute_delay_ns = |(network, grant): (_, &Grant)| compute_max_delay_ns(network, &grant.spec, &grant.legs);
+    let compute_delay_ns =
+        |(network, grant): (_, &Grant)| compute_max_delay_ns(network, &grant.spec, &grant.legs);
     let delay_ns = compute_delay_ns(next);
-    check_delay(delay_ns, next.1.bound_ns).or_else(|_| check_delay(delay_ns, compute_delay_ns(previous)))
+    check_delay(delay_ns, next.1.bound_ns)
+        .or_else(|_| check_delay(delay_ns, compute_delay_ns(previous)))
 }
 
 fn check_delay(delay_ns: u64, bound_ns: u64) -> Result<(), Refusal> {

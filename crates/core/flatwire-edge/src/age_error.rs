@@ -12,5 +12,7 @@ pub(crate) fn compute_age_error_ns(network: &Network, leg: &Leg) -> u64 {
 fn compute_path_error_ns(network: &Network, path: &Path) -> u64 {
     let directions = path.hops.iter().map(|hop| hop.direction);
     let known = directions.filter(|direction| direction.to_link().to_index() < network.links.len());
-    known.map(|id| HopTiming::new(network, id).mapping_ns + compute_reverse_cell_ns(network, id)).sum()
+    known
+        .map(|id| HopTiming::new(network, id).mapping_ns + compute_reverse_cell_ns(network, id))
+        .sum()
 }

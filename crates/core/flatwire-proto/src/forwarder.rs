@@ -234,7 +234,9 @@ impl Forwarder {
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.
     pub fn handle_command(&mut self, now_ns: u64, command: ForwarderCommand) {
         match command {
-            ForwarderCommand::Send(record) => self.send_record(now_ns, &record, self.route_source, false),
+            ForwarderCommand::Send(record) => {
+                self.send_record(now_ns, &record, self.route_source, false)
+            }
             ForwarderCommand::SendHeld(record, source) => {
                 self.send_record(now_ns, &record, source, true)
             }

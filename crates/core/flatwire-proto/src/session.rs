@@ -101,9 +101,9 @@ impl SessionTable {
 
     /// Removes one session that has expired at `now_ns`.
     pub(crate) fn take_expired(&mut self, now_ns: u64) -> Option<Box<Session>> {
-        self.sessions
-            .iter_mut()
-            .find_map(|entry| entry.take_if(|session| session.is_expiring() && session.expiry_ns <= now_ns))
+        self.sessions.iter_mut().find_map(|entry| {
+            entry.take_if(|session| session.is_expiring() && session.expiry_ns <= now_ns)
+        })
     }
 
     /// Returns the part of `cell` that [`Self::seal_cell`] encrypts.

@@ -520,9 +520,9 @@ impl Worker {
         #[cfg(test)]
         crate::virtual_time::advance_time(tests::COMMAND_NS);
         let byte_count = match &command {
-            ForwarderCommand::Send(record) | ForwarderCommand::SendHeld(record, _) | ForwarderCommand::SendOverdue(record, _) => {
-                estimate_record_bytes(record)
-            }
+            ForwarderCommand::Send(record)
+            | ForwarderCommand::SendHeld(record, _)
+            | ForwarderCommand::SendOverdue(record, _) => estimate_record_bytes(record),
             _ => MIN_BOOKED_RECORD_BYTES as u64,
         };
         let changes_links = matches!(command, ForwarderCommand::SetNetwork(_));

@@ -85,7 +85,10 @@ fn contended_hosts_break_no_safety_check_and_cost_few_trips() {
     let expected_ns = three_planes.latency.p50_ns..three_planes.latency.p50_ns + 5 * MS / 2;
     assert!(expected_ns.contains(&latency.p50_ns), "{latency} is outside {expected_ns:?}");
     // The links' fastest recent cells alone exceed the least latency by 2.5 ms at p99. Release 0.9.0 has 5.4 ms.
-    assert!(delivery_overstatement.p99_ns < 7 * MS / 2 + REVERSE_CELLS_NS, "{delivery_overstatement}");
+    assert!(
+        delivery_overstatement.p99_ns < 7 * MS / 2 + REVERSE_CELLS_NS,
+        "{delivery_overstatement}"
+    );
     let [.., floor_fraction] = three_planes.missed_fractions;
     assert!(
         misses.len() as f64 <= 1.5 * floor_fraction * *trip_count as f64,

@@ -27,7 +27,8 @@ pub(super) fn compute_serialization_ns(
 /// Returns the part of the delay of `path` that its slots and the cells of its reverse directions take.
 pub(super) fn sum_path_serialization_ns(network: &Network, path: &[DirectedLinkId]) -> u64 {
     let compute_hop_ns = |&id: &DirectedLinkId| {
-        compute_serialization_ns(network, id, network.get_schedule(id)) + compute_reverse_cell_ns(network, id)
+        compute_serialization_ns(network, id, network.get_schedule(id))
+            + compute_reverse_cell_ns(network, id)
     };
     path.iter().map(compute_hop_ns).sum()
 }
@@ -38,7 +39,8 @@ impl Optimizer<'_> {
         let get_schedule = |id: DirectedLinkId| self.links[id.to_index()].schedule;
         let compute_hop_ns = |&id: &DirectedLinkId| {
             let reverse_cell = Schedule { cells_per_slot: 1, ..get_schedule(id.to_reverse()) };
-            [get_schedule(id), reverse_cell].map(|schedule| compute_serialization_ns(&self.network, id, schedule))
+            [get_schedule(id), reverse_cell]
+                .map(|schedule| compute_serialization_ns(&self.network, id, schedule))
         };
         path.iter().flat_map(compute_hop_ns).sum()
     }

@@ -129,7 +129,10 @@ fn grant_without_room_for_the_reverse_cells_stays_valid_but_may_not_get_slower()
     let mut next = network.clone();
     for hop in grant.iter_routes().flat_map(Route::iter_hops) {
         let direction = hop.direction.to_reverse();
-        next.set_schedule(direction, Schedule { cell_bytes: 200, ..network.get_schedule(direction) });
+        next.set_schedule(
+            direction,
+            Schedule { cell_bytes: 200, ..network.get_schedule(direction) },
+        );
     }
     assert_eq!(check_bound(&next, &grant), Ok(()));
     assert!(check_changed_bound((&network, &grant), (&next, &grant)).is_err());

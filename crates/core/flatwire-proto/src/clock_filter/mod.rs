@@ -345,8 +345,9 @@ impl ClockFilter {
             .into_iter()
             .chain(self.report)
             .max_by_key(|report| report.offset_ns)?;
-        let clock_difference_ns =
-            self.compute_outbound_ns(report, peer_time_ns) - self.compute_least_outbound_ns() + self.compute_hidden_pause_ns();
+        let clock_difference_ns = self.compute_outbound_ns(report, peer_time_ns)
+            - self.compute_least_outbound_ns()
+            + self.compute_hidden_pause_ns();
         Some(peer_time_ns as i64 - clock_difference_ns - AGE_MARGIN_NS as i64)
     }
 

@@ -84,7 +84,9 @@ impl ClockFilter {
 
     /// Lets the held round trip follow a fall no faster than the neighbor's report follows a pause.
     pub(super) fn hold_round_trip(&mut self, elapsed_ns: u64) {
-        let Some(round_trip_ns) = self.round_trip_ns().filter(|_| self.is_settled()) else { return };
+        let Some(round_trip_ns) = self.round_trip_ns().filter(|_| self.is_settled()) else {
+            return;
+        };
         let decay_ns = scale_by_ppm(elapsed_ns, MINIMUM_RISE_PPM - 2 * CLOCK_DRIFT_PPM);
         // A larger fall gets a correction.
         let max_ns = round_trip_ns + self.get_tolerance_ns() as i64 + ROUND_TRIP_MARGIN_NS;
@@ -96,7 +98,8 @@ impl ClockFilter {
     pub(super) fn compute_hidden_pause_ns(&self) -> i64 {
         let latency = self.declared.latency;
         let max_ns = (latency.floor_ns + latency.least_ns + self.declared.outbound_cell_ns) as i64;
-        self.round_trip_ns().map_or(0, |round_trip_ns| (self.held_round_trip_ns.min(max_ns) - round_trip_ns).max(0))
+        self.round_trip_ns()
+            .map_or(0, |round_trip_ns| (self.held_round_trip_ns.min(max_ns) - round_trip_ns).max(0))
     }
 
     /// Records that the local clock was stopped for `length_ns`.

@@ -70,7 +70,8 @@ impl Link {
             KeyAction::SetStaticKeys { handshake_keys, has_new_requirement } => {
                 // The neighbor may need the session to fetch the version, so a new local key does not end it.
                 if has_new_requirement {
-                    let replies_ns = OUTDATED_SESSION_REPLY_COUNT * self.config.compute_reply_time_ns();
+                    let replies_ns =
+                        OUTDATED_SESSION_REPLY_COUNT * self.config.compute_reply_time_ns();
                     self.sessions.limit_lifetime(now_ns + OUTDATED_SESSION_TIMEOUT_NS + replies_ns);
                     self.handshake = HandshakeState::default();
                     self.handshake.request_rekey();

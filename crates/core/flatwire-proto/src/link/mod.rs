@@ -128,7 +128,9 @@ impl Link {
     pub(crate) fn advance_reservation(&mut self, record_count: usize) -> bool {
         let cell_count = self.count_inbound_burst_cells() as usize;
         self.queue.advance_reservation(record_count)
-            || self.reorder_buffer.advance_reservation(cell_count, self.config.inbound_schedule.cell_bytes)
+            || self
+                .reorder_buffer
+                .advance_reservation(cell_count, self.config.inbound_schedule.cell_bytes)
     }
 
     pub(crate) fn get_schedules(&self) -> [Schedule; 2] {

@@ -134,11 +134,20 @@ impl Peer {
 
     /// Returns the timeline of `cell_index`, whose cell announces none.
     pub(super) fn get_timeline(&self, cell_index: u64) -> Timeline {
-        if cell_index < self.timeline.first_cell_index() { self.previous_timeline } else { self.timeline }
+        if cell_index < self.timeline.first_cell_index() {
+            self.previous_timeline
+        } else {
+            self.timeline
+        }
     }
 
     /// Notes a new cell of `timeline`. Unless the link reorders cells, those that it follows are requested at once.
-    pub(super) fn record_arrival(&mut self, arrival_ns: u64, cell_index: u64, timeline: Timeline) -> Arrival {
+    pub(super) fn record_arrival(
+        &mut self,
+        arrival_ns: u64,
+        cell_index: u64,
+        timeline: Timeline,
+    ) -> Arrival {
         if cell_index < self.end_cell_index {
             if self.reordering_end_ns <= arrival_ns {
                 let next_cell_index = self.next_cell_index;
@@ -166,9 +175,15 @@ impl Peer {
 
     /// Returns the local time by which the predecessor of `cell_index` arrives, if it keeps the link's limits
     /// or is as late as that cell. For a timely cell, no record in it has an earlier nominal start.
-    pub(super) fn compute_reorder_deadline_ns(&self, cell_index: u64, slot_time_ns: u64, send_delay_ns: u64) -> u64 {
+    pub(super) fn compute_reorder_deadline_ns(
+        &self,
+        cell_index: u64,
+        slot_time_ns: u64,
+        send_delay_ns: u64,
+    ) -> u64 {
         let previous_ns = self.timeline.compute_slot_time_ns(cell_index.saturating_sub(1));
-        let send_ns = previous_ns.unwrap_or(slot_time_ns) + send_delay_ns.saturating_sub(SEND_JITTER_NS);
+        let send_ns =
+            previous_ns.unwrap_or(slot_time_ns) + send_delay_ns.saturating_sub(SEND_JITTER_NS);
         (self.filter.map_to_arrival_ns(send_ns) + self.jitter_ns).max(0) as u64
     }
 
@@ -186,10 +201,17 @@ impl Peer {
     ///
     /// Each cell of a backlog lowers the mapping, and so looks timely. Together they are a burst that no
     /// flow has booked, so their records are overdue on all of their remaining `path`.
-    pub(crate) fn compute_nominal_start_ns(&self, timing: Timing, slot_time_ns: u64, path: &[u8]) -> u64 {
-        let mut start_ns = self.filter.map_to_arrival_ns(slot_time_ns) + timing.slack_ns + self.jitter_ns;
+    pub(crate) fn compute_nominal_start_ns(
+        &self,
+        timing: Timing,
+        slot_time_ns: u64,
+        path: &[u8],
+    ) -> u64 {
+        let mut start_ns =
+            self.filter.map_to_arrival_ns(slot_time_ns) + timing.slack_ns + self.jitter_ns;
         if slot_time_ns <= self.backlog_slot_time_ns {
-            let budgets = path.as_chunks::<HOP_ENTRY_BYTES>().0.iter().map(|hop| BudgetIndex(hop[1]));
+            let budgets =
+                path.as_chunks::<HOP_ENTRY_BYTES>().0.iter().map(|hop| BudgetIndex(hop[1]));
             let lateness_ns = BACKLOG_LATENESS_NS + budgets.map(BudgetIndex::to_ns).sum::<u64>();
             start_ns = start_ns.min(self.last_arrival_ns.saturating_sub(lateness_ns) as i64);
         }
@@ -266,7 +288,8 @@ impl Peer {
             known_revision: queue.get_known_revision(),
         };
         let interval_ns = compute_status_interval_ns(schedule);
-        let min_interval_ns = STATUS_INTERVAL_SHARE_BYTES / schedule.slot_control_bytes().max(1) * schedule.period_ns();
+        let min_interval_ns = STATUS_INTERVAL_SHARE_BYTES / schedule.slot_control_bytes().max(1)
+            * schedule.period_ns();
         let is_due = self.sent_status.is_none_or(|(sent, sent_ns)| {
             now_ns >= sent_ns + interval_ns
                 || status.acknowledged_cell_index

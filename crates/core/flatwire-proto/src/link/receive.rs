@@ -81,7 +81,8 @@ impl Link {
                     self.record_malformed_cell();
                     return None;
                 };
-                let session_number = (role != KeyRole::Previous).then_some(self.statistics.handshakes);
+                let session_number =
+                    (role != KeyRole::Previous).then_some(self.statistics.handshakes);
                 let header = CellHeader { cell_index, slot_time_ns, session_number };
                 if self.peer.as_mut()?.advance_to_used_cell() == cell_index {
                     self.advance_sequence(header, events);
@@ -171,7 +172,8 @@ impl Link {
         self.backlog.record_cell();
         // An overtaken cell is slower than the one that overtook it, so it adds nothing to the filter.
         if peer.record_arrival(arrival_ns, cell_index, timeline) == Arrival::Overtaken {
-            let deadline_ns = peer.compute_reorder_deadline_ns(cell_index, slot_time_ns, send_delay_ns);
+            let deadline_ns =
+                peer.compute_reorder_deadline_ns(cell_index, slot_time_ns, send_delay_ns);
             return Ok((slot_time_ns, deadline_ns));
         }
         peer.needs_status |= announced.is_some();
@@ -181,7 +183,8 @@ impl Link {
             peer.set_schedule(schedule, &self.config);
         }
         let verdict = peer.filter.add_sample(arrival_ns, slot_time_ns, send_delay_ns);
-        let gap_ns = self.config.schedule.period_ns().max(self.config.inbound_schedule.period_ns()) + SEND_JITTER_NS;
+        let gap_ns = self.config.schedule.period_ns().max(self.config.inbound_schedule.period_ns())
+            + SEND_JITTER_NS;
         peer.track_backlog(slot_time_ns, verdict.has_mapping_step, gap_ns);
         if verdict.shows_clock_pause {
             self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns + PAUSE_BACKLOG_NS);

@@ -45,7 +45,12 @@ impl ReorderBuffer {
     /// resident. Returns `false` once nothing is left to do.
     pub(super) fn advance_reservation(&mut self, cell_count: usize, cell_bytes: u16) -> bool {
         if self.buffers.capacity() < MAX_HELD_CELL_COUNT {
-            reserve_deque(&mut self.cells, MAX_HELD_CELL_COUNT, MAX_HELD_CELL_COUNT, HeldCell::default);
+            reserve_deque(
+                &mut self.cells,
+                MAX_HELD_CELL_COUNT,
+                MAX_HELD_CELL_COUNT,
+                HeldCell::default,
+            );
             reserve_vector(&mut self.free_indices, MAX_HELD_CELL_COUNT, MAX_RESIDENT_COUNT, || 0);
             reserve_vector(&mut self.buffers, MAX_HELD_CELL_COUNT, 0, Segments::new);
         } else if self.buffers.len() < cell_count.min(MAX_RESIDENT_COUNT) {
@@ -74,14 +79,19 @@ impl ReorderBuffer {
         let buffer = &mut self.buffers[buffer_index];
         buffer.clear();
         buffer.try_extend_from_slice(segments).expect("segments is part of one cell");
-        let position = self.cells.partition_point(|cell| cell.header.cell_index < header.cell_index);
+        let position =
+            self.cells.partition_point(|cell| cell.header.cell_index < header.cell_index);
         let deadline_ns =
             self.cells.get(position).map_or(deadline_ns, |next| next.deadline_ns.min(deadline_ns));
         self.cells.insert(position, HeldCell { header, deadline_ns, buffer_index });
     }
 
     /// Removes the first cell if it is `next_cell_index`, or if it has waited long enough at `now_ns`.
-    pub(super) fn pop_cell(&mut self, next_cell_index: u64, now_ns: u64) -> Option<(CellHeader, &[u8])> {
+    pub(super) fn pop_cell(
+        &mut self,
+        next_cell_index: u64,
+        now_ns: u64,
+    ) -> Option<(CellHeader, &[u8])> {
         let is_full = self.cells.len() >= MAX_HELD_CELL_COUNT;
         let cell = self.cells.pop_front_if(|cell| {
             cell.header.cell_index <= next_cell_index || cell.deadline_ns <= now_ns || is_full

@@ -111,7 +111,8 @@ impl ControlQueue {
         let weight = if is_preferred { LATE_RECEIPT_WEIGHT } else { 1 };
         let handle = self.priorities[priority].pop_front()?;
         self.virtual_time = tag;
-        self.group_tags[get_group(priority)] = tag + (pool[handle].bytes.len() as u64).div_ceil(weight);
+        self.group_tags[get_group(priority)] =
+            tag + (pool[handle].bytes.len() as u64).div_ceil(weight);
         Some(handle)
     }
 }

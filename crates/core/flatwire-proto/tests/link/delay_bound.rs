@@ -143,7 +143,8 @@ fn jitter_that_persists_is_detected_before_the_filter_absorbs_it() {
 #[test]
 fn backlog_of_a_clock_pause_or_a_latency_fall_delays_no_flow_of_a_later_relay() {
     for is_pause in [true, false] {
-        let mut network = create_line(4, Schedule { cells_per_slot: 8, ..Schedule::default() }, 1_000_000_000);
+        let mut network =
+            create_line(4, Schedule { cells_per_slot: 8, ..Schedule::default() }, 1_000_000_000);
         network.links[2].schedules = [Schedule::default(); 2];
         let mut harness = Harness::new(network);
         harness.get_channel(0, 1).extra_latency_ns = if is_pause { 0 } else { 300 * MS as i64 };

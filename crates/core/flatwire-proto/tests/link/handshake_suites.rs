@@ -136,7 +136,9 @@ fn outdated_session_does_not_resume_after_an_outage() {
         set_requirement(&mut harness, updated_relay, KEY_1);
         harness.run_for(200 * MS);
         (0..2).for_each(|relay| harness.get_channel(relay, 1 - relay).loss_rate = 0.0);
-        let count_cells = |harness: &Harness| harness.get_statistics(updated_relay, 1 - updated_relay).received_cells;
+        let count_cells = |harness: &Harness| {
+            harness.get_statistics(updated_relay, 1 - updated_relay).received_cells
+        };
         let cell_count = count_cells(&harness);
         harness.run_for(2_000 * MS);
         assert_eq!(count_cells(&harness), cell_count);

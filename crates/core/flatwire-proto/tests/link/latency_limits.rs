@@ -92,7 +92,10 @@ fn no_age_is_understated_on_a_line_that_keeps_its_least_latency() {
         [(500, 0), (500, 9_000), (4_000, 0), (13_000, 0), (13_000, 2_000), (24_000, 0)]
             .map(|(latency_us, reordering_us)| (rate_bps, latency_us, reordering_us))
     });
-    for (forward, reverse) in directions.clone().flat_map(|forward| directions.clone().map(move |reverse| (forward, reverse))) {
+    for (forward, reverse) in directions
+        .clone()
+        .flat_map(|forward| directions.clone().map(move |reverse| (forward, reverse)))
+    {
         let mut network = create_declared_line(2, [500, 1_000, 15_000]);
         (network.links[0].capacity_bps, network.links[0].schedules) = (2_048_000, [schedule; 2]);
         let mut harness = Harness::new(network);

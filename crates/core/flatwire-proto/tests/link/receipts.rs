@@ -41,9 +41,10 @@ fn count_waiting_receipts(
 
 #[test]
 fn copies_of_trips_leave_receipts_their_capacity() {
-    let waiting_count = count_waiting_receipts(&mut connect_pair(SCHEDULE), (130, 1), |harness, tag| {
-        harness.send_copy(create_trip_header(), 200, harness.create_body(tag, 150));
-    });
+    let waiting_count =
+        count_waiting_receipts(&mut connect_pair(SCHEDULE), (130, 1), |harness, tag| {
+            harness.send_copy(create_trip_header(), 200, harness.create_body(tag, 150));
+        });
     assert!(waiting_count <= 20, "waiting_count = {waiting_count}");
 }
 
@@ -59,12 +60,15 @@ fn setups_and_restoration_leave_receipts_their_capacity() {
 }
 
 fn send_burst(harness: &mut Harness) {
-    (0..250).for_each(|tag| _ = harness.send_record(&[0, 1], BUDGET_GRID_NS[BUDGET_COUNT - 1], tag, 300));
+    (0..250).for_each(|tag| {
+        _ = harness.send_record(&[0, 1], BUDGET_GRID_NS[BUDGET_COUNT - 1], tag, 300)
+    });
 }
 
 #[test]
 fn statuses_for_a_fast_reverse_direction_leave_receipts_their_part_of_the_control_share() {
-    let mut harness = connect_pair(Schedule { cell_bytes: 1_200, period_us: 1_000, cells_per_slot: 4 });
+    let mut harness =
+        connect_pair(Schedule { cell_bytes: 1_200, period_us: 1_000, cells_per_slot: 4 });
     send_burst(&mut harness);
     let waiting_count = count_waiting_receipts(&mut harness, (30, 8), |_, _| {});
     assert!(waiting_count <= 2, "waiting_count = {waiting_count}");

@@ -121,7 +121,8 @@ fn relay_with_an_older_version_reads_a_schedule_above_its_declared_capacity() {
     harness.run_for(1_000 * MS);
     edit_network(&mut harness, |network| {
         network.links[0].capacity_bps = 100_000_000;
-        network.links[0].schedules = [Schedule { period_us: 1_000, cells_per_slot: 8, ..schedule }; 2];
+        network.links[0].schedules =
+            [Schedule { period_us: 1_000, cells_per_slot: 8, ..schedule }; 2];
     });
     publish_network(&mut harness, 0);
     harness.run_for(1_000 * MS);

@@ -193,7 +193,8 @@ fn create_format(
         limit_bytes.map_or(schedule, |bytes| cell_limit.create_schedule(schedule.period_us, bytes));
     let wait_ns = record_bytes.div_ceil(largest.slot_guaranteed_bytes()) * schedule.period_ns();
     // The cell stands for that of the reverse direction, which an age includes.
-    let wire_bits = schedule.slot_wire_bits() + Schedule { cells_per_slot: 1, ..schedule }.slot_wire_bits();
+    let wire_bits =
+        schedule.slot_wire_bits() + Schedule { cells_per_slot: 1, ..schedule }.slot_wire_bits();
     let delay = Delay {
         wait_ns: wait_ns.next_multiple_of(BUDGET_GRID_NS[0]) as f64,
         serialization_ns: (wire_bits * NS_PER_S) as f64 / capacity_bps as f64,
