@@ -47,6 +47,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             .enable_all()
             .build()?;
         runtime.block_on(run_gateway(config))?;
+        drop(runtime);
+        flatwire_gateway::wait_for_closing_sockets();
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -3,8 +3,8 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 
@@ -66,16 +66,39 @@ impl Drop for DeviceSocket {
     }
 }
 
+/// The raw sockets that [`close_raw_socket`] has yet to close.
+static CLOSING_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+struct ClosingSocket(#[expect(dead_code, reason = "it is only dropped")] OwnedFd);
+
+impl Drop for ClosingSocket {
+    fn drop(&mut self) {
+        CLOSING_COUNT.fetch_sub(1, Relaxed);
+    }
+}
+
 /// Closes `socket` on another thread, since that blocks for an RCU grace period.
 pub(crate) fn close_raw_socket(socket: OwnedFd) {
-    static QUEUE: LazyLock<mpsc::Sender<OwnedFd>> = LazyLock::new(|| {
+    static QUEUE: LazyLock<mpsc::Sender<ClosingSocket>> = LazyLock::new(|| {
         let (queue, sockets) = mpsc::channel();
         // Concurrent calls share a grace period.
         let close_socket = |socket| drop(std::thread::Builder::new().spawn(|| drop(socket)));
-        let _ = std::thread::Builder::new().spawn(move || sockets.iter().for_each(close_socket));
+        let _ = std::thread::Builder::new().spawn(move || {
+            let _ = flatwire_sys::thread::set_normal_priority();
+            sockets.iter().for_each(close_socket)
+        });
         queue
     });
-    let _ = QUEUE.send(socket);
+    CLOSING_COUNT.fetch_add(1, Relaxed);
+    let _ = QUEUE.send(ClosingSocket(socket));
+}
+
+/// Blocks until a thread has taken each dropped raw socket. The exit of the process would close them
+/// one after the other, which takes about a second for each 25.
+pub fn wait_for_closing_sockets() {
+    while CLOSING_COUNT.load(Relaxed) > 0 {
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 /// The socket from which a service selects packets. The next version of the service continues to read

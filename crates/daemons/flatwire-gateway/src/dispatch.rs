@@ -1,7 +1,8 @@
 //! The groups of one gateway, and the dispatch of the endpoint's deliveries and events to them.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -21,43 +22,57 @@ use crate::receipt::{Injection, report_outcomes};
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a successor waits for its first table if the predecessor names none, since there may be none.
 const UNKNOWN_TABLE_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// The time between the starts of two resumed groups' tasks. Hundreds at once would delay the waiting trips.
-const RESUME_INTERVAL: Duration = Duration::from_micros(250);
+/// The resumed groups whose tasks start in one `RESUME_INTERVAL`. Hundreds at once would delay the waiting trips.
+const RESUME_BATCH_SIZE: usize = 4;
+const RESUME_INTERVAL: Duration = Duration::from_millis(1);
 /// The time that those trips get before the first.
 const RESUME_DELAY: Duration = Duration::from_millis(40);
+
+/// The messages that have no outcome yet. Their flow's rate limits their number.
+type OutcomeQueue = mpsc::UnboundedSender<(Delivery, Injection)>;
 
 /// A group, with the tasks that serve its flows while this gateway is active.
 struct GroupHandle {
     entry: Arc<GroupEntry>,
     running: Arc<RunningGroup>,
-    /// The messages that have no outcome yet. Their flow's rate limits their number.
-    outcome_queue: Option<mpsc::UnboundedSender<(Delivery, Injection)>>,
-    outcome_task: JoinSet<()>,
+    /// With the task that empties it, from the first delivery on.
+    outcomes: OnceLock<(OutcomeQueue, JoinSet<()>)>,
     tasks: JoinSet<()>,
 }
 
 impl GroupHandle {
-    /// Takes deliveries at once, and starts to supervise and maintain the flow after `delay`.
-    fn start_flows(&mut self, client: &Client, delay: Duration) {
-        let ((queue, injections), receiver) = (mpsc::unbounded_channel(), client.clone());
-        self.outcome_queue = Some(queue);
-        self.outcome_task.spawn(report_outcomes(injections, move |delivery, is_delivered| {
-            receiver.acknowledge_delivery(delivery, is_delivered)
-        }));
-        self.tasks.spawn(run_after(delay, self.running.clone().check_peers(client.clone())));
+    /// Starts to supervise and maintain the flow, unless that has happened.
+    fn start_flows(&mut self, client: &Client) {
+        if !self.tasks.is_empty() {
+            return;
+        }
+        let running = self.running.clone();
+        self.spawn_task(running.clone().check_peers(client.clone()));
         if self.entry.group.flow.is_some() {
-            self.tasks
-                .spawn(run_after(delay, self.running.flow.clone().maintain_flow(client.clone())));
-            self.tasks.spawn(run_after(delay, self.running.clone().send_probes()));
+            self.spawn_task(running.flow.clone().maintain_flow(client.clone()));
+            self.spawn_task(running.send_probes());
         }
     }
-}
 
-async fn run_after(delay: Duration, task: impl Future<Output = ()>) {
-    if !delay.is_zero() {
-        tokio::time::sleep(delay).await;
+    /// The task ends with the export of the sessions. Aborting those of all groups would delay the handover.
+    fn spawn_task(&mut self, task: impl Future<Output = ()> + Send + 'static) {
+        let (flow, mut task) = (self.running.flow.clone(), Box::pin(task));
+        self.tasks.spawn(std::future::poll_fn(move |context| match flow.gate.is_closed() {
+            true => Poll::Ready(()),
+            false => task.as_mut().poll(context),
+        }));
     }
-    task.await
+
+    fn queue_outcome(&self, client: &Client, delivery: &Delivery, injection: Injection) {
+        let (queue, _) = self.outcomes.get_or_init(|| {
+            let ((queue, injections), client) = (mpsc::unbounded_channel(), client.clone());
+            let task = report_outcomes(injections, move |delivery, is_delivered| {
+                client.acknowledge_delivery(delivery, is_delivered)
+            });
+            (queue, JoinSet::from_iter([task]))
+        });
+        let _ = queue.send((delivery.clone(), injection));
+    }
 }
 
 impl Drop for GroupHandle {
@@ -73,6 +88,9 @@ pub(crate) struct Services {
     /// By the name of their flows.
     groups: HashMap<String, GroupHandle>,
     is_active: bool,
+    /// The resumed groups whose tasks have yet to start, and when the next ones do.
+    resumed_names: Vec<String>,
+    resume_time: Instant,
     alarms: Arc<Alarms>,
     directory: GroupDirectory,
 }
@@ -89,6 +107,8 @@ impl Services {
             catalogs,
             groups: HashMap::new(),
             is_active: false,
+            resumed_names: Vec::new(),
+            resume_time: Instant::now(),
             alarms: alarms.clone(),
             directory: directory.clone(),
         };
@@ -133,11 +153,10 @@ impl Services {
             let mut handle = GroupHandle {
                 entry: entry.clone(),
                 running,
-                outcome_queue: None,
-                outcome_task: JoinSet::new(),
+                outcomes: OnceLock::new(),
                 tasks: JoinSet::new(),
             };
-            client.inspect(|client| handle.start_flows(client, Duration::ZERO));
+            client.inspect(|client| handle.start_flows(client));
             self.groups.insert(name.clone(), handle);
         }
         let groups = self.groups.values().map(|handle| Arc::downgrade(&handle.running));
@@ -168,14 +187,27 @@ impl Services {
 
     /// `is_resumed` is whether `client` continues the partner's sessions.
     pub(crate) fn start_serving(&mut self, client: &Client, is_resumed: bool) {
-        for (handle, index) in self.groups.values_mut().zip(0..) {
+        self.resume_time = Instant::now() + RESUME_DELAY;
+        for (name, handle) in &mut self.groups {
             let has_session =
                 handle.entry.group.flow.is_none() || handle.running.flow.get_sender().is_some();
-            let delay = (is_resumed && has_session).then(|| RESUME_DELAY + RESUME_INTERVAL * index);
-            handle.start_flows(client, delay.unwrap_or_default());
+            match is_resumed && has_session {
+                true => self.resumed_names.push(name.clone()),
+                false => handle.start_flows(client),
+            }
         }
         self.alarms
             .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
+    }
+
+    fn start_resumed_batch(&mut self, client: &Client) {
+        let first_index = self.resumed_names.len().saturating_sub(RESUME_BATCH_SIZE);
+        for name in self.resumed_names.drain(first_index..) {
+            if let Some(handle) = self.groups.get_mut(&name) {
+                handle.start_flows(client);
+            }
+        }
+        self.resume_time = Instant::now() + RESUME_INTERVAL;
     }
 
     fn iter_running(&self) -> impl Iterator<Item = &Arc<RunningGroup>> {
@@ -187,13 +219,15 @@ impl Services {
     }
 
     /// Stops reading packets and sending probes. Lists each group's recorded packets.
-    pub(crate) fn stop_sending(&mut self, export_time: Instant) -> BTreeMap<String, PacketList> {
-        let lists = self.groups.iter_mut().map(|(name, handle)| {
-            handle.tasks.abort_all();
+    pub(crate) fn stop_sending(&self, export_time: Instant) -> BTreeMap<String, PacketList> {
+        let lists = self.groups.iter().map(|(name, handle)| {
             handle.running.flow.gate.close();
-            (name.clone(), handle.running.flow.gate.list_packets(export_time))
+            (name, handle.running.flow.gate.list_packets(export_time))
         });
-        lists.filter(|(_, packets)| !packets.is_empty()).collect()
+        lists
+            .filter(|(_, packets)| !packets.is_empty())
+            .map(|(name, packets)| (name.clone(), packets))
+            .collect()
     }
 
     /// Unlike dropping the services, this lets the outcomes of the last deliveries still be reported.
@@ -249,7 +283,7 @@ impl Services {
         let mut catalogs = self.catalogs.clone();
         loop {
             tokio::select! {
-                result = client.forward_message(|delivery| self.dispatch_delivery(delivery)) => {
+                result = client.forward_message(|delivery| self.dispatch_delivery(client, delivery)) => {
                     if result.is_none() {
                         return;
                     }
@@ -259,18 +293,25 @@ impl Services {
                     Some(event) => self.dispatch_event(event),
                 },
                 Ok(()) = catalogs.changed() => self.apply_catalog(Some(client)),
+                () = tokio::time::sleep_until(self.resume_time.into()), if !self.resumed_names.is_empty() => {
+                    self.start_resumed_batch(client)
+                }
             }
         }
     }
 
     /// Returns false if no service takes the message, and else `None`, since its outcome follows later.
-    fn dispatch_delivery(&self, delivery @ Delivery { flow, .. }: &Delivery) -> Option<bool> {
+    fn dispatch_delivery(
+        &self,
+        client: &Client,
+        delivery @ Delivery { flow, .. }: &Delivery,
+    ) -> Option<bool> {
         let handle = self.groups.get(&flow.name).context("no service has that flow");
         let result =
             handle.and_then(|handle| Ok((handle, handle.running.dispatch_delivery(delivery)?)));
         match result {
             Ok((handle, injection)) => {
-                let _ = handle.outcome_queue.as_ref()?.send((delivery.clone(), injection));
+                handle.queue_outcome(client, delivery, injection);
                 None
             }
             // The peer may have a new version first. If that lasts, it raises `peer_lost`.

@@ -44,6 +44,7 @@ mod udp;
 mod uplink;
 
 pub use config::GatewayConfig;
+pub use device_socket::wait_for_closing_sockets;
 pub use gateway::run_gateway;
 #[cfg(any(test, fuzzing))]
 pub use goose::fuzz_goose_frame;

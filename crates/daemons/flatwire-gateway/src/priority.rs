@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use flatwire_sys::priority::PriorityPolicy;
+use flatwire_sys::thread::set_realtime_priority;
+use tokio::sync::Notify;
 
 use crate::alarm::log_warning;
 
@@ -16,9 +18,27 @@ const POLICY: PriorityPolicy = PriorityPolicy {
     resume_utilization: 0.15,
 };
 
+/// Covers the overlap and the pause of a handover, and stays far below the kernel's limit of 950 ms.
+const BOOST_DURATION: Duration = Duration::from_millis(200);
+static BOOST_REQUEST: Notify = Notify::const_new();
+
+/// Keeps real-time priority for [`BOOST_DURATION`] at any utilization, since trips wait for the work of a handover.
+pub(crate) fn boost_priority() {
+    BOOST_REQUEST.notify_one();
+}
+
 /// Adjusts the priority of the calling thread. Returns only if that is not permitted.
 pub async fn maintain_priority() {
-    let error = flatwire_sys::priority::maintain_priority(POLICY, tokio::time::sleep).await;
+    let error = loop {
+        tokio::select! {
+            error = flatwire_sys::priority::maintain_priority(POLICY, tokio::time::sleep) => break error,
+            () = BOOST_REQUEST.notified() => {}
+        }
+        if let Err(error) = set_realtime_priority(POLICY.realtime_priority) {
+            break error;
+        }
+        tokio::time::sleep(BOOST_DURATION).await;
+    };
     log_warning(format!(
         "cannot select SCHED_FIFO priority {}, so other processes can delay messages; raise RLIMIT_RTPRIO: {error}",
         POLICY.realtime_priority

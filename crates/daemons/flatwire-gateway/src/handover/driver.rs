@@ -8,6 +8,7 @@ use tokio::time::sleep;
 use super::{HandoverError, HandoverMessage, HandoverState, Predecessor, Protocol, Successor};
 use crate::arrival::drain_sockets;
 use crate::dispatch::Services;
+use crate::priority::boost_priority;
 use crate::redundancy::Partner;
 
 const EXPORT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -59,6 +60,7 @@ pub(crate) async fn hand_over_role(
     services.start_recording();
     let mut predecessor = Predecessor::new(Instant::now());
     let export_sessions = async {
+        boost_priority();
         drain_sockets().await;
         loop {
             let export_time = Instant::now();
@@ -102,6 +104,7 @@ pub(crate) async fn accept_role(
     };
     let client = run_step(partner, &mut successor, prepare).await??;
     successor.start_overlap(Instant::now());
+    boost_priority();
     run_protocol(partner, &mut successor, |successor| successor.get_transfer().is_some()).await?;
     let (bytes, timeline) = successor.get_transfer().expect("the protocol has ended");
     let plaintext = partner.get_authenticator().decrypt_state(bytes);
