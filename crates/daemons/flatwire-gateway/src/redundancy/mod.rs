@@ -87,6 +87,8 @@ pub(crate) struct Partner {
     address: SocketAddr,
     interval: Interval,
     state: PartnerState,
+    /// When the latest datagram came from `address`, also if it was not authentic.
+    datagram_time: Option<Instant>,
     lan: Arc<LanMonitor>,
     alarms: Arc<Alarms>,
 }
@@ -110,6 +112,7 @@ impl Partner {
             address: partner,
             interval,
             state: PartnerState::new(own_address < partner),
+            datagram_time: None,
             lan,
             alarms,
         }
@@ -158,9 +161,10 @@ impl Partner {
         }
     }
 
-    /// Returns whether a partner may be running.
+    /// Returns whether a partner may be running. One that has just started has no key yet.
     pub(crate) fn has_standby(&self) -> bool {
-        self.socket.is_some() && !self.state.is_partner_lost()
+        let is_starting = self.datagram_time.is_some_and(|time| time.elapsed() < TAKEOVER_TIMEOUT);
+        self.socket.is_some() && (is_starting || !self.state.is_partner_lost())
     }
 
     /// Returns the network version whose services the partner runs, if it has said so.
@@ -203,6 +207,7 @@ impl Partner {
             if (source.ip().to_canonical(), source.port())
                 == (self.address.ip(), self.address.port())
             {
+                self.datagram_time = Some(Instant::now());
                 return Some(
                     self.authenticator.open_datagram(&buffer[..length]).map(<[u8]>::to_vec),
                 );

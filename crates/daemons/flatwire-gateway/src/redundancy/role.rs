@@ -177,6 +177,10 @@ impl StandbyRole {
             claim.is_some_and(|claim| is_rollout || claim.fault_weight <= fault_weight);
         if is_partner_serving {
             self.serving_time = now;
+        } else if relays.is_some_and(|relays| relays.has_receiver == Some(true)) {
+            // The relays notice a failure late.
+            self.serving_time =
+                self.serving_time.max(now.checked_sub(HISTORY_DURATION).unwrap_or(now));
         }
         let observation = Observation {
             is_heard: partner.silent_count == 0,
@@ -198,10 +202,9 @@ impl StandbyRole {
             has_receiver: relays.and_then(|relays| relays.has_receiver),
         };
         // A partner that still sends heartbeats may have detected its fault late.
-        self.timer.advance_interval(observation).then(|| match heartbeat {
-            Some(_) => HISTORY_DURATION,
-            None => now - self.serving_time + 2 * HEARTBEAT_INTERVAL,
-        })
+        let min_gap_duration = heartbeat.map_or(Duration::ZERO, |_| HISTORY_DURATION);
+        let gap_duration = now - self.serving_time + 2 * HEARTBEAT_INTERVAL;
+        self.timer.advance_interval(observation).then_some(gap_duration.max(min_gap_duration))
     }
 }
 
@@ -305,8 +308,10 @@ struct Observation {
 /// Why the absence of heartbeats does not show that the partner has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Silence {
-    /// The partner receives no heartbeats either: it took over without one arriving, or echoes none.
+    /// The partner receives no heartbeats either, since it took over without one arriving.
     PathFailure,
+    /// Its heartbeats have had no echo, and the latest one arrived this many intervals ago.
+    OneWay(u32),
     /// This gateway's LAN was down, and its switch port may not forward yet.
     LanRecovery,
     /// This gateway doubts its LAN, and leaves the role to the partner if that takes it.
@@ -329,7 +334,14 @@ impl TakeoverTimer {
             Some(Silence::Resignation) if has_receiver != Some(true) => self.silence,
             _ if is_isolated => Some(Silence::LanRecovery),
             Some(Silence::Resignation) => Some(Silence::PathFailure),
-            None if observation.is_one_way => Some(Silence::PathFailure),
+            None | Some(Silence::OneWay(_)) if observation.is_one_way => Some(Silence::OneWay(0)),
+            // Their end shows a failure, as that of any heartbeats does, once the relays could have objected.
+            Some(Silence::OneWay(QUERY_INTERVAL_COUNT..))
+                if observation.has_relay == Some(true) && has_receiver.is_none() =>
+            {
+                None
+            }
+            Some(Silence::OneWay(count)) => Some(Silence::OneWay(count.saturating_add(1))),
             None if may_be_isolated => Some(Silence::Resignation),
             silence => silence,
         };
@@ -341,7 +353,7 @@ impl TakeoverTimer {
         }
         let is_waiting = match silence {
             _ if observation.needs_key => true,
-            Some(Silence::PathFailure) => has_receiver == Some(true),
+            Some(Silence::PathFailure | Silence::OneWay(_)) => has_receiver == Some(true),
             // A gateway that has lost its own LAN cannot replace a partner.
             Some(Silence::LanRecovery) => is_isolated,
             Some(Silence::Resignation) => false,
@@ -483,6 +495,18 @@ mod tests {
         {
             let one_way = Observation { is_one_way: true, has_receiver, ..Observation::default() };
             assert_eq!(count_intervals(&mut timer, one_way), expected);
+        }
+    }
+
+    #[test]
+    fn standby_replaces_a_partner_that_stops_before_its_first_echo_although_a_home_is_down() {
+        for (has_receiver, expected) in [(None, Some(QUERY_INTERVAL_COUNT + 1)), (Some(true), None)]
+        {
+            let silence =
+                Observation { has_relay: Some(true), has_receiver, ..Observation::default() };
+            let mut timer = TakeoverTimer::default();
+            assert!(!timer.advance_interval(Observation { is_one_way: true, ..silence }));
+            assert_eq!(count_intervals(&mut timer, silence), expected);
         }
     }
 
