@@ -51,6 +51,14 @@ struct Member {
     tasks: JoinSet<()>,
 }
 
+/// A multicast service holds no port of its own. It must select and deliver what `next` does.
+fn may_run_until_replaced(previous: &Service, next: &Service) -> bool {
+    let (Device::Multicast(old), Device::Multicast(new)) = (&previous.device, &next.device) else {
+        return false;
+    };
+    (old.address, &old.interface, old.publisher) == (new.address, &new.interface, new.publisher)
+}
+
 fn lock_retired_members() -> MutexGuard<'static, Vec<Member>> {
     RETIRED_MEMBERS.lock().expect("no holder of the lock panics")
 }
@@ -155,9 +163,8 @@ impl RunningGroup {
                 state.members.extend(member.map(|member| (service.id, member)));
                 continue;
             }
-            // A multicast service holds no port of its own, so it runs until it is replaced.
             match member {
-                Some(member) if group.protocol == Protocol::Multicast => {
+                Some(member) if may_run_until_replaced(&member.service.uplink.service, service) => {
                     state.members.insert(service.id, member);
                 }
                 member => retire_members(member.into_iter()),
@@ -331,5 +338,47 @@ impl RunningGroup {
         if let Some(adapter) = self.find_service(id).and_then(|service| service.get_adapter()) {
             adapter.restore_client(peer, client);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::Profile;
+
+    use super::*;
+    use crate::config::ServiceGroup;
+
+    #[tokio::test(start_paused = true)]
+    async fn standby_starts_thousands_of_services_without_a_pause() {
+        let create_service = |id: ServiceId| Service {
+            name: format!("rtu-{id}"),
+            id,
+            row_id: None,
+            peers: Vec::new(),
+            flow: None,
+            carries_trips: false,
+            profile: Profile::Iec104,
+            device: Device::TcpConnect(([192, 0, 2, 1], 2404).into()),
+            incoming: None,
+        };
+        let group = ServiceGroup {
+            name: "control".into(),
+            peers: Vec::new(),
+            protocol: Protocol::Tcp,
+            flow: None,
+            is_published: true,
+            services: (0..12_000).map(create_service).map(Arc::new).collect(),
+            row_indices: HashMap::new(),
+        };
+        let statuses = vec![LanStatus::create_working(); group.services.len()];
+        let entry = GroupEntry { group: group.into(), statuses };
+        let running =
+            RunningGroup::start(&entry, &mut Listeners::new(), "west".into(), Alarms::new());
+        // The paused clock advances only when no task can run.
+        tokio::time::sleep(BATCH_INTERVAL).await;
+        assert_eq!(running.lock_state().members.len(), 12_000);
+        running.advance_stage(Stage::Overlap);
+        tokio::time::sleep(BATCH_INTERVAL).await;
+        assert!(!running.has_queued_services());
     }
 }

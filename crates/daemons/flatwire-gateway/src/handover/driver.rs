@@ -112,3 +112,58 @@ pub(crate) async fn accept_role(
     services.resume_sessions(&client, state.ok_or(HandoverError::NoCommonKey)?, timeline);
     Ok(client)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+    use crate::arrival::ArrivalClock;
+    use crate::device_socket::DeviceSocket;
+
+    /// The kernel starts to stamp packets at their arrival some time after a socket has asked for it.
+    async fn wait_for_timestamps() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap();
+        let socket = DeviceSocket::new(socket.into(), false).unwrap();
+        loop {
+            socket.send_packet(&[1], Some(address)).unwrap();
+            let send_time = Instant::now();
+            sleep(Duration::from_millis(2)).await;
+            let info = socket.receive_packet(&mut [0], &mut ArrivalClock::default()).await;
+            if info.arrival.is_some_and(|arrival| arrival.latest <= send_time) {
+                return;
+            }
+        }
+    }
+
+    /// Both the sockets and the packets of the first one exceed what the runtime runs in one turn.
+    #[tokio::test]
+    async fn every_socket_is_empty_before_the_export() {
+        let (read_count, mut addresses) = (Arc::new(AtomicUsize::new(0)), Vec::new());
+        for _ in 0..200 {
+            let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+            addresses.push(socket.local_addr().unwrap());
+            let (socket, read_count) =
+                (DeviceSocket::new(socket.into(), false).unwrap(), read_count.clone());
+            tokio::spawn(async move {
+                let mut clock = ArrivalClock::default();
+                loop {
+                    socket.receive_packet(&mut [0], &mut clock).await;
+                    read_count.fetch_add(1, Relaxed);
+                }
+            });
+        }
+        wait_for_timestamps().await;
+        addresses.extend([addresses[0]; 200]);
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for address in &addresses {
+            sender.send_to(&[1], address).unwrap();
+        }
+        drain_sockets().await;
+        assert_eq!(read_count.load(Relaxed), addresses.len());
+    }
+}

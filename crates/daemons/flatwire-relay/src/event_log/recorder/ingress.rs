@@ -121,6 +121,8 @@ impl Recorder {
         let sent = self.sent_trips.get_mut(&key);
         match (result, sent.filter(|sent| sent.trip.grant.spec.source == source)) {
             (_, None) if self.recorded_legs.contains_leg(key) => {}
+            // A fenced gateway has sent its partner's trip.
+            (_, None) if self.submitted_probes.contains_key(&(flow, sequence)) => {}
             (Err(rejection), sent) => {
                 self.recorded_legs.insert_leg(key, true);
                 let fields = match sent.map(|sent| sent.trip.clone()) {

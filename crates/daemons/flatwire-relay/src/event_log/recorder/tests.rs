@@ -171,6 +171,9 @@ fn fenced_gateway_fails_only_the_trips_from_before_the_fence() {
         recorder.handle_request(20, SENDER, &ClientRequest::Send(message));
         let rejection = Rejection::Fenced;
         recorder.handle_event(20, SENDER, &RelayEvent::Rejected { flow, sequence: 1, rejection });
+        let (name, result) = ("trip".into(), Err(rejection));
+        let report = OutcomeReport { flow, name, sequence: 1, leg_index: 0, result };
+        recorder.handle_request(20, SENDER, &ClientRequest::ReportOutcome(report));
         count_outcomes(&mut recorder);
         assert_eq!(take_rows(&recorder, EventStream::Trips).len(), expected_count);
     }
