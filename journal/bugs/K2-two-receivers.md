@@ -73,3 +73,6 @@ A restarted home is `starting` for 720 ms for each dual-homed sender that does n
 A lease for each destination needs fewer bytes, but stops an unprotected flow whose only route ends at the other home.
 
 **Closed in 0.10.0.** The clients that were still affected are [refused at `Attach`](../session-protocol.md#clients-of-earlier-releases), and the code for them is gone.
+
+**Open again since 0.11.0,** which restored the leases for senders that name no receiver. The argument under "Why a refusal remains" holds, so no fix was built. The expected failure is
+`restarted_receiver_is_served_while_one_home_of_each_endpoint_is_down`.

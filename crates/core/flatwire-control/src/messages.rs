@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::identifiers::IdentifierDigest;
-pub use crate::presence::{ClientKey, Presence, SoleHomes};
+pub use crate::presence::{ClientDifferences, ClientKey, Presence, SoleHomes};
 
 /// Most operations in one [`PlannerRequest::Submit`].
 pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
@@ -204,6 +204,10 @@ pub enum PlannerRequest {
     Disconnected(PlannerId),
     /// Like `Disconnected`, if `planner` has not answered the relay since. Sent from cluster version 2 on.
     Stopped { planner: PlannerId, final_watermark: Vec<u8> },
+    /// Replaces the relay's reports with a lower `sequence`. Leader and follower alike answer with
+    /// [`PlannerReply::Accepted`], or with [`PlannerReply::Unavailable`] if `differences` is omitted and
+    /// they lack that report. Sent from cluster version 4 on.
+    ReportClients { boot_id: u64, sequence: u64, differences: Option<Arc<ClientDifferences>> },
 }
 
 /// A planner's answer to a [`PlannerRequest`].

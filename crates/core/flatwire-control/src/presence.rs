@@ -1,8 +1,9 @@
 //! What a home relay tells the leader about a client.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use flatwire_model::{EndpointId, FlowId, Grant, Leg, NS_PER_MS, Protection, RelayId, Route};
+use flatwire_model::{EndpointId, FlowId, Grant, Leg, NS_PER_MS, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 /// Twice the longest interval between the pings of a client.
@@ -55,16 +56,52 @@ impl Presence {
     }
 }
 
+/// The clients for which one relay differs from their other home.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientDifferences {
+    /// The endpoints whose receiver reaches only the other home, in increasing order.
+    pub missing_receivers: Vec<EndpointId>,
+    /// The flows whose sender reaches only this home, as runs of identifiers: the distance from the end
+    /// of the previous run, and the length.
+    sole_sender_runs: Vec<(u64, u64)>,
+}
+
+impl ClientDifferences {
+    /// Takes the distinct `sole_sender_flows` in any order.
+    pub fn new(missing_receivers: Vec<EndpointId>, mut sole_sender_flows: Vec<FlowId>) -> Self {
+        sole_sender_flows.sort();
+        let runs = sole_sender_flows.chunk_by(|first, second| first.0 + 1 == second.0);
+        let sole_sender_runs = runs.scan(0, |end: &mut u64, run| {
+            let (distance, length) = (run[0].0.wrapping_sub(*end), run.len() as u64);
+            *end = run[0].0.wrapping_add(length);
+            Some((distance, length))
+        });
+        Self { missing_receivers, sole_sender_runs: sole_sender_runs.collect() }
+    }
+
+    /// Returns whether the two homes of each endpoint have the same clients.
+    pub fn is_empty(&self) -> bool {
+        self.missing_receivers.is_empty() && self.sole_sender_runs.is_empty()
+    }
+
+    /// Iterates over the identifiers of the flows whose sender reaches only this home, in increasing order.
+    pub fn iter_sole_sender_flows(&self) -> impl Iterator<Item = Range<u64>> {
+        self.sole_sender_runs.iter().scan(0, |end: &mut u64, &(distance, length)| {
+            let start = end.saturating_add(distance);
+            *end = start.saturating_add(length);
+            Some(start..*end)
+        })
+    }
+}
+
 /// The clients that are known to reach only one of their two homes, each with that home.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SoleHomes(pub BTreeMap<ClientKey, RelayId>);
 
 impl SoleHomes {
-    /// Iterates over the clients whose homes decide the state of `grant`. A protected flow also sends
-    /// spare copies to the other home of a receiver, and its sender counts on those.
+    /// Iterates over the clients whose homes decide the state of `grant`.
     pub fn iter_clients(grant: &Grant) -> impl Iterator<Item = ClientKey> {
-        let destinations = grant.spec.destinations.iter();
-        let receivers = destinations.filter(|_| grant.spec.protection == Protection::None);
+        let receivers = grant.spec.destinations.iter();
         receivers.copied().map(ClientKey::Receiver).chain([ClientKey::Sender(grant.flow)])
     }
 

@@ -1,26 +1,24 @@
-//! An ingress's table of the receivers at homes that cannot reach their endpoint's other home.
+//! An ingress's table of what egresses state about their receivers, and must repeat.
 
 use std::collections::BTreeMap;
 
 use flatwire_flow::timers::{ADVERTISEMENT_INTERVAL_NS, ADVERTISEMENT_LIFETIME_NS};
 use flatwire_model::{EndpointId, RelayId};
 
-use crate::peer::AdvertisedSession;
-
 #[derive(Default)]
-pub(crate) struct AdvertisedReceivers {
+pub(crate) struct AdvertisedReceivers<T> {
     /// By endpoint and egress, each with its expiry.
-    sessions: BTreeMap<(EndpointId, RelayId), (AdvertisedSession, u64)>,
+    sessions: BTreeMap<(EndpointId, RelayId), (T, u64)>,
     expiry_check_ns: u64,
 }
 
-impl AdvertisedReceivers {
+impl<T: Copy + PartialEq> AdvertisedReceivers<T> {
     /// Applies the advertisements and withdrawals of `egress`. Returns whether a session has changed.
     pub(crate) fn update_sessions(
         &mut self,
         now_ns: u64,
         egress: RelayId,
-        sessions: Vec<(EndpointId, Option<AdvertisedSession>)>,
+        sessions: impl IntoIterator<Item = (EndpointId, Option<T>)>,
     ) -> bool {
         let mut has_changed = false;
         for (endpoint, session) in sessions {
@@ -35,11 +33,7 @@ impl AdvertisedReceivers {
         has_changed
     }
 
-    pub(crate) fn get_session(
-        &self,
-        endpoint: EndpointId,
-        egress: RelayId,
-    ) -> Option<AdvertisedSession> {
+    pub(crate) fn get_session(&self, endpoint: EndpointId, egress: RelayId) -> Option<T> {
         self.sessions.get(&(endpoint, egress)).map(|&(session, _)| session)
     }
 

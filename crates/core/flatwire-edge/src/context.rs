@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flatwire_control::messages::encode;
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{
-    AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, FlowId, Grant, NS_PER_S,
+    AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, FlowId, Grant, Leg, NS_PER_S,
     Network, OutboundRecord, Path, RelayId, Route, assess_flow,
 };
 use rustc_hash::FxHashSet;
@@ -15,7 +15,7 @@ use crate::advertised_receivers::AdvertisedReceivers;
 use crate::endpoint_keys::EndpointKeys;
 use crate::keys::MessageKeys;
 use crate::pause_sums::{PauseNotices, PauseTotals};
-use crate::peer::{FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+use crate::peer::{AdvertisedSession, FlowLeg, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 
 /// How long past the bound a message, or a removed flow, is retained for its outcome.
@@ -54,7 +54,10 @@ pub(crate) struct Context {
     pub missing_legs: BTreeSet<(FlowLeg, RelayId)>,
     /// Cached; `None` after a change of `down_links` or `network`.
     pub reachable_relays: Option<FxHashSet<RelayId>>,
-    pub advertised_receivers: AdvertisedReceivers,
+    /// The receivers at homes that cannot reach their endpoint's other home.
+    pub advertised_receivers: AdvertisedReceivers<AdvertisedSession>,
+    /// The homes that lack a receiver which the endpoint's other home has.
+    pub missing_receivers: AdvertisedReceivers<()>,
     pub keys: MessageKeys,
     pub alarm_floods: flatwire_model::TokenBucket,
     pub endpoint_keys: EndpointKeys,
@@ -187,13 +190,40 @@ impl Context {
             if !self.is_starting(peer) {
                 self.starting_timeout_ns = Some(now_ns + STARTING_TIMEOUT_NS);
                 self.keys.invalidate_send_key(peer);
-                self.advertised_receivers.remove_egress(peer);
+                self.remove_advertisements(peer);
             }
         }
         self.starting_relays = relays;
     }
 
-    fn is_starting(&self, relay: RelayId) -> bool {
+    /// Removes the statements of `egress`, which has restarted and cannot withdraw them.
+    pub(crate) fn remove_advertisements(&mut self, egress: RelayId) {
+        self.advertised_receivers.remove_egress(egress);
+        self.missing_receivers.remove_egress(egress);
+    }
+
+    /// Applies a [`PeerMessage::MissingReceivers`] of `egress`. Returns whether it has changed anything.
+    pub(crate) fn update_missing_receivers(
+        &mut self,
+        now_ns: u64,
+        egress: RelayId,
+        mut notices: Vec<(EndpointId, bool)>,
+    ) -> bool {
+        notices.retain(|&(endpoint, is_missing)| !is_missing || self.is_home(endpoint, egress));
+        let notices = notices.into_iter().map(|(id, is_missing)| (id, is_missing.then_some(())));
+        self.missing_receivers.update_sessions(now_ns, egress, notices)
+    }
+
+    /// Returns whether `route` of `grant` is up, and ends at no home that lacks its receiver.
+    pub(crate) fn is_route_in_service(&self, grant: &Grant, route: &Route) -> bool {
+        let lacks_receiver = |leg: &Leg| {
+            self.missing_receivers.get_session(leg.destination, route.egress).is_some()
+                && leg.routes.iter().any(|other| std::ptr::eq(other, route))
+        };
+        self.is_route_up(grant.flow, route) && !grant.legs.iter().any(lacks_receiver)
+    }
+
+    pub(crate) fn is_starting(&self, relay: RelayId) -> bool {
         self.starting_relays.binary_search(&relay).is_ok()
     }
 
@@ -251,9 +281,9 @@ impl Context {
         path.hops.iter().all(|hop| self.is_link_in_service(hop.direction))
     }
 
-    /// Returns the health of `grant` according to this relay's link state.
+    /// Returns the health of `grant` according to this relay's link state, and to the receivers' homes.
     pub(crate) fn assess_flow(&self, grant: &Grant) -> FlowHealth {
-        assess_flow(&self.network, grant, |route| self.is_route_up(grant.flow, route))
+        assess_flow(&self.network, grant, |route| self.is_route_in_service(grant, route))
     }
 
     /// Returns whether the network version in effect has `flow` as a circuit. A circuit that a version

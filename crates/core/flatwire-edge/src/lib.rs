@@ -16,6 +16,7 @@ mod endpoint_keys;
 mod envelope;
 #[doc(hidden)]
 pub mod fuzz;
+mod home_comparison;
 mod identity;
 mod ingress;
 mod keys;

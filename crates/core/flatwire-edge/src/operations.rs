@@ -282,7 +282,7 @@ fn build_granted_reply(context: &Context, grant: &Grant) -> OperationReply {
 }
 
 fn describe_flow(context: &Context, grant: &Grant) -> FlowInfo {
-    describe_grant(&context.network, grant, |route| context.is_route_up(grant.flow, route))
+    describe_grant(&context.network, grant, |route| context.is_route_in_service(grant, route))
 }
 
 fn check_name(name: &str) -> Result<(), Refusal> {

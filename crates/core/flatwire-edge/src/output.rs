@@ -1,6 +1,8 @@
 //! What an [`Edge`](crate::Edge) requests from the rest of its relay.
 
-use flatwire_control::messages::{Operation, OperationToken};
+use std::sync::Arc;
+
+use flatwire_control::messages::{ClientDifferences, Operation, OperationToken};
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{FlowId, FlowState, OutboundRecord, RelayId};
 use serde::{Deserialize, Serialize};
@@ -27,6 +29,8 @@ pub enum EdgeOutput {
     Operation { token: OperationToken, operation: Operation },
     /// For `RelayControl::send_to_relay`.
     PeerMessage { peer: RelayId, body: Vec<u8> },
+    /// For `RelayControl::report_client_differences`, after each change.
+    ClientDifferences(Arc<ClientDifferences>),
     /// For `RelayControl::handle_missing_key`.
     MissingKey { peer: RelayId },
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_control::messages::OperationToken;
+use flatwire_control::messages::{OperationToken, Presence};
 use flatwire_flow::api::SessionRank;
 use flatwire_model::{EndpointId, FlowId, RelayId};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,35 @@ pub(crate) enum PeerMessage {
     UnservedLegs(Vec<FlowLeg>),
     /// Passes between the two homes of sources.
     Leases(LeaseMessage),
+    /// Asks the other home of endpoints about their clients. This and the later variants are sent from cluster version 4 on.
+    ClientQuery {
+        sent_ns: u64,
+        queries: Vec<ClientQuery>,
+    },
+    /// Answers the query from `sent_ns`.
+    ClientReport {
+        sent_ns: u64,
+        reports: Vec<ClientReport>,
+    },
+    /// Tells an ingress for each endpoint whether the sending home lacks a receiver that the other has.
+    MissingReceivers(Vec<(EndpointId, bool)>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ClientQuery {
+    pub endpoint: EndpointId,
+    /// Whether the endpoint's clients at the sending home have changed, so that the other must query too.
+    pub has_changed: bool,
+    /// One flow of each connection with a live sender.
+    pub flows: Vec<FlowId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClientReport {
+    pub endpoint: EndpointId,
+    pub receiver: Presence,
+    /// The sender of each flow of the query.
+    pub senders: Vec<(FlowId, Presence)>,
 }
 
 /// Flow less the previous entry's flow; leg index and verdict; first sequence number; count.

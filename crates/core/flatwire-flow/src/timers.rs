@@ -65,6 +65,12 @@ pub const EGRESS_LEASE_NS: u64 = 700 * NS_PER_MS;
 pub const EGRESS_RESTRICTION_NS: u64 = EGRESS_LEASE_NS + 20 * NS_PER_MS;
 /// How long a changed request for such a lease waits for those of other flows.
 pub const LEASE_REQUEST_DELAY_NS: u64 = NS_PER_MS;
+/// The interval at which a home looks for changes of its live clients, and queries the other home about those.
+pub const COMPARISON_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+/// A client counts as reaching only one home once that has held in two answers this far apart.
+pub const MIN_DIFFERENCE_NS: u64 = 150 * NS_PER_MS;
+/// The interval of the queries about such a client.
+pub const DIFFERENCE_CHECK_INTERVAL_NS: u64 = 2 * NS_PER_S;
 
 // A lease on an egress outlasts two lost renewals.
 const _: () = assert!(3 * PEER_RETRY_INTERVAL_NS < EGRESS_LEASE_NS);

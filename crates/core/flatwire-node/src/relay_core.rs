@@ -403,6 +403,9 @@ impl RelayCore {
             EdgeOutput::CircuitRoutes { flow, state } => {
                 return Some(RelayOutput::CircuitRoutes { flow, state });
             }
+            EdgeOutput::ClientDifferences(differences) => {
+                self.control.report_client_differences(differences)
+            }
             EdgeOutput::MissingKey { peer } => self.control.handle_missing_key(now_ns, peer),
         }
         None

@@ -2,6 +2,7 @@
 //! handles the relay's requests.
 
 mod circuits;
+mod client_report;
 mod fence;
 mod frame_admission;
 mod key_gate;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use flatwire_model::{AdminState, ClusterVersion, FlowId, Network, NodeId, PlannerId, RelayId};
 
 use self::circuits::StoredCircuits;
+use self::client_report::ClientReporter;
 use self::fence::Fence;
 use self::frame_admission::FrameAdmission;
 pub use self::frame_admission::FrameLimit;
@@ -59,6 +61,7 @@ pub(crate) struct Agent {
     pub key_gate: KeyGate,
     pub circuits: StoredCircuits,
     pub frames: FrameAdmission,
+    pub client_reporter: ClientReporter,
 }
 
 impl Agent {
@@ -77,6 +80,7 @@ impl Agent {
             key_gate: KeyGate::default(),
             circuits: StoredCircuits::new(relay),
             frames: FrameAdmission::default(),
+            client_reporter: ClientReporter::default(),
         }
     }
 
@@ -88,6 +92,7 @@ impl Agent {
             .filter(|&index| network.planners[index].state != AdminState::Removed)
             .map(PlannerId::from_index)
             .collect();
+        self.client_reporter.set_planners(&self.leader.planners);
         for &planner in &self.leader.planners {
             self.transport.connect(now_ns, NodeId::Planner(planner));
         }
@@ -285,6 +290,7 @@ impl Agent {
                 if term >= self.fence.get_minimum().term {
                     self.outstanding.clear();
                     self.operations.requeue_all();
+                    self.client_reporter.handle_new_leader(planner);
                 }
                 self.observe_leader(planner, term);
                 if let Some(handle) = handle {
@@ -353,6 +359,7 @@ impl Agent {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
         }
         self.send_requests(now_ns);
+        self.client_reporter.send_reports(now_ns, &mut self.transport);
         self.circuits.witnesses.send_queries(now_ns, &mut self.transport);
     }
 
@@ -361,6 +368,7 @@ impl Agent {
         crate::find_earliest([
             self.transport.poll_timeout(),
             self.key_gate.poll_timeout(),
+            self.client_reporter.poll_timeout(),
             self.circuits.witnesses.poll_timeout(),
             self.operations.get_next_deadline_ns(),
             is_waiting.then(|| self.leader.get_retry_ns()),

@@ -127,6 +127,7 @@ impl Agent {
         id: RequestId,
         result: Result<PlannerReply, RequestError>,
     ) {
+        self.client_reporter.handle_reply(now_ns, id, &result);
         let Some(request) = self.outstanding.remove(&id) else { return };
         let planner = request.planner;
         let redirect = match result {

@@ -14,7 +14,9 @@ use flatwire_model::{
 use self::local_planners::LocalPlanners;
 use self::requests::OwnerRequest;
 use crate::agent::{Agent, LinkReporter};
-use crate::messages::{Operation, OperationToken, RelayReply, RelayRequest, decode, encode};
+use crate::messages::{
+    ClientDifferences, Operation, OperationToken, RelayReply, RelayRequest, decode, encode,
+};
 use crate::router::{ControlBody, Router, decode_body, to_boot_tag};
 use crate::transport::find_public_key;
 use crate::{
@@ -178,6 +180,11 @@ impl RelayControl {
             }
         }
         self.agent.submit_operation(now_ns, token, operation);
+    }
+
+    /// Passes the clients for which this relay differs from their other home to every planner.
+    pub fn report_client_differences(&mut self, differences: Arc<ClientDifferences>) {
+        self.agent.client_reporter.set_differences(differences);
     }
 
     /// Returns what the flows need of each frame limit, if one of them may have become or ceased to be too low.

@@ -22,6 +22,7 @@ use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress, IngressLegs};
 use crate::endpoint_keys::EndpointKeys;
 use crate::envelope::RecordKind;
+use crate::home_comparison::HomeComparison;
 use crate::ingress::{ClaimRequest, Ingress, LocalFragment};
 use crate::operations::Operations;
 use crate::peer::{FlowLeg, PeerMessage};
@@ -41,6 +42,7 @@ pub struct Edge {
     operations: Operations,
     ingress: Ingress,
     egress: Egress,
+    home_comparison: HomeComparison,
     bulk_sender: BulkSender,
     bulk_receiver: BulkReceiver,
     /// The earliest time of the next timeout.
@@ -65,6 +67,7 @@ impl Edge {
             missing_legs: Default::default(),
             reachable_relays: None,
             advertised_receivers: Default::default(),
+            missing_receivers: Default::default(),
             keys: Default::default(),
             alarm_floods: crate::ingress::copies::create_alarm_flood_limit(),
             endpoint_keys: EndpointKeys::default(),
@@ -78,6 +81,7 @@ impl Edge {
             operations: Operations::default(),
             ingress: Ingress::default(),
             egress: Egress::default(),
+            home_comparison: HomeComparison::default(),
             bulk_sender: BulkSender::default(),
             bulk_receiver: BulkReceiver::default(),
             next_step_ns: now_ns,
@@ -116,6 +120,7 @@ impl Edge {
             self.ingress.unserved_senders.record_disconnection(now_ns, connection);
             self.egress.handle_disconnect(now_ns, Client { connection, endpoint });
             self.egress.schedule_presence_query(now_ns, endpoint);
+            self.home_comparison.remove_connection(now_ns, Client { connection, endpoint });
             self.bulk_receiver.remove_subscriber(Client { connection, endpoint });
         }
     }
@@ -235,12 +240,24 @@ impl Edge {
                         ingress.report_all_statuses(context, now_ns);
                     }
                 }
+                Some(PeerMessage::ClientQuery { sent_ns, queries }) => self
+                    .home_comparison
+                    .handle_query(context, (ingress, egress), now_ns, (peer, sent_ns), queries),
+                Some(PeerMessage::ClientReport { sent_ns, reports }) => self
+                    .home_comparison
+                    .handle_report((ingress, egress), now_ns, (peer, sent_ns), reports),
+                Some(PeerMessage::MissingReceivers(notices)) => {
+                    let has_changed = context.update_missing_receivers(now_ns, peer, notices);
+                    if has_changed {
+                        ingress.report_all_statuses(context, now_ns);
+                    }
+                }
                 None => {}
             },
             EdgeInput::PeerBacklog { peer, has_backlog } => egress.set_backlog(peer, has_backlog),
             EdgeInput::Key(event) => {
                 if let KeyEvent::SendKeyInvalidated { peer } = event {
-                    context.advertised_receivers.remove_egress(peer);
+                    context.remove_advertisements(peer);
                 }
                 if context.keys.handle_event(event) {
                     ingress.report_all_statuses(context, now_ns);
@@ -265,6 +282,7 @@ impl Edge {
 
     /// Returns the routes to `endpoint` to service if its receiver has returned to this home.
     fn report_served_legs(&mut self, now_ns: u64, endpoint: EndpointId) {
+        self.home_comparison.check_receiver(&self.egress, now_ns, endpoint);
         let legs = self.egress.take_served_legs(now_ns, endpoint);
         self.notify_ingresses(now_ns, legs, |legs| {
             PeerMessage::LegReport(legs.into_iter().map(|leg| (leg, true)).collect())
@@ -288,6 +306,7 @@ impl Edge {
         self.context.endpoint_keys.clear_keys();
         self.context.reachable_relays = None;
         self.egress.handle_network(&self.context, now_ns);
+        self.home_comparison.schedule_pass(now_ns);
         self.ingress.rebuild_routes(&self.context);
         self.ingress.report_all_statuses(&mut self.context, now_ns);
         for (connection, endpoint) in self.connections.clone() {
@@ -305,7 +324,7 @@ impl Edge {
             counters: self.context.counters,
             ..EdgeStatus::default()
         };
-        self.ingress.count_flows(&mut status);
+        self.ingress.count_flows(&self.context, &self.home_comparison, &mut status);
         status
     }
 
@@ -331,9 +350,17 @@ impl Edge {
     pub fn handle_timeout(&mut self, now_ns: u64) {
         self.next_step_ns = now_ns + STEP_INTERVAL_NS;
         let has_expired = self.context.advertised_receivers.remove_expired(now_ns)
+            | self.context.missing_receivers.remove_expired(now_ns)
             | self.context.starting_timeout_ns.take_if(|time_ns| *time_ns <= now_ns).is_some();
-        if self.egress.send_due_advertisements(&mut self.context, now_ns) || has_expired {
-            self.ingress.report_all_statuses(&mut self.context, now_ns);
+        let Self { context, ingress, egress, home_comparison, .. } = self;
+        let has_receiver_change = home_comparison.advance_pass(context, (ingress, egress), now_ns)
+            && egress.advertise_missing_receivers(
+                context,
+                now_ns,
+                home_comparison.get_missing_receivers(),
+            );
+        if egress.send_due_advertisements(context, now_ns) || has_expired || has_receiver_change {
+            ingress.report_all_statuses(context, now_ns);
         }
         self.ingress.handle_timeout(&mut self.context, now_ns);
         self.ingress.send_due_sender_queries(&mut self.context, now_ns, &self.connections);
@@ -345,6 +372,8 @@ impl Edge {
     pub fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout());
         let timeouts = timeouts.chain(self.context.advertised_receivers.poll_timeout());
+        let timeouts = timeouts.chain(self.context.missing_receivers.poll_timeout());
+        let timeouts = timeouts.chain(self.home_comparison.poll_timeout());
         let timeouts = timeouts.chain(self.context.starting_timeout_ns);
         let timeouts = timeouts.chain(self.context.held_records.keys().next().copied());
         Some(timeouts.chain(self.operations.poll_timeout()).min()?.max(self.next_step_ns))
@@ -391,6 +420,13 @@ impl Edge {
         let home_count = self.context.get_home_relays(endpoint).len() as u8;
         let total_pause_ns = self.context.clock_pauses.get_total_ns();
         self.connections.insert(connection, endpoint);
+        let client = Client { connection, endpoint };
+        self.home_comparison.add_connection(now_ns, client);
+        if confirms_pauses {
+            // Such a client pings, so it is silent also if its first ping never arrives.
+            self.ingress.unserved_senders.record_ping(now_ns, client);
+        }
+        self.ingress.attach_times_ns.insert(connection, now_ns);
         self.context
             .pause_notices
             .extend(confirms_pauses.then_some((connection, Default::default())));

@@ -18,7 +18,7 @@ use crate::peer::{AdvertisedSession, PeerMessage};
 #[derive(Default)]
 pub(super) struct Advertisements {
     /// For each destination, the ingresses of all its flows so far.
-    ingresses: BTreeMap<EndpointId, BTreeSet<RelayId>>,
+    pub ingresses: BTreeMap<EndpointId, BTreeSet<RelayId>>,
     /// What each ingress has been told, or `None` if it has been unreachable since.
     sessions: BTreeMap<(RelayId, EndpointId), Option<AdvertisedSession>>,
     /// Whether the latest update found a destination whose other home has not answered.

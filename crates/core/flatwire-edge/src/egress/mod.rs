@@ -7,6 +7,7 @@ mod copy_state;
 mod finished;
 mod inline_map;
 mod message;
+mod missing_receivers;
 mod other_home;
 mod receiver_session;
 mod subscription;
@@ -26,6 +27,7 @@ pub(crate) use self::bulk::PacketKey;
 use self::copies::has_several_paths;
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};
+use self::missing_receivers::MissingReceiverNotices;
 use self::other_home::HomeChecks;
 use self::subscription::Subscription;
 use self::table::{FlowTable, MessageKey, Source};
@@ -58,6 +60,7 @@ pub(crate) struct Egress {
     arenas: FxHashMap<EndpointId, PayloadArena>,
     home_checks: HomeChecks,
     advertisements: Advertisements,
+    missing_receiver_notices: MissingReceiverNotices,
     unprotected_flows: UnprotectedFlows,
     receipts: ReceiptBatcher,
     timers: Timers,

@@ -90,6 +90,8 @@ pub(super) struct Claim {
     pub reported_status: Option<IngressStatus>,
     /// The highest sequence number that was answered.
     pub last_sequence: Option<u64>,
+    /// That of the last message that has left `messages`.
+    forgotten_sequence: Option<u64>,
     /// The earliest time of the next request to move the flow to this relay.
     pub next_move_ns: u64,
     /// Accepted messages in sequence order. Policing and [`RETENTION_NS`] limit their number.
@@ -115,6 +117,7 @@ impl Claim {
             connection: None,
             reported_status: None,
             last_sequence: None,
+            forgotten_sequence: None,
             next_move_ns: 0,
             messages: VecDeque::with_capacity(1),
             early_receipts: VecDeque::new(),
@@ -151,8 +154,10 @@ impl Claim {
         self.messages.front().into_iter().chain(self.messages.back()).for_each(prefetch_value);
     }
 
-    pub(crate) fn was_accepted(&self, sequence: u64) -> bool {
-        self.messages.binary_search_by_key(&sequence, |message| message.sequence).is_ok()
+    /// Returns false only if this claim has certainly not accepted message `sequence`.
+    pub(crate) fn may_have_accepted(&self, sequence: u64) -> bool {
+        self.forgotten_sequence.is_some_and(|last| (self.first_sequence..=last).contains(&sequence))
+            || self.messages.binary_search_by_key(&sequence, |message| message.sequence).is_ok()
     }
 
     /// Returns the time after which no message of this or an earlier session can be delivered.
@@ -184,7 +189,9 @@ impl Claim {
         rival_mask: u64,
     ) {
         let is_outdated = |message: &SentMessage| message.expiry_ns + RETENTION_NS < now_ns;
-        while self.messages.pop_front_if(|message| is_outdated(message)).is_some() {}
+        while let Some(message) = self.messages.pop_front_if(|message| is_outdated(message)) {
+            self.forgotten_sequence = Some(message.sequence);
+        }
         self.predecessor.take_if(|claim| claim.messages.back().is_none_or(is_outdated));
         let mut message = SentMessage {
             sequence,

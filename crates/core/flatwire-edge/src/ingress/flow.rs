@@ -434,7 +434,8 @@ impl IngressFlow {
         let (network, grant) = (&*context.network, &*self.grant);
         let is_local = |route: &Route| route.ingress == context.relay;
         let lacks_key = |route: &Route| is_local(route) && !context.has_key(route.egress);
-        let is_usable = |route: &Route| context.is_route_up(grant.flow, route) && !lacks_key(route);
+        let is_usable =
+            |route: &Route| context.is_route_in_service(grant, route) && !lacks_key(route);
         let degraded = FlowHealth { state: FlowState::Degraded, ..FlowHealth::DOWN };
         let mut health = RouteHealth {
             version: grant.version,
@@ -469,7 +470,7 @@ impl IngressFlow {
                         || is_up && lacks_key(route));
                     health.local_route_counts[leg_index] += u8::from(is_usable(route));
                 } else {
-                    health.remote_route_counts[leg_index] += u8::from(is_up);
+                    health.remote_route_counts[leg_index] += u8::from(is_usable(route));
                 }
             }
         }

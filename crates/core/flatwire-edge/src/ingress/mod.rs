@@ -58,6 +58,8 @@ pub(crate) struct Ingress {
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
     /// The flows whose session a connection has released, and whose receipts still reach it.
     released_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
+    /// The time of each connection's `Attach`.
+    pub attach_times_ns: BTreeMap<ConnectionId, u64>,
     /// The ends of restart drains, of restrictions to one egress, and of the retention of removed flows.
     timeouts: BTreeSet<(u64, FlowId)>,
     scan: Scan,

@@ -132,6 +132,7 @@ impl Ingress {
 
     /// Keeps the claims on installed flows, so that their sessions can resume and older ones cannot.
     pub(crate) fn handle_disconnect(&mut self, client: Client) {
+        self.attach_times_ns.remove(&client.connection);
         let indices = [&mut self.connection_claims, &mut self.released_claims];
         let flows = indices.map(|index| index.remove(&client.connection));
         for flow in flows.into_iter().flatten().flatten() {
@@ -147,12 +148,37 @@ impl Ingress {
         client: Client,
         message: Message,
     ) {
-        let Message { flow, sequence, .. } = message;
-        if let Err(rejection) = self.accept_message(context, now_ns, client, message) {
-            context.counters.rejected_message_count += 1;
-            context
-                .send_event(client.connection, RelayEvent::Rejected { flow, sequence, rejection });
-        }
+        let Message { flow, sequence, origin_ns, .. } = message;
+        let Err(rejection) = self.accept_message(context, now_ns, client, message) else { return };
+        context.counters.rejected_message_count += 1;
+        // `Rejected` states that no copy has left. Without a receipt, `Accepted` ends as unconfirmed.
+        let event = match self.may_have_lost_record(context, client, flow, origin_ns) {
+            true => RelayEvent::Accepted { flow, sequence },
+            false => RelayEvent::Rejected { flow, sequence, rejection },
+        };
+        context.send_event(client.connection, event);
+    }
+
+    /// Returns whether an earlier connection may have brought a message from `origin_ns`, and a restart,
+    /// a fence or a close has since deleted what this relay knew of it.
+    fn may_have_lost_record(
+        &self,
+        context: &Context,
+        client: Client,
+        flow: FlowId,
+        origin_ns: u64,
+    ) -> bool {
+        let key = (flow, client.endpoint);
+        let has_record = || {
+            origin_ns >= context.boot_ns
+                && self.get_owned_flow(key).is_some()
+                && self
+                    .claims
+                    .get(&key)
+                    .is_some_and(|claim| claim.connection == Some(client.connection))
+        };
+        self.attach_times_ns.get(&client.connection).is_some_and(|&attach_ns| origin_ns < attach_ns)
+            && !has_record()
     }
 
     pub(crate) fn handle_receipts(
@@ -201,7 +227,7 @@ impl Ingress {
         if claim.last_sequence >= Some(sequence) {
             let repeat_answer = || context.send_event(client.connection, accepted);
             return claim
-                .was_accepted(sequence)
+                .may_have_accepted(sequence)
                 .then(repeat_answer)
                 .ok_or(Rejection::OutOfSequence);
         }

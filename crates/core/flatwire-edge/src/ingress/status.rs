@@ -1,12 +1,13 @@
 //! The methods of [`Ingress`] that keep the flows' states current and report them to senders.
 
 use flatwire_flow::api::{IngressStatus, RelayEvent};
-use flatwire_model::{FlowId, FlowState, NS_PER_MS};
+use flatwire_model::{FlowId, FlowState, NS_PER_MS, Route, assess_flow};
 
 use super::claim::Claim;
 use super::egress_leases::{find_lease_peer, get_boot_restriction_end_ns};
 use super::{ClaimKey, Ingress};
-use crate::context::{Context, MAX_STEP_ITEM_COUNT};
+use crate::context::{Client, Context, MAX_STEP_ITEM_COUNT};
+use crate::home_comparison::HomeComparison;
 use crate::{EdgeOutput, EdgeStatus};
 
 /// The interval at which keys are requested again while one is missing.
@@ -58,11 +59,27 @@ impl Ingress {
         self.scan.key_retry_ns.get_or_insert(now_ns + KEY_RETRY_INTERVAL_NS);
     }
 
-    pub(crate) fn count_flows(&self, status: &mut EdgeStatus) {
+    pub(crate) fn count_flows(
+        &self,
+        context: &Context,
+        homes: &HomeComparison,
+        status: &mut EdgeStatus,
+    ) {
         for flow in self.flows.values().filter(|flow| flow.is_open()) {
             status.ingress_flow_count += 1;
-            status.degraded_flow_count += usize::from(flow.state == FlowState::Degraded);
-            status.down_flow_count += usize::from(flow.state == FlowState::Down);
+            let (grant, endpoint) = (&*flow.grant, flow.claim_key.1);
+            let connection = self.claims.get(&flow.claim_key).and_then(|claim| claim.connection);
+            let state = match connection.map(|connection| Client { connection, endpoint }) {
+                Some(client) if homes.is_sole_sender(client) => {
+                    let is_up = |route: &Route| {
+                        route.ingress == context.relay && context.is_route_in_service(grant, route)
+                    };
+                    assess_flow(&context.network, grant, is_up).state
+                }
+                _ => flow.state,
+            };
+            status.degraded_flow_count += usize::from(state == FlowState::Degraded);
+            status.down_flow_count += usize::from(state == FlowState::Down);
         }
     }
 

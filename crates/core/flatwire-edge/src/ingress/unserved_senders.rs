@@ -10,7 +10,7 @@ use flatwire_model::{EndpointId, FlowId, Grant, Protection, RelayId, Route};
 use super::Ingress;
 use super::flow::IngressFlow;
 use crate::ConnectionId;
-use crate::context::{Client, Context};
+use crate::context::{Client, Context, MAX_STEP_ITEM_COUNT};
 use crate::move_candidates::MoveCandidates;
 use crate::peer::PeerMessage;
 
@@ -29,8 +29,9 @@ pub(crate) struct UnservedSenders {
 impl UnservedSenders {
     pub(super) fn update_flow(&mut self, context: &Context, now_ns: u64, flow: &IngressFlow) {
         let (id, source) = flow.claim_key;
-        let is_usable =
-            |route: &Route| route.ingress == context.relay && context.is_route_up(id, route);
+        let is_usable = |route: &Route| {
+            route.ingress == context.relay && context.is_route_in_service(&flow.grant, route)
+        };
         if flow.is_open()
             && context.find_other_home(source).is_some()
             && flow.grant.legs.iter().any(|leg| !leg.routes.iter().any(is_usable))
@@ -78,6 +79,27 @@ impl Ingress {
         let mut presences =
             [flow].into_iter().chain(named_flows).map(|flow| self.get_claim_presence(now_ns, flow));
         presences.find(|presence| *presence != Presence::Absent).unwrap_or(Presence::Absent)
+    }
+
+    /// Returns an open flow that `connection` has claimed, if its pings arrive.
+    pub(crate) fn find_live_sender_flow(
+        &self,
+        now_ns: u64,
+        connection: ConnectionId,
+    ) -> Option<FlowId> {
+        let mut flows = self.iter_claimed_flows(connection).take(MAX_STEP_ITEM_COUNT);
+        flows.find(|&flow| self.is_open(flow)).filter(|_| self.is_live_sender(now_ns, connection))
+    }
+
+    pub(crate) fn iter_claimed_flows(
+        &self,
+        connection: ConnectionId,
+    ) -> impl Iterator<Item = FlowId> {
+        self.connection_claims.get(&connection).into_iter().flatten().copied()
+    }
+
+    pub(crate) fn is_open(&self, flow: FlowId) -> bool {
+        self.flows.get(&flow).is_some_and(|flow| flow.is_open())
     }
 
     fn get_claim_presence(&self, now_ns: u64, flow: FlowId) -> Presence {

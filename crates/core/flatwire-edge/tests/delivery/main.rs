@@ -2,6 +2,7 @@
 //! and the links are scripted.
 
 mod bulk;
+mod client_homes;
 mod clients;
 mod clock_pause;
 mod copies;

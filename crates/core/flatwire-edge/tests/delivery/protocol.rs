@@ -1,6 +1,7 @@
 //! Input that the client library and a correct transit relay never produce.
 
-use flatwire_control::messages::Operation;
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::{Instruction, Operation};
 use flatwire_edge::ConnectionId;
 use flatwire_flow::api::*;
 use flatwire_model::{AgeExcess, FlowChange, FlowPut, NS_PER_MS};
@@ -204,6 +205,36 @@ fn sessions_with_consecutive_numbers_are_delivered_also_through_a_restarted_ingr
             }
         }
         assert_eq!(harness.get_payloads(RECEIVER).len(), 10);
+    }
+}
+
+#[test]
+fn repeated_send_of_a_delivered_message_is_never_rejected() {
+    for fault in ["later message", "restart", "close"] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        let get_relay_ns = |harness: &Harness| harness.now_ns + harness.relays[0].offset_ns;
+        let send_messages = |harness: &mut Harness, origins_ns: &[u64]| {
+            let requests = build_requests(1, origins_ns.iter().copied());
+            let mut events = exchange_requests(harness, "source", requests).into_iter();
+            events.find(|event| {
+                matches!(event, RelayEvent::Accepted { .. } | RelayEvent::Rejected { .. })
+            })
+        };
+        let (sent_ns, origin_ns) = (harness.now_ns, get_relay_ns(&harness));
+        let answer = send_messages(&mut harness, &[origin_ns]);
+        harness.run_ms(1_500);
+        assert_eq!(harness.get_payloads(RECEIVER), ["raw"]);
+        match fault {
+            "restart" => harness.restart_relay(0),
+            "close" => harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(FLOW))),
+            _ => {
+                let origins_ns = [origin_ns, get_relay_ns(&harness)];
+                send_messages(&mut harness, &origins_ns);
+            }
+        }
+        harness.run_ms(1_500);
+        let origin_ns = sent_ns + harness.relays[0].offset_ns;
+        assert_eq!(send_messages(&mut harness, &[origin_ns]), answer, "fault = {fault}");
     }
 }
 

@@ -553,6 +553,12 @@ fn open_completes_only_after_the_fence_and_the_last_trip_at_a_home_that_falls_si
 #[test]
 fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
     let mut harness = Harness::start(build_dual_homed_grant());
+    // In a later version, the comparison of the homes' clients keeps a timer running.
+    let mut network = build_network();
+    network.cluster_version = flatwire_model::ClusterVersion::V3;
+    for relay in &mut harness.relays {
+        relay.edge.handle_network(harness.now_ns + relay.offset_ns, network.clone().into());
+    }
     harness.has_wall_clock = true;
     harness.disconnect(SENDER, 1);
     harness.peer_delays_ms[1][0] = None;

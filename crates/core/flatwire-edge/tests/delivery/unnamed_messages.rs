@@ -110,6 +110,13 @@ fn run_without_second_homes() -> (Harness, usize) {
 }
 
 #[test]
+#[should_panic(expected = "known issue K2")]
+fn restarted_receiver_is_served_while_one_home_of_each_endpoint_is_down() {
+    let (harness, sender) = run_without_second_homes();
+    assert_eq!(harness.get_outcomes(sender), [Confirmed; 20], "known issue K2");
+}
+
+#[test]
 fn home_that_cannot_agree_with_the_other_rejects_the_trips_of_an_unconfirmed_receiver() {
     let (harness, sender) = run_without_second_homes();
     assert_eq!(harness.get_outcomes(sender), [Confirmed; 10]);

@@ -1,11 +1,10 @@
 //! The opens and moves that give a flow a route between the only homes that its clients reach.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use flatwire_admission::{ClientHomes, SoleHome, validate_spec};
-use flatwire_control::messages::{ClientKey, OperationResult, Presence, SoleHomes};
-use flatwire_model::{FlowId, Grant, NS_PER_MS, Protection, RelayId};
+use flatwire_control::messages::{ClientKey, OperationResult, Presence};
+use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
 
 use super::search::QueuedOpen;
 use super::{Context, Leader, Requester};
@@ -33,21 +32,14 @@ impl HomeReports {
         self.homes.insert(client, (home, now_ns + REPORT_LIFETIME_NS));
     }
 
-    pub(crate) fn list_sole_homes(&self, now_ns: u64) -> SoleHomes {
-        self.find_sole_homes(now_ns, self.homes.keys().copied())
+    /// Returns false if every report has expired.
+    pub(super) fn has_report(&self, now_ns: u64) -> bool {
+        !self.homes.is_empty() && now_ns < self.next_pruning_ns + REPORT_LIFETIME_NS
     }
 
-    /// Returns only those that concern `grants`.
-    pub(super) fn select_sole_homes(&self, now_ns: u64, grants: &[Arc<Grant>]) -> SoleHomes {
-        self.find_sole_homes(now_ns, grants.iter().flat_map(|grant| SoleHomes::iter_clients(grant)))
-    }
-
-    fn find_sole_homes(&self, now_ns: u64, clients: impl Iterator<Item = ClientKey>) -> SoleHomes {
-        let homes = clients.filter_map(|client| {
-            let &(home, expiry_ns) = self.homes.get(&client)?;
-            (expiry_ns > now_ns).then_some((client, home))
-        });
-        SoleHomes(homes.collect())
+    pub(super) fn find_sole_home(&self, now_ns: u64, client: ClientKey) -> Option<RelayId> {
+        let &(home, expiry_ns) = self.homes.get(&client)?;
+        (expiry_ns > now_ns).then_some(home)
     }
 }
 

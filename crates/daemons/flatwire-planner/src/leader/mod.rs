@@ -4,6 +4,7 @@
 mod backlog;
 mod circuits;
 mod claims;
+mod client_reports;
 mod contention;
 mod early_installation;
 mod home_moves;
@@ -38,6 +39,8 @@ use flatwire_control::messages::{
 };
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
+pub(crate) use client_reports::ClientReports;
+use client_reports::UnservedFlowCounter;
 use contention::Contention;
 use home_moves::{HomeReports, UnplacedOpens};
 use installer::Installer;
@@ -72,6 +75,7 @@ pub(crate) struct Context<'a> {
     /// The time at which `outages` last changed.
     pub outage_change_ns: u64,
     pub route_cache: &'a RouteCache,
+    pub client_reports: &'a ClientReports,
 }
 
 impl Context<'_> {
@@ -138,7 +142,8 @@ pub(crate) struct Leader {
     conflicting_opens: BTreeMap<FlowId, Vec<PutRequest>>,
     contention: Contention,
     unplaced_opens: UnplacedOpens,
-    pub home_reports: HomeReports,
+    home_reports: HomeReports,
+    unserved_flows: UnservedFlowCounter,
     sequencer: Sequencer,
     repairs: RepairQueue,
     predecessors: Predecessors,
@@ -167,6 +172,7 @@ impl Leader {
             contention: Contention::default(),
             unplaced_opens: UnplacedOpens::default(),
             home_reports: HomeReports::default(),
+            unserved_flows: UnservedFlowCounter::default(),
             sequencer: Sequencer::new(context, first_flow),
             repairs: RepairQueue::new(context),
             predecessors: Predecessors::default(),
@@ -219,7 +225,7 @@ impl Leader {
     }
 
     pub(crate) fn count_degraded_flows(&self) -> usize {
-        self.repairs.count_impaired_flows()
+        self.repairs.count_impaired_flows() + self.unserved_flows.flow_count
     }
 
     /// Processes the effects of one of this leader's batches.

@@ -382,7 +382,7 @@ impl Leader {
         for grant in &grants {
             self.outbox.inherited_flows.remove(&grant.flow);
         }
-        let sole_homes = self.home_reports.select_sole_homes(context.now_ns, &grants);
+        let sole_homes = self.select_sole_homes(context, grants.iter().map(Arc::as_ref));
         let result = OperationResult::Listed { grants, has_more, sole_homes };
         self.outbox.queue_result(requester, result, None);
     }

@@ -37,7 +37,7 @@ use crate::boot::{BootGate, Watermark};
 use crate::clock::Clock;
 use crate::epoch::FirstFlow;
 use crate::executor::Executor;
-use crate::leader::{Context, PageRequest, Requester, RouteCache, Submission};
+use crate::leader::{ClientReports, Context, PageRequest, Requester, RouteCache, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
 use crate::raft::{FailureHint, HintKind, LeaderId, LogId, Reachability, Replica, SharedReplica};
@@ -83,6 +83,7 @@ pub(crate) struct Service {
     network: Arc<Network>,
     link_state: LinkState,
     route_cache: RouteCache,
+    client_reports: Arc<ClientReports>,
     status: PlannerStatus,
     tenure: Option<Tenure>,
     /// That of the latest tenure.
@@ -99,6 +100,7 @@ impl Service {
             network: Arc::default(),
             link_state: LinkState::default(),
             route_cache: RouteCache::default(),
+            client_reports: Arc::default(),
             status: PlannerStatus::default(),
             tenure: None,
             last_leader_id: None,
@@ -179,6 +181,7 @@ impl Service {
             route_cache.insert_batch(replica.state.get_links(), &outages, applied);
         }
         let version_keys = self.resources.rpc.version_keys.clone();
+        let client_reports = self.client_reports.clone();
         let context = Context {
             now_ns,
             unix_time_ms: self.resources.clock.read_unix_time_ms(),
@@ -188,6 +191,7 @@ impl Service {
             outages: &outages,
             outage_change_ns: self.link_state.change_ns,
             route_cache: &route_cache,
+            client_reports: &client_reports,
         };
         if let Some(tenure) = &mut self.tenure {
             tenure.first_index_after_boot = replica.first_index_after_boot;
@@ -301,6 +305,10 @@ impl Service {
             PlannerRequest::Stopped { planner, final_watermark } => {
                 self.report_disconnect(relay, planner, Watermark::decode_floor(&final_watermark))
             }
+            PlannerRequest::ReportClients { boot_id, sequence, differences } => Arc::make_mut(
+                &mut self.client_reports,
+            )
+            .handle_report(relay, boot_id, sequence, differences),
             request => return Some((relay, handle, request)),
         };
         self.resources.rpc.send_reply(handle, encode(&reply));
@@ -344,7 +352,7 @@ impl Service {
     ) -> Option<PlannerReply> {
         if let PlannerRequest::Operator(body) = &request {
             return match decode(body) {
-                Some(request) => self.serve_operator(context.state, handle, request),
+                Some(request) => self.serve_operator(context, handle, request),
                 None => Some(operator::refuse_unknown_request()),
             };
         }
@@ -388,7 +396,8 @@ impl Service {
     }
 
     fn publish_status(&mut self, context: &Context) {
-        if let Some(leader) = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref()) {
+        if let Some(leader) = self.tenure.as_mut().and_then(|tenure| tenure.leader.as_mut()) {
+            leader.count_unserved_flows(context);
             self.status.leader = Some(self.resources.id);
             self.status.degraded_flow_count = leader.count_degraded_flows() as u64;
         }

@@ -1,36 +1,40 @@
 //! Serves the console's read-only queries.
 
-use flatwire_admission::Outages;
-use flatwire_control::messages::SoleHomes;
 use flatwire_control::monitor::{
-    Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
+    Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MAX_SCANNED_FLOW_COUNT,
+    MonitorReply, MonitorRequest,
 };
 use flatwire_model::NodeId;
 
 use super::Resources;
-use crate::ledger::{FlowPhase, FlowRecord, LedgerState};
+use crate::leader::{Context, Leader};
+use crate::ledger::{FlowPhase, FlowRecord};
 
 pub(super) fn answer_monitor_request(
-    state: &LedgerState,
+    context: &Context,
     resources: &Resources,
-    outages: &Outages,
-    sole_homes: SoleHomes,
+    leader: &Leader,
     request: &MonitorRequest,
 ) -> MonitorReply {
+    let Context { state, outages, .. } = context;
     let is_active = |record: &&FlowRecord| record.phase == FlowPhase::Active;
     let network = state.get_network();
     let down_links = outages.directions.iter().map(|direction| direction.to_link());
     let observer = network.get_host_relay(NodeId::Planner(resources.id));
     let mut connectivity = Connectivity::new(network, observer, down_links.collect());
-    connectivity.sole_homes = sole_homes;
     match request {
         MonitorRequest::ScanFlows(scan) => {
-            let records = state.iter_flows_after(scan.cursor).filter(is_active);
-            let grants = records.map(|record| &*record.grant);
-            MonitorReply::Flows(scan.scan_grants(network, grants, &connectivity).into())
+            let iter_grants = || {
+                state.iter_flows_after(scan.cursor).filter(is_active).map(|record| &*record.grant)
+            };
+            connectivity.sole_homes =
+                leader.select_sole_homes(context, iter_grants().take(MAX_SCANNED_FLOW_COUNT));
+            MonitorReply::Flows(scan.scan_grants(network, iter_grants(), &connectivity).into())
         }
         MonitorRequest::GetFlow(flow) => {
             let record = state.get_flow(*flow).filter(is_active);
+            connectivity.sole_homes =
+                leader.select_sole_homes(context, record.map(|record| &*record.grant));
             MonitorReply::Flow(
                 record.map(|record| FlowDetail::new(network, &record.grant, &connectivity)),
             )

@@ -16,6 +16,7 @@ use super::network_update::{
     describe_network, list_closed_flows,
 };
 use super::tenure::Tenure;
+use crate::leader::Context;
 use crate::ledger::{Command, LedgerState};
 use crate::raft::{Types, Vote, confirm_leadership};
 
@@ -32,11 +33,11 @@ impl Service {
     /// Returns the reply to `request`, unless it follows a commit or a majority's confirmation.
     pub(super) fn serve_operator(
         &mut self,
-        state: &LedgerState,
+        context: &Context,
         handle: ReplyHandle,
         request: OperatorRequest,
     ) -> Option<PlannerReply> {
-        let outages = &self.link_state.outages;
+        let (state, outages) = (context.state, &self.link_state.outages);
         let commands = match request {
             OperatorRequest::GetNetwork => return Some(describe_network(state).into()),
             OperatorRequest::GetRelease => {
@@ -59,16 +60,11 @@ impl Service {
                 return self.send_read_reply(handle, async move { survey.list_flows(&rpc).await });
             }
             OperatorRequest::Monitor(request) => {
-                let leader = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref());
-                let now_ns = self.resources.clock.read_ns();
-                let homes = leader.map(|leader| leader.home_reports.list_sole_homes(now_ns));
-                let reply = answer_monitor_request(
-                    state,
-                    &self.resources,
-                    outages,
-                    homes.unwrap_or_default(),
-                    &request,
-                );
+                let Some(leader) = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref())
+                else {
+                    return Some(PlannerReply::Unavailable);
+                };
+                let reply = answer_monitor_request(context, &self.resources, leader, &request);
                 Err(OperatorReply::Monitor(reply))
             }
             OperatorRequest::CompleteNetwork { version } => {

@@ -6,6 +6,7 @@ mod circuit_rule;
 mod circuits;
 mod claims;
 mod client_homes;
+mod client_reports;
 mod damage;
 mod disk;
 mod endpoint;

@@ -5,7 +5,7 @@ mod topology;
 
 use std::sync::Arc;
 
-use flatwire_control::messages::{Instruction, Operation, OperationResult};
+use flatwire_control::messages::{ClientDifferences, Instruction, Operation, OperationResult};
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::{ConnectionId, Edge, describe_grant};
 use flatwire_flow::api::{ClientRequest, Priority, Rejection, RelayEvent, SessionKind};
@@ -42,6 +42,8 @@ pub(crate) struct Relay {
     pub edge: Edge,
     pub offset_ns: u64,
     pub resume_ns: u64,
+    /// The latest report for the planners.
+    pub differences: Arc<ClientDifferences>,
     inbox: Vec<(u64, RelayInput)>,
 }
 
@@ -402,7 +404,7 @@ impl Harness {
         let offset_ns = self.rng.random_range(0..1_000 * NS_PER_S);
         let edge =
             Edge::new(self.now_ns + offset_ns, RelayId::from_index(index), self.network.clone());
-        Relay { edge, offset_ns, resume_ns: 0, inbox: Vec::new() }
+        Relay { edge, offset_ns, resume_ns: 0, differences: Arc::default(), inbox: Vec::new() }
     }
 
     fn reconnect_clients(&mut self, relay: usize) {

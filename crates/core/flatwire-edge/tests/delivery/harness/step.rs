@@ -170,6 +170,9 @@ impl Harness {
                     self.queue_input(peer.to_index(), delay_ms, RelayInput::Control(input));
                 }
             }
+            EdgeOutput::ClientDifferences(differences) => {
+                self.relays[index].differences = differences
+            }
             EdgeOutput::MissingKey { .. }
             | EdgeOutput::UnreportedReceipt(_)
             | EdgeOutput::CircuitRoutes { .. } => {}

@@ -84,6 +84,7 @@ fn plan_for_report(state: &LedgerState, relay: RelayId, grants: &[Arc<Grant>]) -
     let version_keys =
         &crate::raft::VersionKeys::new(Default::default(), state.get_network(), private_key);
     let context = Context {
+        client_reports: &Default::default(),
         route_cache: &Default::default(),
         version_keys,
         now_ns: 0,

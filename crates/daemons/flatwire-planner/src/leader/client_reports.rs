@@ -1,0 +1,167 @@
+//! The clients that reach only one home, for the states of flows that the leader reports.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use flatwire_control::messages::{ClientDifferences, ClientKey, PlannerReply, SoleHomes};
+use flatwire_model::{
+    EndpointId, FlowId, FlowState, Grant, NS_PER_MS, RelayId, Route, assess_flow, iter_home_relays,
+};
+
+use super::{Context, Leader};
+use crate::ledger::FlowPhase;
+
+/// Most flows that one step of [`UnservedFlowCounter`] examines.
+const MAX_STEP_FLOW_COUNT: usize = 2_048;
+const STEP_INTERVAL_NS: u64 = 40 * NS_PER_MS;
+const PASS_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+
+#[derive(Clone)]
+struct RelayReport {
+    boot_id: u64,
+    sequence: u64,
+    missing_receivers: Vec<EndpointId>,
+    sole_sender_flows: Vec<Range<u64>>,
+}
+
+/// Each relay's latest report. Followers keep them too.
+#[derive(Clone, Default)]
+pub(crate) struct ClientReports(BTreeMap<RelayId, RelayReport>);
+
+impl ClientReports {
+    /// Serves `PlannerRequest::ReportClients`.
+    pub(crate) fn handle_report(
+        &mut self,
+        relay: RelayId,
+        boot_id: u64,
+        sequence: u64,
+        differences: Option<Arc<ClientDifferences>>,
+    ) -> PlannerReply {
+        let is_known = |known: &RelayReport| known.boot_id == boot_id && known.sequence >= sequence;
+        if !self.0.get(&relay).is_some_and(is_known) {
+            let Some(differences) = differences else { return PlannerReply::Unavailable };
+            let missing_receivers = differences.missing_receivers.clone();
+            let sole_sender_flows = differences.iter_sole_sender_flows().collect();
+            self.0.insert(
+                relay,
+                RelayReport { boot_id, sequence, missing_receivers, sole_sender_flows },
+            );
+        }
+        PlannerReply::Accepted
+    }
+
+    fn is_empty(&self) -> bool {
+        let mut reports = self.0.values();
+        reports.all(|report| {
+            report.missing_receivers.is_empty() && report.sole_sender_flows.is_empty()
+        })
+    }
+
+    /// Returns the only home of `client` of `grant`. A relay's report ends with its boot, and does not count
+    /// while the relay is out of service.
+    fn find_sole_home(
+        &self,
+        context: &Context,
+        grant: &Grant,
+        client: ClientKey,
+    ) -> Option<RelayId> {
+        let endpoint = match client {
+            ClientKey::Receiver(endpoint) => endpoint,
+            ClientKey::Sender(_) => grant.spec.source,
+        };
+        let iter_homes = || iter_home_relays(context.state.get_network(), endpoint);
+        let is_listed = |report: &RelayReport| match client {
+            ClientKey::Receiver(_) => report.missing_receivers.binary_search(&endpoint).is_ok(),
+            ClientKey::Sender(FlowId(id)) => {
+                let runs = &report.sole_sender_flows;
+                runs.get(runs.partition_point(|run| run.end <= id))
+                    .is_some_and(|run| run.start <= id)
+            }
+        };
+        let reporter = iter_homes().find(|home| {
+            self.0.get(home).is_some_and(|report| {
+                is_listed(report)
+                    && context.state.find_incarnation(*home, report.boot_id).is_some()
+                    && !context.outages.relays.contains(home)
+            })
+        })?;
+        match client {
+            ClientKey::Receiver(_) => iter_homes().find(|&home| home != reporter),
+            ClientKey::Sender(_) => Some(reporter),
+        }
+    }
+}
+
+/// Counts, in steps, the flows that are degraded or down only because a client lacks a home.
+#[derive(Default)]
+pub(super) struct UnservedFlowCounter {
+    /// The result of the latest complete pass.
+    pub flow_count: usize,
+    /// The last flow that the pass in progress has examined, and its count so far.
+    cursor: Option<FlowId>,
+    partial_count: usize,
+    next_step_ns: u64,
+}
+
+impl Leader {
+    /// Returns the only homes of the clients of `grants`.
+    pub(crate) fn select_sole_homes<'a>(
+        &self,
+        context: &Context,
+        grants: impl IntoIterator<Item = &'a Grant>,
+    ) -> SoleHomes {
+        let mut homes = SoleHomes::default();
+        for grant in grants {
+            for client in SoleHomes::iter_clients(grant) {
+                let home = (context.client_reports.find_sole_home(context, grant, client))
+                    .or_else(|| self.home_reports.find_sole_home(context.now_ns, client));
+                homes.0.extend(home.map(|home| (client, home)));
+            }
+        }
+        homes
+    }
+
+    /// Takes a step of the count of [`UnservedFlowCounter`], if one is due.
+    pub(crate) fn count_unserved_flows(&mut self, context: &Context) {
+        let UnservedFlowCounter { flow_count, cursor, mut partial_count, next_step_ns } =
+            self.unserved_flows;
+        if context.now_ns < next_step_ns {
+            return;
+        }
+        let has_report =
+            !context.client_reports.is_empty() || self.home_reports.has_report(context.now_ns);
+        let mut records = context.state.iter_flows_after(cursor).take_while(|_| has_report);
+        let mut last_flow = None;
+        for record in records.by_ref().take(MAX_STEP_FLOW_COUNT) {
+            let (network, grant) = (context.state.get_network(), &*record.grant);
+            let homes = self.select_sole_homes(context, [grant]);
+            let is_protected = |homes: &SoleHomes| {
+                let is_up = |route: &Route| {
+                    context.is_in_service(route) && homes.is_route_served(grant, route)
+                };
+                assess_flow(network, grant, is_up).state == FlowState::Protected
+            };
+            partial_count += usize::from(
+                record.phase == FlowPhase::Active
+                    && !homes.0.is_empty()
+                    && !is_protected(&homes)
+                    && is_protected(&SoleHomes::default()),
+            );
+            last_flow = Some(grant.flow);
+        }
+        self.unserved_flows = match records.next() {
+            Some(_) => UnservedFlowCounter {
+                flow_count,
+                cursor: last_flow,
+                partial_count,
+                next_step_ns: context.now_ns + STEP_INTERVAL_NS,
+            },
+            None => UnservedFlowCounter {
+                flow_count: if has_report { partial_count } else { 0 },
+                next_step_ns: context.now_ns + PASS_INTERVAL_NS,
+                ..Default::default()
+            },
+        };
+    }
+}
