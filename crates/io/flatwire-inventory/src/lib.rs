@@ -10,6 +10,7 @@ mod quoting;
 mod schedule_file;
 mod shared_risk;
 pub mod table;
+pub mod table_editor;
 pub mod time;
 mod workload;
 

@@ -43,7 +43,7 @@ fn find_row_line(text: &str, offset: usize) -> u64 {
     find_line(text, text.len() - text[offset..].trim_start_matches(['\r', '\n']).len())
 }
 
-fn get_offset(record: &StringRecord) -> usize {
+pub(crate) fn get_offset(record: &StringRecord) -> usize {
     record.position().map_or(0, |position| position.byte() as usize)
 }
 
@@ -89,6 +89,10 @@ impl Row<'_> {
         self.create_error(format!(
             "the header lacks column {absent} but has {similar}; rename that, or add an empty {absent}"
         ))
+    }
+
+    pub(crate) fn get_offset(&self) -> usize {
+        get_offset(self.record)
     }
 
     pub(crate) fn is_above_header(&self) -> bool {
@@ -181,7 +185,7 @@ impl Row<'_> {
     }
 }
 
-fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord> {
+pub(crate) fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord> {
     let mut builder = csv::ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true);
     let records = builder.from_reader(text.as_bytes()).into_records();
@@ -189,7 +193,10 @@ fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord>
 }
 
 /// Finds the first row that has the most `required_columns`, as (delimiter, row index, fields).
-fn find_header(text: &str, required_columns: &[&str]) -> Option<(u8, usize, StringRecord)> {
+pub(crate) fn find_header(
+    text: &str,
+    required_columns: &[&str],
+) -> Option<(u8, usize, StringRecord)> {
     let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
         let records = iter_records(text, delimiter).take(MAX_HEADER_ROW_COUNT);
         records.enumerate().map(move |(index, record)| (delimiter, index, record))

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use flatwire_inventory::FileError;
 use flatwire_text::find_line;
 use quick_xml::events::{BytesStart, Event};
-use quick_xml::{Reader, XmlVersion};
+use quick_xml::name::ResolveResult;
+use quick_xml::{NsReader, XmlVersion};
 
+const SCL_NAMESPACE: &str = "http://www.iec.ch/61850/2003/SCL";
 /// SCL nests about 10 elements deep.
 const MAX_DEPTH: usize = 256;
 
@@ -38,15 +40,15 @@ impl Attributes {
 }
 
 /// A `GSEControl` of type GOOSE.
+#[derive(Default)]
 pub(super) struct ControlBlock {
-    /// Its `gocbRef`.
-    pub reference: String,
-    pub data_set: String,
-    pub location: Location,
+    /// Each `gocbRef` that a file gives it, of which there is at least one.
+    pub references: BTreeMap<String, Location>,
+    pub data_sets: BTreeSet<String>,
 }
 
 /// The texts of a `GSE` element.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct BlockAddress {
     pub mac_address: String,
     pub app_id: String,
@@ -57,6 +59,8 @@ pub(super) struct BlockAddress {
 /// The content of several files, which may describe the same IEDs.
 #[derive(Default)]
 pub(super) struct Substations {
+    /// The names of the `IED` elements.
+    pub ieds: BTreeSet<String>,
     pub blocks: BTreeMap<BlockKey, ControlBlock>,
     /// The control blocks for reports and sampled values.
     pub other_blocks: BTreeSet<BlockKey>,
@@ -79,26 +83,30 @@ struct Element {
 }
 
 impl Substations {
-    /// Adds the file `text`. `path` appears only in messages. Namespaces are not resolved, since
-    /// vendors' tools leave prefixes undeclared: an element is SCL if it has the prefix of the root.
+    /// Adds the file `text`. `path` appears only in messages. An element is SCL if it has
+    /// SCL's namespace or the root's. Vendors' tools leave prefixes undeclared, and then the prefix is compared.
     pub(super) fn add_document(&mut self, path: &Path, text: &str) -> Result<(), FileError> {
-        let (mut reader, shared_path) = (Reader::from_str(text), Arc::<Path>::from(path));
+        let (mut reader, shared_path) = (NsReader::from_str(text), Arc::<Path>::from(path));
         reader.config_mut().expand_empty_elements = true;
         let create_error = |offset: u64, cause: &dyn std::fmt::Display| {
             FileError::at_line(path, find_line(text, offset as usize), cause)
         };
-        let (mut stack, mut root_prefix) = (Vec::<Element>::new(), None);
+        let (mut stack, mut root_namespace) = (Vec::<Element>::new(), None);
         let (mut line, mut line_offset) = (1, 0);
         loop {
             let offset = reader.buffer_position();
             let event = reader.read_event();
             match event.map_err(|error| create_error(reader.error_position(), &error))? {
                 Event::Start(start) => {
-                    let (name, prefix) = start.name().decompose();
-                    let (name, prefix) =
-                        (name.as_ref(), prefix.map(|prefix| prefix.as_ref().to_owned()));
+                    let (namespace, name) = reader.resolver().resolve_element(start.name());
+                    let name = name.as_ref();
+                    let namespace = match namespace {
+                        ResolveResult::Bound(uri) => uri.as_ref().to_owned(),
+                        ResolveResult::Unknown(prefix) => prefix,
+                        ResolveResult::Unbound => SCL_NAMESPACE.to_owned(),
+                    };
                     if stack.is_empty()
-                        && (name != "SCL" || root_prefix.replace(prefix.clone()).is_some())
+                        && (name != "SCL" || root_namespace.replace(namespace.clone()).is_some())
                     {
                         return Err(create_error(
                             offset,
@@ -109,7 +117,7 @@ impl Substations {
                         let cause = format!("the elements exceed the limit of {MAX_DEPTH} levels");
                         return Err(create_error(offset, &cause));
                     }
-                    if Some(prefix) != root_prefix
+                    if namespace != SCL_NAMESPACE && Some(namespace) != root_namespace
                         || ["Private", "DataTypeTemplates", "DOI"].contains(&name)
                     {
                         let result = reader.read_to_end(start.name());
@@ -142,7 +150,7 @@ impl Substations {
                         self.add_element(element, &mut stack);
                     }
                 }
-                Event::Eof if root_prefix.is_none() => {
+                Event::Eof if root_namespace.is_none() => {
                     return Err(create_error(0, &"the file has no SCL element"));
                 }
                 Event::Eof => {
@@ -188,18 +196,22 @@ impl Substations {
                     [get_attribute("ConnectedAP", "iedName"), get_own("ldInst"), get_own("cbName")];
                 self.addresses.entry(key).or_default().push((address, location));
             }
-            ("GSEControl", "LN0") if ["", "GOOSE"].contains(&attributes.get_text("type")) => {
+            ("GSEControl", "LN0")
+                if ["", "GOOSE"].contains(&&*attributes.get_text("type").to_uppercase()) =>
+            {
                 let key = create_key(get_own("name"));
                 let device_name =
                     Some(get_attribute("LDevice", "ldName")).filter(|name| !name.is_empty());
                 let device_name = device_name.unwrap_or_else(|| key[..2].concat());
                 let reference = format!("{device_name}/LLN0$GO${}", key[2]);
-                self.blocks
-                    .insert(key, ControlBlock { reference, data_set: get_own("datSet"), location });
+                let block = self.blocks.entry(key).or_default();
+                block.references.entry(reference).or_insert(location);
+                block.data_sets.insert(get_own("datSet"));
             }
             ("GSEControl" | "ReportControl" | "SampledValueControl", _) => {
                 self.other_blocks.insert(create_key(get_own("name")));
             }
+            ("IED", "SCL") => _ = self.ieds.insert(get_own("name")),
             ("IEDName", "GSEControl") => {
                 let key = create_key(get_attribute("GSEControl", "name"));
                 self.listed_subscribers.push((key, text.trim().to_owned(), location));

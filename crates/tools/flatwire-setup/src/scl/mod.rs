@@ -4,7 +4,7 @@ mod document;
 mod subscriptions;
 mod table;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use flatwire_inventory::FileError;
@@ -26,6 +26,8 @@ pub struct ImportReport {
     pub service_count: usize,
     /// The rows of an earlier import that no file has any longer.
     pub removed_names: Vec<String>,
+    /// The service and the gateway of each destination that has no subscriber any longer.
+    pub removed_destinations: Vec<[String; 2]>,
     /// The subscriptions that may cross sites and have no service, each with its file, line and cause.
     pub unresolved: Vec<String>,
 }
@@ -41,9 +43,18 @@ pub fn import_scl(
         substations.add_document(path, &flatwire_text::read_text(path, MAX_FILE_BYTES)?)?;
     }
     let (services, unresolved) = subscriptions::resolve_subscriptions(&substations, &gateways);
-    let services_file = inventory_directory.join("services.csv");
-    let removed_names = table::update_table(&services_file, &services, unresolved.is_empty())?;
-    Ok(ImportReport { services_file, service_count: services.len(), removed_names, unresolved })
+    let mut undescribed_ieds =
+        Vec::from_iter(gateways.iter().filter(|(ied, _)| !substations.ieds.contains(*ied)));
+    undescribed_ieds.sort();
+    let undescribed_ieds = BTreeMap::from_iter(
+        undescribed_ieds.into_iter().map(|(ied, gateway)| (&**gateway, &**ied)),
+    );
+    table::update_table(
+        &inventory_directory.join("services.csv"),
+        &services,
+        unresolved,
+        &undescribed_ieds,
+    )
 }
 
 /// Returns the endpoint of the gateway at each IED's site.

@@ -11,6 +11,12 @@ pub(super) struct ImportedService {
     pub name: String,
     pub source: String,
     pub destinations: BTreeSet<String>,
+    /// The error is the message for a block that only a row of the operator's own can carry.
+    pub selection: Result<BlockSelection, String>,
+}
+
+/// What the files state about the frames of a control block.
+pub(super) struct BlockSelection {
     pub group: MacAddr6,
     pub app_id: u16,
     pub reference: String,
@@ -55,19 +61,21 @@ pub(super) fn resolve_subscriptions(
             resolver.resolve_input(subscriber, input, location);
         }
     }
-    let mut services = Vec::new();
-    for (key, destinations) in std::mem::take(&mut resolver.destinations) {
-        match create_service(substations, key, gateways[&key[0]].clone(), destinations) {
-            Ok(service) => services.push(service),
-            Err((location, cause)) => {
-                resolver.report_cause(location, format!("control block {} {cause}", key.join("/")))
-            }
+    let services = resolver.destinations.into_iter().map(|(key, destinations)| {
+        let selection = resolve_selection(substations, key).map_err(|(location, cause)| {
+            location.format_cause(format!("control block {} {cause}", key.join("/")))
+        });
+        ImportedService {
+            name: key.join("."),
+            source: gateways[&key[0]].clone(),
+            destinations,
+            selection,
         }
-    }
+    });
     let unresolved =
         BTreeSet::from_iter(resolver.unresolved.into_iter().map(|(cause, at)| (at, cause)));
     (
-        services,
+        services.collect(),
         unresolved.into_iter().map(|(location, cause)| location.format_cause(cause)).collect(),
     )
 }
@@ -103,7 +111,8 @@ impl<'a> Resolver<'a> {
         let device = Some(input.get_text("srcLDInst")).filter(|inst| !inst.is_empty());
         let key =
             [publisher, device.unwrap_or(input.get_text("ldInst")), block_name].map(str::to_owned);
-        let (substations, service_type) = (self.substations, input.get_text("serviceType"));
+        let (substations, service_type) =
+            (self.substations, input.get_text("serviceType").to_uppercase());
         let is_other_block =
             substations.other_blocks.contains(&key) && !substations.blocks.contains_key(&key);
         if service_type != "GOOSE" && (!service_type.is_empty() || is_other_block) {
@@ -165,31 +174,55 @@ fn list_blocks_with_data<'a>(
     let blocks = substations.blocks.range([publisher, "", ""].map(str::to_owned)..);
     let blocks =
         blocks.take_while(|([ied, ..], _)| ied == publisher).filter(|([ied, device, _], block)| {
-            let members =
-                substations.data_sets.get(&[ied, device, &block.data_set].map(String::clone));
-            members.is_some_and(|members| members.iter().any(is_member))
+            let keys = block.data_sets.iter().map(|name| [ied, device, name].map(String::clone));
+            keys.filter_map(|key| substations.data_sets.get(&key)).flatten().any(is_member)
         });
     blocks.map(|(key, _)| key).collect()
 }
 
-fn create_service<'a>(
+/// Combines what each file states about the block `key`. Values are compared, not their spelling.
+fn resolve_selection<'a>(
     substations: &'a Substations,
     key: &BlockKey,
-    source: String,
-    destinations: BTreeSet<String>,
-) -> Result<ImportedService, (&'a Location, String)> {
-    let (block, addresses) = (&substations.blocks[key], substations.addresses.get(key));
-    let Some(((address, location), others)) =
-        addresses.and_then(|addresses| addresses.split_first())
-    else {
-        return Err((&block.location, "has no GSE element in the Communication section".into()));
-    };
-    if let Some((_, location)) = others.iter().find(|(other, _)| other != address) {
-        return Err((location, "has two GSE elements that differ".into()));
+) -> Result<BlockSelection, (&'a Location, String)> {
+    let mut references = substations.blocks[key].references.iter();
+    let (reference, block_location) = references.next().expect("a block has a reference");
+    if let Some((other, location)) = references.next() {
+        return Err((
+            location,
+            format!("is named both {reference} and {other}; give each file the same ldName"),
+        ));
     }
+    let mut combined: Option<BlockSelection> = None;
+    for (address, location) in substations.addresses.get(key).into_iter().flatten() {
+        let mut selection = parse_address(address, reference).map_err(|cause| (location, cause))?;
+        if let Some(other) = combined {
+            let times = [
+                (&mut selection.min_time_ms, other.min_time_ms),
+                (&mut selection.max_time_ms, other.max_time_ms),
+            ];
+            let has_equal_times = times.into_iter().all(|(time_ms, other_ms)| {
+                other_ms.is_none_or(|other_ms| *time_ms.get_or_insert(other_ms) == other_ms)
+            });
+            if !has_equal_times
+                || (selection.group, selection.app_id) != (other.group, other.app_id)
+            {
+                return Err((location, "has two GSE elements that differ".into()));
+            }
+        }
+        combined = Some(selection);
+    }
+    combined
+        .ok_or_else(|| (block_location, "has no GSE element in the Communication section".into()))
+}
+
+fn parse_address(address: &BlockAddress, reference: &str) -> Result<BlockSelection, String> {
     let BlockAddress { mac_address, app_id, min_time_ms, max_time_ms } = address;
+    if mac_address.is_empty() {
+        return Err("has no MAC-Address; if it is routable, add a multicast row with its name, IED.LDEVICE.BLOCK".into());
+    }
     let create_error = |name: &str, text: &str, expected: &str| {
-        (location, format!("has {name} {text:?}, which is not {expected}"))
+        format!("has {name} {text:?}, which is not {expected}")
     };
     let parse_time = |name, text: &str| {
         let time_ms = text.parse().ok().filter(|time_ms| (0.001..=1e6).contains(time_ms));
@@ -197,15 +230,12 @@ fn create_service<'a>(
             .then_some(time_ms)
             .ok_or_else(|| create_error(name, text, "a positive number of milliseconds"))
     };
-    Ok(ImportedService {
-        name: key.join("."),
-        source,
-        destinations,
+    Ok(BlockSelection {
         group: (mac_address.parse().ok().filter(MacAddr6::is_multicast))
             .ok_or_else(|| create_error("MAC-Address", mac_address, "a multicast address"))?,
         app_id: u16::from_str_radix(app_id, 16)
             .map_err(|_| create_error("APPID", app_id, "a hexadecimal number of 4 digits"))?,
-        reference: block.reference.clone(),
+        reference: reference.to_owned(),
         min_time_ms: parse_time("MinTime", min_time_ms)?,
         max_time_ms: parse_time("MaxTime", max_time_ms)?,
     })

@@ -13,14 +13,13 @@ use flatwire_model::{
 use macaddr::MacAddr6;
 
 /// The columns that only some protocols use.
-const PROTOCOL_COLUMNS: [(&[&str], &[Protocol]); 5] = [
+const PROTOCOL_COLUMNS: [(&[&str], &[Protocol]); 4] = [
     (&["listen", "connect"], &[Protocol::Udp, Protocol::Tcp]),
     (
         &["group", "max_time_ms", "source_interface", "destination_interface"],
         &[Protocol::Goose, Protocol::Multicast],
     ),
     (&["app_id", "control_block"], &[Protocol::Goose]),
-    (&["publisher"], &[Protocol::Multicast]),
     (&["source_prefixes", "destination_prefixes"], &[Protocol::Ip]),
 ];
 const PROFILE_NAMES: &str =
@@ -131,6 +130,17 @@ fn parse_transport(row: &Row<'_>, protocol: Protocol) -> Result<Transport, FileE
     let mut unused_columns = unused_columns.flat_map(|(columns, _)| *columns);
     if let Some(column) = unused_columns.find(|column| row.get_optional_text(column).is_some()) {
         return Err(row.create_error(format!("{column} must be empty for protocol {protocol}")));
+    }
+    // Only a multicast row is filtered by its publisher. Any other may name its device there.
+    let is_address =
+        |text: &str| text.parse::<std::net::IpAddr>().is_ok() || text.parse::<MacAddr6>().is_ok();
+    if protocol != Protocol::Multicast
+        && row.get_columns().iter().any(|column| column == "publisher")
+        && row.get_optional_text("publisher").is_some_and(is_address)
+    {
+        return Err(row.create_error(format!(
+            "publisher must be empty for protocol {protocol}, which no address filters"
+        )));
     }
     let parse_address = |column| {
         parse_value(

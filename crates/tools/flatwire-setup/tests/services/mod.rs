@@ -164,3 +164,17 @@ fn rows_are_compared_with_every_default_that_their_gateway_can_have() {
     }
     assert_eq!(configure_pair(group, &format_udp("192.0.2.1:4713")), Ok(()));
 }
+
+#[test]
+fn publisher_column_may_name_the_device_of_a_goose_row() {
+    for (column, value, is_accepted) in [
+        ("publisher", "NORTH_P1", true),
+        ("publishers", "NORTH_P1", true),
+        ("publisher", "192.0.2.7", false),
+    ] {
+        let workspace = create_workspace();
+        let table = format!("{},{column}\n{},,,{value}\n", HEADER.trim_end(), TRIP.trim_end());
+        workspace.edit_table("services", |_| table);
+        assert_eq!(workspace.configure_network().is_ok(), is_accepted, "{column} {value}");
+    }
+}

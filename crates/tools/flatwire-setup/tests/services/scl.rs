@@ -113,3 +113,101 @@ fn later_import_keeps_edits_and_removes_a_row_only_if_all_is_resolved() {
     let kept_lines = edited.lines().filter(|line| !line.starts_with("CENTER"));
     assert!(read_services(&workspace).lines().eq(kept_lines));
 }
+
+#[test]
+fn equal_content_in_another_spelling_gives_the_same_rows() {
+    let (head, devices) = EXAMPLE.split_at(EXAMPLE.find("<IED ").unwrap());
+    let devices = devices.replace('<', "<scl:").replace("<scl:/", "</scl:").replace("<scl:!", "<!");
+    let devices =
+        devices.replace("<scl:IED ", "<scl:IED xmlns:scl='http://www.iec.ch/61850/2003/SCL' ");
+    let prefixed = head.to_owned()
+        + &devices.replace("</scl:SCL", "</SCL").replace("scl:DataTypeT", "DataTypeT");
+    let respelled = EXAMPLE.replace("01-0C-CD", "01-0c-cd").replace(">4<", ">4.0<");
+    let without_times = EXAMPLE.replace("MinTime", "Text");
+    let lowercase = EXAMPLE.replace("\"GOOSE\"", "\"goose\"");
+    for texts in [
+        &[&*prefixed][..],
+        &[EXAMPLE, &respelled],
+        &[EXAMPLE, &without_times],
+        &[&without_times, EXAMPLE],
+        &[&lowercase],
+    ] {
+        let workspace = create_workspace();
+        assert_eq!(import_texts(&workspace, texts).unwrap().unresolved, [""; 0]);
+        assert_eq!(read_services(&workspace), EXPECTED_TABLE);
+    }
+}
+
+#[test]
+fn block_with_two_names_is_unresolved_in_either_order() {
+    let named = EXAMPLE.replacen("<LDevice ", "<LDevice ldName='Line7' ", 1);
+    for texts in [[EXAMPLE, &named], [&named, EXAMPLE]] {
+        let report = import_texts(&create_workspace(), &texts).unwrap();
+        assert!(
+            matches!(&report.unresolved[..], [cause] if cause.contains("is named both")),
+            "{report:?}"
+        );
+    }
+}
+
+#[test]
+fn row_of_the_operator_settles_a_block_only_if_it_serves_each_subscriber() {
+    let routable = EXAMPLE.replace("MAC-Address", "IP");
+    for (text, original, replacement, expected) in [
+        (EXAMPLE, "", "", None),
+        (
+            EXAMPLE,
+            "north-gateway,center-gateway",
+            "north-gateway,east",
+            Some("destination center-gateway"),
+        ),
+        (EXAMPLE, "0x0010", "0x0011", Some("app_id 0x0010")),
+        (&routable, "01:0c:cd:01:00:01", "239.7.0.1:102", None),
+    ] {
+        let workspace = create_workspace();
+        let table = EXPECTED_TABLE.replace("true", "false").replace(original, replacement);
+        workspace.edit_table("services", |_| table.clone());
+        let unresolved = import_texts(&workspace, &[text]).unwrap().unresolved;
+        assert_eq!(unresolved.len(), usize::from(expected.is_some()), "{unresolved:?}");
+        assert!(expected.is_none_or(|text| unresolved[0].contains(text)), "{unresolved:?}");
+        assert_eq!(read_services(&workspace), table);
+    }
+}
+
+#[test]
+fn import_keeps_titles_headings_the_delimiter_and_a_tuned_burst() {
+    let workspace = create_workspace();
+    let table =
+        EXPECTED_TABLE.replace("name,", "Name,").replace(",7,200,", ",12,200,").replace(',', ";");
+    let lines = table.lines().zip(["#", "R-1", "R-2"]).zip(["", "leased", "1.000"]);
+    let rows =
+        String::from_iter(lines.map(|((line, first), last)| format!("{first};{line};{last}\n")));
+    let table = format!("Services of 2027\n{rows}");
+    workspace.edit_table("services", |_| table.clone());
+    assert_eq!(import_texts(&workspace, &[EXAMPLE]).unwrap().unresolved, [""; 0]);
+    assert_eq!(read_services(&workspace), table);
+}
+
+#[test]
+fn destination_is_removed_only_if_the_files_describe_each_of_its_ieds() {
+    let workspace = create_workspace();
+    let table =
+        EXPECTED_TABLE.replace("north-gateway,center-gateway", "north-gateway,center-gateway;east");
+    workspace.edit_table("services", |_| table.clone());
+    let example = EXAMPLE.replace("</SCL>", "<IED name='EAST_P1'/></SCL>");
+    let ieds = format!("{}EAST_P1,east\n", include_str!("../../../../../examples/scl/ieds.csv"));
+    workspace.edit_table("ieds", |_| ieds);
+    let import_text = |text: &str| {
+        let path = workspace.directory.path().join("line.scd");
+        fs::write(&path, text).unwrap();
+        import_scl(workspace.directory.path(), &[path]).unwrap()
+    };
+    let report = import_text(EXAMPLE);
+    assert!(
+        matches!(&report.unresolved[..], [cause] if cause.contains("\"EAST_P1\"")),
+        "{report:?}"
+    );
+    assert_eq!(read_services(&workspace), table);
+    assert_eq!(import_text(&example).removed_destinations, [["NORTH_P1.PROT.Intertrip", "east"]]);
+    assert_eq!(read_services(&workspace), EXPECTED_TABLE);
+}

@@ -24,6 +24,12 @@ pub(crate) fn run_command(
     for name in &report.removed_names {
         writeln!(stdout(), "removed service {name}, which has no subscriber at another site")?;
     }
+    for [name, gateway] in &report.removed_destinations {
+        writeln!(
+            stdout(),
+            "removed destination {gateway} of service {name}, which has no subscriber there"
+        )?;
+    }
     writeln!(
         stdout(),
         "{} imported services: {}",
