@@ -19,4 +19,6 @@ Details that the first sketch lacked:
 - The main table keeps a copy of each tunnel route, since routing daemons and failover scripts read that table.
 - The file has the table's number, so the boot unit does not parse `gateway.toml`, and an error in that leaks nothing.
 
+**Checked** once in a Debian container that booted systemd with the packaged units, twice: at the second boot the block was in place before `network-pre.target` ended, and it outlasted a stop of the gateway and a restart of systemd-networkd.
+
 **Not covered.** A gateway without `CAP_NET_ADMIN`, the time before a host's gateway first learns a row, a foreign rule of priority 0, and one that is added ahead while the gateway is stopped.

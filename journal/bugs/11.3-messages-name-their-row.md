@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | All frames of two rows that differ only in their interfaces reached one LAN, `confirmed` | A frame named no row, and the first match took it | From cluster version 4 on it names its row. Before that, an ambiguous frame fails with an alarm, and `configure` refuses the rows unless their flows differ |
-| After a version exchanged two rows' names, commands reached the other device for up to 0.5 s (19.1) | A message named its row only by name, and the gateways apply a version at different times | The identifier also covers `connect`, or the group and `destination_interface`, for TCP, UDP, GOOSE and multicast |
+| After a version exchanged two rows' names, commands reached the other device for up to 0.5 s (19.1) | A message named its row only by name, and the gateways apply a version at different times | The identifier also covers `connect`, or the group and `destination_interface`, for TCP, UDP, GOOSE and multicast. Below version 4, `configure` refuses a name whose row changes at both ends, as with a new multicast group |
 | A row with an empty interface and one that names the default LAN delivered each frame twice | `configure` took them for different LANs | An empty interface may be any, also in the loop check and for multicast |
 | A service of the file and a row delivered each frame twice (19.4) | The gateway compared only names | It compares selections, and does not run a row that another service covers. A row that only overlaps runs, with an alarm, since its other trips would be lost |
 | A multicast row and a UDP row at a wildcard shared a port | They were in separate maps | `configure` and the gateway's file check refuse them |
@@ -21,6 +21,6 @@
 
 A gateway still accepts the hash of the name alone, which the services of a file use. Two rows of one flow whose identifiers collide fall back to that.
 
-**Tests.** Those of `config/published.rs`, `test_equal_frames_of_two_lans_reach_the_lans_of_their_rows`, `rows_are_compared_with_every_default_that_their_gateway_can_have`, `other_spelling_of_an_optional_column_is_never_ignored`.
+**Tests.** Those of `config/published.rs` and `services/previous_version.rs`, `test_equal_frames_of_two_lans_reach_the_lans_of_their_rows`, `rows_are_compared_with_every_default_that_their_gateway_can_have`, `other_spelling_of_an_optional_column_is_never_ignored`.
 
 **Costs.** The messages of a row whose target changes fail, with alarms, until both gateways have the version. Below version 4, rows with equal frames on one flow deliver nothing, where one of them worked.

@@ -178,28 +178,7 @@ fn compare_interfaces(first: &Option<String>, second: &Option<String>) -> Option
     }
 }
 
-/// Fails if a frame of one flow can be for either of two LANs. Before cluster version 4 a frame names no service.
-pub(super) fn check_unnamed_frames(services: &[Service]) -> Result<(), String> {
-    let mut groups = HashMap::<_, BTreeMap<_, Vec<(&Service, &GooseSelection)>>>::new();
-    for service in services {
-        let Transport::Goose(selection) = &service.transport else { continue };
-        let lans = groups.entry((&service.flow, selection.group)).or_default();
-        let other_lans = lans.iter().filter(|(lan, _)| **lan != &selection.destination_interface);
-        if let Some((other, _)) = other_lans.flat_map(|(_, rows)| rows).find(|(_, other)| {
-            other.app_id.zip(selection.app_id).is_none_or(|(first, second)| first == second)
-                && may_share_control_block(selection, other)
-        }) {
-            return Err(format!(
-                "services {:?} and {:?} carry equal frames to different LANs, which needs cluster version 4; give one a flow of its own in column flow",
-                other.name, service.name
-            ));
-        }
-        lans.entry(&selection.destination_interface).or_default().push((service, selection));
-    }
-    Ok(())
-}
-
-fn may_share_control_block(first: &GooseSelection, second: &GooseSelection) -> bool {
+pub(super) fn may_share_control_block(first: &GooseSelection, second: &GooseSelection) -> bool {
     let references = first.control_block.as_ref().zip(second.control_block.as_ref());
     references.is_none_or(|(first, second)| first == second)
 }

@@ -9,7 +9,7 @@ use flatwire_model::{
     Network, Protocol, Service, combine_contracts,
 };
 
-use super::conflicts::check_unnamed_frames;
+use super::previous_version::check_rows;
 use crate::DeploymentInventory;
 
 /// A TCP flow's rate grows in steps of at most a quarter, so most new services change no circuit.
@@ -53,7 +53,7 @@ impl DeploymentInventory {
             return Ok(());
         }
         if previous.cluster_version < ClusterVersion::V4 {
-            check_unnamed_frames(&network.services)
+            check_rows(&network.services, &previous.services)
                 .map_err(|cause| anyhow!("services.csv: {cause}"))?;
         }
         let circuits =

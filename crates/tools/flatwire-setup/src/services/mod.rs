@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod flows;
+mod previous_version;
 mod row;
 
 use std::path::Path;
