@@ -10,6 +10,8 @@
 | Multicast trips left from 0.0.0.0, `confirmed` | Only the carrier was checked | An address of the group's IP version is required for `lan_up`, and for each datagram |
 | An IPv6 group was not joined again after an MTU below 1,280 | Only the interface's index was compared | The monitor compares the kernel's memberships, of IPv4 too, and the service reopens its socket |
 
+The first version opened the new socket while the old one was still closing on another thread. That close ended the new membership, so the repair repeated for 10 s or more. The service now waits for the close.
+
 **Tests.** `test_lost_address_holds_lan_down_and_its_return_restores_the_source`, `test_lost_membership_is_renewed_and_a_missing_address_raises_lan_down`, and those of `ip/local_subnets.rs`.
 The tester's script for the multicast address waits for `healthy` in its set-up, which the `lan_down` that it accepts rules out. It was run with a wait for the flow instead.
 

@@ -155,8 +155,9 @@ impl RunningService {
                     self.adapter.send_replace(None);
                     self.uplink.clear_alarms(AlarmKind::DeviceSilent);
                     tasks.shutdown().await;
-                    // Closing a raw socket blocks for an RCU grace period.
-                    tokio::task::spawn_blocking(|| drop(adapter));
+                    // Closing a raw socket blocks for an RCU grace period. A socket that closed after
+                    // its successor had opened would take that one's group membership with it.
+                    let _ = tokio::task::spawn_blocking(|| drop(adapter)).await;
                 }
                 // The service that this one replaces may not have closed its socket yet.
                 Err(_) if std::mem::take(&mut is_first_attempt) => {
