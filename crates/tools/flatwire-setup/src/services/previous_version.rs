@@ -10,9 +10,12 @@ use super::conflicts::may_share_control_block;
 /// Fails if a message of `services`, or of their `previous` version, could reach the wrong LAN or device.
 pub(super) fn check_rows(services: &[Service], previous: &[Service]) -> Result<(), String> {
     check_unnamed_frames(services)?;
-    let previous = HashMap::<_, _>::from_iter(previous.iter().map(|row| ((&row.name, &row.flow), row)));
+    let previous =
+        HashMap::<_, _>::from_iter(previous.iter().map(|row| ((&row.name, &row.flow), row)));
     let is_reused = |row: &&Service| {
-        previous.get(&(&row.name, &row.flow)).is_some_and(|old| changes_both_ends(&old.transport, &row.transport))
+        previous
+            .get(&(&row.name, &row.flow))
+            .is_some_and(|old| changes_both_ends(&old.transport, &row.transport))
     };
     services.iter().find(is_reused).map_or(Ok(()), |row| {
         Err(format!(
@@ -25,10 +28,14 @@ pub(super) fn check_rows(services: &[Service], previous: &[Service]) -> Result<(
 /// The gateways apply a version at different times, so they then join an end of `old` to one of `new`.
 fn changes_both_ends(old: &Transport, new: &Transport) -> bool {
     match (old, new) {
-        (Transport::Tcp { listen, connect }, Transport::Tcp { listen: source, connect: target })
-        | (Transport::Udp { listen, connect }, Transport::Udp { listen: source, connect: target }) => {
-            listen != source && connect != target
-        }
+        (
+            Transport::Tcp { listen, connect },
+            Transport::Tcp { listen: source, connect: target },
+        )
+        | (
+            Transport::Udp { listen, connect },
+            Transport::Udp { listen: source, connect: target },
+        ) => listen != source && connect != target,
         (Transport::Multicast(old), Transport::Multicast(new)) => {
             old.group != new.group
                 || (old.publisher, &old.source_interface) != (new.publisher, &new.source_interface)
@@ -90,8 +97,11 @@ mod tests {
             };
             build_row(lan, flow, Transport::Goose(selection))
         };
-        for (flow, app_id, is_valid) in [("a", None, false), ("b", None, true), ("a", Some(2), true)] {
-            let rows = [build_goose_row("lan0", "a", Some(1)), build_goose_row("lan1", flow, app_id)];
+        for (flow, app_id, is_valid) in
+            [("a", None, false), ("b", None, true), ("a", Some(2), true)]
+        {
+            let rows =
+                [build_goose_row("lan0", "a", Some(1)), build_goose_row("lan1", flow, app_id)];
             assert_eq!(check_rows(&rows, &[]).is_ok(), is_valid, "{flow} {app_id:?}");
         }
     }
@@ -102,7 +112,9 @@ mod tests {
             let [listen, connect] = ports.map(|port| ([192, 0, 2, 1], port).into());
             [build_row(name, "flow", Transport::Tcp { listen, connect })]
         };
-        for (name, ports, is_valid) in [("a", [2, 2], false), ("a", [1, 2], true), ("b", [2, 2], true)] {
+        for (name, ports, is_valid) in
+            [("a", [2, 2], false), ("a", [1, 2], true), ("b", [2, 2], true)]
+        {
             let result = check_rows(&build_rows(name, ports), &build_rows("a", [1, 1]));
             assert_eq!(result.is_ok(), is_valid, "{name} {ports:?}");
         }
