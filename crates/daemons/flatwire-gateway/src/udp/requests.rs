@@ -134,6 +134,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue GU1")]
+    fn reply_after_the_timeout_reaches_no_other_client() {
+        let (mut requests, start, [first, second]) = (Requests::default(), Instant::now(), CLIENTS);
+        assert!(requests.admit_request(start, first));
+        let now = start + REPLY_TIMEOUT;
+        requests.admit_request(now, second);
+        assert_ne!(requests.record_reply(now), Ok(Some(second)), "known issue GU1");
+    }
+
+    #[test]
     fn overlapping_first_requests_get_no_answer_and_later_ones_their_own() {
         let (mut requests, start, [first, second]) = (Requests::default(), Instant::now(), CLIENTS);
         assert!(requests.admit_request(start, first) && requests.admit_request(start, second));
