@@ -19,7 +19,7 @@ A buffer that overflows while the gate is closed is now reported. A gateway whos
 **Tests.** `handover/tests.rs` runs both state machines with a stall at every step. It found two mistakes in my first alignment. Further: `position.rs`, `test_published_pairs.py`, and
 `standby_starts_thousands_of_services_without_a_pause` in `group.rs`.
 
-**Cost.** No format changes, so a gateway of 0.12.0 hands over to this one. It does not empty its sockets first, so after a stall it can still lose datagrams, now with an alarm. With over eight rows for one group it still has its datagrams returned.
+**Cost.** No format changes, so a gateway of 0.12.0 hands over to this one. It does not empty its sockets first, so if it stalls during the handover, it can still lose datagrams, and those from before the overlap without an alarm. With over eight rows for one group it still has its datagrams returned.
 A standby has the memory of an active gateway, and joins every multicast group.
 
 **Left.** TCP connections are reset, and a reply to the old host's address is lost. Both need that address to move. Packets with equal bytes keep their count only if the gateways' arrival times differ by less than half of their interval.

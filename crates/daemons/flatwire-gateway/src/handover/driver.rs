@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::{HandoverError, HandoverMessage, HandoverState, Predecessor, Protocol, Successor};
 use crate::arrival::drain_sockets;
 use crate::dispatch::Services;
-use crate::priority::boost_priority;
+use crate::priority::{boost_priority, end_priority_boost};
 use crate::redundancy::Partner;
 
 const EXPORT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -85,7 +85,10 @@ pub(crate) async fn hand_over_role(
     let bytes =
         partner.get_authenticator().encrypt_state(plaintext).ok_or(HandoverError::NoCommonKey)?;
     predecessor.send_state(Instant::now(), export_time, bytes);
-    run_protocol(partner, &mut predecessor, Predecessor::is_complete).await
+    let result = run_protocol(partner, &mut predecessor, Predecessor::is_complete).await;
+    // Closing thousands of sockets must not delay a relay on this host.
+    end_priority_boost();
+    result
 }
 
 /// The successor's side. Returns the client that continues the partner's sessions.

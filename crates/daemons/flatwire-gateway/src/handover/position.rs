@@ -162,7 +162,11 @@ impl Stream {
             let skew = arrival.latest - list_start;
             if index == 0 && (copies.is_empty() && skew <= MAX_ARRIVAL_SKEW || skew.is_zero()) {
                 // The predecessor has read it before it started the list, as a later listed packet shows.
-                let is_passed = count > 0 || skew.is_zero();
+                let is_passed = skew.is_zero()
+                    || self
+                        .packets
+                        .first()
+                        .is_some_and(|(_, time)| arrival.earliest <= time.latest);
                 extend(0, skew, if is_passed { Verdict::Skip } else { Verdict::Uncertain });
             }
             if index < count && may_precede(count - 1) {
@@ -330,6 +334,7 @@ mod tests {
     fn packets_that_the_predecessor_left_unread_are_forwarded_or_reported() {
         let received = [(1, 1, 102), (1, 2, 110), (2, 3, 110), (2, 4, 160)];
         check_packets(&[(1, 1, 102)], &received, &[(1, 2, 110), (2, 4, 160)], 1);
+        check_packets(&[(1, 1, 95)], &[(1, 2, 120), (1, 3, 170)], &[(1, 3, 170)], 1);
     }
 
     #[test]
