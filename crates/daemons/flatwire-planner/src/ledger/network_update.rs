@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Outages, Purpose, check_bound, version_1, version_2};
+use flatwire_admission::{
+    Ledger, Outages, Purpose, check_bound, check_changed_bound, version_1, version_2,
+};
 use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
@@ -301,6 +303,10 @@ impl LedgerState {
     /// permission. Returns the flows that `next` no longer permits.
     fn check_flows(&self, next: &Network, is_forced: bool) -> Result<Vec<FlowId>, String> {
         let mut denied_flows = Vec::new();
+        let keeps_bound = |grant| match next.cluster_version >= ClusterVersion::V4 {
+            true => check_changed_bound((self.get_network(), grant), (next, grant)).is_ok(),
+            false => check_bound(next, grant).is_ok(),
+        };
         let exceeds_bound = |entry: &CircuitEntry| {
             check_bound(next, &entry.to_circuit().into_grant(entry.flow)).is_err()
         };
@@ -325,7 +331,7 @@ impl LedgerState {
                     );
                 }
                 denied_flows.push(grant.flow);
-            } else if check_bound(next, grant).is_err() && !self.has_outdated_routes(grant)
+            } else if !keeps_bound(grant) && !self.has_outdated_routes(grant)
                 || record.is_displaced() && entry.is_some_and(exceeds_bound)
             {
                 if !is_replaced {

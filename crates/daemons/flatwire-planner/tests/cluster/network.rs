@@ -5,7 +5,7 @@ use flatwire_control::messages::{OperationResult, PlannerReply, PlannerRequest, 
 use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
 use flatwire_model::{
     AdminState, ClusterVersion, FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Policy,
-    RelayId,
+    RelayId, Schedule,
 };
 
 use crate::harness::Cluster;
@@ -321,4 +321,28 @@ async fn planner_that_restarts_with_a_rotated_key_serves_the_relays_that_lack_th
     cluster.crash_planner(id);
     cluster.start_planner(id);
     cluster.open_flow("a").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_whose_reverse_cells_break_a_bound_is_refused_from_cluster_version_4() {
+    for (cluster_version, is_refused) in [(ClusterVersion::V3, false), (ClusterVersion::V4, true)] {
+        let key = SecretKey::generate(KeyKind::Authority);
+        let mut network = create_network(3, 1);
+        (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+        network.cluster_version = cluster_version;
+        for link in &mut network.links {
+            (link.capacity_bps, link.mtu) = (6_000_000, Some(9_000));
+        }
+        let mut cluster = Cluster::start(network, 1).await;
+        cluster.open_flow("a").await;
+        let grant = cluster.read_leader_records()[0].grant.clone();
+        let next = create_next_version(&cluster, &key, |network| {
+            let schedule = Schedule { cell_bytes: 8_972, period_us: 20_000, cells_per_slot: 1 };
+            let hops = grant.iter_routes().flat_map(|route| route.iter_hops());
+            hops.for_each(|hop| network.set_schedule(hop.direction.to_reverse(), schedule));
+        });
+        let reply = call_leader(&mut cluster, create_stage(&next, true)).await;
+        let refusal = OperatorReply::Refused("flow e1/a would exceed its bound".into());
+        assert_eq!(reply, if is_refused { refusal } else { OperatorReply::Done });
+    }
 }
