@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use flatwire_control::messages::{ClientDifferences, ClientKey, PlannerReply, SoleHomes};
 use flatwire_model::{
-    EndpointId, FlowId, FlowState, Grant, NS_PER_MS, RelayId, Route, assess_flow, iter_home_relays,
+    EndpointId, FlowId, FlowState, Grant, NS_PER_MS, Protection, RelayId, Route, assess_flow,
+    iter_home_relays,
 };
 
+use super::presence::SOLE_HOME_POLL_INTERVAL_NS;
 use super::{Context, Leader};
 use crate::ledger::FlowPhase;
 
@@ -102,6 +104,22 @@ pub(super) struct UnservedFlowCounter {
     cursor: Option<FlowId>,
     partial_count: usize,
     next_step_ns: u64,
+    /// Whether the pass in progress requests routes for protected flows.
+    is_moving: bool,
+    /// Limits the searches for flows that cannot get such a route.
+    next_move_ns: u64,
+}
+
+/// Returns whether a leg of the protected `grant` has working routes, of which none serves its clients. The
+/// homes of a flow without protection request its move themselves.
+fn needs_home_move(context: &Context, grant: &Grant, homes: &SoleHomes) -> bool {
+    grant.spec.protection != Protection::None
+        && !homes.0.is_empty()
+        && grant.legs.iter().any(|leg| {
+            let mut live =
+                leg.routes.iter().filter(|route| context.is_in_service(route)).peekable();
+            live.peek().is_some() && live.all(|route| !homes.is_route_served(grant, route))
+        })
 }
 
 impl Leader {
@@ -122,13 +140,21 @@ impl Leader {
         homes
     }
 
-    /// Takes a step of the count of [`UnservedFlowCounter`], if one is due.
+    /// Takes a step of the count of [`UnservedFlowCounter`], if one is due. That also requests the
+    /// routes that protected flows lack, without waiting for a message to fail.
     pub(crate) fn count_unserved_flows(&mut self, context: &Context) {
-        let UnservedFlowCounter { flow_count, cursor, mut partial_count, next_step_ns } =
-            self.unserved_flows;
+        let UnservedFlowCounter {
+            flow_count,
+            cursor,
+            mut partial_count,
+            next_step_ns,
+            mut is_moving,
+            mut next_move_ns,
+        } = self.unserved_flows;
         if context.now_ns < next_step_ns {
             return;
         }
+        is_moving |= cursor.is_none() && next_move_ns <= context.now_ns;
         let has_report =
             !context.client_reports.is_empty() || self.home_reports.has_report(context.now_ns);
         let mut records = context.state.iter_flows_after(cursor).take_while(|_| has_report);
@@ -148,6 +174,10 @@ impl Leader {
                     && !is_protected(&homes)
                     && is_protected(&SoleHomes::default()),
             );
+            if is_moving && needs_home_move(context, grant, &homes) {
+                self.repairs.request_home_move(context, record, None);
+                next_move_ns = context.now_ns + SOLE_HOME_POLL_INTERVAL_NS;
+            }
             last_flow = Some(grant.flow);
         }
         self.unserved_flows = match records.next() {
@@ -156,10 +186,13 @@ impl Leader {
                 cursor: last_flow,
                 partial_count,
                 next_step_ns: context.now_ns + STEP_INTERVAL_NS,
+                is_moving,
+                next_move_ns,
             },
             None => UnservedFlowCounter {
                 flow_count: if has_report { partial_count } else { 0 },
                 next_step_ns: context.now_ns + PASS_INTERVAL_NS,
+                next_move_ns,
                 ..Default::default()
             },
         };

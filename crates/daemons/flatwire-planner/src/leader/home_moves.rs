@@ -106,7 +106,7 @@ impl Leader {
                     false => ClientKey::Receiver(home.endpoint),
                 };
             self.home_reports.add_report(context.now_ns, client, home.relay);
-            self.repairs.request_home_move(context, record, home);
+            self.repairs.request_home_move(context, record, Some(home));
         }
         self.outbox.queue_result(requester, OperationResult::Closed { was_open: false }, None);
     }

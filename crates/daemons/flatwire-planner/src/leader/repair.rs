@@ -220,12 +220,13 @@ impl RepairQueue {
         }
     }
 
-    /// Queues `record` behind the urgent repairs, unless a repair is under way.
+    /// Queues `record` behind the urgent repairs, unless a repair is under way. Without a `home`, the
+    /// homes of its clients are queried.
     pub(crate) fn request_home_move(
         &mut self,
         context: &Context,
         record: &FlowRecord,
-        home: SoleHome,
+        home: Option<SoleHome>,
     ) {
         let grant = &record.grant;
         if record.phase == FlowPhase::Active
@@ -235,7 +236,7 @@ impl RepairQueue {
             )
             && !self.settling.is_settling(context, record)
         {
-            self.home_moves.insert(grant.flow, Some(home));
+            self.home_moves.insert(grant.flow, home);
             self.states.set_state(create_repair_key(grant), RepairState::Due);
         }
     }

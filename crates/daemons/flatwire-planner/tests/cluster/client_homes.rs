@@ -1,7 +1,7 @@
 //! No placement, drain, repair or version takes a flow from the only home that its client reaches.
 
 use flatwire_config::{KeyKind, SecretKey};
-use flatwire_control::messages::{ClientKey, Operation, OperationResult};
+use flatwire_control::messages::{ClientDifferences, ClientKey, Operation, OperationResult};
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
@@ -247,6 +247,50 @@ async fn protected_flow_without_a_pair_gets_a_route_between_the_sole_homes_of_it
                 .any(|route| [route.ingress, route.egress] == ends && crosses_bridge(route)),
             "{ends:?}, {is_known_early}: {routes:?}"
         );
+    }
+}
+
+/// No relay requests a move, as if the receiver's other connection were silent or the flow idle.
+#[tokio::test(start_paused = true)]
+async fn reports_of_the_homes_give_a_protected_flow_the_route_that_its_clients_need() {
+    for has_pair in [true, false] {
+        let (mut cluster, _) = start_dual_homed_cluster(false).await;
+        let flow = cluster.open_flow("a").await;
+        // Every path to the first egress then passes the second.
+        for neighbor in [3, 6, 7].map(RelayId).into_iter().filter(|_| !has_pair) {
+            let direction = cluster.network.find_direction(neighbor, EGRESS).unwrap();
+            set_link_state(&mut cluster, direction, false);
+        }
+        cluster.advance_time(3_000).await;
+        let [ingress, _] =
+            *read_ends(&cluster).iter().find(|ends| ends[1] == SECOND_EGRESS).unwrap();
+        let [(sender, ..), (receiver, endpoint, _)] = [0, 1].map(|side| get_client(flow, side));
+        let mut reports = vec![(SECOND_EGRESS, ClientDifferences::new(vec![endpoint], Vec::new()))];
+        attach_client(&mut cluster, receiver, EGRESS);
+        if has_pair {
+            reports.push((ingress, ClientDifferences::new(Vec::new(), vec![flow])));
+            attach_client(&mut cluster, sender, ingress);
+        }
+        for (relay, differences) in reports {
+            cluster
+                .relays
+                .get_mut(&relay)
+                .unwrap()
+                .control
+                .report_client_differences(differences.into());
+        }
+        let is_served = |cluster: &Cluster| {
+            read_routes(cluster).iter().any(|route| {
+                let last_hop = route.iter_hops().last().unwrap();
+                route.egress == EGRESS
+                    && match has_pair {
+                        true => route.ingress == ingress,
+                        false => cluster.network.get_sender(last_hop.direction) == SECOND_EGRESS,
+                    }
+            })
+        };
+        assert!(!is_served(&cluster));
+        cluster.wait_until(500, is_served).await;
     }
 }
 
