@@ -32,14 +32,27 @@ pub(super) struct DrainSurvey {
 }
 
 impl DrainSurvey {
-    pub(super) fn new(state: &LedgerState, outages: &Arc<Outages>) -> Self {
+    pub(super) fn new(state: &LedgerState, outages: &Arc<Outages>, epoch: u32) -> Self {
         let network = state.get_committed_network().clone();
         let is_draining = |relay| network.get_relay(relay).state == AdminState::Draining;
         let flows = BTreeSet::from_iter(state.iter_flows_to_drain(outages).map(|grant| grant.flow));
         let (mut undrained, mut at_draining_homes) = (Vec::new(), Vec::new());
+        let mut states = network
+            .relays
+            .iter()
+            .map(|relay| relay.state)
+            .chain(network.links.iter().map(|link| link.state));
+        // After a restore, a flow may run on any route until a home of its source has reported it.
+        let may_have_moved = epoch > 0 && states.any(|state| state == AdminState::Draining);
+        let has_unknown_routes = |grant: &Grant| {
+            let homes = || iter_home_relays(&network, grant.spec.source);
+            may_have_moved
+                && !homes().any(|home| state.has_registration(home, epoch))
+                && homes().any(|home| !outages.relays.contains(&home))
+        };
         for record in state.iter_flows() {
             let mut routes = record.grant.iter_routes();
-            if flows.contains(&record.grant.flow) {
+            if flows.contains(&record.grant.flow) || has_unknown_routes(&record.grant) {
                 undrained.push(record.grant.clone());
             } else if record.phase == FlowPhase::Active
                 && routes.any(|route| is_draining(route.ingress) || is_draining(route.egress))

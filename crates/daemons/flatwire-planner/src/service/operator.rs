@@ -56,7 +56,9 @@ impl Service {
             OperatorRequest::GetCurrentNetwork => Err(describe_network(state)),
             OperatorRequest::ListClosedFlows => Err(list_closed_flows(state)),
             OperatorRequest::ListFlowsToDrain => {
-                let (survey, rpc) = (DrainSurvey::new(state, outages), self.resources.rpc.clone());
+                let epoch = crate::epoch::from_term(self.status.version.term);
+                let (survey, rpc) =
+                    (DrainSurvey::new(state, outages, epoch), self.resources.rpc.clone());
                 return self.send_read_reply(handle, async move { survey.list_flows(&rpc).await });
             }
             OperatorRequest::Monitor(request) => {

@@ -486,3 +486,33 @@ async fn planner_with_a_disk_from_before_a_restore_stops_no_restarting_planner()
     cluster.planners.remove(&FIRST_PLANNER);
     cluster.assert_converged([flow]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn drain_after_a_restore_waits_for_the_report_of_each_flows_home() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let spec = FlowSpec {
+        source: flatwire_model::EndpointId(EGRESS.0.into()),
+        destinations: vec![flatwire_model::EndpointId(INGRESS.0.into())],
+        protection: Protection::None,
+        ..create_spec(FlowClass::Trip)
+    };
+    expect_grant(cluster.run_operation(EGRESS, create_open_with_spec("a", spec)).await);
+    let used = cluster.read_leader_records()[0].grant.legs[0].routes[0].clone();
+    let is_unused =
+        |&index: &usize| used.iter_hops().all(|hop| hop.direction.to_link().to_index() != index);
+    let link = (0..cluster.network.links.len()).find(is_unused).unwrap();
+    publish_change(&mut cluster, &key, |network| network.links[link].state = AdminState::Draining)
+        .await;
+    let backup = create_backup(&cluster);
+    cluster.partitioned.insert(flatwire_model::NodeId::Relay(EGRESS));
+    restore_backup(&mut cluster, &key, &backup);
+    for expected_count in [1, 0] {
+        cluster.advance_time(6_000).await;
+        let reply = call_leader(&mut cluster, OperatorRequest::ListFlowsToDrain).await;
+        assert!(
+            matches!(reply, OperatorReply::Flows { flow_count, .. } if flow_count == expected_count),
+            "{reply:?}"
+        );
+        cluster.partitioned.clear();
+    }
+}
