@@ -43,3 +43,8 @@ first open, while that is withdrawn, sees the flow close.
 **Rejected.** A further round of confirmations only moves the window. Answering `pending` would leave the same flow reserved. An unconditional close could end another process's flow.
 
 **Still open.** The leader keeps the withdrawable flows in memory, so its successor declines (`open_is_withdrawn_by_the_next_leader`). A flow that another request has seen must stay, and earlier libraries withdraw nothing.
+
+## A check of the relays before the commit
+
+It was left to try, and was not built, since it cannot reach the row's trigger. The expected failure cuts a link after the leader has answered. Any check at the leader precedes that answer, so the cut can follow it.
+Only the client could still act, by the withdrawal above, which was removed because it could close a flow that another process had begun to use.

@@ -34,8 +34,20 @@ struct PendingOperation {
     /// Set for an open with a destination that this relay's network version lacks.
     local_refusal: Option<Refusal>,
     submitted_ns: u64,
+    /// Whether the client has not stated that it reaches only this home.
+    has_other_home: bool,
     /// Whether no planner will answer, so that the operation awaits only the other home.
     has_expired: bool,
+}
+
+impl PendingOperation {
+    /// Returns whether the client's other home is on the side of a partition that may have the leader.
+    fn prefers_other_home(&self, context: &mut Context) -> bool {
+        let other_home = context.find_other_home(self.client.endpoint);
+        self.has_other_home
+            && other_home.is_some_and(|home| !context.can_reach_relay(home))
+            && context.is_cut_off_from_majority()
+    }
 }
 
 #[derive(Default)]
@@ -93,9 +105,10 @@ impl Operations {
                 operation,
                 local_refusal,
                 submitted_ns,
+                has_other_home,
                 has_expired,
             };
-            self.submit(context, ingress, pending, has_other_home)
+            self.submit(context, ingress, pending)
         }) {
             context.send_event(
                 client.connection,
@@ -238,7 +251,6 @@ impl Operations {
         context: &mut Context,
         ingress: &Ingress,
         pending: PendingOperation,
-        has_other_home: bool,
     ) -> Result<(), Refusal> {
         let count = self.pending_counts.entry(pending.client.endpoint).or_default();
         let max_count = match &pending.operation {
@@ -254,12 +266,8 @@ impl Operations {
         if matches!(operation, Operation::List { .. }) {
             *self.pending_list_counts.entry(pending.client.endpoint).or_default() += 1;
         }
-        let other_home = context.find_other_home(pending.client.endpoint);
+        let prefers_other_home = pending.prefers_other_home(context);
         self.pending.insert(token, pending);
-        // The other side of a partition may have the leader.
-        let prefers_other_home = has_other_home
-            && other_home.is_some_and(|home| !context.can_reach_relay(home))
-            && context.is_cut_off_from_majority();
         if context.can_reach_planner() && !prefers_other_home {
             self.start_timeout(ingress, now_ns, token, &operation);
             context.outputs.push_back(EdgeOutput::Operation { token, operation });

@@ -45,6 +45,13 @@ impl Operations {
     pub(crate) fn handle_link_state(&mut self, context: &mut Context, now_ns: u64) {
         if !context.can_reach_majority() {
             self.catch_up_ns = Some(u64::MAX);
+            // These operations were submitted before the link state showed the partition.
+            for (&token, pending) in &mut self.pending {
+                if !pending.has_expired && pending.prefers_other_home(context) {
+                    pending.has_expired = true;
+                    self.timeouts.insert((now_ns, token));
+                }
+            }
         } else if self.catch_up_ns == Some(u64::MAX) {
             self.catch_up_ns = Some(now_ns + CATCH_UP_NS);
         }

@@ -308,6 +308,20 @@ fn attach_does_not_wait_4_s_for_a_silent_home() {
 }
 
 #[test]
+fn submitted_request_moves_to_the_other_home_once_its_own_is_cut_off() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.is_planner_silent = true;
+    harness.operations.clear();
+    harness.clients[SENDER].core.close_flow(0, "other".into());
+    harness.run_ms(100);
+    let home = harness.operations[0].0;
+    harness.isolate_relay(home as u16);
+    harness.run_ms(100);
+    let relays = Vec::from_iter(harness.operations.iter().map(|(relay, _)| *relay));
+    assert_eq!(relays, [home, 1 - home]);
+}
+
+#[test]
 fn request_avoids_a_home_whose_only_neighbor_has_no_transit() {
     let mut harness = Harness::start(build_dual_homed_grant());
     let mut network = build_network();
