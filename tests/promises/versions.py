@@ -98,6 +98,17 @@ def write_inventory(cluster: Cluster, directory: Path, version: Version) -> None
         tables[table] = [",".join(columns)] + [
             ",".join(str(node[column]) for column in columns) for node in network[table]
         ]
+    # The lab gives each host limits. Only an empty field removes one.
+    limits = [
+        f"{unit}_{direction}_per_second"
+        for unit in ["slots", "bytes"]
+        for direction in ["in", "out"]
+    ]
+    header, *rows = tables["relays"]
+    tables["relays"] = [
+        ",".join([header, *limits]),
+        *(row + "," * len(limits) for row in rows),
+    ]
     write_tables(directory, tables)
     for file_name in ["sites.csv", "endpoints.csv"]:
         shutil.copy(cluster.directory / "scenario" / file_name, directory)
