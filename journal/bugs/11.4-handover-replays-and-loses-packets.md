@@ -11,6 +11,7 @@
 | With 7,000 rows or more, every handover became a takeover | The standby started its rows only then, at 16 for each timer tick, within 1 s | It starts them on standby and without pauses, and the predecessor's 2.6 s are the only limit. Becoming active is one write for each flow |
 | With ten rows for one group, datagrams returned to their origin | Only eight source ports were recognized | All rows of a group share one port |
 | A standby with a service in its file took the sessions without the published rows | It did not wait for its first table | It waits for the version that the heartbeats name. A takeover without that version raises `message_failed` |
+| A stall of 160 ms in the standby's first steps caused a takeover, although the partner kept serving (found by random pauses of real processes) | After `SIGCONT`, the runtime fired the timeout before it had polled the socket | The heartbeats' socket is read without the runtime's readiness |
 | After a failed handover, only the order of two steps prevented duplicates | The held packets were rejected only if they were read before the flow opened | After any takeover, the gate passes only what has arrived since the new session fenced the partner |
 
 **Sibling call sites.** GOOSE, multicast and UDP each had their own mix of the gate and the standby's record. All three now call `Uplink::admit_packet`.

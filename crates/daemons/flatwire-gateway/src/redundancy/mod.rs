@@ -8,14 +8,18 @@ mod role;
 #[cfg(test)]
 mod tests;
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flatwire_client::{Client, ConnectError, ConnectOptions};
 use flatwire_model::ClusterVersion;
+use nix::sys::socket::{SockaddrStorage, recvfrom};
 use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{Interval, MissedTickBehavior, timeout_at};
 
@@ -25,7 +29,7 @@ pub(crate) use self::role::{HEARTBEAT_INTERVAL, StandbyCause, TAKEOVER_TIMEOUT};
 use crate::alarm::{AlarmKind, Alarms};
 use crate::authentication::{Authenticator, OpenError};
 use crate::config::RedundancyConfig;
-use crate::device_socket::raise_priority;
+use crate::device_socket::{convert_address, raise_priority};
 use crate::handover::HandoverMessage;
 use crate::lan::{LanMonitor, find_source_address};
 
@@ -203,7 +207,7 @@ impl Partner {
     fn read_payload(&mut self) -> Option<Result<Vec<u8>, OpenError>> {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
-            let (length, source) = self.socket.as_ref()?.try_recv_from(&mut buffer).ok()?;
+            let (length, source) = read_datagram(self.socket.as_ref()?, &mut buffer)?;
             if (source.ip().to_canonical(), source.port())
                 == (self.address.ip(), self.address.port())
             {
@@ -221,10 +225,12 @@ impl Partner {
             .find_map(|payload| HandoverMessage::decode(&payload.ok()?))
     }
 
-    /// Returns at `deadline` at the latest.
+    /// Returns at `deadline` at the latest. The caller must then read all waiting datagrams.
     pub(crate) async fn wait_for_datagram(&self, deadline: Instant) {
         let socket = self.socket.as_ref().expect("a handover starts only with a socket");
         let _ = timeout_at(deadline.into(), socket.readable()).await;
+        // `read_datagram` does not clear the readiness.
+        let _ = socket.try_io(Interest::READABLE, || Err::<(), _>(ErrorKind::WouldBlock.into()));
     }
 
     /// Sends a heartbeat, waits one interval and reads the partner's. Returns whether it offers a handover.
@@ -269,6 +275,12 @@ impl Partner {
         }
         has_offer
     }
+}
+
+/// Asks the kernel, because after a stall the runtime can fire a timer before it has noticed the waiting datagrams.
+fn read_datagram(socket: &UdpSocket, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+    let (length, source) = recvfrom::<SockaddrStorage>(socket.as_raw_fd(), buffer).ok()?;
+    Some((length, convert_address(&source?)?))
 }
 
 /// Binds `address` even if no interface has it yet.

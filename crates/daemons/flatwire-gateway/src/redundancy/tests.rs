@@ -290,3 +290,14 @@ fn one_healthy_gateway_is_active_soon_after_any_faults_and_stays_so() {
         );
     }
 }
+
+#[tokio::test]
+async fn datagram_is_read_although_the_runtime_has_not_polled_the_socket() {
+    let socket = bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
+    let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    sender.send_to(&[1], socket.local_addr().unwrap()).unwrap();
+    let deadline = Instant::now() + 20 * SECOND;
+    while read_datagram(&socket, &mut [0]).is_none() {
+        assert!(Instant::now() < deadline);
+    }
+}
