@@ -211,6 +211,8 @@ impl From<proto::Rank> for SessionRank {
             proto::SessionKind::Protected => SessionKind::Protected,
             proto::SessionKind::Yielding => SessionKind::Yielding,
         };
+        // 0 is the value of an absent field. A relay limits the start to the arrival of the request.
+        let started_ns = if started_ns == 0 { i64::MAX } else { started_ns };
         Self { generation, session, started_ns, kind }
     }
 }
@@ -311,5 +313,17 @@ impl From<proto::Acknowledgement> for Acknowledgement {
     fn from(range: proto::Acknowledgement) -> Self {
         let proto::Acknowledgement { flow, first_sequence, count, is_delivered } = range;
         Self { flow: FlowId(flow), first_sequence, count, is_delivered }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rank_without_a_start_has_the_latest_one() {
+        let rank = proto::Rank { generation: 1, session: 2, ..Default::default() };
+        assert_eq!(SessionRank::from(rank).started_ns, i64::MAX);
+        assert_eq!(SessionRank::from(proto::Rank { started_ns: -5, ..rank }).started_ns, -5);
     }
 }
