@@ -21,8 +21,8 @@ pub(crate) struct ClockOffset {
     pub notified_pause_ns: u64,
     /// The sum of all notices on this connection.
     total_pause_ns: u64,
-    /// The client's clock was stopped since the last round trip, for an unknown time.
-    pub is_outdated: bool,
+    /// When a pause of the client's clock was detected, until a later ping has been answered.
+    pub outdated_ns: Option<u64>,
 }
 
 impl ClockOffset {
@@ -34,7 +34,7 @@ impl ClockOffset {
             pause: None,
             notified_pause_ns: 0,
             total_pause_ns: 0,
-            is_outdated: false,
+            outdated_ns: None,
         }
     }
 
@@ -46,8 +46,8 @@ impl ClockOffset {
     /// Intersects with a newer `sample`. If they are disjoint, a clock has exceeded its drift limit
     /// and the sample replaces the interval.
     pub(crate) fn merge(&mut self, sample: Self) {
-        let mut sample =
-            Self { total_pause_ns: self.total_pause_ns, ..sample.inherit_pause(*self) };
+        let Self { total_pause_ns, outdated_ns, .. } = *self;
+        let mut sample = Self { total_pause_ns, outdated_ns, ..sample.inherit_pause(*self) };
         let (_, upper_ns) = self.get_limits(sample.limits.client_ns);
         // A ping overtakes the messages that were sent during the pause, whose origins may follow it.
         if sample.shows_relay_pause(*self)
@@ -69,7 +69,7 @@ impl ClockOffset {
     }
 
     /// Returns whether this sample is below the interval that `earlier` measured.
-    fn shows_relay_pause(self, earlier: Self) -> bool {
+    pub(crate) fn shows_relay_pause(self, earlier: Self) -> bool {
         let (lower_ns, _) = earlier.get_limits(self.limits.client_ns);
         self.limits.upper_ns < lower_ns.saturating_add_unsigned(earlier.notified_pause_ns)
     }
@@ -111,8 +111,7 @@ impl ClockOffset {
     /// Returns whether a message from `relay_ns` may be older than `bound_ns` because one of the two
     /// clocks were stopped, as in a paused virtual machine.
     pub(crate) fn may_hide_age(&self, now_ns: u64, relay_ns: u64, bound_ns: u64) -> bool {
-        self.is_outdated
-            || self.is_in_future(now_ns, relay_ns)
+        self.is_in_future(now_ns, relay_ns)
             || self.pause.is_some_and(|(pause_ns, upper_ns)| {
                 relay_ns <= pause_ns
                     && relay_ns.saturating_add(bound_ns) <= now_ns.saturating_add_signed(upper_ns)

@@ -1,4 +1,4 @@
-//! A relay whose clock stands still, as in a paused virtual machine, while its clients run.
+//! A relay or a client whose clock stands still, as in a paused virtual machine.
 
 use flatwire_flow::Bytes;
 use flatwire_flow::api::Rejection;
@@ -284,4 +284,105 @@ fn message_that_is_taken_before_the_notice_of_a_pause_is_not_stale() {
     let payloads = send_fresh_message(&mut harness);
     assert!(payloads.contains(&"fresh".into()));
     assert_eq!(payloads, ["fresh"], "known issue K1");
+}
+
+fn pause_client_and_clock(harness: &mut Harness, client: usize, pause_ms: u64) {
+    harness.pause_client(client, pause_ms);
+    harness.clients[client].start_ns += pause_ms * NS_PER_MS;
+}
+
+#[test]
+fn sender_repeats_a_message_from_before_its_pause_with_its_true_age() {
+    // The bound of 40 ms allows for the shortest pause once, but not twice.
+    for (pause_ms, is_delivered) in [(25, true), (45, false), (3_000, false)] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.run_ms(1_000);
+        harness.send(SENDER, "early").unwrap();
+        // This drops the request before the relay has it.
+        harness.disconnect(SENDER, 0);
+        pause_client_and_clock(&mut harness, SENDER, pause_ms);
+        harness.run_ms(pause_ms);
+        harness.reconnect(SENDER, 0);
+        harness.run_ms(10);
+        let expected = &["early", "fresh"][usize::from(!is_delivered)..];
+        assert_eq!(send_fresh_message(&mut harness), expected, "pause_ms = {pause_ms}");
+    }
+}
+
+#[test]
+fn message_that_is_handed_over_late_keeps_the_pause_since_its_origin() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.run_ms(1_000);
+    let origin_ns = harness.now_ns - harness.clients[SENDER].start_ns;
+    pause_client_and_clock(&mut harness, SENDER, 200);
+    harness.run_ms(200);
+    harness.reconnect(SENDER, 0);
+    harness.run_ms(5);
+    let now_ns = harness.now_ns - harness.clients[SENDER].start_ns;
+    harness.clients[SENDER].core.send_aged(now_ns, origin_ns, FLOW, "stale".into()).unwrap();
+    assert_eq!(send_fresh_message(&mut harness), ["fresh"]);
+}
+
+#[test]
+fn pause_ages_the_messages_of_a_client_that_reconnects() {
+    // A relay whose clock falls back, as after a reboot, hides the pause.
+    for (client, fall_ms) in [(RECEIVER, 0), (RECEIVER, 4_000), (SENDER, 4_000)] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.run_ms(1_000);
+        harness.clients[RECEIVER].is_taking = client == SENDER;
+        harness.send(SENDER, "stale").unwrap();
+        harness.run_ms(if client == SENDER { 0 } else { 5 });
+        harness.disconnect(client, 0);
+        pause_client_and_clock(&mut harness, client, 3_000);
+        harness.run_ms(3_000);
+        let relay = harness.clients[client].homes[0].0;
+        harness.relays[relay].offset_ns -= fall_ms * NS_PER_MS;
+        harness.reconnect(client, 0);
+        harness.run_ms(5);
+        harness.clients[RECEIVER].is_taking = true;
+        harness.run_ms(50);
+        let payloads = harness.get_payloads(RECEIVER);
+        assert!(payloads.is_empty(), "client = {client}, fall_ms = {fall_ms}");
+    }
+}
+
+#[test]
+fn first_message_after_the_pause_of_its_receiver_is_delivered() {
+    for build_grant in [build_single_homed_grant, build_dual_homed_grant] {
+        for pause_ms in [10, 38, 200, 900] {
+            let mut harness = Harness::start(build_grant());
+            harness.run_ms(1_000);
+            pause_client_and_clock(&mut harness, RECEIVER, pause_ms);
+            harness.run_ms(pause_ms + 1);
+            assert_eq!(send_fresh_message(&mut harness), ["fresh"], "pause_ms = {pause_ms}");
+        }
+    }
+}
+
+#[test]
+fn paused_client_does_not_fence_its_successor() {
+    for build_grant in [build_single_homed_grant, build_dual_homed_grant] {
+        for successor_ms in [100, 2_500] {
+            let mut harness = Harness::start(build_grant());
+            harness.has_wall_clock = true;
+            let clients = [harness.start_sender(), harness.start_receiver()];
+            harness.run_ms(200);
+            let home_count = harness.clients[SENDER].homes.len();
+            for client in clients {
+                (0..home_count).for_each(|home_index| harness.disconnect(client, home_index));
+                pause_client_and_clock(&mut harness, client, 3_000);
+            }
+            harness.run_ms(successor_ms);
+            let (sender, receiver) = (harness.start_sender(), harness.start_receiver());
+            harness.run_ms(3_000 - successor_ms);
+            for client in clients {
+                (0..home_count).for_each(|home_index| harness.reconnect(client, home_index));
+            }
+            harness.run_ms(1_000);
+            assert_eq!(harness.send(clients[0], "old"), Err(Rejection::Fenced));
+            harness.send(sender, "fresh").unwrap();
+            harness.run_ms(50);
+            assert_eq!(harness.get_payloads(receiver), ["fresh"], "successor_ms = {successor_ms}");
+        }
+    }
 }

@@ -77,12 +77,17 @@ impl EndpointCore {
             RelayEvent::Attached { relay, home_count, client_ns, relay_ns, total_pause_ns } => {
                 self.context.record_attachment(now_ns, home_index, &relay);
                 let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
-                self.context.handle_round_trip(now_ns, home_index, client_ns, sample);
+                let has_known_ages = self.context.is_comparable(home_index, sample);
+                // The round trips of another attached home show a pause that this one cannot.
+                if !has_known_ages && !self.is_attached() {
+                    self.age_waiting_messages(now_ns, MAX_BOUND_NS);
+                }
+                self.handle_round_trip(now_ns, home_index, client_ns, sample);
                 let missed_ns = self.context.take_missed_pause_ns(home_index, total_pause_ns);
                 if missed_ns > 0 {
                     self.age_waiting_messages(now_ns, missed_ns);
                 }
-                self.handle_attached(now_ns, home_index, home_count.into());
+                self.handle_attached(now_ns, home_index, home_count.into(), has_known_ages);
             }
             RelayEvent::Detached { reason } => {
                 self.context.events.push_back(EndpointEvent::Detached { home_index, reason });
@@ -100,17 +105,12 @@ impl EndpointCore {
                 let mut sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
                 sample.min_latency_ns = min_latency_ns;
                 self.context.apply_proxy_limits(now_ns, home_index, &mut sample, proxy_limits);
-                let offset = self.context.get_offset(home_index);
-                if let Some(length_ns) =
-                    offset.and_then(|offset| offset.find_client_pause_ns(sample))
-                {
-                    self.age_waiting_messages(now_ns, length_ns);
-                }
+                self.handle_round_trip(now_ns, home_index, client_ns, sample);
                 if let Some(receiver) = &mut self.receiver {
                     receiver.inbox.lease.handle_pong(home_index, client_ns);
+                    receiver.resume_messages(&mut self.context, now_ns, home_index);
                     receiver.inbox.handle_timeout(now_ns);
                 }
-                self.context.handle_round_trip(now_ns, home_index, client_ns, sample);
             }
             event => {
                 let Some(offset) = self.context.get_offset(home_index) else { return };
@@ -184,12 +184,20 @@ impl EndpointCore {
         self.context.iter_attached().any(|(home_index, _)| self.context.is_responsive(home_index))
     }
 
-    fn handle_attached(&mut self, now_ns: u64, home_index: usize, home_count: usize) {
+    /// Adds the `sample` of an `Attach` or a ping from `client_ns`, and the pause that it shows.
+    fn handle_round_trip(&mut self, now_ns: u64, home_index: usize, client_ns: u64, sample: ClockOffset) {
+        if let Some(pause) = self.context.record_client_pause(now_ns, home_index, sample) {
+            self.age_waiting_messages(pause.until_ns, pause.length_ns);
+        }
+        self.context.handle_round_trip(now_ns, home_index, client_ns, sample);
+    }
+
+    fn handle_attached(&mut self, now_ns: u64, home_index: usize, home_count: usize, has_known_ages: bool) {
         let context = &mut self.context;
         let Some(offset) = context.get_offset(home_index) else { return };
         let home_count = home_count.clamp(context.homes.len(), MAX_HOME_COUNT);
         context.homes.resize_with(home_count, || Home::Unreachable);
-        self.sender.handle_attached(context, now_ns, home_index, offset);
+        self.sender.handle_attached(context, now_ns, home_index, offset, has_known_ages);
         if let Some(receiver) = &mut self.receiver {
             receiver.handle_attached(context, now_ns, home_index, offset);
         }
@@ -208,15 +216,20 @@ impl EndpointCore {
             RelayEvent::EndpointKey(key) => context.record_endpoint_key(home_index, key),
             RelayEvent::ClockPaused { length_ns } => {
                 context.handle_relay_pause(now_ns, home_index, length_ns);
+                if let Some(receiver) = &mut self.receiver {
+                    receiver.deferred_messages[home_index].clear();
+                }
                 if offset.is_same_clock() {
                     self.age_waiting_messages(now_ns, length_ns);
                 }
             }
-            RelayEvent::Deliver(message)
-                if !offset.is_outdated && offset.is_in_future(now_ns, message.origin_ns) =>
+            RelayEvent::Deliver(ref message)
+                if offset.outdated_ns.is_none() && offset.is_in_future(now_ns, message.origin_ns) =>
             {
                 context.handle_client_pause(now_ns);
                 self.age_waiting_messages(now_ns, MAX_BOUND_NS);
+                let offset = self.context.get_offset(home_index).unwrap_or(offset);
+                self.handle_receiver_event(now_ns, home_index, offset, event);
             }
             RelayEvent::Reply { request, reply } => {
                 if let Some(start) =
@@ -268,10 +281,10 @@ impl EndpointCore {
         }
     }
 
-    /// Adds a pause of the client's clock to the ages of the messages that have arrived.
-    fn age_waiting_messages(&mut self, now_ns: u64, length_ns: u64) {
+    /// Adds a pause of the client's clock to the ages of the messages that had arrived by `until_ns`.
+    fn age_waiting_messages(&mut self, until_ns: u64, length_ns: u64) {
         if let Some(receiver) = &mut self.receiver {
-            receiver.inbox.clock_pauses.add_pause(ClockPause::new(now_ns, length_ns));
+            receiver.inbox.add_pause(ClockPause::new(until_ns, length_ns));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
 use flatwire_model::envelope::SendTimestamp;
-use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_US};
+use flatwire_model::{ClockPause, ClockPauses, FlowClass, NS_PER_MS, NS_PER_US};
 use rustc_hash::FxBuildHasher;
 
 use super::{EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
@@ -90,6 +90,8 @@ pub(super) struct Context {
     max_ping_interval_ns: u64,
     /// The latest clock offset of each home, which outlasts its connection.
     last_offsets: [Option<ClockOffset>; MAX_HOME_COUNT],
+    /// The rises of each home's offset, which are pauses of the client's clock unless the relay has another host.
+    client_pauses: [ClockPauses; MAX_HOME_COUNT],
     /// The sum of the pauses that each home has stated, once it has been attached.
     total_pauses_ns: [Option<u64>; MAX_HOME_COUNT],
     /// The lag of the timestamps' clock, which each home's `ClockPaused` events add to.
@@ -108,6 +110,7 @@ impl Context {
             is_gateway: false,
             max_ping_interval_ns,
             last_offsets: [None; _],
+            client_pauses: Default::default(),
             total_pauses_ns: [None; _],
             timestamp_lag_ns: 0,
         }
@@ -214,6 +217,46 @@ impl Context {
         limits.into_iter().for_each(|limits| sample.apply_proxy_limits(limits));
     }
 
+    /// Records and returns the pause of the client's clock that a home's new `sample` proves, also across
+    /// a reconnect. No offset is trusted until a further round trip, since this one may span the pause.
+    pub(crate) fn record_client_pause(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        sample: ClockOffset,
+    ) -> Option<ClockPause> {
+        let offset = self.get_offset(home_index);
+        let length_ns = offset.or(self.last_offsets[home_index])?.find_client_pause_ns(sample)?;
+        self.client_pauses[home_index].add_pause(ClockPause::new(now_ns, length_ns));
+        let outdated_ns = offset.and_then(|offset| offset.outdated_ns);
+        if outdated_ns.is_none() {
+            self.handle_client_pause(now_ns);
+        }
+        Some(ClockPause::new(outdated_ns.unwrap_or(now_ns), length_ns))
+    }
+
+    /// Returns whether the first `sample` of a connection can show a pause since the home's last one.
+    /// It cannot if the relay's clock has fallen back, as after a reboot.
+    pub(crate) fn is_comparable(&self, home_index: usize, sample: ClockOffset) -> bool {
+        self.last_offsets[home_index].is_some_and(|earlier| !sample.shows_relay_pause(earlier))
+    }
+
+    /// Converts `client_ns` to a home's clock. The pauses that may have followed it are not in its offset.
+    pub(crate) fn to_earliest_relay_ns(
+        &self,
+        home_index: usize,
+        offset: ClockOffset,
+        client_ns: u64,
+    ) -> u64 {
+        let lost_ns = self.client_pauses[home_index].get_lost_ns(client_ns);
+        offset.to_earliest_relay_ns(client_ns).saturating_sub(lost_ns)
+    }
+
+    /// Returns how long the client's clock may have been stopped since it showed `client_ns`.
+    pub(crate) fn get_lost_ns(&self, client_ns: u64) -> u64 {
+        self.client_pauses.iter().map(|pauses| pauses.get_lost_ns(client_ns)).fold(0, u64::max)
+    }
+
     /// Adds the `sample` of the ping that was sent at `client_ns`.
     pub(crate) fn handle_round_trip(
         &mut self,
@@ -228,6 +271,7 @@ impl Context {
         let offset = connection.offset.get_or_insert(first_offset);
         let length_ns = offset.notified_pause_ns;
         offset.merge(sample);
+        offset.outdated_ns.take_if(|outdated_ns| *outdated_ns <= client_ns);
         *last_offset = Some(*offset);
         connection.allows_trip_ping =
             client_ns >= connection.last_ping_ns && !connection.has_proxy_limits;
@@ -246,6 +290,9 @@ impl Context {
         // An answer that was read late must not postpone the renewal of a receiver's lease.
         connection.next_ping_ns =
             connection.next_ping_ns.min(connection.last_ping_ns + self.max_ping_interval_ns);
+        if offset.outdated_ns > Some(connection.last_ping_ns) {
+            connection.next_ping_ns = now_ns;
+        }
         if length_ns > 0 {
             self.send_request(home_index, ClientRequest::ConfirmPause { length_ns });
         }
@@ -315,7 +362,7 @@ impl Context {
     pub(crate) fn handle_client_pause(&mut self, now_ns: u64) {
         for home in &mut self.homes {
             if let Home::Connected(Connection { offset: Some(offset), next_ping_ns, .. }) = home {
-                (offset.is_outdated, *next_ping_ns) = (true, now_ns);
+                (offset.outdated_ns, *next_ping_ns) = (Some(now_ns), now_ns);
             }
         }
     }

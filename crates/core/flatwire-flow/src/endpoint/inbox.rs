@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use flatwire_model::{ClockPauses, FlowClass, FlowId};
+use flatwire_model::{ClockPause, ClockPauses, FlowClass, FlowId};
 use rustc_hash::FxBuildHasher;
 
 use super::Delivery;
@@ -46,6 +46,8 @@ pub(super) struct Inbox {
     pub acknowledger: Acknowledger,
     /// Shorten the lives of the messages that arrived before them.
     pub clock_pauses: ClockPauses,
+    /// The `until_ns` of the latest of them.
+    last_pause_ns: u64,
 }
 
 fn compute_expiry_ns(clock_pauses: &ClockPauses, arrival: &Arrival) -> u64 {
@@ -85,6 +87,11 @@ impl Inbox {
                 self.insert_message(now_ns, entry);
             }
         }
+    }
+
+    pub(crate) fn add_pause(&mut self, pause: ClockPause) {
+        self.last_pause_ns = self.last_pause_ns.max(pause.until_ns);
+        self.clock_pauses.add_pause(ClockPause { until_ns: self.last_pause_ns, ..pause });
     }
 
     pub(crate) fn has_message(&self) -> bool {

@@ -70,7 +70,7 @@ struct Outstanding {
 impl Outstanding {
     fn transmit(&mut self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         self.attempts[home_index].answer = Answer::Awaited;
-        let origin_ns = offset.to_earliest_relay_ns(self.message.origin_ns);
+        let origin_ns = context.to_earliest_relay_ns(home_index, offset, self.message.origin_ns);
         if self.class == FlowClass::Trip {
             context.record_trip(self.message.origin_ns, home_index);
         }
@@ -208,21 +208,21 @@ impl Outcomes {
     }
 
     /// Repeats the unexpired messages that a home did not answer before it was disconnected.
-    /// `is_current` selects those of the flow's present session, whose claim the home has.
+    /// `is_repeatable` selects those whose age is known, and whose session the home has a claim of.
     pub(crate) fn handle_attached(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         home_index: usize,
         offset: ClockOffset,
-        is_current: impl Fn(MessageKey) -> bool,
+        is_repeatable: impl Fn(MessageKey) -> bool,
     ) {
         self.reports.handle_attached(context, now_ns, home_index);
         for (&key, outstanding) in &mut self.messages {
             let attempt = &mut outstanding.attempts[home_index];
             if attempt.answer == Answer::Awaited {
                 attempt.is_uncertain = true;
-                if outstanding.expiry_ns > now_ns && is_current(key) {
+                if outstanding.expiry_ns > now_ns && is_repeatable(key) {
                     outstanding.transmit(context, home_index, offset);
                 }
             }

@@ -9,6 +9,7 @@
 use flatwire_model::NS_PER_MS;
 
 use super::MAX_HOME_COUNT;
+use super::home::Context;
 use crate::api::{SessionKind, SessionRank};
 use crate::clock::{ClockOffset, ClockShift};
 
@@ -69,6 +70,7 @@ impl LocalRank {
     /// does so if it may have, at most once for each home.
     pub(crate) fn handle_fence(
         &mut self,
+        context: &Context,
         offset: ClockOffset,
         rival: SessionRank,
         is_starting: bool,
@@ -83,6 +85,8 @@ impl LocalRank {
         let (earliest_ns, latest_ns) = offset.to_relay_range(self.rank.started_ns).into_inner();
         let wins_ties = is_starting && self.raise_count < MAX_HOME_COUNT;
         let started_ns = if wins_ties { latest_ns } else { earliest_ns };
+        let lost_ns = context.get_lost_ns(self.rank.started_ns.max(0) as u64);
+        let started_ns = self.correct_start_ns(started_ns, lost_ns, rival);
         match rival.generation.checked_add(1).filter(|_| started_ns > rival.started_ns) {
             Some(generation) => {
                 self.rank.generation = generation;
@@ -91,6 +95,16 @@ impl LocalRank {
             }
             None => FenceResponse::Yield,
         }
+    }
+
+    /// Returns this session's start on the relay's clock, given `started_ns` by an offset that has since risen
+    /// by `lost_ns`. After a pause of the client, the start was that much earlier. After a move of the relay to
+    /// another host, it was not. The result is the one that is closer to what the generations state.
+    fn correct_start_ns(&self, started_ns: i64, lost_ns: u64, rival: SessionRank) -> i64 {
+        let gap_ns = rival.generation.saturating_sub(self.rank.generation).saturating_mul(NS_PER_MS);
+        let expected_ns = rival.started_ns.saturating_sub_unsigned(gap_ns);
+        let earlier_ns = started_ns.saturating_sub_unsigned(lost_ns);
+        std::cmp::min_by_key(earlier_ns, started_ns, |start_ns| start_ns.abs_diff(expected_ns))
     }
 }
 
@@ -113,7 +127,7 @@ mod tests {
         for (started_s, expected) in [(10, FenceResponse::Yield), (30, FenceResponse::Repeat)] {
             let rival = create_rank(20 * NS_PER_S, 2).to_relay_rank(offset);
             let mut rank = create_rank(started_s * NS_PER_S, 1);
-            assert_eq!(rank.handle_fence(offset, rival, false), expected);
+            assert_eq!(rank.handle_fence(&Context::new(1, false), offset, rival, false), expected);
         }
     }
 }

@@ -4,7 +4,7 @@ mod provisional;
 mod snapshot;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
@@ -27,6 +27,8 @@ use crate::{prefetch_entries, prefetch_shared};
 
 /// How long past a flow's bound its duplicate filter is kept once it is no longer in use.
 const RETENTION_MARGIN_NS: u64 = NS_PER_S;
+/// Most messages of one home that wait for its offset to be measured again. The oldest is dropped first.
+const MAX_DEFERRED_COUNT: usize = 4_096;
 
 #[derive(Debug)]
 struct Flow {
@@ -89,6 +91,8 @@ pub(super) struct Receiver {
     /// By source and name. An entry lasts as long as one of `flows` shares it.
     names: HashMap<(String, String), NamedFlows>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
+    /// For each home, the messages whose age is unknown while its offset is outdated.
+    pub deferred_messages: [VecDeque<Message>; MAX_HOME_COUNT],
     pub inbox: Inbox,
 }
 
@@ -106,6 +110,7 @@ impl Receiver {
             flows: FxHashMap::default(),
             names: HashMap::new(),
             timers: BinaryHeap::new(),
+            deferred_messages: Default::default(),
             inbox: Inbox::default(),
         }
     }
@@ -201,7 +206,7 @@ impl Receiver {
             self.home_exclusive_ns[home_index] = None;
             self.reported_exclusive_ns[home_index] = None;
         }
-        match self.rank.handle_fence(offset, rival, is_starting) {
+        match self.rank.handle_fence(context, offset, rival, is_starting) {
             FenceResponse::Ignore => {}
             FenceResponse::Repeat => context
                 .iter_attached()
@@ -225,6 +230,7 @@ impl Receiver {
         if self.is_fenced {
             return;
         }
+        self.deferred_messages[home_index].retain(|message| message.flow != info.flow);
         let flows = self.flows.get_mut(&info.flow).into_iter().flatten();
         let others = flows.filter(|flow| *flow.info != info);
         self.timers.extend(others.filter_map(|flow| flow.remove_home(home_index)));
@@ -257,6 +263,7 @@ impl Receiver {
 
     pub(crate) fn handle_disconnected(&mut self, home_index: usize) {
         self.inbox.lease.handle_disconnected(home_index);
+        self.deferred_messages[home_index].clear();
         let flows = self.flows.values_mut().flatten();
         self.timers.extend(flows.filter_map(|flow| flow.remove_home(home_index)));
     }
@@ -276,6 +283,13 @@ impl Receiver {
         offset: ClockOffset,
         message: Message,
     ) {
+        if offset.outdated_ns.is_some() {
+            let deferred = &mut self.deferred_messages[home_index];
+            if deferred.len() == MAX_DEFERRED_COUNT {
+                deferred.pop_front();
+            }
+            return deferred.push_back(message);
+        }
         let Message {
             flow: id,
             sequence,
@@ -351,6 +365,17 @@ impl Receiver {
         }
         flow.list_provisional(now_ns, &mut self.inbox);
         self.resume_named_flows(now_ns, id);
+    }
+
+    /// Handles the deferred messages of a home, once its offset has been measured again.
+    pub(crate) fn resume_messages(&mut self, context: &mut Context, now_ns: u64, home_index: usize) {
+        if let Some(offset) = context.get_offset(home_index)
+            && offset.outdated_ns.is_none()
+        {
+            for message in std::mem::take(&mut self.deferred_messages[home_index]) {
+                self.handle_message(context, now_ns, home_index, offset, message);
+            }
+        }
     }
 
     /// Releases the messages of other flows of its name that have waited for a message of `id`.

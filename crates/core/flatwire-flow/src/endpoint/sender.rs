@@ -275,31 +275,33 @@ impl Sender {
             return;
         }
         for (home_index, offset) in context.iter_attached() {
-            let origin_ns = offset.to_earliest_relay_ns(origin_ns);
+            let origin_ns = context.to_earliest_relay_ns(home_index, offset, origin_ns);
             let payload = payload.slice(..payload.len().min(MAX_REPORTED_PAYLOAD_BYTES));
             let request = ClientRequest::ReportRejection { flow, origin_ns, payload, rejection };
             context.send_request(home_index, request);
         }
     }
 
+    /// Repeats the claims, and with `has_known_ages` also the messages that the home has not answered.
     pub(crate) fn handle_attached(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         home_index: usize,
         offset: ClockOffset,
+        has_known_ages: bool,
     ) {
         for session in
             self.sessions.values_mut().filter(|session| !matches!(session.phase, Phase::Fenced))
         {
             session.send_claim(context, home_index, offset);
         }
-        let is_current = |(flow, sequence)| {
-            self.sessions.get(&flow).is_some_and(|session| {
+        let is_repeatable = |(flow, sequence)| {
+            has_known_ages && self.sessions.get(&flow).is_some_and(|session| {
                 (session.first_sequence..session.next_sequence).contains(&sequence)
             })
         };
-        self.outcomes.handle_attached(context, now_ns, home_index, offset, is_current);
+        self.outcomes.handle_attached(context, now_ns, home_index, offset, is_repeatable);
     }
 
     pub(crate) fn handle_disconnected(
@@ -410,7 +412,7 @@ impl Sender {
             Phase::Active => false,
         };
         session.statuses[home_index] = None;
-        match session.rank.handle_fence(offset, rival, is_starting) {
+        match session.rank.handle_fence(context, offset, rival, is_starting) {
             FenceResponse::Ignore => {}
             FenceResponse::Repeat => {
                 session.knows_claim = Default::default();

@@ -91,7 +91,7 @@ impl EndpointCore {
         let sessions = senders.into_iter().map(resume_sender).collect();
         for (home_index, offset) in self.context.iter_attached() {
             receiver.handle_attached(&mut self.context, now_ns, home_index, offset);
-            self.sender.handle_attached(&mut self.context, now_ns, home_index, offset);
+            self.sender.handle_attached(&mut self.context, now_ns, home_index, offset, true);
         }
         sessions
     }
