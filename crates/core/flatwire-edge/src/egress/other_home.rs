@@ -76,7 +76,7 @@ impl Egress {
                 self.home_checks.deadline.advance_to(now_ns + PEER_RETRY_INTERVAL_NS);
             } else if self.home_checks.notified_endpoints.insert(endpoint) {
                 self.update_session(context, now_ns, endpoint, |session, actions| {
-                    session.handle_missing_path(actions)
+                    session.handle_missing_path(now_ns, actions)
                 });
             }
         }

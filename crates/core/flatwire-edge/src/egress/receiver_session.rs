@@ -18,7 +18,7 @@
 #[cfg(test)]
 mod model;
 
-use flatwire_flow::api::{RelayEvent, SessionRank, Verdict};
+use flatwire_flow::api::{RelayEvent, SessionKind, SessionRank, Verdict};
 use flatwire_flow::timers::MAX_REPORT_DELAY_NS;
 
 use crate::ConnectionId;
@@ -74,6 +74,8 @@ pub(super) struct ReceiverSession {
     min_query_ns: u64,
     /// The session in the other home's latest query, and the time of its first such query.
     queried_session: Option<(u64, u64)>,
+    /// A protected session that has left this home, until the other home reports that it has none.
+    protected_rival: Option<SessionRank>,
 }
 
 impl ReceiverSession {
@@ -144,6 +146,9 @@ impl ReceiverSession {
             return actions.push(Action::SendEvent(connection, event));
         } else {
             self.fence_session(now_ns, rank, actions);
+            if self.rank.kind == SessionKind::Protected {
+                self.protected_rival = Some(self.rank).filter(|_| rank.yields_to(self.rank));
+            }
             (self.rank, self.subscribed_ns) = (rank, now_ns);
             self.exclusive_ns = self.disconnected_ns;
             self.state = match has_other_home {
@@ -209,7 +214,7 @@ impl ReceiverSession {
         match other_receiver {
             OtherReceiver::Absent { idle_ns } if sent_ns >= self.min_query_ns => {
                 let exclusive_ns = now_ns.saturating_sub(idle_ns);
-                self.queried_session = None;
+                (self.queried_session, self.protected_rival) = (None, None);
                 actions.push(Action::StopQueries);
                 self.send_event(RelayEvent::OtherHomeChecked { exclusive_ns }, actions);
                 self.confirm_session(exclusive_ns, actions);
@@ -226,7 +231,14 @@ impl ReceiverSession {
     }
 
     /// Notes that the other home is out of reach. It may serve a rival until the senders name this one.
-    pub(crate) fn handle_missing_path(&mut self, actions: &mut Vec<Action>) {
+    /// A yielding session does not start while `protected_rival` may be running there.
+    pub(crate) fn handle_missing_path(&mut self, now_ns: u64, actions: &mut Vec<Action>) {
+        if let Some(rival) = self.protected_rival.filter(|&rival| self.rank.yields_to(rival))
+            && !self.is_confirmed()
+        {
+            self.state = ReceiverState::Contested;
+            return self.fence_session(now_ns, rival, actions);
+        }
         self.send_event(RelayEvent::OtherHomeChecked { exclusive_ns: self.min_query_ns }, actions);
         if self.state == ReceiverState::Contested {
             self.state = ReceiverState::ContestedWithoutPath;

@@ -100,3 +100,54 @@ fn senders_prefer_the_protected_receiver_while_its_homes_have_no_path_between_th
     send_trips(&mut harness, sender, 10);
     assert_eq!([RECEIVER, command].map(|client| harness.get_payloads(client).len()), [10, 0]);
 }
+
+/// Cuts off home 0, which alone serves the protected receiver, and returns the number of trips that two
+/// consecutive yielding receivers take at home 1.
+fn count_yielding_deliveries(has_restart: bool) -> usize {
+    let (mut harness, sender) = start_protected_sessions();
+    if has_restart {
+        harness.restart_relay(3);
+    }
+    harness.disconnect(RECEIVER, 1);
+    harness.run_ms(1_000);
+    harness.isolate_relay(2);
+    let count_deliveries = |_| {
+        let command = harness.start_receiver();
+        harness.disconnect(command, 0);
+        harness.run_ms(2_000);
+        send_trips(&mut harness, sender, 10);
+        let delivery_count = harness.get_payloads(command).len();
+        assert_eq!(harness.clients[command].core.has_receiver_yielded(), delivery_count == 0);
+        delivery_count
+    };
+    (0..2).map(count_deliveries).sum()
+}
+
+#[test]
+fn yielding_receiver_is_refused_while_the_home_of_the_protected_one_is_out_of_reach() {
+    assert_eq!(count_yielding_deliveries(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue YR1")]
+fn yielding_receiver_is_refused_at_a_home_that_has_never_served_the_protected_one() {
+    assert_eq!(count_yielding_deliveries(true), 0, "known issue YR1");
+}
+
+#[test]
+fn yielding_receiver_that_has_found_no_protected_one_survives_the_loss_of_a_home() {
+    let (mut harness, sender) = start_protected_sessions();
+    harness.crash_client(RECEIVER);
+    harness.run_ms(10);
+    for is_home_lost in [false, true] {
+        let command = harness.start_receiver();
+        harness.run_ms(1_500);
+        if !is_home_lost {
+            harness.crash_relay(2);
+            harness.isolate_relay(2);
+        }
+        harness.run_ms(1_500);
+        send_trips(&mut harness, sender, 10);
+        assert_eq!(harness.get_payloads(command).len(), 10, "is_home_lost = {is_home_lost}");
+    }
+}

@@ -42,7 +42,7 @@ pub(crate) async fn receive_messages(arguments: Arguments) -> anyhow::Result<Exi
 fn check_refusal(client: &Client) -> anyhow::Result<()> {
     ensure!(
         !client.has_receiver_yielded(),
-        "a running gateway or application receives the messages of endpoint {:?}; --force takes them from it",
+        "a running gateway or application receives the messages of endpoint {:?}, or may do so at a home that is out of reach; --force takes them from it",
         client.get_endpoint()
     );
     Ok(())
