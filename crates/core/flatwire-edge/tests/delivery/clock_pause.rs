@@ -359,30 +359,42 @@ fn first_message_after_the_pause_of_its_receiver_is_delivered() {
     }
 }
 
+/// Pauses a sender and a receiver for 3 s. After `successor_ms` of those, the clock of each relay falls back
+/// by `fall_ms` and their successors start. Returns whether the successors then have the flow.
+fn has_successor_won(grant: Grant, successor_ms: u64, fall_ms: u64) -> bool {
+    let mut harness = Harness::start(grant);
+    harness.has_wall_clock = true;
+    let clients = [harness.start_sender(), harness.start_receiver()];
+    harness.run_ms(200);
+    let home_count = harness.clients[SENDER].homes.len();
+    for client in clients {
+        (0..home_count).for_each(|home_index| harness.disconnect(client, home_index));
+        pause_client_and_clock(&mut harness, client, 3_000);
+    }
+    harness.run_ms(successor_ms);
+    harness.relays.iter_mut().for_each(|relay| relay.offset_ns -= fall_ms * NS_PER_MS);
+    let (sender, receiver) = (harness.start_sender(), harness.start_receiver());
+    harness.run_ms(3_000 - successor_ms);
+    for client in clients {
+        (0..home_count).for_each(|home_index| harness.reconnect(client, home_index));
+    }
+    harness.run_ms(1_000);
+    let results = [clients[0], sender].map(|client| harness.send(client, "fresh").err());
+    harness.run_ms(50);
+    results == [Some(Rejection::Fenced), None] && harness.get_payloads(receiver) == ["fresh"]
+}
+
 #[test]
 fn paused_client_does_not_fence_its_successor() {
     for build_grant in [build_single_homed_grant, build_dual_homed_grant] {
         for successor_ms in [100, 2_500] {
-            let mut harness = Harness::start(build_grant());
-            harness.has_wall_clock = true;
-            let clients = [harness.start_sender(), harness.start_receiver()];
-            harness.run_ms(200);
-            let home_count = harness.clients[SENDER].homes.len();
-            for client in clients {
-                (0..home_count).for_each(|home_index| harness.disconnect(client, home_index));
-                pause_client_and_clock(&mut harness, client, 3_000);
-            }
-            harness.run_ms(successor_ms);
-            let (sender, receiver) = (harness.start_sender(), harness.start_receiver());
-            harness.run_ms(3_000 - successor_ms);
-            for client in clients {
-                (0..home_count).for_each(|home_index| harness.reconnect(client, home_index));
-            }
-            harness.run_ms(1_000);
-            assert_eq!(harness.send(clients[0], "old"), Err(Rejection::Fenced));
-            harness.send(sender, "fresh").unwrap();
-            harness.run_ms(50);
-            assert_eq!(harness.get_payloads(receiver), ["fresh"], "successor_ms = {successor_ms}");
+            assert!(has_successor_won(build_grant(), successor_ms, 0), "{successor_ms} ms");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue CP2")]
+fn paused_client_does_not_fence_its_successor_at_a_rebooted_relay() {
+    assert!(has_successor_won(build_single_homed_grant(), 100, 4_000), "known issue CP2");
 }
