@@ -229,6 +229,7 @@ pub enum RelayEvent {
         has_other_client: Option<bool>,
     },
     /// The relay's clock was stopped for `length_ns`. No earlier `Deliver` allows for that.
+    /// With 0, the client's ping is overdue, so its own clock may have been stopped.
     ClockPaused { length_ns: u64 },
     /// Answers `GetEndpointKey` with a secret that every home gives to every client of the endpoint.
     EndpointKey([u8; 32]),
@@ -543,7 +544,7 @@ pub enum Rejection {
     #[error("no route has a message key and capacity for the message")]
     NoRoute,
     /// The message could no longer meet its bound.
-    #[error("the message was older than the flow's bound when it reached the ingress")]
+    #[error("the message was older than the flow's bound when it reached the ingress, or a paused clock left its age unknown")]
     Expired,
     /// The client reused a sequence number, or did not start at the session's first one.
     #[error("the sequence number does not follow the session's previous one or its first_sequence")]

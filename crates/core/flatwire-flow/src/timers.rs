@@ -14,6 +14,8 @@ pub const SENDER_PING_INTERVAL_NS: u64 = 500 * NS_PER_MS;
 pub const RECEIVER_PING_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 /// The time after which a client follows an unanswered request with a ping.
 pub const REPLY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
+/// A home asks for a ping once a client has sent none for this long.
+pub const OVERDUE_PING_TIMEOUT_NS: u64 = SENDER_PING_INTERVAL_NS + 100 * NS_PER_MS;
 /// A home considers a client stalled once that has sent no ping for this long.
 pub const SILENCE_TIMEOUT_NS: u64 = NS_PER_S;
 /// For this long after its disconnection, a client may be restarting, and keeps its flows at that home.

@@ -3,6 +3,7 @@
 mod bulk;
 mod clock_pause;
 mod lookahead;
+mod overdue_pings;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use flatwire_model::{
     AdminState, AgeExcess, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId,
 };
 
+use self::overdue_pings::OverduePings;
 use crate::bulk::{BulkReceiver, BulkSender};
 use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress, IngressLegs};
@@ -45,6 +47,7 @@ pub struct Edge {
     home_comparison: HomeComparison,
     bulk_sender: BulkSender,
     bulk_receiver: BulkReceiver,
+    overdue_pings: OverduePings,
     /// The earliest time of the next timeout.
     next_step_ns: u64,
 }
@@ -84,6 +87,7 @@ impl Edge {
             home_comparison: HomeComparison::default(),
             bulk_sender: BulkSender::default(),
             bulk_receiver: BulkReceiver::default(),
+            overdue_pings: OverduePings::default(),
             next_step_ns: now_ns,
         }
     }
@@ -116,6 +120,7 @@ impl Edge {
     pub fn handle_disconnect(&mut self, now_ns: u64, connection: ConnectionId) {
         if let Some(endpoint) = self.connections.remove(&connection) {
             self.context.pause_notices.remove(&connection);
+            self.overdue_pings.remove_connection(connection);
             self.ingress.handle_disconnect(Client { connection, endpoint });
             self.ingress.unserved_senders.record_disconnection(now_ns, connection);
             self.egress.handle_disconnect(now_ns, Client { connection, endpoint });
@@ -366,17 +371,24 @@ impl Edge {
         self.ingress.send_due_sender_queries(&mut self.context, now_ns, &self.connections);
         self.egress.handle_timeout(&mut self.context, now_ns);
         self.operations.handle_timeout(&mut self.context, &self.ingress, now_ns);
+        self.overdue_pings.send_due_notices(&mut self.context, now_ns);
     }
 
     /// Returns the time of the next call to `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
+        let timeouts = self.poll_work_timeout().into_iter().chain(self.overdue_pings.poll_timeout());
+        Some(timeouts.min()?.max(self.next_step_ns))
+    }
+
+    /// Like `poll_timeout`, without the timeouts that each client's next ping restarts.
+    pub fn poll_work_timeout(&self) -> Option<u64> {
         let timeouts = self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout());
         let timeouts = timeouts.chain(self.context.advertised_receivers.poll_timeout());
         let timeouts = timeouts.chain(self.context.missing_receivers.poll_timeout());
         let timeouts = timeouts.chain(self.home_comparison.poll_timeout());
         let timeouts = timeouts.chain(self.context.starting_timeout_ns);
         let timeouts = timeouts.chain(self.context.held_records.keys().next().copied());
-        Some(timeouts.chain(self.operations.poll_timeout()).min()?.max(self.next_step_ns))
+        timeouts.chain(self.operations.poll_timeout()).min()
     }
 
     /// Returns the next output. An event may name a connection that has since ended.
@@ -430,6 +442,7 @@ impl Edge {
         self.context
             .pause_notices
             .extend(confirms_pauses.then_some((connection, Default::default())));
+        self.overdue_pings.record_ping(&self.context, now_ns, connection);
         self.context.send_event(
             connection,
             RelayEvent::Attached { relay, home_count, client_ns, relay_ns: now_ns, total_pause_ns },
@@ -463,6 +476,7 @@ impl Edge {
                 return Err("the connection is already attached".to_owned());
             }
             ClientRequest::Ping { client_ns } => {
+                self.overdue_pings.record_ping(context, now_ns, client.connection);
                 ingress.unserved_senders.record_ping(now_ns, client);
                 let has_receiver = egress.handle_ping(now_ns, client);
                 let has_other_client = egress.has_other_client(now_ns, client.endpoint);

@@ -398,3 +398,27 @@ fn paused_client_does_not_fence_its_successor() {
 fn paused_client_does_not_fence_its_successor_at_a_rebooted_relay() {
     assert!(has_successor_won(build_single_homed_grant(), 100, 4_000), "known issue CP2");
 }
+
+/// Returns how many trips are lost that are each sent 5 ms after a pause of their sender.
+fn count_losses_after_sender_pause(pause_ms: u64) -> usize {
+    let is_lost = |&start_ms: &u64| {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.run_ms(start_ms);
+        pause_client_and_clock(&mut harness, SENDER, pause_ms);
+        harness.run_ms(pause_ms + 5);
+        send_fresh_message(&mut harness) != ["fresh"]
+    };
+    // The start times cover one ping interval of the sender.
+    (0..500).step_by(100).filter(is_lost).count()
+}
+
+#[test]
+fn trip_that_follows_a_long_pause_of_its_sender_is_delivered() {
+    assert_eq!([0, 610, 3_000].map(count_losses_after_sender_pause), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue CP1")]
+fn trip_that_follows_a_short_pause_of_its_sender_is_delivered() {
+    assert_eq!(count_losses_after_sender_pause(50), 0, "known issue CP1");
+}

@@ -242,7 +242,7 @@ fn message_in_flight_is_confirmed_after_its_flow_closes() {
     assert_eq!(harness.send(SENDER, "too late"), Err(Rejection::NotOpen));
     harness.run_ms(2_000);
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
-    assert!(harness.relays.iter().all(|relay| relay.edge.poll_timeout().is_none()));
+    assert!(harness.relays.iter().all(|relay| relay.edge.poll_work_timeout().is_none()));
 }
 
 #[test]

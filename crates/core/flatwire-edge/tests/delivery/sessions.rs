@@ -570,7 +570,7 @@ fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
     harness.run_ms(1_500);
     assert!(harness.send(SENDER, "old").is_err() && harness.send(successor, "new").is_ok());
     harness.run_ms(3_000);
-    assert_eq!(harness.relays[1].edge.poll_timeout(), None);
+    assert_eq!(harness.relays[1].edge.poll_work_timeout(), None);
 }
 
 /// Starts a receiver that sends no `ConfirmSubscription`, and waits until it reports ready.

@@ -214,6 +214,7 @@ impl EndpointCore {
         let (context, sender) = (&mut self.context, &mut self.sender);
         match event {
             RelayEvent::EndpointKey(key) => context.record_endpoint_key(home_index, key),
+            RelayEvent::ClockPaused { length_ns: 0 } => context.schedule_ping(now_ns, home_index),
             RelayEvent::ClockPaused { length_ns } => {
                 context.handle_relay_pause(now_ns, home_index, length_ns);
                 if let Some(receiver) = &mut self.receiver {
