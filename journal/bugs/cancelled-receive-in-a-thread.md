@@ -33,3 +33,18 @@
 - **Open.** A model tester cancelled `lambda: client.receive().payload`: 130 of 300 messages were read, so confirmed, and then discarded. Three styles that return the message lost none of 900.
 - **Considered for 0.11.0, not built.** A read could hold its confirmation until the task has the result, or for 50 ms if the function keeps running. That would fix the lambda, but not a slower function.
   `lambda: operate(client.receive().payload)` looks the same to the library, and its executed command would become `unconfirmed`, which invites a second one.
+
+### Tried for 0.13.0: holding the confirmation
+
+A prototype confirmed when the awaited future had its result, or after 50 ms if the function still ran. Each case cancelled 60 tasks, 0 to 2 iterations of the loop after the function returned.
+
+| Case | 0.12.0's rule | With the hold |
+|---|---|---|
+| The function returns the payload at once: discarded and `confirmed` | 41 | 17, and 19 `unconfirmed` |
+| It works for 80 ms first: discarded and `confirmed` | 43 | 50 |
+| Median time to the confirmation of a function that keeps running, on busy cores | 16 ms | 70 ms |
+
+It was not kept. A task can still be cancelled after its future has the result. The egress logs the confirmation as the time of delivery, so every trip of a receive loop would look late.
+
+**No hold covers the whole row.** An outcome is final within the bound plus 1 s. Take a function that reads the payload and runs for longer than that. Until then, the library sees the same
+whether it is a receive loop, which is owed `confirmed`, or a function whose result will be discarded. Only an explicit acknowledgement separates them, and that is a new interface.
