@@ -544,7 +544,9 @@ pub enum Rejection {
     #[error("no route has a message key and capacity for the message")]
     NoRoute,
     /// The message could no longer meet its bound.
-    #[error("the message was older than the flow's bound when it reached the ingress, or a paused clock left its age unknown")]
+    #[error(
+        "the message was older than the flow's bound when it reached the ingress, or a paused clock left its age unknown"
+    )]
     Expired,
     /// The client reused a sequence number, or did not start at the session's first one.
     #[error("the sequence number does not follow the session's previous one or its first_sequence")]

@@ -376,7 +376,8 @@ impl Edge {
 
     /// Returns the time of the next call to `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
-        let timeouts = self.poll_work_timeout().into_iter().chain(self.overdue_pings.poll_timeout());
+        let timeouts =
+            self.poll_work_timeout().into_iter().chain(self.overdue_pings.poll_timeout());
         Some(timeouts.min()?.max(self.next_step_ns))
     }
 

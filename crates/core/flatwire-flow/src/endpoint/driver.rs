@@ -185,14 +185,26 @@ impl EndpointCore {
     }
 
     /// Adds the `sample` of an `Attach` or a ping from `client_ns`, and the pause that it shows.
-    fn handle_round_trip(&mut self, now_ns: u64, home_index: usize, client_ns: u64, sample: ClockOffset) {
+    fn handle_round_trip(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        client_ns: u64,
+        sample: ClockOffset,
+    ) {
         if let Some(pause) = self.context.record_client_pause(now_ns, home_index, sample) {
             self.age_waiting_messages(pause.until_ns, pause.length_ns);
         }
         self.context.handle_round_trip(now_ns, home_index, client_ns, sample);
     }
 
-    fn handle_attached(&mut self, now_ns: u64, home_index: usize, home_count: usize, has_known_ages: bool) {
+    fn handle_attached(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        home_count: usize,
+        has_known_ages: bool,
+    ) {
         let context = &mut self.context;
         let Some(offset) = context.get_offset(home_index) else { return };
         let home_count = home_count.clamp(context.homes.len(), MAX_HOME_COUNT);
@@ -225,7 +237,8 @@ impl EndpointCore {
                 }
             }
             RelayEvent::Deliver(ref message)
-                if offset.outdated_ns.is_none() && offset.is_in_future(now_ns, message.origin_ns) =>
+                if offset.outdated_ns.is_none()
+                    && offset.is_in_future(now_ns, message.origin_ns) =>
             {
                 context.handle_client_pause(now_ns);
                 self.age_waiting_messages(now_ns, MAX_BOUND_NS);

@@ -101,7 +101,8 @@ impl LocalRank {
     /// by `lost_ns`. After a pause of the client, the start was that much earlier. After a move of the relay to
     /// another host, it was not. The result is the one that is closer to what the generations state.
     fn correct_start_ns(&self, started_ns: i64, lost_ns: u64, rival: SessionRank) -> i64 {
-        let gap_ns = rival.generation.saturating_sub(self.rank.generation).saturating_mul(NS_PER_MS);
+        let gap_ns =
+            rival.generation.saturating_sub(self.rank.generation).saturating_mul(NS_PER_MS);
         let expected_ns = rival.started_ns.saturating_sub_unsigned(gap_ns);
         let earlier_ns = started_ns.saturating_sub_unsigned(lost_ns);
         std::cmp::min_by_key(earlier_ns, started_ns, |start_ns| start_ns.abs_diff(expected_ns))

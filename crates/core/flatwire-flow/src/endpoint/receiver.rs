@@ -368,7 +368,12 @@ impl Receiver {
     }
 
     /// Handles the deferred messages of a home, once its offset has been measured again.
-    pub(crate) fn resume_messages(&mut self, context: &mut Context, now_ns: u64, home_index: usize) {
+    pub(crate) fn resume_messages(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        home_index: usize,
+    ) {
         if let Some(offset) = context.get_offset(home_index)
             && offset.outdated_ns.is_none()
         {

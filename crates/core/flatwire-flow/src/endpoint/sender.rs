@@ -297,9 +297,10 @@ impl Sender {
             session.send_claim(context, home_index, offset);
         }
         let is_repeatable = |(flow, sequence)| {
-            has_known_ages && self.sessions.get(&flow).is_some_and(|session| {
-                (session.first_sequence..session.next_sequence).contains(&sequence)
-            })
+            has_known_ages
+                && self.sessions.get(&flow).is_some_and(|session| {
+                    (session.first_sequence..session.next_sequence).contains(&sequence)
+                })
         };
         self.outcomes.handle_attached(context, now_ns, home_index, offset, is_repeatable);
     }

@@ -468,7 +468,9 @@ impl SessionModel {
             }
             Step::LosePath { home } => {
                 require(state.homes[home].session.state == ReceiverState::Contested)?;
-                state.update_home(home, |session, actions| session.handle_missing_path(now_ns, actions));
+                state.update_home(home, |session, actions| {
+                    session.handle_missing_path(now_ns, actions)
+                });
             }
             Step::Restart { home } => {
                 state.homes[home] = Home::default();
