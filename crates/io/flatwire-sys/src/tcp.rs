@@ -11,6 +11,11 @@ use crate::ethernet::count_queued_bytes;
 
 /// The bit of `tcpi_options`.
 const TCPI_OPT_SACK: u8 = 2;
+/// The socket option of Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// The kernel requires two timer ticks, which last up to 10 ms each, and rounds up.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(11);
+const DEFAULT_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A summary of `TCP_INFO` and `SIOCOUTQ`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,6 +48,8 @@ pub struct TcpState {
     pub idle_time: Duration,
     /// Whether data was sent or retransmitted after that acknowledgement.
     pub is_answer_due: bool,
+    /// The time since data was last sent or retransmitted.
+    pub transmission_age: Duration,
     /// The time since the peer's latest data arrived.
     pub data_age: Duration,
     /// The received bytes that have not been read.
@@ -51,7 +58,34 @@ pub struct TcpState {
 
 /// Reads the state of `socket`, which must not be listening.
 pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
-    let (descriptor, queued_bytes) = (socket.as_raw_fd(), count_queued_bytes(socket)?);
+    loop {
+        let queued_bytes = count_queued_bytes(socket)?;
+        let state = read_tcp_info(socket, queued_bytes)?;
+        // An acknowledgement between the two reads would make them inconsistent.
+        if queued_bytes == 0 || count_queued_bytes(socket)? == queued_bytes {
+            return Ok(state);
+        }
+    }
+}
+
+/// Lowers the minimum retransmission timeout of `socket` to `timeout`, and disables its backoff while
+/// few segments are in flight. It must precede the handshake; a listener's connections inherit it.
+/// Fails before Linux 6.15.
+pub fn lower_retransmission_timeout(socket: &Socket, timeout: Duration) -> io::Result<()> {
+    if timeout >= DEFAULT_RETRANSMISSION_TIMEOUT {
+        return Ok(());
+    }
+    let timeout_us = timeout.max(MIN_RETRANSMISSION_TIMEOUT).as_micros() as libc::c_int;
+    let (pointer, length) = ((&raw const timeout_us).cast(), size_of_val(&timeout_us) as _);
+    // SAFETY: `pointer` is valid for `length` bytes during the call, and the kernel only reads it.
+    Errno::result(unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_TCP, TCP_RTO_MIN_US, pointer, length)
+    })?;
+    socket.set_tcp_thin_linear_timeouts(true)
+}
+
+fn read_tcp_info(socket: &Socket, queued_bytes: u64) -> io::Result<TcpState> {
+    let descriptor = socket.as_raw_fd();
     // SAFETY: all zeros is a valid value of `tcp_info`.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (pointer, mut length) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
@@ -79,6 +113,7 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
         min_round_trip_time: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         idle_time: Duration::from_millis(info.tcpi_last_ack_recv.into()),
         is_answer_due: info.tcpi_last_data_sent < info.tcpi_last_ack_recv,
+        transmission_age: Duration::from_millis(info.tcpi_last_data_sent.into()),
         unread_bytes: unread_bytes.max(0) as u64,
         data_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
     })

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use flatwire_client::Bytes;
+use flatwire_model::FlowClass;
 use flatwire_sys::tcp::{TcpState, get_tcp_state};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::SockRef;
@@ -70,7 +71,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
             unwritten: VecDeque::new(),
             consumed_count: 0,
             has_written_end: false,
-            timer: AcknowledgementTimer::new(Instant::now(), state),
+            timer: AcknowledgementTimer::new(Instant::now(), state, sink.get_class()),
             error: None,
             is_unresponsive: false,
             is_closed: false,
@@ -110,18 +111,20 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         written_bytes.saturating_sub(self.has_written_end.into()) + unwritten_bytes as u64
     }
 
-    /// Returns whether the device has yet to acknowledge data that its closed window held back.
+    /// Returns whether the device has yet to acknowledge data that its closed window held back, and
+    /// that data may be late without an alarm.
     pub(crate) fn has_backlog(&self) -> bool {
-        self.timer.has_backlog()
+        self.sink.get_class() == FlowClass::Other && self.timer.has_backlog()
     }
 
     /// Waits until [`Self::advance_output`] has work. Cancel-safe.
     pub(crate) async fn wait_for_output(&self) {
         let is_usable = self.error.is_none();
         let can_write = !self.unwritten.is_empty() && !self.has_written_end;
+        let next_check = self.timer.get_next_check();
         tokio::select! {
             biased;
-            () = sleep_until(self.timer.get_next_check()), if is_usable && self.timer.count_pending_bytes() > 0 => {}
+            () = sleep_until(next_check.unwrap_or_else(Instant::now)), if is_usable && next_check.is_some() => {}
             _ = self.socket.writable(), if is_usable && can_write => {}
             else => std::future::pending().await,
         }
@@ -130,7 +133,7 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
     /// Checks the acknowledgements if that is due, and writes what the kernel takes. Fails if the
     /// device has stopped acknowledging, or acknowledges too late.
     pub(crate) fn advance_output(&mut self) -> anyhow::Result<()> {
-        if self.timer.count_pending_bytes() > 0 && Instant::now() >= self.timer.get_next_check() {
+        if self.timer.get_next_check().is_some_and(|time| Instant::now() >= time) {
             self.check_acknowledgements()?;
         }
         if let Err(error) = self.write_payload() {
@@ -221,8 +224,14 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         match verdict {
             Verdict::Late if has_data => self.sink.report_device_error(
                 self.device,
-                "data was retransmitted after its bound, and may have reached the device late",
+                "data was held back or retransmitted after its bound, and may have reached the device late",
             ),
+            Verdict::Expired if has_data && self.error.is_none() => {
+                self.is_unresponsive = true;
+                bail!(
+                    "the device lacked a command at the end of its bound; the rest was discarded, and data on the line may have been late"
+                );
+            }
             Verdict::Overdue if has_data && self.error.is_none() => {
                 self.is_unresponsive = true;
                 bail!(

@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use flatwire_client::{Bytes, Rejection};
-use flatwire_sys::tcp::get_tcp_state;
+use flatwire_model::FlowClass;
+use flatwire_sys::tcp::{get_tcp_state, lower_retransmission_timeout};
 use nix::libc;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpStream};
@@ -29,7 +30,7 @@ use self::connection::{DeviceConnection, ignore_would_block};
 use self::reset::register_listener;
 use self::segment::{Kind, Segment};
 use self::stream::{Stream, WINDOW_SEGMENTS};
-use self::timer::{CHECK_INTERVAL, MAX_ACKNOWLEDGEMENT_DELAY};
+use self::timer::{CHECK_INTERVAL, MAX_ACKNOWLEDGEMENT_DELAY, is_command_class};
 use crate::alarm::AlarmKind;
 use crate::arrival::measure_recent_stall;
 use crate::lan::LanStatus;
@@ -57,6 +58,8 @@ const STALL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long the outcome of data waits for the device's acknowledgement, unless its bound ends later.
 const CONFIRMATION_TIMEOUT: Duration = MAX_ACKNOWLEDGEMENT_DELAY.saturating_add(CHECK_INTERVAL);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+/// How many minimum retransmission timeouts of a command fit in its deadline.
+const TIMEOUTS_PER_DEADLINE: u32 = 5;
 
 /// A segment, the end of its bound, and the channel that confirms its payload.
 type QueuedSegment = (Segment, Instant, oneshot::Sender<()>);
@@ -77,6 +80,8 @@ pub(crate) trait MessageSink: Send + Sync + 'static {
     fn has_stalled(&self, data_age: Duration) -> bool;
     /// See [`crate::config::Service::is_urgent`].
     fn is_urgent(&self) -> bool;
+    fn get_class(&self) -> FlowClass;
+    fn get_deadline(&self) -> Duration;
     fn report_reset(&self, cause: anyhow::Error);
     fn report_device_error(&self, device: SocketAddr, detail: impl Display);
 }
@@ -111,6 +116,14 @@ impl MessageSink for Arc<Uplink> {
 
     fn is_urgent(&self) -> bool {
         self.service.is_urgent()
+    }
+
+    fn get_class(&self) -> FlowClass {
+        self.service.flow.as_ref().map_or(FlowClass::Other, |flow| flow.class)
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.service.flow.as_ref().map_or(Duration::MAX, |flow| flow.deadline)
     }
 
     fn report_reset(&self, cause: anyhow::Error) {
@@ -202,6 +215,9 @@ fn lock_streams(streams: &std::sync::Mutex<Streams>) -> std::sync::MutexGuard<'_
 
 impl<S: MessageSink> TcpAdapter<S> {
     pub(crate) fn new(role: Role, sink: S, lan: LanStatus) -> Arc<Self> {
+        if let Role::Listen(listener) = &role {
+            set_retransmission_timeout(&SockRef::from(listener), get_command_deadline(&sink));
+        }
         Arc::new(Self { role, sink, lan, send_lock: Mutex::new(()) })
     }
 
@@ -326,7 +342,8 @@ impl<S: MessageSink> TcpAdapter<S> {
                 streams.queues.remove(&id);
             }
         } else if let (Kind::Open, &Role::Connect(address)) = (kind, &self.role) {
-            self.start_stream(streams, id, address, connect_device(address), None);
+            let socket = connect_device(address, get_command_deadline(&self.sink));
+            self.start_stream(streams, id, address, socket, None);
         } else if kind != Kind::Reset && streams.tasks.len() < 2 * MAX_QUEUE_COUNT {
             let adapter = self.clone();
             streams.tasks.spawn(async move { drop(adapter.send_signal(Kind::Reset, id).await) });
@@ -398,9 +415,22 @@ pub(crate) async fn open_listener(address: SocketAddr) -> std::io::Result<Arc<Tc
     Ok(listener)
 }
 
-async fn connect_device(address: SocketAddr) -> anyhow::Result<TcpStream> {
+fn get_command_deadline(sink: &impl MessageSink) -> Option<Duration> {
+    is_command_class(sink.get_class()).then(|| sink.get_deadline())
+}
+
+/// Makes the kernel retransmit a lost command within `command_deadline`. An older kernel refuses that,
+/// and its later retransmission raises an alarm.
+fn set_retransmission_timeout(socket: &Socket, command_deadline: Option<Duration>) {
+    if let Some(deadline) = command_deadline {
+        let _ = lower_retransmission_timeout(socket, deadline / TIMEOUTS_PER_DEADLINE);
+    }
+}
+
+async fn connect_device(address: SocketAddr, command_deadline: Option<Duration>) -> anyhow::Result<TcpStream> {
     let connect = async {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        set_retransmission_timeout(&socket, command_deadline);
         if let Err(error) = socket.connect(&address.into()) {
             ensure!(error.raw_os_error() == Some(libc::EINPROGRESS), error);
         }

@@ -69,6 +69,14 @@ impl MessageSink for MemorySink {
         true
     }
 
+    fn get_class(&self) -> FlowClass {
+        FlowClass::Other
+    }
+
+    fn get_deadline(&self) -> Duration {
+        LIFETIME
+    }
+
     fn report_device_error(&self, device: SocketAddr, detail: impl Display) {
         println!("{device}: {detail}");
     }
@@ -276,7 +284,7 @@ async fn connect_keeps_the_bytes_that_precede_an_immediate_reset() {
         std::io::Write::write_all(&mut connection, b"7").unwrap();
         SockRef::from(&connection).set_linger(Some(Duration::ZERO)).unwrap();
     };
-    let (socket, ()) = tokio::join!(connect_device(address), write_and_reset);
+    let (socket, ()) = tokio::join!(connect_device(address, None), write_and_reset);
     let mut socket = socket.unwrap();
     assert_eq!(socket.read_u8().await.unwrap(), b'7');
     assert_eq!(socket.read_u8().await.unwrap_err().kind(), ErrorKind::ConnectionReset);

@@ -1,6 +1,9 @@
 //! Confirms the payloads that a device acknowledges, and detects a device that acknowledges late or
 //! not at all, before the kernel sends more stale data.
 //!
+//! A command, which is data of the class `trip` or `control`, expires when its bound ends and the
+//! device evidently lacks it. The reset then discards it before the kernel sends it or sends it again.
+//!
 //! Every exemption belongs to a range of bytes, and ends when the device has acknowledged them.
 //! `TCP_USER_TIMEOUT` would also end a connection whose device only keeps its window closed.
 
@@ -10,6 +13,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use flatwire_model::FlowClass;
 use flatwire_sys::tcp::TcpState;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -25,14 +29,23 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const CLOSED_WINDOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Linux answers window probes at most twice a second, so it can ignore two in a row.
 const MAX_PROBE_COUNT: u8 = 4;
-/// Consecutive immediate acknowledgements which show that a device delays none.
+/// Consecutive immediate acknowledgements after which a device no longer counts as one that delays them.
 const MIN_IMMEDIATE_COUNT: u32 = 4;
+/// How long before the end of its bound a written command is checked. It covers the timer's resolution.
+const EXPIRY_MARGIN: Duration = Duration::from_millis(2);
+
+/// Returns whether the data of `class` is discarded at the end of its bound.
+pub(super) fn is_command_class(class: FlowClass) -> bool {
+    matches!(class, FlowClass::Trip | FlowClass::Control)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     Responsive,
-    /// The device first got data from a retransmission after its bound.
+    /// Data has left or will leave this host after its bound, and the device may have lacked it.
     Late,
+    /// A command's bound has ended, and the device lacks it.
+    Expired,
     /// The device acknowledges and its window has room, but the oldest payload is past its deadline.
     Overdue,
     Unresponsive,
@@ -58,9 +71,12 @@ struct Retransmission {
 }
 
 pub(super) struct AcknowledgementTimer {
+    class: FlowClass,
     payloads: VecDeque<Payload>,
     queued_bytes: u64,
     written_bytes: u64,
+    /// The bytes that the kernel had sent at the latest check.
+    sent_bytes: u64,
     acknowledged_bytes: u64,
     /// The end of the backlog: the bytes that were queued when the receive window was last closed.
     backlog_end_bytes: u64,
@@ -74,18 +90,22 @@ pub(super) struct AcknowledgementTimer {
     wait_start: Instant,
     retransmission: Option<Retransmission>,
     /// How many single payloads in a row the device has acknowledged at once and without a reply.
+    /// It starts at [`MIN_IMMEDIATE_COUNT`], so only an observed delay excuses a retransmission.
     immediate_count: u32,
     /// The socket's state at the latest check.
     state: TcpState,
+    last_check: Instant,
     next_check: Instant,
 }
 
 impl AcknowledgementTimer {
-    pub(crate) fn new(now: Instant, state: TcpState) -> Self {
+    pub(crate) fn new(now: Instant, state: TcpState, class: FlowClass) -> Self {
         Self {
+            class,
             payloads: VecDeque::new(),
             queued_bytes: 0,
             written_bytes: 0,
+            sent_bytes: 0,
             acknowledged_bytes: 0,
             backlog_end_bytes: 0,
             window_end_bytes: 0,
@@ -93,8 +113,9 @@ impl AcknowledgementTimer {
             lifetime: Duration::ZERO,
             wait_start: now,
             retransmission: None,
-            immediate_count: 0,
+            immediate_count: MIN_IMMEDIATE_COUNT,
             state,
+            last_check: now,
             next_check: now,
         }
     }
@@ -135,12 +156,18 @@ impl AcknowledgementTimer {
         self.acknowledged_bytes < self.backlog_end_bytes
     }
 
-    pub(crate) fn get_next_check(&self) -> Instant {
-        self.next_check
+    /// Returns when [`Self::check_state`] is due, if any data is unacknowledged.
+    pub(crate) fn get_next_check(&self) -> Option<Instant> {
+        let poll_time = (self.count_pending_bytes() > 0).then_some(self.next_check);
+        let expiries = self.iter_commands().map(|(_, expiry)| expiry);
+        expiries.filter(|expiry| *expiry > self.last_check).chain(poll_time).min()
     }
 
     pub(crate) fn check_state(&mut self, now: Instant, state: TcpState) -> Verdict {
+        let has_left_late = self.expire_sent_payloads(now, state);
         let earlier_state = std::mem::replace(&mut self.state, state);
+        self.last_check = now;
+        self.sent_bytes = self.written_bytes.saturating_sub(state.unsent_bytes);
         self.next_check = now
             + if state.is_window_closed { CLOSED_WINDOW_CHECK_INTERVAL } else { CHECK_INTERVAL };
         let acknowledged_bytes = self.written_bytes.saturating_sub(state.unacknowledged_bytes);
@@ -159,12 +186,57 @@ impl AcknowledgementTimer {
             let first = Retransmission { time: now, earlier_state, is_after_bound };
             self.retransmission.get_or_insert(first).is_after_bound |= is_after_bound;
         }
-        self.expire_payloads(now);
-        if has_progress {
-            return self.record_progress(now, acknowledged_bytes, earlier_state);
+        let is_late = self.expire_payloads(now) || has_left_late;
+        let verdict = match has_progress {
+            true => self.record_progress(now, acknowledged_bytes, earlier_state),
+            false => self.check_silence(now, is_paused, is_answering),
+        };
+        match verdict {
+            Verdict::Responsive | Verdict::Late if self.has_expired_command(now) => {
+                Verdict::Expired
+            }
+            Verdict::Responsive if is_late && self.class != FlowClass::Other => Verdict::Late,
+            verdict => verdict,
         }
+    }
+
+    /// Iterates over the stream offset of each command's end, and the time at which it expires. Only a
+    /// trip expires while the device's backpressure delays it.
+    fn iter_commands(&self) -> impl Iterator<Item = (u64, Instant)> {
+        let delay = match self.class {
+            FlowClass::Trip => Some(Duration::ZERO),
+            FlowClass::Control if self.acknowledged_bytes >= self.window_end_bytes => {
+                Some(self.inherited_delay)
+            }
+            _ => None,
+        };
+        self.payloads.iter().map_while(move |&Payload { end_bytes, expiry, .. }| {
+            let margin = EXPIRY_MARGIN * u32::from(end_bytes <= self.written_bytes);
+            Some((end_bytes, expiry + delay? - margin))
+        })
+    }
+
+    /// Returns whether a command has expired, and a delayed acknowledgement cannot explain that it is
+    /// unacknowledged.
+    fn has_expired_command(&self, now: Instant) -> bool {
+        let state = &self.state;
+        let is_held = state.is_window_exceeded && self.class != FlowClass::Trip;
+        self.iter_commands().filter(|(_, expiry)| now >= *expiry).any(|(end_bytes, expiry)| {
+            let is_unsent = end_bytes > self.sent_bytes && !is_held;
+            // An acknowledgement covers everything that the device has, however long it was delayed.
+            let is_omitted = now >= expiry + state.idle_time + state.min_round_trip_time;
+            // A device answers a duplicate at once.
+            let is_unanswered = self.retransmission.as_ref().is_some_and(|retransmission| {
+                retransmission.time < expiry
+                    && now >= retransmission.time + state.round_trip_time + CHECK_INTERVAL
+            });
+            is_unsent || is_omitted || is_unanswered
+        })
+    }
+
+    fn check_silence(&mut self, now: Instant, is_paused: bool, is_answering: bool) -> Verdict {
         // After a dropped segment, the kernel waits for its backoff although the window is open again.
-        if is_paused || self.has_backlog() && is_answering && !state.is_answer_due {
+        if is_paused || self.has_backlog() && is_answering && !self.state.is_answer_due {
             (self.wait_start, self.retransmission) = (now, None);
         }
         if now >= self.compute_answer_deadline() {
@@ -175,14 +247,33 @@ impl AcknowledgementTimer {
     }
 
     /// Withdraws the confirmation of each payload that is past its bound, and unsent or in the backlog.
-    fn expire_payloads(&mut self, now: Instant) {
-        let sent_bytes = self.written_bytes.saturating_sub(self.state.unsent_bytes);
+    /// Returns whether there was one.
+    fn expire_payloads(&mut self, now: Instant) -> bool {
+        let (sent_bytes, mut is_late) = (self.sent_bytes, false);
         self.payloads.retain_mut(|Payload { end_bytes, expiry, confirmation, .. }| {
             if now > *expiry && (*end_bytes > sent_bytes || *end_bytes <= self.backlog_end_bytes) {
-                *confirmation = None;
+                is_late |= confirmation.take().is_some();
             }
-            confirmation.is_some() || *end_bytes > self.window_end_bytes
+            confirmation.is_some()
+                || *end_bytes > self.window_end_bytes
+                || self.class == FlowClass::Trip
         });
+        is_late
+    }
+
+    /// Does the same for each payload that the kernel may have first sent after its bound, between the
+    /// previous check and the one that returned `state`.
+    fn expire_sent_payloads(&mut self, now: Instant, state: TcpState) -> bool {
+        if state.retransmission_count != self.state.retransmission_count {
+            return false;
+        }
+        let (sent_bytes, mut is_late) = (self.sent_bytes, false);
+        for payload in self.payloads.iter_mut().filter(|payload| payload.end_bytes > sent_bytes) {
+            if now > payload.expiry + state.transmission_age + CHECK_INTERVAL {
+                is_late |= payload.confirmation.take().is_some();
+            }
+        }
+        is_late
     }
 
     fn compute_answer_deadline(&self) -> Instant {
@@ -207,7 +298,7 @@ impl AcknowledgementTimer {
             }
             None => {
                 if self.payloads.len() == 1 && self.state.pure_count != earlier_state.pure_count {
-                    let is_immediate = self.is_immediate(now, self.wait_start);
+                    let is_immediate = self.is_immediate(now, self.wait_start + self.state.idle_time);
                     self.immediate_count =
                         if is_immediate { self.immediate_count.saturating_add(1) } else { 0 };
                 }

@@ -12,8 +12,12 @@ struct Harness {
 
 impl Harness {
     fn new(lifetime_ms: u64) -> Self {
+        Self::with_class(lifetime_ms, FlowClass::Other)
+    }
+
+    fn with_class(lifetime_ms: u64, class: FlowClass) -> Self {
         let (start, lifetime) = (Instant::now(), Duration::from_millis(lifetime_ms));
-        let timer = AcknowledgementTimer::new(start, TcpState::default());
+        let timer = AcknowledgementTimer::new(start, TcpState::default(), class);
         Self { timer, start, lifetime, acknowledgements: Vec::new() }
     }
 
@@ -66,6 +70,10 @@ fn build_open_state(time_ms: u64, retransmission_ms: u64, answer_ms: u64) -> Tcp
     TcpState {
         unacknowledged_bytes: if time_ms < answer_ms { 10 } else { 0 },
         retransmission_count: (time_ms >= retransmission_ms).into(),
+        transmission_age: Duration::from_millis(
+            time_ms.checked_sub(retransmission_ms).unwrap_or(time_ms),
+        ),
+        idle_time: Duration::from_millis(time_ms.checked_sub(answer_ms).unwrap_or(time_ms)),
         ..TcpState::default()
     }
 }
@@ -89,18 +97,23 @@ fn verdict_depends_on_the_bound_the_retransmission_and_the_answer() {
 
 #[test]
 fn retransmission_is_late_unless_the_answer_shows_a_duplicate() {
-    // `pure_count` counts the earlier payloads that were acknowledged at once.
-    for (has_selective_acknowledgements, duplicate_count, pure_count, answer_ms, is_late) in [
-        (true, 1, 0, 200, false),
-        (true, 0, 0, 200, true),
-        (false, 0, 0, 200, false),
-        (false, 0, 0, 250, true),
-        (false, 0, MIN_IMMEDIATE_COUNT, 200, true),
+    // `delays_ms` has the delay of each earlier payload's acknowledgement.
+    for (has_selective_acknowledgements, duplicate_count, delays_ms, answer_ms, is_late) in [
+        (true, 1, &[][..], 200, false),
+        (true, 0, &[], 200, true),
+        (false, 0, &[], 200, true),
+        (false, 0, &[0], 200, true),
+        (false, 0, &[150], 200, false),
+        (false, 0, &[150], 250, true),
+        (false, 0, &[150, 0, 0, 0, 0], 200, true),
     ] {
-        let mut harness = Harness::new(100);
-        for index in 0..pure_count {
-            let state = TcpState { pure_count: index + 1, ..TcpState::default() };
-            assert_eq!(harness.find_verdict(10 * u64::from(index), |_| state), None);
+        let (mut harness, pure_count) = (Harness::new(100), delays_ms.len() as u32);
+        for (index, &delay_ms) in (0..).zip(delays_ms) {
+            let verdict = harness.find_verdict(200 * u64::from(index), |time_ms| TcpState {
+                pure_count: index + u32::from(time_ms >= delay_ms),
+                ..build_open_state(time_ms, NEVER, delay_ms)
+            });
+            assert_eq!(verdict, None);
         }
         let verdict = harness.find_verdict(1_000, |time_ms| TcpState {
             has_selective_acknowledgements,
@@ -201,11 +214,91 @@ fn steady_stream_is_overdue_only_if_the_line_delays_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K4")]
 fn stream_behind_a_slow_line_is_reset_before_any_data_is_late() {
     // The write at 110 ms is the first that takes longer than the bound of 100 ms.
-    let failure_ms = find_stream_failure_ms(|time_ms| time_ms / 2, |_| false).unwrap();
-    assert!(failure_ms <= 210, "known issue K4");
+    let failure_ms = Harness::with_class(100, FlowClass::Control).find_stream_failure_ms(|time_ms| {
+        TcpState { unacknowledged_bytes: time_ms - time_ms / 2, ..TcpState::default() }
+    });
+    assert_eq!(failure_ms, Some(210));
+}
+
+#[test]
+#[should_panic(expected = "known issue K4")]
+fn control_data_behind_a_closed_window_is_discarded() {
+    let verdict = Harness::with_class(100, FlowClass::Control).find_verdict(0, build_closed_state);
+    assert_eq!(verdict, Some((100, Verdict::Expired)), "known issue K4");
+}
+
+fn build_closed_state(time_ms: u64) -> TcpState {
+    TcpState {
+        unsent_bytes: 10,
+        is_window_closed: true,
+        is_window_exceeded: true,
+        ..build_open_state(time_ms, NEVER, NEVER)
+    }
+}
+
+#[test]
+fn data_behind_a_closed_window_expires_or_is_reported_by_its_class() {
+    for (class, expected) in [
+        (FlowClass::Trip, Some((100, Verdict::Expired))),
+        (FlowClass::Control, Some((110, Verdict::Late))),
+        (FlowClass::Telemetry, Some((110, Verdict::Late))),
+        (FlowClass::Other, None),
+    ] {
+        assert_eq!(Harness::with_class(100, class).find_verdict(0, build_closed_state), expected);
+    }
+}
+
+#[test]
+fn command_expires_only_if_the_device_evidently_lacks_it() {
+    for (send_ms, retransmission_ms, answer_ms, expected) in [
+        (0, NEVER, 490, None),
+        (0, 20, 30, None),
+        (0, 20, NEVER, Some((100, Verdict::Expired))),
+        (0, 200, 210, Some((210, Verdict::Late))),
+        (90, NEVER, 150, None),
+        (120, NEVER, 150, Some((100, Verdict::Expired))),
+    ] {
+        let mut harness = Harness::with_class(100, FlowClass::Control);
+        let verdict = harness.find_verdict(0, |time_ms| TcpState {
+            unsent_bytes: if time_ms < send_ms { 10 } else { 0 },
+            ..build_open_state(time_ms, retransmission_ms, answer_ms)
+        });
+        assert_eq!((verdict, harness.list_confirmations()), (expected, vec![expected.is_none()]));
+    }
+}
+
+#[test]
+fn commands_with_delayed_acknowledgements_do_not_expire() {
+    let mut harness = Harness::with_class(100, FlowClass::Control);
+    let failure_ms = harness.find_stream_failure_ms(|time_ms| TcpState {
+        unacknowledged_bytes: time_ms % 400,
+        idle_time: Duration::from_millis(time_ms % 400),
+        ..TcpState::default()
+    });
+    assert_eq!(failure_ms, None);
+}
+
+#[test]
+fn command_is_checked_before_its_bound_ends_although_the_window_is_closed() {
+    let mut harness = Harness::with_class(40, FlowClass::Trip);
+    harness.write_payload(0);
+    harness.check_state(10, build_closed_state(10));
+    let expected = harness.start + harness.lifetime - EXPIRY_MARGIN;
+    assert_eq!(harness.timer.get_next_check(), Some(expected));
+}
+
+#[test]
+fn payload_that_the_kernel_sent_late_during_a_stall_is_not_confirmed() {
+    for (transmission_age_ms, expected) in [(1_000, Verdict::Responsive), (500, Verdict::Late)] {
+        let mut harness = Harness::with_class(100, FlowClass::Control);
+        harness.write_payload(0);
+        let transmission_age = Duration::from_millis(transmission_age_ms);
+        let state = TcpState { transmission_age, ..TcpState::default() };
+        assert_eq!(harness.check_state(1_000, state), expected);
+        assert_eq!(harness.list_confirmations(), [expected == Verdict::Responsive]);
+    }
 }
 
 #[test]
