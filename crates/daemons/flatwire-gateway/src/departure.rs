@@ -1,8 +1,12 @@
 //! Confirms a frame or datagram once the kernel has shown that it left the physical port in time.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::time::{Duration, Instant};
 
 use flatwire_sys::clock::read_wall_time_ns;
+use flatwire_sys::ethernet::count_queued_bytes;
+use socket2::Socket;
 use tokio::sync::oneshot;
 
 use crate::lan::LanStatus;
@@ -12,6 +16,41 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long after the bound the outcome waits for the last poll.
 const OUTCOME_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The destinations for which a socket has a packet that is past its bound and still in the port's
+/// queue. Linux cannot remove a queued packet, so no further one is queued behind it.
+pub(crate) struct OverdueDestinations<T>(BTreeSet<T>);
+
+impl<T> Default for OverdueDestinations<T> {
+    fn default() -> Self {
+        Self(BTreeSet::new())
+    }
+}
+
+impl<T: Ord> OverdueDestinations<T> {
+    /// Records that a packet of `socket` for `destination`, whose bound ends at `expiry`, has not left.
+    pub(crate) fn record_missing_packet(&mut self, socket: &Socket, destination: T, expiry: Instant) {
+        if Instant::now() > expiry && has_queued_packets(socket) {
+            self.0.insert(destination);
+        }
+    }
+
+    /// Fails for an overdue `destination` until the kernel has released all packets of `socket`.
+    pub(crate) fn check_queue(&mut self, socket: &Socket, destination: &T) -> io::Result<()> {
+        if !self.0.is_empty() && !has_queued_packets(socket) {
+            self.0.clear();
+        }
+        match self.0.contains(destination) {
+            true => Err(io::Error::other("the port's queue still holds a packet past its bound")),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Returns whether the kernel still holds a packet that `socket` has sent.
+pub(crate) fn has_queued_packets(socket: &Socket) -> bool {
+    count_queued_bytes(socket).is_ok_and(|count| count > 0)
+}
 
 /// Returns the outcome of a packet that the kernel has just accepted. `find_departure` returns when
 /// it left, if it has. Unless that is by `expiry`, the outcome is `unconfirmed`, and `report_failure`

@@ -285,7 +285,10 @@ pub(crate) fn describe_failures(
     let failures: Vec<_> = std::iter::zip(destinations, outcomes)
         .chain(added_peers.map(|peer| (peer, Outcome::NotDelivered)))
         .filter(|(peer, outcome)| *outcome != Outcome::Confirmed && peers.contains(peer))
-        .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
+        .map(|(peer, outcome)| {
+            let note = if outcome == Outcome::Unconfirmed { " (may be lost or late)" } else { "" };
+            format!("{} at {peer}{note}", outcome.as_str())
+        })
         .collect();
     (!failures.is_empty()).then(|| failures.join(", "))
 }

@@ -315,23 +315,33 @@ impl Adapter for GooseAdapter {
             self.uplink.raise_device_alarm(AlarmKind::MessageUnexpected, control_block, detail);
             return Injection::Complete(false);
         }
-        let mut transmission = self.lock_taps().start_transmission();
-        let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
+        let result = lan.check_carrier().and_then(|()| {
+            let transmission =
+                self.lock_taps().start_transmission(&self.socket.get_socket(), expiry)?;
+            self.socket.send_packet(frame, None)?;
+            Ok(transmission)
+        });
         lan.lock_injected_states().record_frame(Instant::now(), summary);
         if !is_simulated(frame) {
             let time_to_live = parse_time_to_live(frame);
             self.lock_publishers().record_remote_frame(Instant::now(), control_block, time_to_live);
         }
-        if let Err(error) = result {
-            let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
-            self.report_frame_error(summary, frame, detail);
-            return Injection::Complete(false);
-        }
+        let mut transmission = match result {
+            Ok(transmission) => transmission,
+            Err(error) => {
+                let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
+                self.report_frame_error(summary, frame, detail);
+                return Injection::Complete(false);
+            }
+        };
         let (adapter, sent_frame, frame) = (self.clone(), frame.clone(), frame.clone());
         confirm_departure(
             lan,
             expiry,
-            move || adapter.lock_taps().find_departure(&mut transmission, &sent_frame),
+            move || {
+                let sender = adapter.socket.get_socket();
+                adapter.lock_taps().find_departure(&sender, &mut transmission, &sent_frame)
+            },
             move |cause| self.report_frame_error(summary, &frame, format_args!("a frame {cause}")),
         )
     }

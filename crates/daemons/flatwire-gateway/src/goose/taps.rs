@@ -14,7 +14,7 @@ use nix::libc;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use socket2::Socket;
 
-use crate::departure::convert_timestamp;
+use crate::departure::{OverdueDestinations, convert_timestamp};
 use crate::device_socket::{PACKET_BUFFER_BYTES, close_raw_socket, configure_reception};
 
 /// Limits the copies that no frame claims, and those that one call reads.
@@ -32,6 +32,7 @@ struct FrameCopy {
 /// A frame whose copies have not all been seen.
 pub(super) struct Transmission {
     start: Instant,
+    expiry: Instant,
     /// The groups of ports through which it has yet to leave.
     groups: Vec<Vec<u32>>,
     departure: Option<Instant>,
@@ -44,6 +45,8 @@ pub(super) struct Taps {
     sockets: BTreeMap<u32, Socket>,
     copies: VecDeque<FrameCopy>,
     buffer: Vec<u8>,
+    /// Every frame has the same ports as its destination.
+    overdue: OverdueDestinations<()>,
 }
 
 impl Drop for Taps {
@@ -76,18 +79,26 @@ impl Taps {
         Ok(())
     }
 
-    pub(super) fn start_transmission(&self) -> Transmission {
-        Transmission { start: Instant::now(), groups: self.groups.clone(), departure: None }
+    /// Fails if a frame of `sender` whose bound ends at `expiry` would wait behind an overdue one.
+    pub(super) fn start_transmission(
+        &mut self,
+        sender: &Socket,
+        expiry: Instant,
+    ) -> io::Result<Transmission> {
+        self.overdue.check_queue(sender, &())?;
+        let groups = self.groups.clone();
+        Ok(Transmission { start: Instant::now(), expiry, groups, departure: None })
     }
 
     /// Returns when the last required copy of `frame` left, if all have.
     pub(super) fn find_departure(
         &mut self,
+        sender: &Socket,
         transmission: &mut Transmission,
         frame: &[u8],
     ) -> Option<Instant> {
         self.read_copies();
-        let (Transmission { start, groups, departure }, (_, body)) =
+        let (Transmission { start, expiry, groups, departure }, (_, body)) =
             (transmission, split_header(frame)?);
         groups.retain(|group| {
             let first_index = self.copies.partition_point(|copy| copy.read_time < *start);
@@ -97,6 +108,10 @@ impl Taps {
             *departure = (*departure).max(copy.as_ref().map(|copy| copy.departure));
             copy.is_none()
         });
+        // One congested port of a bridge does not stop the frames for the others.
+        if departure.is_none() {
+            self.overdue.record_missing_packet(sender, (), *expiry);
+        }
         departure.filter(|_| groups.is_empty())
     }
 

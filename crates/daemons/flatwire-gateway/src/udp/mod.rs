@@ -29,7 +29,7 @@ use self::envelope::{CONFIGURED_DEVICE, ClientId, Destination};
 pub(crate) use self::multicast::{MulticastAdapter, MulticastGroup};
 pub(crate) use self::ports::persist_ports;
 use self::requests::{AmbiguousReply, REMEDY, Requests};
-use self::socket::DatagramSocket;
+use self::socket::{DatagramSocket, Transmission};
 use self::streams::{Sender, StreamMonitor};
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
@@ -399,7 +399,7 @@ impl UdpAdapter {
         datagram: &[u8],
         Recipient { socket, address: device, local_address }: &Recipient,
         expiry: Instant,
-    ) -> anyhow::Result<u32> {
+    ) -> anyhow::Result<Transmission> {
         self.lan.check_carrier()?;
         let resolution = resolve_neighbor(self.local_address, *device);
         let can_send = match resolution {
@@ -412,7 +412,7 @@ impl UdpAdapter {
         }
         ensure!(can_send, "the device does not answer address resolution");
         ensure!(Instant::now() < expiry, "its bound has ended");
-        let number = socket.send_datagram(datagram, *local_address, *device)?;
+        let transmission = socket.send_datagram(datagram, *local_address, *device, expiry)?;
         if resolution == Resolution::Blocked && !self.wait_for_resolution(*device, expiry) {
             let detail = "a datagram waits for address resolution, and may reach the device late; permit UDP port 9 in this host's firewall";
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
@@ -420,7 +420,7 @@ impl UdpAdapter {
         let devices = &mut self.lock_state().devices;
         let monitor = devices.entry(device.ip()).or_insert_with(|| PresenceMonitor::new(*device));
         monitor.record_datagram(Instant::now());
-        Ok(number)
+        Ok(transmission)
     }
 
     fn report_errors(&self, socket: &DatagramSocket, clients: &mut ClientTable) {
@@ -485,10 +485,10 @@ impl Adapter for UdpAdapter {
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail)
         };
         match result {
-            Ok(number) => confirm_departure(
+            Ok(mut transmission) => confirm_departure(
                 lan,
                 expiry,
-                move || recipient.socket.find_departure(number, device.ip()),
+                move || recipient.socket.find_departure(&mut transmission),
                 move |cause| raise_alarm(format!("a datagram {cause}")),
             ),
             Err(error) => {

@@ -16,7 +16,7 @@ use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 use tokio::task::JoinSet;
 
 use super::ports::iter_derived_ports;
-use super::socket::DatagramSocket;
+use super::socket::{DatagramSocket, Transmission};
 use super::streams::STREAM_TIMEOUT;
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
@@ -187,16 +187,15 @@ impl MulticastAdapter {
         is_marked
     }
 
-    /// Returns the datagram's number.
     fn send_datagram(
         &self,
         datagram: &[u8],
         expiry: Instant,
         lan: &LanStatus,
-    ) -> anyhow::Result<u32> {
+    ) -> anyhow::Result<Transmission> {
         lan.check_carrier()?;
         ensure!(Instant::now() < expiry, "its bound has ended");
-        Ok(self.injector.send_datagram(datagram, None, self.group.address)?)
+        Ok(self.injector.send_datagram(datagram, None, self.group.address, expiry)?)
     }
 }
 
@@ -210,10 +209,10 @@ impl Adapter for MulticastAdapter {
     ) -> Injection {
         let uplink = self.uplink.clone();
         match self.send_datagram(datagram, expiry, lan) {
-            Ok(number) => confirm_departure(
+            Ok(mut transmission) => confirm_departure(
                 lan,
                 expiry,
-                move || self.injector.find_departure(number, self.group.address.ip()),
+                move || self.injector.find_departure(&mut transmission),
                 move |cause| {
                     uplink.raise_alarm(AlarmKind::DeviceError, format_args!("a datagram {cause}"))
                 },

@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
 
-use flatwire_sys::ethernet::count_queued_bytes;
+use flatwire_sys::qdisc::{DropCounter, read_drop_counters};
 use nix::libc;
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, TimestampingFlag, recvmsg,
@@ -16,7 +16,7 @@ use nix::sys::socket::{
 use socket2::InterfaceIndexOrAddress;
 
 use super::ports::{PORTS, PortLease};
-use crate::departure::convert_timestamp;
+use crate::departure::{OverdueDestinations, convert_timestamp, has_queued_packets};
 use crate::device_socket::{DeviceSocket, convert_address};
 
 /// Most departures and errors that are stored, and most reports that one call reads.
@@ -38,6 +38,18 @@ struct Reports {
     /// The latest destination whose driver has given a timestamp. Some drivers give none.
     stamped_destination: Option<IpAddr>,
     errors: Vec<(SocketAddr, io::Error)>,
+    overdue: OverdueDestinations<IpAddr>,
+}
+
+/// A datagram that the kernel has accepted.
+pub(super) struct Transmission {
+    number: u32,
+    destination: IpAddr,
+    expiry: Instant,
+    /// The counters of the host's queues while it was in the kernel, if it may get no timestamp.
+    drop_counters: Option<io::Result<Vec<DropCounter>>>,
+    /// Whether the kernel has released it without a timestamp, and a queue may have dropped it.
+    may_be_dropped: bool,
 }
 
 pub(super) struct DatagramSocket {
@@ -86,13 +98,15 @@ impl DatagramSocket {
         }
     }
 
-    /// Sends from `source`, or from the kernel's choice if that fails. Returns the datagram's number.
+    /// Sends from `source`, or from the kernel's choice if that fails. The bound ends at `expiry`.
     pub(super) fn send_datagram(
         &self,
         payload: &[u8],
         source: Option<IpAddr>,
         destination: SocketAddr,
-    ) -> io::Result<u32> {
+        expiry: Instant,
+    ) -> io::Result<Transmission> {
+        self.lock_reports().overdue.check_queue(&self.socket.get_socket(), &destination.ip())?;
         let next_number = self.lock_reports().next_number;
         let result = match source.map(|source| self.send_from(payload, source, destination)) {
             Some(Ok(())) => Ok(()),
@@ -103,11 +117,20 @@ impl DatagramSocket {
         if result.is_ok() && reports.next_number == next_number {
             reports.next_number = next_number.wrapping_add(1);
         }
-        result.map(|()| reports.next_number.wrapping_sub(1))
+        result?;
+        let (number, destination) = (reports.next_number.wrapping_sub(1), destination.ip());
+        // The send call reports a queue's immediate drop, so only a datagram that waits needs the counters.
+        let needs_counters = reports.stamped_destination != Some(destination)
+            && reports.departures.back().is_none_or(|(other, _)| *other != number)
+            && has_queued_packets(&self.socket.get_socket());
+        let drop_counters = needs_counters.then(read_drop_counters);
+        Ok(Transmission { number, destination, expiry, drop_counters, may_be_dropped: false })
     }
 
-    /// Returns when datagram `number` left for `destination`, if it has.
-    pub(super) fn find_departure(&self, number: u32, destination: IpAddr) -> Option<Instant> {
+    /// Returns when the datagram of `transmission` left, if it has. Without a timestamp, that is when
+    /// the kernel has released it, provided that no queue has dropped a packet meanwhile.
+    pub(super) fn find_departure(&self, transmission: &mut Transmission) -> Option<Instant> {
+        let Transmission { number, destination, expiry, .. } = *transmission;
         let take_departure = |reports: &mut Reports| {
             let index = reports.departures.iter().rposition(|(other, _)| *other == number)?;
             reports.stamped_destination = Some(destination);
@@ -116,11 +139,23 @@ impl DatagramSocket {
         if let departure @ Some(_) = take_departure(&mut self.lock_reports()) {
             return departure;
         }
-        let is_empty = count_queued_bytes(&self.socket.get_socket()).is_ok_and(|count| count == 0);
+        let socket = self.socket.get_socket();
+        let is_released = !has_queued_packets(&socket);
         let mut reports = self.read_reports();
-        take_departure(&mut reports).or_else(|| {
-            (is_empty && reports.stamped_destination != Some(destination)).then(Instant::now)
-        })
+        if let departure @ Some(_) = take_departure(&mut reports) {
+            return departure;
+        }
+        reports.overdue.record_missing_packet(&socket, destination, expiry);
+        if !is_released || reports.stamped_destination == Some(destination) {
+            return None;
+        }
+        if let Some(earlier) = transmission.drop_counters.take() {
+            transmission.may_be_dropped = match (earlier, read_drop_counters()) {
+                (Ok(earlier), Ok(later)) => earlier.iter().any(|counter| !later.contains(counter)),
+                _ => true,
+            };
+        }
+        (!transmission.may_be_dropped).then(Instant::now)
     }
 
     /// Returns the destinations that an ICMP error or a failed address resolution has refused.
