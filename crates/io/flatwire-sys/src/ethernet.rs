@@ -39,6 +39,15 @@ pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Res
     Ok(socket)
 }
 
+/// Opens a socket that receives the frames for `groups` that any interface receives or sends, with the
+/// filter of [`open_ethernet_socket`]. It joins no group.
+pub fn open_host_socket(groups: &[[u8; 6]]) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
+    socket.attach_filter(&build_group_filter(groups))?;
+    socket.bind(&build_address(0))?;
+    Ok(socket)
+}
+
 /// Opens a socket that receives the frames of `sender` when they leave the queue of
 /// `interface_index`. If `sender` has no mark, it receives every outgoing multicast frame.
 pub fn open_tap_socket(interface_index: u32, sender: &Socket) -> io::Result<Socket> {

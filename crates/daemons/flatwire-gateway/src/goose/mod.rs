@@ -2,6 +2,7 @@
 
 mod frame;
 mod injected;
+mod origins;
 mod publishers;
 mod scheduler;
 mod taps;
@@ -21,6 +22,7 @@ use flatwire_sys::ethernet::{
 pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame, parse_reference, parse_time_to_live};
 pub(crate) use self::injected::InjectedStates;
+use self::origins::{Origin, OriginMonitor};
 use self::publishers::PublisherMonitor;
 use self::scheduler::{Contract, Scheduler, Throttle};
 use self::taps::Taps;
@@ -82,6 +84,8 @@ pub(crate) struct GooseAdapter {
     interface: String,
     filter: FrameFilter,
     taps: Mutex<Taps>,
+    /// `None` unless the interface is the port of a bridge or bond, and `filter` has groups.
+    origins: Mutex<Option<OriginMonitor>>,
     publishers: Mutex<PublisherMonitor>,
     uplink: Arc<Uplink>,
 }
@@ -109,6 +113,7 @@ impl GooseAdapter {
             interface: interface.to_owned(),
             filter,
             taps: Mutex::default(),
+            origins: Mutex::default(),
             publishers,
             uplink,
         })
@@ -181,7 +186,44 @@ impl GooseAdapter {
             .is_ok_and(|flags| flags & nix::libc::IFF_LOOPBACK != 0);
         !is_loopback
             && (frame.as_chunks().0.get(1).is_some_and(|source| lan.is_host_address(source))
-                || marks_sent_frames(&socket) && !lan.has_controller())
+                || marks_sent_frames(&socket)
+                    && (!lan.has_controller() || self.has_local_origin(frame)))
+    }
+
+    /// Raises an alarm if the origin of an outgoing `frame` on a bridge's port is unknown.
+    fn has_local_origin(&self, frame: &[u8]) -> bool {
+        let origin = self.lock_origins().as_mut().map(|origins| origins.find_origin(frame));
+        if origin == Some(Origin::Unknown)
+            && !self.uplink.is_standby()
+            && let Some(summary) = parse_frame(frame)
+        {
+            let detail = "cannot tell whether this host published or bridged an outgoing frame";
+            let detail = append_frame_identity(detail, frame);
+            self.uplink.raise_device_alarm(
+                AlarmKind::MessageRejected,
+                summary.control_block,
+                detail,
+            );
+        }
+        origin == Some(Origin::Local)
+    }
+
+    fn lock_origins(&self) -> MutexGuard<'_, Option<OriginMonitor>> {
+        self.origins.lock().expect("no holder of the lock panics")
+    }
+
+    /// `port_index` is the index of the interface.
+    fn update_origins(&self, port_index: Option<u32>, lan: &LanStatus) -> std::io::Result<()> {
+        let mut origins = self.lock_origins();
+        let is_needed = lan.has_controller() && !self.filter.groups.is_empty();
+        match (port_index.filter(|_| is_needed), &mut *origins) {
+            (None, _) => *origins = None,
+            (Some(_), Some(origins)) => origins.remove_old_frames(),
+            (Some(index), None) => {
+                *origins = Some(OriginMonitor::open(index, &self.filter.groups)?);
+            }
+        }
+        Ok(())
     }
 
     fn lock_publishers(&self) -> MutexGuard<'_, PublisherMonitor> {
@@ -357,13 +399,13 @@ impl Adapter for GooseAdapter {
     fn check_socket(&self, lan: &LanStatus) -> bool {
         self.socket.report_losses(&self.uplink);
         self.lock_publishers().report_changes(&self.uplink);
+        let index = get_bound_interface(&self.socket.get_socket()).ok().flatten();
         let result =
             self.lock_taps().update_ports(lan.list_port_groups(), &self.socket.get_socket());
-        if let Err(error) = result {
+        if let Err(error) = result.and(self.update_origins(index, lan)) {
             let detail = format_args!("cannot watch the physical ports: {error}");
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
         }
-        let index = get_bound_interface(&self.socket.get_socket()).ok().flatten();
         index.is_some() && index == nix::net::if_::if_nametoindex(self.interface.as_str()).ok()
     }
 }

@@ -83,8 +83,14 @@ def test_isolated_standby_returns_the_role_without_publishers_or_devices(
         raise KnownIssueError("a gateway without a LAN kept the role")
 
 
-@pytest.mark.xfail(reason="known issue TE3", raises=KnownIssueError, strict=True)
-@pytest.mark.parametrize("bypasses_queue", [False, True])
+EXPECTED_FAILURE = pytest.mark.xfail(
+    reason="known issue TE3", raises=KnownIssueError, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "bypasses_queue", [False, pytest.param(True, marks=EXPECTED_FAILURE)]
+)
 def test_frame_of_any_local_publisher_is_sent(
     start_gateway: StartGateway, bypasses_queue: bool
 ) -> None:
