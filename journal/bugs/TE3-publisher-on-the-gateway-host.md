@@ -20,3 +20,13 @@ The fix of [TI1](TI1-goose-loops.md) ignored all outgoing frames there, because 
 | A filter on the frame's ingress interface | Only eBPF can read it, which needs `CAP_BPF` |
 | A lookup in the bridge's forwarding table | With VLAN filtering or without learning, bridged frames look local, which is TI1 again |
 | A second socket that records the frames that other interfaces receive | It sees every packet of the host, and a local frame also arrives at a veth peer |
+
+## Fixed in 0.13.0: a foreign source address on a bridge's port
+
+- **Fix.** The third option above works if one socket sees arrivals and departures in their order. A bridged frame arrives at another interface before it leaves the port, and a local one reaches a veth peer only afterwards.
+  The first sighting of a frame's bytes decides. For 1 s after that socket opens or overflows, a frame without an earlier arrival raises `message_rejected`.
+- **Test.** `test_frame_of_any_local_publisher_is_sent[False]`, which was an expected failure. The tests of TI1 cover the bridged frames.
+- **Cost.** A service with `groups` on the port of a bridge or bond passes every packet of the host through one more socket filter. It was not measured.
+- **Not built.** The eBPF filter would give a daemon that parses LAN traffic `CAP_BPF`, and the order needs no further capability.
+- **Open: `PACKET_QDISC_BYPASS`.** Of 10 such frames, a packet socket on the interface got none, and an nftables `egress` chain counted all 10. So the earlier claim that no gateway can see them was too strong.
+  A rule in that chain could copy them, but needs `CAP_NET_ADMIN` and a device to copy them to. Linux 5.16 without that capability also still needs a host address.

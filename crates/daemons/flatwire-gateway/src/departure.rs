@@ -29,7 +29,12 @@ impl<T> Default for OverdueDestinations<T> {
 
 impl<T: Ord> OverdueDestinations<T> {
     /// Records that a packet of `socket` for `destination`, whose bound ends at `expiry`, has not left.
-    pub(crate) fn record_missing_packet(&mut self, socket: &Socket, destination: T, expiry: Instant) {
+    pub(crate) fn record_missing_packet(
+        &mut self,
+        socket: &Socket,
+        destination: T,
+        expiry: Instant,
+    ) {
         if Instant::now() > expiry && has_queued_packets(socket) {
             self.0.insert(destination);
         }

@@ -22,8 +22,7 @@ pub struct DropCounter {
 pub fn read_drop_counters() -> io::Result<Vec<DropCounter>> {
     let request = RouteNetlinkMessage::GetQdisc(TcMessage::default());
     let counters = send_request(request, NLM_F_DUMP)?.into_iter().filter_map(|reply| {
-        let RouteNetlinkMessage::NewQdisc(TcMessage { header, attributes, .. }) = reply
-        else {
+        let RouteNetlinkMessage::NewQdisc(TcMessage { header, attributes, .. }) = reply else {
             return None;
         };
         let drop_count = attributes.iter().find_map(|attribute| match attribute {

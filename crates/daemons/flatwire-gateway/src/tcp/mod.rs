@@ -427,7 +427,10 @@ fn set_retransmission_timeout(socket: &Socket, command_deadline: Option<Duration
     }
 }
 
-async fn connect_device(address: SocketAddr, command_deadline: Option<Duration>) -> anyhow::Result<TcpStream> {
+async fn connect_device(
+    address: SocketAddr,
+    command_deadline: Option<Duration>,
+) -> anyhow::Result<TcpStream> {
     let connect = async {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         set_retransmission_timeout(&socket, command_deadline);

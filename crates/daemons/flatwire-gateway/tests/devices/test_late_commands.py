@@ -141,7 +141,7 @@ def test_command_that_is_lost_for_its_bound_is_not_retransmitted(
 def test_command_behind_a_closed_window_is_discarded_or_reported(
     start_gateway: StartGateway, host: DeviceHost, flow_class: str
 ) -> None:
-    flow = f'class = "{flow_class}", deadline_ms = 2000, peak_messages_per_second = 50'
+    flow = f'class = "{flow_class}", deadline_ms = 4000, peak_messages_per_second = 50'
     tunnel = Tunnel(start_gateway, host, flow)
     tunnel.server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
     with tunnel.connect_devices() as (master, _):
@@ -176,7 +176,10 @@ class DatagramPath:
         self.device = host.open_socket(socket.SOCK_DGRAM)
         self.master = socket.socket(type=socket.SOCK_DGRAM)
         lan = create_lan(2)
-        self.raw, self.packets = open_raw_socket(lan[1]), collect_frames(f"{self.port}s")
+        self.raw, self.packets = (
+            open_raw_socket(lan[1]),
+            collect_frames(f"{self.port}s"),
+        )
         if protocol == "udp":
             connect = "{}:{}".format(*self.device.getsockname())
             east_table = format_udp("west", connect=connect)

@@ -298,7 +298,8 @@ impl AcknowledgementTimer {
             }
             None => {
                 if self.payloads.len() == 1 && self.state.pure_count != earlier_state.pure_count {
-                    let is_immediate = self.is_immediate(now, self.wait_start + self.state.idle_time);
+                    let is_immediate =
+                        self.is_immediate(now, self.wait_start + self.state.idle_time);
                     self.immediate_count =
                         if is_immediate { self.immediate_count.saturating_add(1) } else { 0 };
                 }

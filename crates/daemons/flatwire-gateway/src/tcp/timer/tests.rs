@@ -216,9 +216,11 @@ fn steady_stream_is_overdue_only_if_the_line_delays_it() {
 #[test]
 fn stream_behind_a_slow_line_is_reset_before_any_data_is_late() {
     // The write at 110 ms is the first that takes longer than the bound of 100 ms.
-    let failure_ms = Harness::with_class(100, FlowClass::Control).find_stream_failure_ms(|time_ms| {
-        TcpState { unacknowledged_bytes: time_ms - time_ms / 2, ..TcpState::default() }
-    });
+    let failure_ms =
+        Harness::with_class(100, FlowClass::Control).find_stream_failure_ms(|time_ms| TcpState {
+            unacknowledged_bytes: time_ms - time_ms / 2,
+            ..TcpState::default()
+        });
     assert_eq!(failure_ms, Some(210));
 }
 
