@@ -41,4 +41,4 @@ Measured on a veth with a token bucket of 100 kbit/s and 60 queued packets, for 
 | `PACKET_QDISC_BYPASS` | Under 1 ms, but rejected. By the kernel's source it fails whenever the driver's ring is full, which is when a real port has a queue. It also hides the frame from the taps, and exists for no UDP socket |
 | Overwrite a zero-copy frame at its bound | Not built. A race with the adapter would corrupt a trip |
 | Read the queue's length before each frame | Not built. It takes the RTNL lock on a trip's path, and gives no rate |
-| Queue nothing behind an overdue packet | Kept. Of 10 further packets in 2 s none arrived; on 0.12.0 they were queued. The first ones are still late, with alarms |
+| Queue nothing behind an overdue packet | Kept. Of 10 further packets in 2 s none arrived. The first ones are still late, with alarms |
