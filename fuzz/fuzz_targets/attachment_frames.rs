@@ -8,6 +8,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
         // Ending a stream queues items, and leaves later chunks without a receiver.
         streams.truncate(2);
-        multiplexer.fill_frame(&mut Vec::new(), 252);
+        multiplexer.fill_frame(0, &mut Vec::new(), 252);
     }
 });

@@ -15,7 +15,9 @@ use socket2::SockRef;
 
 use crate::arrival::ArrivalClock;
 use crate::frame::{FRAME_BYTES_RANGE, FRAME_HEADER_BYTES, FrameError, FrameHeader};
-use crate::frame_count::{FramePlan, compute_bytes_per_ms, count_default_frames};
+use crate::frame_count::{
+    FramePlan, compute_bookable_bytes, compute_bytes_per_ms, count_default_frames,
+};
 use crate::multiplexer::{Multiplexer, Service};
 use crate::phase::compute_phase_step_ns;
 use crate::stream::MessageStream;
@@ -24,6 +26,8 @@ use crate::stream::MessageStream;
 pub const ALPN_PROTOCOL: &[u8] = b"flatwire-paced/2";
 /// Most attachments of one relay. Each takes about 30 µs of every tick on a virtual machine.
 pub const MAX_CONNECTION_COUNT: usize = 8;
+/// A proxy reconnects after this time without a frame, as the client library does with a silent relay.
+pub const PROXY_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Most ticks whose frames one write has after a stall, and most frames in it.
 const MAX_WRITE_TICK_COUNT: u64 = 8;
 const MAX_WRITE_FRAME_COUNT: u64 = 32;
@@ -230,7 +234,7 @@ impl PacedConnection {
         for _ in 0..frame_count.min(MAX_WRITE_FRAME_COUNT) {
             self.outgoing_frame.clear();
             header.encode(&mut self.outgoing_frame);
-            self.multiplexer.fill_frame(&mut self.outgoing_frame, frame_bytes.into());
+            self.multiplexer.fill_frame(tick.send_ns, &mut self.outgoing_frame, frame_bytes.into());
             self.tls.writer().write_all(&self.outgoing_frame)?;
         }
         Ok(())
@@ -264,13 +268,13 @@ impl PacedConnection {
         self.plan = Some(plan);
     }
 
-    /// Returns the bytes of items that the frames carry in a millisecond, once the relay has read a frame.
+    /// Returns the bytes of booked items that the frames carry in a millisecond, once the relay has read a frame.
     pub fn compute_bytes_per_ms(&self, tick_ns: u64) -> Option<FrameDirections<u64>> {
         let (plan, frame_bytes) = (self.plan?, self.frame_bytes?);
         let frame_rate = compute_bytes_per_ms(frame_bytes, tick_ns);
         Some(
             plan.count_frames(frame_bytes, tick_ns)
-                .map_values(|count| u64::from(count) * frame_rate),
+                .map_values(|count| u64::from(count) * compute_bookable_bytes(frame_rate)),
         )
     }
 
@@ -301,6 +305,11 @@ impl PacedConnection {
     /// Returns the interval between the peer's frames.
     pub fn get_peer_tick_ns(&self) -> u64 {
         self.peer_tick_ns
+    }
+
+    /// Returns for how long the peer has sent no frame, without the stalls of this end.
+    pub fn get_silence(&self) -> Duration {
+        Duration::from_nanos(self.silent_ns)
     }
 
     /// Returns the streams.

@@ -84,7 +84,7 @@ pub(crate) enum ItemKind {
     Reset,
 }
 
-/// A part of an item. The parts of one stream and urgency are in order.
+/// A part of an item. The parts of one stream and channel are in order. `is_urgent` only selects the channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Chunk<'a> {
     pub kind: ItemKind,

@@ -2,7 +2,7 @@
 //! (`journal/constant-frames.md`).
 
 use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
-use flatwire_model::{FrameDirections, NS_PER_MS};
+use flatwire_model::{FRAME_SHARE_DIVISOR, FrameDirections, NS_PER_MS};
 
 use crate::frame::{CHUNK_HEADER_BYTES, FRAME_HEADER_BYTES};
 
@@ -45,6 +45,11 @@ impl FramePlan {
 pub(crate) fn compute_bytes_per_ms(frame_bytes: u16, tick_ns: u64) -> u64 {
     (usize::from(frame_bytes) - FRAME_HEADER_BYTES - CHUNK_HEADER_BYTES) as u64 * NS_PER_MS
         / tick_ns
+}
+
+/// Returns what the guaranteed share leaves of `byte_count`.
+pub(crate) fn compute_bookable_bytes(byte_count: u64) -> u64 {
+    byte_count - byte_count.div_ceil(FRAME_SHARE_DIVISOR)
 }
 
 /// Returns the frames in a tick of a proxy whose relay states no count.

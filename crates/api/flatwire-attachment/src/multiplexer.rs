@@ -8,30 +8,25 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, Bytes};
 use flatwire_flow::OffsetLimits;
-use flatwire_flow::api::Priority;
 use rustc_hash::FxHashMap;
 use tonic::{Code, Status};
 
 use crate::frame::{Chunk, FrameError, ItemKind};
-use crate::lane::{Item, Lane};
-use crate::stream::{MessageReceiver, MessageSender, MessageStream};
+use crate::item::{Item, Order};
+use crate::scheduler::{Ring, Scheduler};
+use crate::stream::{ClassifiedBatch, MessageReceiver, MessageSender, MessageStream};
+use crate::window::{WINDOW_BYTES, compute_window_bytes};
 
-/// Most that a sender has queued or sent beyond what the receiver has taken. An urgent message
-/// overtakes this much of its own stream.
-const WINDOW_BYTES: usize = 4 << 20;
-/// What a message counts toward the window in addition to its length.
-const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// Twice the attachments that a relay accepts.
 const MAX_STREAM_COUNT: usize = 131_072;
 /// The capacity to which an inbox shrinks after a burst.
 const IDLE_INBOX_CAPACITY: usize = 16;
 /// Most memory in incomplete items, which is also the largest management reply.
 const MAX_PARTIAL_BYTES: usize = 256 << 20;
-/// A message with [`Priority::Bulk`] is dropped while this much waits in its lane: 50 ms of default frames.
+/// A bulk message is dropped while this much waits in the bulk streams: 50 ms of default frames.
 const MAX_BULK_BACKLOG_BYTES: usize = 128 << 10;
 /// A byte stream reads no further while this much of it waits, so that its source can reorder the rest.
 const MAX_BYTE_STREAM_BACKLOG_BYTES: usize = 32 << 10;
-const BULK_LANE_INDEX: usize = 2;
 /// Its messages set the proxy's frames in each tick. Release 0.11.0 ignores them, as those of any ended stream.
 const FRAME_COUNT_STREAM_ID: u32 = u32::MAX;
 
@@ -45,12 +40,6 @@ pub enum Service {
     Manage = 1,
     /// The bytes of one connection to the planner socket.
     Planner = 2,
-}
-
-/// Returns the share of the window that `message` takes. A message of any size fits beside the
-/// credit that a receiver withholds.
-fn compute_window_bytes(message: &Bytes) -> usize {
-    (message.len() + MESSAGE_OVERHEAD_BYTES).min(WINDOW_BYTES / 2)
 }
 
 /// The receiving direction of a stream. It lasts as long as its `MessageReceiver`.
@@ -80,8 +69,8 @@ struct Window {
     used_bytes: usize,
     /// Whether the receiver is gone.
     is_reset: bool,
-    /// Whether the stream has had a bulk message. Its later items that are not urgent then use the bulk lane.
-    is_bulk: bool,
+    /// Where the stream's unbooked items take turns. It is [`Ring::Bulk`] from the first bulk message on.
+    ring: Ring,
     waker: Option<Waker>,
 }
 
@@ -94,11 +83,12 @@ impl Window {
 
 #[derive(Debug, Default)]
 pub(crate) struct State {
-    /// The urgent items, the ordinary ones, and those of the streams with bulk messages.
-    lanes: [Lane; 3],
+    scheduler: Scheduler,
+    /// The time of the latest frame.
+    frame_ns: u64,
     inboxes: FxHashMap<u32, Inbox>,
     windows: FxHashMap<u32, Window>,
-    /// The start of an item, by its stream and urgency.
+    /// The start of an item, by its stream and channel.
     partial_items: FxHashMap<(u32, bool), Vec<u8>>,
     partial_bytes: usize,
     next_stream_id: u32,
@@ -113,24 +103,27 @@ pub(crate) struct State {
 }
 
 impl State {
-    fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes, priority: Priority) {
+    fn push_item(&mut self, stream_id: u32, kind: ItemKind, bytes: Bytes, order: Order) {
         if self.final_status.is_none() {
-            let item = Item { kind, bytes };
-            let lane_index = match priority {
-                Priority::Urgent => 0,
-                _ if self.windows.get(&stream_id).is_some_and(|window| window.is_bulk) => {
-                    BULK_LANE_INDEX
-                }
-                _ => 1,
-            };
-            self.lanes[lane_index].push_item(stream_id, item);
+            let ring = self.windows.get(&stream_id).map_or(Ring::Ordinary, |window| window.ring);
+            self.scheduler.push_item(self.frame_ns, stream_id, ring, Item::new(kind, bytes, order));
+        }
+    }
+
+    /// Returns to the windows what the scheduler will not send.
+    fn apply_refunds(&mut self) {
+        for (stream_id, byte_count) in self.scheduler.refunds.drain(..) {
+            if let Some(window) = self.windows.get_mut(&stream_id) {
+                window.used_bytes = window.used_bytes.saturating_sub(byte_count);
+                window.waker.take().into_iter().for_each(Waker::wake);
+            }
         }
     }
 
     /// Has the peer send `frame_count` frames in each tick.
     pub(crate) fn request_frame_count(&mut self, frame_count: u8) {
         let bytes = vec![frame_count].into();
-        self.push_item(FRAME_COUNT_STREAM_ID, ItemKind::Message, bytes, Priority::Urgent);
+        self.push_item(FRAME_COUNT_STREAM_ID, ItemKind::Message, bytes, Order::Session);
     }
 
     fn is_stream_id_free(&self, stream_id: u32) -> bool {
@@ -141,45 +134,48 @@ impl State {
 
     pub(crate) fn end_sender(&mut self, stream_id: u32, status: &Status) {
         let bytes = [&[status.code() as u8], status.message().as_bytes()].concat();
-        self.push_item(stream_id, ItemKind::End, bytes.into(), Priority::Normal);
+        self.push_item(stream_id, ItemKind::End, bytes.into(), Order::Independent);
         self.windows.remove(&stream_id);
     }
 
     pub(crate) fn end_receiver(&mut self, stream_id: u32) {
         if self.inboxes.remove(&stream_id).is_some_and(|inbox| inbox.final_status.is_none()) {
-            self.push_item(stream_id, ItemKind::Reset, Bytes::new(), Priority::Urgent);
+            self.push_item(stream_id, ItemKind::Reset, Bytes::new(), Order::Liveness);
         }
     }
 
-    /// Moves `message` to a lane once the window of `stream_id` has room for it.
+    /// Moves the items of `batch` to the scheduler as the window of `stream_id` has room for them.
     pub(crate) fn poll_send(
         &mut self,
         context: &Context<'_>,
         stream_id: u32,
-        message: &mut Bytes,
-        priority: Priority,
+        batch: &mut ClassifiedBatch,
     ) -> Poll<Result<(), Status>> {
         let window = self.windows.get_mut(&stream_id).expect("each sender has a window");
-        let used_bytes = window.used_bytes + compute_window_bytes(message);
         if window.is_reset {
             return Poll::Ready(Err(Status::unavailable("the stream's receiver is gone")));
-        } else if priority == Priority::Bulk
-            && self.lanes[BULK_LANE_INDEX].get_unsent_bytes() >= MAX_BULK_BACKLOG_BYTES
-        {
-            return Poll::Ready(Ok(()));
-        } else if used_bytes > WINDOW_BYTES {
-            window.waker = Some(context.waker().clone());
-            return Poll::Pending;
+        } else if batch.is_bulk {
+            window.ring = Ring::Bulk;
+            if self.scheduler.sum_bulk_bytes(stream_id) >= MAX_BULK_BACKLOG_BYTES {
+                return Poll::Ready(Ok(()));
+            }
         }
-        window.used_bytes = used_bytes;
-        window.is_bulk |= priority == Priority::Bulk;
-        self.push_item(stream_id, ItemKind::Message, std::mem::take(message), priority);
-        Poll::Ready(Ok(()))
+        while let Some(item) = batch.items.pop_front_if(|item| {
+            window.used_bytes + compute_window_bytes(item.bytes.len()) <= WINDOW_BYTES
+        }) {
+            window.used_bytes += compute_window_bytes(item.bytes.len());
+            let now_ns = batch.entry_ns.max(self.frame_ns);
+            self.scheduler.push_item(now_ns, stream_id, window.ring, item);
+        }
+        let is_queued = batch.items.is_empty();
+        window.waker = (!is_queued).then(|| context.waker().clone());
+        self.apply_refunds();
+        if is_queued { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
     /// Waits until the frames have taken most of the ordinary messages of `stream_id`.
     pub(crate) fn poll_backlog(&mut self, context: &Context<'_>, stream_id: u32) -> Poll<()> {
-        if self.lanes[1].sum_later_bytes(stream_id) < MAX_BYTE_STREAM_BACKLOG_BYTES {
+        if self.scheduler.get_unbooked_bytes(stream_id) < MAX_BYTE_STREAM_BACKLOG_BYTES {
             return Poll::Ready(());
         }
         self.backlog_wakers.insert(stream_id, context.waker().clone());
@@ -202,12 +198,12 @@ impl State {
             let status = std::mem::replace(&mut **status, Status::ok(""));
             return Poll::Ready((status.code() != Code::Ok).then_some(Err(status)));
         };
-        inbox.taken_bytes += compute_window_bytes(&message);
+        inbox.taken_bytes += compute_window_bytes(message.len());
         if inbox.taken_bytes >= WINDOW_BYTES / 4 && inbox.final_status.is_none() {
             let byte_count = std::mem::take(&mut inbox.taken_bytes);
             inbox.used_bytes -= byte_count;
             let bytes = Bytes::copy_from_slice(&(byte_count as u32).to_be_bytes());
-            self.push_item(stream_id, ItemKind::Credit, bytes, Priority::Urgent);
+            self.push_item(stream_id, ItemKind::Credit, bytes, Order::Liveness);
         }
         Poll::Ready(Some(Ok(message)))
     }
@@ -257,7 +253,7 @@ impl State {
                 inbox.end_messages(Status::new(Code::from_i32(code.into()), text));
                 return Ok(());
             }
-            inbox.used_bytes += compute_window_bytes(&bytes);
+            inbox.used_bytes += compute_window_bytes(bytes.len());
             if inbox.used_bytes > WINDOW_BYTES {
                 return Err(FrameError::Limit("unread messages"));
             }
@@ -307,27 +303,28 @@ impl Multiplexer {
         let stream_id = (0..).map(|step| state.next_stream_id.wrapping_add(step)).find(is_free);
         let stream_id = stream_id.expect("most identifiers are free");
         state.next_stream_id = stream_id.wrapping_add(1);
-        state.push_item(stream_id, ItemKind::Open, vec![service as u8].into(), Priority::Urgent);
-        Ok(self.insert_stream(&mut state, stream_id))
+        state.push_item(stream_id, ItemKind::Open, vec![service as u8].into(), Order::Session);
+        Ok(self.insert_stream(&mut state, stream_id, service))
     }
 
-    fn insert_stream(&self, state: &mut State, stream_id: u32) -> MessageStream {
+    fn insert_stream(&self, state: &mut State, stream_id: u32, service: Service) -> MessageStream {
         state.inboxes.insert(stream_id, Inbox::default());
-        state.windows.insert(stream_id, Window::default());
+        let ring = if service == Service::Planner { Ring::Planner } else { Ring::Ordinary };
+        state.windows.insert(stream_id, Window { ring, ..Window::default() });
         MessageStream {
             sender: MessageSender::new(self.clone(), stream_id),
             receiver: MessageReceiver::new(self.clone(), stream_id),
         }
     }
 
-    /// Appends the unsent items, urgent ones first, and then padding, until `frame` has `length` bytes.
-    pub fn fill_frame(&self, frame: &mut Vec<u8>, length: usize) {
-        let State { lanes: [urgent, other, bulk], backlog_wakers, .. } = &mut *self.lock_state();
-        urgent.append_chunks(frame, length, true);
-        other.append_chunks(frame, length, false);
-        bulk.append_chunks(frame, length, false);
+    /// Appends the unsent items in the scheduler's order at `now_ns`, and then padding, until `frame` has `length` bytes.
+    pub fn fill_frame(&self, now_ns: u64, frame: &mut Vec<u8>, length: usize) {
+        let state = &mut *self.lock_state();
+        state.frame_ns = now_ns;
+        state.scheduler.append_chunks(now_ns, frame, length);
         frame.resize(length, 0);
-        backlog_wakers.drain().for_each(|(_, waker)| waker.wake());
+        state.apply_refunds();
+        state.backlog_wakers.drain().for_each(|(_, waker)| waker.wake());
     }
 
     /// Applies what the peer's [`Self::fill_frame`] appended, and passes each new stream to `accept_stream`.
@@ -348,12 +345,12 @@ impl Multiplexer {
             let is_free = state.is_stream_id_free(stream_id);
             let service = bytes.first().copied().and_then(Service::from_repr).filter(|_| is_free);
             let service = service.ok_or(FrameError::Malformed("stream opening"))?;
-            let waiting_count = state.lanes[1..].iter().map(Lane::count_streams).sum();
+            let waiting_count = state.scheduler.count_streams();
             let counts = [state.inboxes.len(), state.windows.len(), waiting_count];
             if counts.into_iter().any(|count| count >= MAX_STREAM_COUNT) {
                 return Err(FrameError::Limit("streams"));
             }
-            let stream = self.insert_stream(&mut state, stream_id);
+            let stream = self.insert_stream(&mut state, stream_id, service);
             // Dropping a stream takes the lock.
             drop(state);
             accept_stream(service, stream);
@@ -361,12 +358,17 @@ impl Multiplexer {
         Ok(())
     }
 
+    /// Returns limits on the relay's clock less the proxy's, from the frames so far. The relay has none.
+    pub fn get_offset_limits(&self) -> Option<OffsetLimits> {
+        self.lock_state().offset_limits
+    }
+
     /// Ends every stream, and refuses later ones, with `status`.
     pub fn close_streams(&self, status: Status) {
         let state = &mut *self.lock_state();
         state.inboxes.values_mut().for_each(|inbox| inbox.end_messages(status.clone()));
         state.windows.values_mut().for_each(Window::reset_stream);
-        (state.lanes, state.partial_items, state.partial_bytes, state.offset_limits) =
+        (state.scheduler, state.partial_items, state.partial_bytes, state.offset_limits) =
             Default::default();
         state.final_status = Some(status);
     }

@@ -1,21 +1,40 @@
 //! The two ends of a stream that its task holds.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use bytes::{Bytes, BytesMut};
-use flatwire_flow::OffsetLimits;
 use flatwire_flow::api::Priority;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tonic::Status;
 
+use crate::frame::ItemKind;
+use crate::item::{Item, Order};
 use crate::multiplexer::Multiplexer;
 
 /// The size of one read of a byte stream.
 const READ_BYTES: usize = 16 << 10;
+
+/// Messages, requests or events, each with its order and its booking.
+#[derive(Debug)]
+pub struct ClassifiedBatch {
+    pub(crate) items: VecDeque<Item>,
+    /// The time of the classification, or 0 if no item has a booking.
+    pub(crate) entry_ns: u64,
+    pub(crate) is_bulk: bool,
+}
+
+impl ClassifiedBatch {
+    /// Holds `message` without a booking. Only [`Priority::Bulk`] differs from the other priorities.
+    pub fn from_message(message: Bytes, priority: Priority) -> Self {
+        let items = [Item::new(ItemKind::Message, message, Order::Independent)].into();
+        Self { items, entry_ns: 0, is_bulk: priority == Priority::Bulk }
+    }
+}
 
 /// Both directions of a stream.
 #[derive(Debug)]
@@ -75,28 +94,28 @@ impl MessageSender {
         Self { multiplexer, stream_id, final_status: None }
     }
 
-    /// Queues `message` once the window has room. Fails if the receiver is gone.
-    pub async fn send_message(
-        &mut self,
-        mut message: Bytes,
-        priority: Priority,
-    ) -> Result<(), Status> {
+    /// Queues `message` without a booking once the window has room. Fails if the receiver is gone.
+    pub async fn send_message(&mut self, message: Bytes, priority: Priority) -> Result<(), Status> {
+        self.send_batch(ClassifiedBatch::from_message(message, priority)).await
+    }
+
+    /// Queues the items of `batch` as the window has room. Fails if the receiver is gone.
+    pub async fn send_batch(&mut self, mut batch: ClassifiedBatch) -> Result<(), Status> {
         poll_fn(|context| {
-            let mut state = self.multiplexer.lock_state();
-            state.poll_send(context, self.stream_id, &mut message, priority)
+            self.multiplexer.lock_state().poll_send(context, self.stream_id, &mut batch)
         })
         .await
     }
 
-    /// Sends each of `messages` with its priority, and ends the direction as they end.
-    pub async fn forward_messages(
+    /// Sends each of `batches`, and ends the direction as they end.
+    pub async fn forward_batches(
         mut self,
-        messages: impl Stream<Item = Result<(Bytes, Priority), Status>>,
+        batches: impl Stream<Item = Result<ClassifiedBatch, Status>>,
     ) {
         let result: Result<(), Status> = async {
-            let mut messages = pin!(messages);
-            while let Some((message, priority)) = messages.try_next().await? {
-                self.send_message(message, priority).await?;
+            let mut batches = pin!(batches);
+            while let Some(batch) = batches.try_next().await? {
+                self.send_batch(batch).await?;
             }
             Ok(())
         }
@@ -128,11 +147,6 @@ pub struct MessageReceiver {
 impl MessageReceiver {
     pub(crate) fn new(multiplexer: Multiplexer, stream_id: u32) -> Self {
         Self { multiplexer, stream_id }
-    }
-
-    /// Returns limits on the relay's clock less the proxy's, from the frames so far. The relay has none.
-    pub fn get_offset_limits(&self) -> Option<OffsetLimits> {
-        self.multiplexer.lock_state().offset_limits
     }
 
     /// Returns the text of a direction that has one message.

@@ -1,9 +1,11 @@
 //! Two multiplexers that exchange frames in memory, one tick at a time.
 
 use bytes::Bytes;
-use flatwire_attachment::{FrameError, MessageStream, Multiplexer, Service};
-use flatwire_flow::api::Priority;
+use flatwire_api::wire::proto::RequestBatch;
+use flatwire_attachment::{FrameError, MessageStream, Multiplexer, RequestClassifier, Service};
+use flatwire_flow::api::{ClientRequest, Message, Priority};
 use futures_util::{FutureExt, StreamExt};
+use prost::Message as _;
 use tonic::{Code, Status};
 
 const BODY_BYTES: usize = 1_396;
@@ -24,7 +26,7 @@ impl Attachment {
     fn try_tick(&mut self) -> Result<(), FrameError> {
         for (sender, receiver) in [(&self.proxy, &self.relay), (&self.relay, &self.proxy)] {
             let mut frame = Vec::new();
-            sender.fill_frame(&mut frame, BODY_BYTES);
+            sender.fill_frame(0, &mut frame, BODY_BYTES);
             assert_eq!(frame.len(), BODY_BYTES);
             receiver.handle_frame(&frame, |_, stream| self.accepted.push(stream))?;
         }
@@ -44,9 +46,8 @@ impl Attachment {
 }
 
 /// Returns whether the window had room.
-fn try_send(stream: &mut MessageStream, message: &[u8], is_urgent: bool) -> bool {
-    let priority = if is_urgent { Priority::Urgent } else { Priority::Normal };
-    let result = stream.sender.send_message(Bytes::copy_from_slice(message), priority);
+fn try_send(stream: &mut MessageStream, message: &[u8]) -> bool {
+    let result = stream.sender.send_message(Bytes::copy_from_slice(message), Priority::Normal);
     result.now_or_never().map(Result::unwrap).is_some()
 }
 
@@ -60,12 +61,18 @@ fn trip_leaves_in_the_next_frame_behind_bursts_on_its_own_stream_and_on_others()
     let mut attachment = Attachment::new();
     let mut streams = Vec::from_iter((0..50).map(|_| attachment.open_stream()));
     for [proxy, _] in &mut streams {
-        assert!((0..10).all(|_| try_send(proxy, &[7; 16 << 10], false)));
+        assert!((0..10).all(|_| try_send(proxy, &[7; 16 << 10])));
     }
     attachment.run_ticks(3);
-    assert!(try_send(&mut streams[20][0], b"trip", true));
+    let trip = ClientRequest::Send(Message { payload: "trip".into(), ..Message::default() });
+    let (mut classifier, requests) = (RequestClassifier::default(), vec![trip.into()]);
+    classifier.classify_batch(0, None, Bytes::new());
+    let batch = RequestBatch { requests, is_urgent: true, ..RequestBatch::default() };
+    let classified = classifier.classify_batch(0, None, batch.encode_to_vec().into());
+    streams[20][0].sender.send_batch(classified).now_or_never().unwrap().unwrap();
     attachment.run_ticks(1);
-    assert_eq!(take_messages(&mut streams[20][1]), [Ok(Bytes::from("trip"))]);
+    let expected = RequestBatch { is_urgent: false, ..batch }.encode_to_vec();
+    assert_eq!(take_messages(&mut streams[20][1]), [Ok(Bytes::from(expected))]);
 }
 
 #[test]
@@ -73,7 +80,7 @@ fn burst_of_one_stream_does_not_delay_a_short_message_of_another() {
     let mut attachment = Attachment::new();
     let ([mut burst, _burst_end], [mut alarm, mut alarm_end]) =
         (attachment.open_stream(), attachment.open_stream());
-    assert!(try_send(&mut burst, &[7; 1 << 20], false) && try_send(&mut alarm, b"alarm", false));
+    assert!(try_send(&mut burst, &[7; 1 << 20]) && try_send(&mut alarm, b"alarm"));
     attachment.run_ticks(1);
     assert_eq!(take_messages(&mut alarm_end), [Ok(Bytes::from("alarm"))]);
 }
@@ -84,7 +91,7 @@ fn messages_of_every_size_arrive_in_order_before_the_final_status() {
     let [mut proxy, mut relay] = attachment.open_stream();
     let sizes = (0..1_500).chain([3 << 20]);
     let expected = Vec::from_iter(sizes.map(|size| Bytes::from(vec![size as u8; size])));
-    assert!(expected.iter().all(|message| try_send(&mut relay, message, false)));
+    assert!(expected.iter().all(|message| try_send(&mut relay, message)));
     relay.sender.end_stream(Status::permission_denied("revoked"));
     attachment.run_ticks(4_000);
     let expected = expected.into_iter().map(Ok).chain([Err(Code::PermissionDenied)]);
@@ -96,16 +103,14 @@ fn unread_stream_blocks_only_its_own_sender_until_it_is_read() {
     let mut attachment = Attachment::new();
     let ([mut slow, mut slow_end], [mut other, mut other_end]) =
         (attachment.open_stream(), attachment.open_stream());
-    let sent_count = (0..).take_while(|_| try_send(&mut slow_end, &[1; 60_000], false)).count();
+    let sent_count = (0..).take_while(|_| try_send(&mut slow_end, &[1; 60_000])).count();
     attachment.run_ticks(4_000);
-    assert!(
-        !try_send(&mut slow_end, &[1; 60_000], false) && try_send(&mut other_end, b"other", false)
-    );
+    assert!(!try_send(&mut slow_end, &[1; 60_000]) && try_send(&mut other_end, b"other"));
     attachment.run_ticks(1);
     assert_eq!(take_messages(&mut other).len(), 1);
     assert_eq!(take_messages(&mut slow).len(), sent_count);
     attachment.run_ticks(1);
-    assert!(try_send(&mut slow_end, &[1; MAX_MESSAGE_BYTES], false));
+    assert!(try_send(&mut slow_end, &[1; MAX_MESSAGE_BYTES]));
 }
 
 #[test]
@@ -134,7 +139,7 @@ fn dropped_stream_and_closed_attachment_end_both_directions() {
 fn oversized_message_ends_the_attachment() {
     let mut attachment = Attachment { relay: Multiplexer::new(1_000), ..Attachment::new() };
     let [mut proxy, _relay] = attachment.open_stream();
-    assert!(try_send(&mut proxy, &[0; 1_001], false));
+    assert!(try_send(&mut proxy, &[0; 1_001]));
     assert_eq!(attachment.try_tick(), Err(FrameError::Limit("the size of messages")));
 }
 
@@ -144,13 +149,13 @@ fn bulk_stream_takes_only_the_padding_and_drops_what_would_wait_long() {
         let mut attachment = Attachment::new();
         let ([mut bulk, mut bulk_end], [mut other, mut other_end]) =
             (attachment.open_stream(), attachment.open_stream());
-        assert!(try_send(&mut bulk, &[0; 5_000], false));
+        assert!(try_send(&mut bulk, &[0; 5_000]));
         for index in 1..=bulk_count {
             let result = bulk.sender.send_message(vec![index; 16 << 10].into(), Priority::Bulk);
             result.now_or_never().unwrap().unwrap();
         }
         bulk.sender.end_stream(Status::aborted(""));
-        assert!(try_send(&mut other, &[7; 100_000], false));
+        assert!(try_send(&mut other, &[7; 100_000]));
         let is_waiting = |_: &usize| {
             attachment.run_ticks(1);
             take_messages(&mut other_end).is_empty()

@@ -39,7 +39,9 @@ pub use clock_pauses::{ClockPause, ClockPauses};
 pub use cluster_version::{ClusterVersion, Release, since_2, since_3, since_4};
 pub use datagram::*;
 pub use flow::*;
-pub use frame_load::{FrameDirections, FrameLoad};
+pub use frame_load::{
+    FRAME_SHARE_DIVISOR, FrameDeadline, FrameDirections, FrameLoad, REPLY_DEADLINE_NS,
+};
 pub use grant::*;
 pub use health::*;
 pub use ids::*;

@@ -14,8 +14,11 @@ use flatwire_client::{
     Protection, RelayChannel,
 };
 use flatwire_config::TlsConfig;
+use flatwire_flow::api::{
+    ClientRequest, FlowOperation, OperationReply, PROTOCOL_VERSION, Priority, RelayEvent, RequestId,
+};
 use flatwire_model::timing::MAX_TICK_NS;
-use flatwire_model::{Circuit, Credential, Network, Principal, RelayId, Role};
+use flatwire_model::{Circuit, Credential, FlowChange, FlowPut, Network, Principal, RelayId, Role};
 use flatwire_relay::ManagementClient;
 use flatwire_setup::read_fingerprint;
 use futures_util::future::join_all;
@@ -33,7 +36,7 @@ use ring::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UnixStream};
 
 /// More than the TLS records of one direction of a handshake.
 const HANDSHAKE_RECORD_COUNT: usize = 8;
@@ -386,6 +389,114 @@ async fn online_flow_that_the_frames_cannot_carry_is_refused_in_each_direction()
     }
 }
 
+fn create_attach_request() -> ClientRequest {
+    ClientRequest::Attach {
+        protocol_version: PROTOCOL_VERSION,
+        endpoint: "scada".to_owned(),
+        client_ns: 0,
+        confirms_pauses: false,
+        is_gateway: false,
+    }
+}
+
+#[tokio::test]
+async fn open_in_the_batch_of_attach_is_tested_against_the_frames() {
+    let site = Site::start(Role::Endpoint).await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let channel = RelayChannel::new(site.get_socket("scada")).unwrap();
+    // This leaves the relay ready, and with a leader.
+    open_flow(&site.ring.connect_sender("breaker").await, "trip", create_flow_options(&["scada"]))
+        .await;
+    let put = FlowPut {
+        name: "burst".to_owned(),
+        change: FlowChange::Open(create_burst_options("breaker").into_spec("scada").unwrap()),
+        expected: Default::default(),
+        request_id: None,
+        is_sole_home: false,
+    };
+    let refusal = retry_until_ok(async || {
+        let (requests, mut events) =
+            channel.open_stream().await.map_err(|error| error.to_string())?;
+        let operation = FlowOperation::Put(put.clone());
+        for request in
+            [create_attach_request(), ClientRequest::Operation { request: RequestId(1), operation }]
+        {
+            requests.queue_item(request, Priority::Normal).unwrap();
+        }
+        requests.flush_items();
+        loop {
+            for event in events.receive_batch().await.map_err(|error| error.to_string())? {
+                match event {
+                    RelayEvent::Reply { reply: OperationReply::Refused(refusal), .. } => {
+                        return Ok(refusal);
+                    }
+                    RelayEvent::Reply { reply: OperationReply::Granted(_), .. } => {
+                        panic!("the flow exceeds the frames, and was granted")
+                    }
+                    RelayEvent::Reply { reply, .. } => return Err(format!("{reply:?}")),
+                    _ => {}
+                }
+            }
+        }
+    });
+    let refusal = refusal.await;
+    assert!(refusal.to_string().contains("between relay r0 and its proxy"), "{refusal}");
+}
+
+#[tokio::test]
+async fn frames_do_not_limit_a_departed_endpoint_that_used_no_flow() {
+    let site = Site::start(Role::Endpoint).await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let sender = site.ring.connect_sender("breaker").await;
+    let open_burst = async || sender.open_flow("burst", create_burst_options("scada")).await;
+    drop(site.connect_through_proxy().await);
+    retry_until_ok(open_burst).await;
+}
+
+#[tokio::test]
+async fn frames_limit_a_departed_receiver_until_it_subscribes_elsewhere() {
+    let site = Site::start(Role::Endpoint).await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let sender = site.ring.connect_sender("breaker").await;
+    let open_burst = async || sender.open_flow("burst", create_burst_options("scada")).await;
+    let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
+    drop(connect_client(options.enable_receiving()).await);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    retry_until_ok(async || match open_burst().await {
+        Ok(_) => panic!("the flow exceeds the frames of a receiver that may be restarting"),
+        Err(OperationError::Refused(_)) => Ok(()),
+        Err(error) => Err(error),
+    })
+    .await;
+    let _direct = site.ring.connect_receiver("scada").await;
+    retry_until_ok(open_burst).await;
+}
+
+#[tokio::test]
+async fn proxy_announces_the_largest_connection_window() {
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    const WINDOW_UPDATE_TYPE: u8 = 8;
+    const INITIAL_WINDOW_BYTES: u32 = 65_535;
+    let site = Site::start(Role::Endpoint).await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &[]);
+    let mut socket =
+        retry_until_ok(async || UnixStream::connect(site.get_socket("scada")).await).await;
+    socket.write_all(PREFACE).await.unwrap();
+    let read_increment = async {
+        loop {
+            let mut header = [0; 9];
+            socket.read_exact(&mut header).await.unwrap();
+            if header[3] == WINDOW_UPDATE_TYPE {
+                return socket.read_u32().await.unwrap();
+            }
+            let length = u16::from_be_bytes([header[1], header[2]]);
+            socket.read_exact(&mut vec![0; length.into()]).await.unwrap();
+        }
+    };
+    // With a smaller window, one stream that waits for the frames would block the others of its connection.
+    assert_eq!(INITIAL_WINDOW_BYTES + run_with_timeout(read_increment).await, i32::MAX as u32);
+}
+
 #[tokio::test]
 async fn online_flow_from_before_the_attachment_gets_constant_frames_for_its_burst() {
     let site = Site::start(Role::Endpoint).await;
@@ -533,6 +644,32 @@ async fn proxy_past_the_limit_names_it_and_attaches_once_another_has_ended() {
     .await;
     drop(proxies);
     site.connect_through_proxy().await;
+}
+
+#[tokio::test]
+async fn silent_attachment_yields_to_a_proxy_at_the_limit() {
+    const RELAY_SILENCE_TIMEOUT_NS: u64 = 20_000_000_000;
+    let site = Site::start(Role::Observer).await;
+    let proxies = Vec::from_iter((0..MAX_CONNECTION_COUNT).map(|index| {
+        let name = format!("proxy{index}");
+        Process(
+            site.create_proxy_command("scada", site.get_relay_address(), &name).spawn().unwrap(),
+        )
+    }));
+    let management = site.ring.create_management_client(0);
+    retry_until_ok(async || match management.get_status().await {
+        Ok(status) if status.input.paced_attachment_count == MAX_CONNECTION_COUNT => Ok(()),
+        result => Err(result),
+    })
+    .await;
+    proxies.iter().for_each(Process::pause);
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &[]);
+    // The relay measures silence in its own ticks, so a stall of the host adds to neither side.
+    let (tick_count, _) = site.count_activity(site.connect_through_proxy()).await;
+    assert!(
+        tick_count < RELAY_SILENCE_TIMEOUT_NS / MAX_TICK_NS * 9 / 10,
+        "tick_count = {tick_count}"
+    );
 }
 
 #[tokio::test]

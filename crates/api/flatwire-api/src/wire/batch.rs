@@ -4,6 +4,7 @@ use flatwire_flow::api::{ClientRequest, Priority, RelayEvent};
 use flatwire_flow::{Bytes, OffsetLimits};
 use prost::Message;
 use prost::bytes::Buf;
+use prost::encoding::{decode_key, skip_field};
 
 use super::{DecodeError, MAX_BATCH_ITEM_COUNT, proto};
 
@@ -108,6 +109,25 @@ pub fn decode_batch<T: BatchItem>(mut batch: Bytes) -> Result<Vec<T>, DecodeErro
         push_item(T::Proto::decode(item)?)?;
     }
     Ok(items)
+}
+
+/// Divides a batch into batches of one item, each with that item decoded. Flags and unknown fields are omitted.
+pub fn split_batch<P: Message + Default>(batch: &Bytes) -> Result<Vec<(Bytes, P)>, DecodeError> {
+    let (mut rest, mut entries) = (batch.clone(), Vec::new());
+    while rest.has_remaining() {
+        let start_index = batch.len() - rest.len();
+        let (tag, wire_type) = decode_key(&mut rest)?;
+        if batch[start_index] != ITEM_KEY {
+            (tag != 1).then_some(()).ok_or(DecodeError::Field("items"))?;
+            skip_field(wire_type, tag, &mut rest, Default::default())?;
+        } else if entries.len() == MAX_BATCH_ITEM_COUNT {
+            return Err(DecodeError::TooManyItems);
+        } else {
+            let item = P::decode_length_delimited(&mut rest)?;
+            entries.push((batch.slice(start_index..batch.len() - rest.len()), item));
+        }
+    }
+    Ok(entries)
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ mod queue;
 mod request;
 
 pub(crate) use batch::mark_batch_priority;
-pub use batch::{BatchItem, add_proxy_limits, decode_batch, read_batch_priority};
+pub use batch::{BatchItem, add_proxy_limits, decode_batch, read_batch_priority, split_batch};
 pub use queue::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
 
 /// Code generated from `relay.proto`.

@@ -5,13 +5,14 @@
 //! A flow that stays although it does not fit, such as one from before the attachment, gets more frames.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, FrameDirections, FrameLoad};
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, FrameDirections, FrameLoad, Grant};
 
 use crate::messages::{Instruction, OperationToken};
 
-/// The part of the frames' capacity that flows other than trips may take.
-const UNRESERVED_PERCENT: u64 = 90;
+/// The part of [`FrameLimit::bytes_per_ms`] that flows other than trips may take. It is 90% of the frames.
+const UNRESERVED_PERCENT: u64 = 96;
 
 /// The capacity of one paced attachment.
 #[derive(Clone, Debug)]
@@ -20,7 +21,7 @@ pub struct FrameLimit {
     pub endpoints: BTreeSet<EndpointId>,
     /// That of its circuits.
     pub load: FrameLoad,
-    /// What its frames carry.
+    /// What its frames carry beside their guaranteed share.
     pub bytes_per_ms: FrameDirections<u64>,
 }
 
@@ -40,8 +41,8 @@ pub(crate) struct FrameAdmission {
     limits: Vec<FrameLimit>,
     bookings: BTreeMap<FlowKey, (Owner, FlowSpec)>,
     keys: BTreeMap<Owner, FlowKey>,
-    /// The installed flows that did not fit at their installation, and that the leader will abort.
-    declined_flows: BTreeSet<FlowId>,
+    /// The installed flows that did not fit at their installation, and that the leader will abort. They have no booking.
+    declined_flows: BTreeMap<FlowId, Arc<Grant>>,
     /// Whether the latest result of [`Self::take_required_rates`] had a rate above its limit.
     is_overbooked: bool,
     /// Whether a further call may have such a rate, or may be the first without one.
@@ -51,8 +52,8 @@ pub(crate) struct FrameAdmission {
 impl FrameAdmission {
     pub(crate) fn set_limits(&mut self, mut limits: Vec<FrameLimit>) {
         for FrameLimit { endpoints, load, .. } in &mut limits {
-            for (_, spec) in self.bookings.values() {
-                load.add_flow(spec, |id| endpoints.contains(id));
+            for ((_, name), (_, spec)) in &self.bookings {
+                load.add_flow(name, spec, |id| endpoints.contains(id));
             }
         }
         self.limits = limits;
@@ -63,12 +64,12 @@ impl FrameAdmission {
     pub(crate) fn admit_put(&mut self, token: OperationToken, name: &str, spec: &FlowSpec) -> bool {
         let (key, owner) = ((spec.source, name.to_owned()), Owner::Put(token));
         let previous = self.bookings.get(&key).map(|(_, previous)| previous);
-        let is_admitted = replace_load(&mut self.limits, previous, Some(spec));
+        let is_admitted = replace_load(&mut self.limits, name, previous, Some(spec));
         if is_admitted && previous.is_none() {
             self.keys.insert(owner, key.clone());
             self.bookings.insert(key, (owner, spec.clone()));
         } else {
-            replace_load(&mut self.limits, Some(spec), previous);
+            replace_load(&mut self.limits, name, Some(spec), previous);
         }
         is_admitted
     }
@@ -77,65 +78,62 @@ impl FrameAdmission {
         self.release_booking(Owner::Put(token));
     }
 
-    /// Books an installed flow even if it does not fit, since the leader may keep it.
+    /// Books an installed flow, unless it does not fit and the leader will abort it.
     pub(crate) fn handle_instruction(&mut self, instruction: &Instruction) {
         let flow = instruction.get_flow();
-        let owner = Owner::Flow(flow);
         match instruction {
             _ if flow.is_circuit() => {}
-            Instruction::Install { grant, is_ingress_enabled }
-                if self.keys.contains_key(&owner) =>
-            {
-                let is_granted = *is_ingress_enabled || grant.version > 1;
-                self.is_report_due |= is_granted && self.declined_flows.remove(&flow);
-            }
+            Instruction::Install { .. } if self.keys.contains_key(&Owner::Flow(flow)) => {}
             Instruction::Install { grant, is_ingress_enabled } => {
-                let key = (grant.spec.source, grant.name.clone());
-                self.keys.insert(owner, key.clone());
-                let previous = self.bookings.insert(key, (owner, grant.spec.clone()));
-                // The leader aborts no replacement.
-                let is_granted = *is_ingress_enabled
-                    || grant.version > 1
-                    || matches!(previous, Some((Owner::Flow(_), _)));
-                let previous = previous.as_ref().map(|(_, spec)| spec);
-                if !replace_load(&mut self.limits, previous, Some(&grant.spec)) {
-                    self.declined_flows.extend((!is_granted).then_some(flow));
-                    self.is_report_due = true;
+                if *is_ingress_enabled || grant.version > 1 {
+                    self.declined_flows.remove(&flow);
+                    self.book_flow(grant, false);
+                } else if !self.is_declined(flow) {
+                    self.book_flow(grant, true);
                 }
             }
             Instruction::Remove(_) => {
                 self.declined_flows.remove(&flow);
-                self.release_booking(owner);
+                self.release_booking(Owner::Flow(flow));
                 self.is_report_due |= self.is_overbooked;
             }
         }
     }
 
+    fn book_flow(&mut self, grant: &Arc<Grant>, may_decline: bool) {
+        let Grant { flow, name, spec, .. } = &**grant;
+        let (key, owner) = ((spec.source, name.clone()), Owner::Flow(*flow));
+        let previous = self.bookings.get(&key);
+        // The leader aborts no replacement.
+        let may_decline = may_decline && !matches!(previous, Some((Owner::Flow(_), _)));
+        let previous = previous.map(|(_, previous)| previous);
+        let is_admitted = replace_load(&mut self.limits, name, previous, Some(spec));
+        if !is_admitted && may_decline {
+            replace_load(&mut self.limits, name, Some(spec), previous);
+            self.declined_flows.insert(*flow, grant.clone());
+        } else {
+            self.is_report_due |= !is_admitted;
+            self.keys.insert(owner, key.clone());
+            self.bookings.insert(key, (owner, spec.clone()));
+        }
+    }
+
     pub(crate) fn is_declined(&self, flow: FlowId) -> bool {
-        self.declined_flows.contains(&flow)
+        self.declined_flows.contains_key(&flow)
     }
 
     /// Records that the leader learns of none of the declined flows, so they stay.
     pub(crate) fn keep_declined_flows(&mut self) {
-        self.is_report_due |= !std::mem::take(&mut self.declined_flows).is_empty();
+        for grant in std::mem::take(&mut self.declined_flows).into_values() {
+            self.book_flow(&grant, false);
+        }
     }
 
-    /// Returns what each attachment must carry without the declined flows, if that may have changed
-    /// to or from a rate above its limit.
+    /// Returns what each attachment must carry, if that may have changed to or from a rate above its limit.
     pub(crate) fn take_required_rates(&mut self) -> Option<Vec<FrameDirections<u64>>> {
         std::mem::take(&mut self.is_report_due).then_some(())?;
-        let declined = self.declined_flows.iter().map(|&flow| Owner::Flow(flow));
-        let declined = declined.filter_map(|owner| {
-            self.bookings.get(self.keys.get(&owner)?).filter(|(current, _)| *current == owner)
-        });
         let rates =
-            Vec::from_iter(self.limits.iter().map(|FrameLimit { endpoints, load, .. }| {
-                let mut load = load.clone();
-                declined
-                    .clone()
-                    .for_each(|(_, spec)| load.subtract_flow(spec, |id| endpoints.contains(id)));
-                load.compute_bytes_per_ms()
-            }));
+            Vec::from_iter(self.limits.iter().map(|limit| limit.load.compute_bytes_per_ms()));
         self.is_overbooked = (rates.iter().zip(&self.limits))
             .any(|(rates, limit)| rates.exceeds_limit(limit.bytes_per_ms));
         Some(rates)
@@ -146,34 +144,42 @@ impl FrameAdmission {
             && self.bookings.get(&key).is_some_and(|(current, _)| *current == owner)
             && let Some((_, spec)) = self.bookings.remove(&key)
         {
-            replace_load(&mut self.limits, Some(&spec), None);
+            replace_load(&mut self.limits, &key.1, Some(&spec), None);
         }
     }
 }
 
-/// Replaces `old` by `new` in each load. Returns `false` if that raises a required rate above its limit.
-fn replace_load(limits: &mut [FrameLimit], old: Option<&FlowSpec>, new: Option<&FlowSpec>) -> bool {
+/// Replaces `old` by `new` in each load. Returns `false` if an item that `new` can delay then needs a rate above
+/// the limit, unless `new` asks for no more than `old`.
+fn replace_load(
+    limits: &mut [FrameLimit],
+    name: &str,
+    old: Option<&FlowSpec>,
+    new: Option<&FlowSpec>,
+) -> bool {
     let is_trip = new.is_some_and(|spec| spec.class == FlowClass::Trip);
     let percent = if is_trip { 100 } else { UNRESERVED_PERCENT };
     let mut is_admitted = true;
     for FrameLimit { endpoints, load, bytes_per_ms } in limits {
         let is_served = |id: &EndpointId| endpoints.contains(id);
-        let before = load.compute_bytes_per_ms();
-        old.into_iter().for_each(|spec| load.subtract_flow(spec, is_served));
-        new.into_iter().for_each(|spec| load.add_flow(spec, is_served));
-        let (after, limit) =
-            (load.compute_bytes_per_ms(), bytes_per_ms.map_values(|rate| rate * percent / 100));
-        is_admitted &= after.to_relay <= limit.to_relay.max(before.to_relay)
-            && after.to_proxy <= limit.to_proxy.max(before.to_proxy);
+        let mut added = FrameLoad::default();
+        new.into_iter().for_each(|spec| added.add_flow(name, spec, is_served));
+        let mut limit = bytes_per_ms.map_values(|rate| rate * percent / 100);
+        if let Some(spec) = old {
+            if new.is_some_and(|new| spec.covers(new)) {
+                limit = limit.select_maxima(load.compute_affected_bytes_per_ms(&added));
+            }
+            load.subtract_flow(name, spec, is_served);
+        }
+        new.into_iter().for_each(|spec| load.add_flow(name, spec, is_served));
+        is_admitted &= !load.compute_affected_bytes_per_ms(&added).exceeds_limit(limit);
     }
     is_admitted
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use flatwire_model::{Grant, NS_PER_MS, NS_PER_S, Protection};
+    use flatwire_model::{NS_PER_MS, NS_PER_S, Protection};
 
     use super::*;
 
@@ -206,7 +212,7 @@ mod tests {
     fn concurrent_puts_share_the_limit_and_leave_a_reserve_for_trips() {
         let mut admission = FrameAdmission::default();
         admission.set_limits(create_limits(EndpointId(0)));
-        let (alarm, trip) = (create_spec(FlowClass::Alarm, 50), create_spec(FlowClass::Trip, 50));
+        let (alarm, trip) = (create_spec(FlowClass::Alarm, 50), create_spec(FlowClass::Trip, 49));
         assert!(admission.admit_put(OperationToken(0), "first", &alarm));
         assert!(admission.admit_put(OperationToken(1), "first", &alarm));
         assert!(!admission.admit_put(OperationToken(2), "second", &alarm));
@@ -237,5 +243,33 @@ mod tests {
         assert_eq!(admission.take_required_rates().unwrap()[0].to_proxy, 1_300);
         admission.handle_instruction(&Instruction::Remove(FlowId(3)));
         assert_eq!(admission.take_required_rates().unwrap()[0].to_proxy, 800);
+    }
+
+    #[test]
+    fn declined_flow_neither_hides_the_need_of_another_nor_takes_its_room() {
+        let mut admission = FrameAdmission::default();
+        admission.set_limits(create_limits(EndpointId(1)));
+        let stream = FlowSpec {
+            deadline_ns: NS_PER_S,
+            message_interval_ns: NS_PER_MS / 15,
+            ..create_spec(FlowClass::Telemetry, 1)
+        };
+        let specs = [create_spec(FlowClass::Alarm, 500), stream, create_spec(FlowClass::Trip, 4)];
+        for (flow, spec) in (0..).zip(specs) {
+            admission.handle_instruction(&create_installation(flow, &flow.to_string(), spec));
+        }
+        assert_eq!([0, 1, 2].map(|flow| admission.is_declined(FlowId(flow))), [true, true, false]);
+    }
+
+    #[test]
+    fn flow_that_stays_above_the_limit_hides_no_need_of_a_later_one() {
+        let mut admission = FrameAdmission::default();
+        let burst = create_spec(FlowClass::Alarm, 500);
+        admission.handle_instruction(&create_installation(0, "burst", burst));
+        admission.set_limits(create_limits(EndpointId(0)));
+        let small = FlowSpec { deadline_ns: NS_PER_S, ..create_spec(FlowClass::Telemetry, 1) };
+        let large = FlowSpec { message_interval_ns: NS_PER_MS / 15, ..small.clone() };
+        assert!(!admission.admit_put(OperationToken(0), "large", &large));
+        assert!(admission.admit_put(OperationToken(1), "small", &small));
     }
 }

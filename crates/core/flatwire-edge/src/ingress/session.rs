@@ -225,11 +225,16 @@ impl Ingress {
             return Err(Rejection::Fenced);
         }
         if claim.last_sequence >= Some(sequence) {
-            let repeat_answer = || context.send_event(client.connection, accepted);
-            return claim
-                .may_have_accepted(sequence)
-                .then(repeat_answer)
-                .ok_or(Rejection::OutOfSequence);
+            if claim.may_have_accepted(sequence) {
+                context.send_event(client.connection, accepted);
+                return Ok(());
+            }
+            // A proxy lets the later messages of a flow overtake an expired one.
+            let rejection = self.flows.get(&id).map(|flow| flow.check_message(now_ns, &message));
+            return Err(match rejection {
+                Some(Err(Rejection::Expired)) => Rejection::Expired,
+                _ => Rejection::OutOfSequence,
+            });
         }
         // A receiver could take any other number for a duplicate from an earlier session.
         if sequence.wrapping_sub(claim.first_sequence) >= MAX_SESSION_MESSAGE_COUNT {

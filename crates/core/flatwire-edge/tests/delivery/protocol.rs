@@ -239,6 +239,20 @@ fn repeated_send_of_a_delivered_message_is_never_rejected() {
 }
 
 #[test]
+fn expired_message_that_a_later_one_has_overtaken_is_rejected_as_expired() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.run_ms(1_000);
+    let relay_ns = harness.now_ns + harness.relays[0].offset_ns;
+    let mut requests =
+        Vec::from_iter(build_requests(1, [relay_ns - 500 * NS_PER_MS, relay_ns].into_iter()));
+    requests.swap(1, 2);
+    let sequence = create_rank(1).get_first_sequence();
+    let expected = RelayEvent::Rejected { flow: FLOW, sequence, rejection: Rejection::Expired };
+    let events = exchange_requests(&mut harness, "source", requests);
+    assert!(events.contains(&expected), "{events:?}");
+}
+
+#[test]
 fn sequence_number_is_rejected_unless_it_belongs_to_the_session() {
     let mut harness = Harness::start(build_single_homed_grant());
     let first_sequence = create_rank(1).get_first_sequence();

@@ -59,7 +59,8 @@ pub(crate) fn check_api_config(
     users.into_iter().try_for_each(|user| accounts::resolve_user_id(&user.name).map(drop))
 }
 
-fn create_server() -> Server {
+/// Returns the HTTP/2 settings of a relay and of a proxy.
+pub(crate) fn create_server() -> Server {
     Server::builder()
         .max_concurrent_streams(None)
         .max_frame_size(MAX_FRAME_BYTES)

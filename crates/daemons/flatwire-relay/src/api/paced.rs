@@ -1,6 +1,6 @@
 //! The relay's end of the paced attachments, whose sockets only the tick reads and writes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use flatwire_api::wire::MAX_REQUEST_BYTES;
 use flatwire_attachment::{
-    FramePlan, FrameTick, MAX_CONNECTION_COUNT, MessageStream, Multiplexer, PacedConnection,
-    Service,
+    ClassifiedBatch, Contract, EventClassifier, FramePlan, FrameTick, MAX_CONNECTION_COUNT,
+    MessageStream, Multiplexer, PROXY_SILENCE_TIMEOUT, PacedConnection, Service,
 };
 use flatwire_config::PaddingConfig;
 use flatwire_control::FrameLimit;
@@ -18,7 +18,7 @@ use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
 use flatwire_model::{EndpointId, FrameDirections, FrameLoad, Network, Principal, RelayId};
 use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
-use futures_util::{TryFutureExt, stream};
+use futures_util::{TryFutureExt, TryStreamExt, stream};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 use tonic::Status;
@@ -34,6 +34,9 @@ use crate::planner_socket::serve_planner;
 
 /// As long as an unpaced TLS client may be silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// An attachment that has been silent for this long yields to a new one at [`MAX_CONNECTION_COUNT`]. It is below
+/// the proxy's timeout, so that a proxy never waits for the end of its own earlier connection.
+const ABANDONED_SILENCE: Duration = PROXY_SILENCE_TIMEOUT.saturating_sub(Duration::from_secs(1));
 const PLANNER_BUFFER_BYTES: usize = 64 << 10;
 
 struct PacedAttachment {
@@ -44,12 +47,22 @@ struct PacedAttachment {
     gate: Arc<ReadGate>,
     /// That of the circuits which the certificate permits. It is `None` until [`PacedAttachments::plan_frames`].
     circuit_load: Option<FrameLoad>,
+    /// Whether `circuit_load` is that of the current network version.
+    is_planned: bool,
     /// What the frames carry, once their size is known.
     bytes_per_ms: Option<FrameDirections<u64>>,
     /// The most that its flows have needed while that exceeded `bytes_per_ms`. It never falls.
     raised_bytes_per_ms: FrameDirections<u64>,
-    /// The endpoints that have attached through it.
-    endpoints: BTreeSet<EndpointId>,
+    /// The endpoints whose online flows it must carry.
+    endpoints: BTreeMap<EndpointId, EndpointUse>,
+}
+
+/// An endpoint counts while it has a stream. One that has opened, claimed or subscribed may be restarting after
+/// that, so it counts until it does so through another connection.
+#[derive(Default)]
+struct EndpointUse {
+    stream_count: usize,
+    has_used_flows: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +82,8 @@ fn sum_circuit_load(network: &Network, relay: RelayId, principal: &Principal) ->
     let mut load = FrameLoad::default();
     for entry in network.circuits.get_entries() {
         if is_served(&entry.source) || entry.get_destinations().iter().any(is_served) {
-            load.add_flow(&entry.to_circuit().spec, is_served);
+            let circuit = entry.to_circuit();
+            load.add_flow(&circuit.name, &circuit.spec, is_served);
         }
     }
     load
@@ -78,11 +92,11 @@ fn sum_circuit_load(network: &Network, relay: RelayId, principal: &Principal) ->
 impl PacedAttachment {
     fn to_limit(&self) -> Option<FrameLimit> {
         let (load, bytes_per_ms) = (self.circuit_load.clone()?, self.bytes_per_ms?);
-        Some(FrameLimit { endpoints: self.endpoints.clone(), load, bytes_per_ms })
+        Some(FrameLimit { endpoints: self.endpoints.keys().copied().collect(), load, bytes_per_ms })
     }
 
     fn update_plan(&mut self, padding: PaddingConfig) {
-        let circuit_rates = self.circuit_load.as_ref().map(FrameLoad::compute_bytes_per_ms);
+        let circuit_rates = self.circuit_load.as_ref().map(FrameLoad::compute_message_bytes_per_ms);
         self.connection.set_plan(FramePlan {
             required_bytes_per_ms: self
                 .raised_bytes_per_ms
@@ -122,6 +136,14 @@ impl PacedAttachments {
         identity: Identity,
     ) -> io::Result<()> {
         if self.attachments.len() >= MAX_CONNECTION_COUNT {
+            self.retain_working(|attachment| match attachment.connection.get_silence() {
+                silence if silence < ABANDONED_SILENCE => Ok(()),
+                silence => Err(io::Error::other(format!(
+                    "no frame for {silence:?}, and another proxy attaches"
+                ))),
+            });
+        }
+        if self.attachments.len() >= MAX_CONNECTION_COUNT {
             let message = format!("the relay has {MAX_CONNECTION_COUNT} paced attachments");
             return Err(io::Error::other(message));
         }
@@ -139,22 +161,55 @@ impl PacedAttachments {
             identity,
             gate,
             circuit_load: None,
+            is_planned: false,
             bytes_per_ms: None,
             raised_bytes_per_ms: FrameDirections::default(),
-            endpoints: BTreeSet::new(),
+            endpoints: BTreeMap::new(),
         });
         Ok(())
     }
 
-    /// Records that `endpoint` uses the attachment of `gate`.
-    pub(crate) fn add_endpoint(&mut self, gate: &Arc<ReadGate>, endpoint: EndpointId) {
-        let attachment = self.attachments.iter_mut().find(|item| Arc::ptr_eq(&item.gate, gate));
-        self.is_changed |= attachment.is_some_and(|item| item.endpoints.insert(endpoint));
+    /// Records a new stream of `endpoint` on the connection of `gate`.
+    pub(crate) fn add_stream(&mut self, gate: &Arc<ReadGate>, endpoint: EndpointId) {
+        if let Some(item) = self.attachments.iter_mut().find(|item| Arc::ptr_eq(&item.gate, gate)) {
+            self.is_changed |= !item.endpoints.contains_key(&endpoint);
+            item.endpoints.entry(endpoint).or_default().stream_count += 1;
+        }
+    }
+
+    /// Records that `endpoint` opens, claims or subscribes on the connection of `gate`, which need not be paced.
+    pub(crate) fn record_flow_use(&mut self, gate: &Arc<ReadGate>, endpoint: EndpointId) {
+        for attachment in &mut self.attachments {
+            if let Some(usage) = attachment.endpoints.get_mut(&endpoint) {
+                usage.has_used_flows |= Arc::ptr_eq(&attachment.gate, gate);
+                if usage.stream_count == 0 {
+                    attachment.endpoints.remove(&endpoint);
+                    self.is_changed = true;
+                }
+            }
+        }
+    }
+
+    /// Reverses [`Self::add_stream`].
+    pub(crate) fn remove_stream(&mut self, gate: &Arc<ReadGate>, endpoint: EndpointId) {
+        let is_active = |usage: &EndpointUse| usage.has_used_flows && usage.stream_count > 0;
+        let is_active_elsewhere = self.attachments.iter().any(|item| {
+            !Arc::ptr_eq(&item.gate, gate) && item.endpoints.get(&endpoint).is_some_and(is_active)
+        });
+        if let Some(item) = self.attachments.iter_mut().find(|item| Arc::ptr_eq(&item.gate, gate))
+            && let Some(usage) = item.endpoints.get_mut(&endpoint)
+        {
+            usage.stream_count -= 1;
+            if usage.stream_count == 0 && (!usage.has_used_flows || is_active_elsewhere) {
+                item.endpoints.remove(&endpoint);
+                self.is_changed = true;
+            }
+        }
     }
 
     /// Has the frames follow a later network version.
     pub(crate) fn discard_plans(&mut self) {
-        self.attachments.iter_mut().for_each(|attachment| attachment.circuit_load = None);
+        self.attachments.iter_mut().for_each(|attachment| attachment.is_planned = false);
     }
 
     /// Gives each attachment without a plan the frames for its circuits, reports those that have too few,
@@ -167,11 +222,12 @@ impl PacedAttachments {
         tick_ns: u64,
     ) {
         for attachment in &mut self.attachments {
-            if attachment.circuit_load.is_none()
+            if !attachment.is_planned
                 && let Ok(principal) = access.get_principal(attachment.identity)
             {
                 let load = sum_circuit_load(core.get_network(), core.get_relay_id(), &principal);
                 (attachment.circuit_load, attachment.bytes_per_ms) = (Some(load), None);
+                attachment.is_planned = true;
                 attachment.update_plan(padding);
             }
             let bytes_per_ms = attachment.connection.compute_bytes_per_ms(tick_ns);
@@ -181,11 +237,7 @@ impl PacedAttachments {
                 self.is_changed = true;
             }
         }
-        if std::mem::take(&mut self.is_changed) {
-            core.set_frame_limits(
-                self.attachments.iter().filter_map(PacedAttachment::to_limit).collect(),
-            );
-        }
+        self.update_limits(core);
         if let Some(rates) = core.take_required_frame_rates() {
             let limited = self
                 .attachments
@@ -195,6 +247,15 @@ impl PacedAttachments {
                 .zip(rates)
                 .filter_map(|(item, rates)| item.carry_flows(rates, padding, tick_ns));
             self.faults.replace_faults(BTreeMap::from_iter(faults));
+        }
+    }
+
+    /// Tells `core` the frames and endpoints of the attachments, if those have changed.
+    pub(crate) fn update_limits(&mut self, core: &mut RelayCore) {
+        if std::mem::take(&mut self.is_changed) {
+            core.set_frame_limits(
+                self.attachments.iter().filter_map(PacedAttachment::to_limit).collect(),
+            );
         }
     }
 
@@ -276,8 +337,14 @@ async fn serve_client(
     match result {
         Ok((connection, events)) => {
             // The frames already give the streams their turns.
-            let requests = serve_requests(driver, connection, receiver, usize::MAX);
-            tokio::join!(biased; requests, sender.forward_messages(events.with_priority()));
+            let requests = serve_requests(driver.clone(), connection, receiver, usize::MAX);
+            let mut classifier = EventClassifier::default();
+            let batches = events.with_priority().map_ok(|batch| {
+                let driver = driver.lock();
+                let find_contract = |flow| driver.recorder.find_grant(flow).map(Contract::from);
+                classifier.classify_batch(driver.clock.now_ns(), batch, find_contract)
+            });
+            tokio::join!(biased; requests, sender.forward_batches(batches));
         }
         Err(status) => sender.end_stream(status),
     }
@@ -287,9 +354,9 @@ async fn serve_manager(driver: SharedDriver, identity: Identity, stream: Message
     let reply = stream.receiver.receive_text().and_then(async |json| {
         serve_management_call(&driver, identity, &json)
             .await
-            .map(|json| (json.into(), Priority::Normal))
+            .map(|json| ClassifiedBatch::from_message(json.into(), Priority::Normal))
     });
-    stream.sender.forward_messages(stream::once(reply)).await;
+    stream.sender.forward_batches(stream::once(reply)).await;
 }
 
 async fn forward_planner(driver: SharedDriver, identity: Identity, stream: MessageStream) {

@@ -9,7 +9,10 @@ use flatwire_api::wire::{
     BatchSender, BatchStream, MAX_BATCH_ITEM_COUNT, QueueError, QueueSize, create_queue,
 };
 use flatwire_edge::WaitLimit;
-use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent};
+use flatwire_flow::api::{
+    ClientRequest, FlowOperation, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent,
+};
+use flatwire_model::EndpointId;
 use flatwire_node::{ConnectionId, HostInput};
 use flatwire_pacer::Activity;
 use smallvec::{SmallVec, smallvec};
@@ -28,6 +31,7 @@ pub(super) struct Attachment {
     identity: Identity,
     /// The name in the connection's first `Attach`.
     endpoint: Option<String>,
+    endpoint_id: Option<EndpointId>,
     pub events: BatchSender<RelayEvent>,
     event_limit: EventLimit,
     gate: Arc<ReadGate>,
@@ -61,6 +65,7 @@ impl Driver {
         let attachment = Attachment {
             identity,
             endpoint: None,
+            endpoint_id: None,
             events,
             event_limit,
             gate,
@@ -93,6 +98,9 @@ impl Driver {
     pub(crate) fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
         let Some(attachment) = self.attachments.remove(&connection) else { return };
         attachment.events.close_stream(status);
+        if let Some(endpoint) = attachment.endpoint_id {
+            self.paced_attachments.remove_stream(&attachment.gate, endpoint);
+        }
         attachment.reader.into_iter().for_each(|(_, waker)| waker.wake());
         self.unpaced_client_count -= usize::from(!attachment.gate.is_paced());
         if !attachment.is_half_closed {
@@ -225,10 +233,20 @@ impl Driver {
         connection: ConnectionId,
         request: ClientRequest,
     ) {
-        if self.attachments.contains_key(&connection) {
-            self.core.handle_client_request(now_ns, connection, request);
-            self.dispatch_edge_outputs(now_ns);
+        let Some(attachment) = self.attachments.get(&connection) else { return };
+        let is_open = matches!(&request, ClientRequest::Operation { operation: FlowOperation::Put(put), .. } if put.change.get_spec().is_some());
+        if (is_open
+            || matches!(request, ClientRequest::Claim { .. } | ClientRequest::Subscribe { .. }))
+            && let Some(endpoint) = attachment.endpoint_id
+        {
+            self.paced_attachments.record_flow_use(&attachment.gate, endpoint);
         }
+        if is_open {
+            // The endpoint may have attached in this tick.
+            self.paced_attachments.update_limits(&mut self.core);
+        }
+        self.core.handle_client_request(now_ns, connection, request);
+        self.dispatch_edge_outputs(now_ns);
     }
 
     pub(super) fn send_event(
@@ -283,11 +301,12 @@ impl Driver {
                     Priority::Normal,
                 );
             }
-            attachment.endpoint.get_or_insert_with(|| endpoint.clone());
-            if attachment.gate.is_paced()
-                && let Some(endpoint) = self.core.get_network().find_endpoint(endpoint)
-            {
-                self.paced_attachments.add_endpoint(&attachment.gate, endpoint);
+            if attachment.endpoint.is_none() {
+                attachment.endpoint = Some(endpoint.clone());
+                attachment.endpoint_id = self.core.get_network().find_endpoint(endpoint);
+                if let Some(endpoint) = attachment.endpoint_id {
+                    self.paced_attachments.add_stream(&attachment.gate, endpoint);
+                }
             }
         }
         self.recorder.handle_request(now_ns, connection, &request);

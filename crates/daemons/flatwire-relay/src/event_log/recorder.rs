@@ -446,6 +446,11 @@ impl Recorder {
         }
     }
 
+    /// Returns the grant of `flow` while it is installed on this relay.
+    pub(crate) fn find_grant(&self, flow: FlowId) -> Option<&Grant> {
+        self.grants.get(&flow).map(Arc::as_ref)
+    }
+
     fn find_trip_grant(&self, flow: FlowId) -> Option<Arc<Grant>> {
         self.grants.get(self.trip_flows.get(&flow)?).cloned()
     }

@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use flatwire_api::{MAX_REPLY_BYTES, PacedConnector};
-use flatwire_attachment::{FrameTick, MAX_CONNECTION_COUNT, Multiplexer, PacedConnection};
+use flatwire_attachment::{
+    FrameTick, MAX_CONNECTION_COUNT, Multiplexer, PROXY_SILENCE_TIMEOUT, PacedConnection,
+};
 use flatwire_model::NS_PER_US;
 use flatwire_sys::clock::{read_unslewed_time_ns, sleep_for};
 use flatwire_sys::thread::{disable_timer_slack, set_realtime_priority};
@@ -16,8 +18,6 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-/// As long as the client library waits before it reconnects to a silent relay.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long an error of the writer waits for one of the reader.
 const READ_ERROR_TIMEOUT: Duration = Duration::from_millis(10);
 /// The reader writes a frame that is overdue by this much. An ordinary wake-up is less late.
@@ -44,7 +44,7 @@ impl ScheduledConnection {
         let tick_ns = self.frames.get_peer_tick_ns();
         let tick_count = 1 + now_ns.saturating_sub(self.send_ns) / tick_ns;
         let tick = FrameTick { count: tick_count, length_ns: tick_ns, send_ns: now_ns };
-        self.frames.seal_frames(tick, SILENCE_TIMEOUT)?;
+        self.frames.seal_frames(tick, PROXY_SILENCE_TIMEOUT)?;
         self.frames.write_frames()?;
         self.send_ns = (self.send_ns + tick_count * tick_ns)
             .saturating_add_signed(self.frames.take_phase_step_ns());

@@ -1,25 +1,24 @@
 //! The relay's gRPC service, as the proxy offers it.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use flatwire_api::wire::proto::JsonDocument;
 use flatwire_api::wire::service::relay_server::{Relay, RelayServer};
-use flatwire_api::wire::{
-    MAX_FRAME_BYTES, MAX_REQUEST_BYTES, add_proxy_limits, read_batch_priority,
-};
-use flatwire_attachment::{MessageStream, Service};
+use flatwire_api::wire::{MAX_REQUEST_BYTES, add_proxy_limits};
+use flatwire_attachment::{MessageStream, Multiplexer, RequestClassifier, Service};
 use flatwire_flow::Bytes;
 use flatwire_flow::api::Priority;
-use futures_util::stream::{self, BoxStream};
+use flatwire_sys::clock::read_unslewed_time_ns;
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::Server;
 use tonic::transport::server::Connected;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{AttachmentState, list_trusted_user_ids};
+use crate::api::create_server;
 use crate::api::read_gate::ConnectionInfo;
 use crate::api::unix::bind_api_socket;
 use crate::management::parse_request;
@@ -43,8 +42,7 @@ pub(super) async fn serve_api(
             _ => Err(Status::unauthenticated("no --user of the proxy names this account")),
         }
     });
-    let mut server = Server::builder().max_concurrent_streams(None).max_frame_size(MAX_FRAME_BYTES);
-    Ok(server.add_service(service).serve_with_incoming(connections).await?)
+    Ok(create_server().add_service(service).serve_with_incoming(connections).await?)
 }
 
 /// Refuses an operator's command from a `--user` account. The certificate has that role for a planner.
@@ -57,13 +55,17 @@ fn check_user_request(json: &str) -> Result<(), Status> {
     }
 }
 
+fn lock_classifier(classifier: &Mutex<RequestClassifier>) -> MutexGuard<'_, RequestClassifier> {
+    classifier.lock().expect("no task panics while it holds the classifier")
+}
+
 struct ProxyService(watch::Receiver<Option<AttachmentState>>);
 
 impl ProxyService {
-    async fn open_stream(&self, service: Service) -> Result<MessageStream, Status> {
+    async fn wait_for_multiplexer(&self) -> Result<Multiplexer, Status> {
         let mut receiver = self.0.clone();
         let state = receiver.wait_for(Option::is_some).await.ok().and_then(|state| state.clone());
-        state.ok_or_else(|| Status::unavailable("the proxy is stopping"))??.open_stream(service)
+        state.ok_or_else(|| Status::unavailable("the proxy is stopping"))?
     }
 }
 
@@ -75,16 +77,24 @@ impl Relay for ProxyService {
         &self,
         request: Request<Streaming<Bytes>>,
     ) -> Result<Response<Self::AttachStream>, Status> {
-        let MessageStream { sender, receiver } = self.open_stream(Service::Attach).await?;
-        let batches =
-            request.into_inner().map_ok(|batch| (batch.clone(), read_batch_priority(&batch)));
-        tokio::spawn(sender.forward_messages(batches));
-        let events = stream::unfold(receiver, async |mut receiver| {
-            let batch = receiver.next().await?;
-            Some((
-                batch.map(|batch| add_proxy_limits(batch, || receiver.get_offset_limits())),
-                receiver,
-            ))
+        let multiplexer = self.wait_for_multiplexer().await?;
+        let MessageStream { sender, receiver } = multiplexer.open_stream(Service::Attach)?;
+        let classifier = Arc::<Mutex<RequestClassifier>>::default();
+        let batches = request.into_inner().map_ok({
+            let (multiplexer, classifier) = (multiplexer.clone(), classifier.clone());
+            move |batch| {
+                let min_offset_ns = multiplexer.get_offset_limits().map(|limits| limits.lower_ns);
+                lock_classifier(&classifier).classify_batch(
+                    read_unslewed_time_ns(),
+                    min_offset_ns,
+                    batch,
+                )
+            }
+        });
+        tokio::spawn(sender.forward_batches(batches));
+        let events = receiver.map_ok(move |batch| {
+            lock_classifier(&classifier).handle_events(&batch);
+            add_proxy_limits(batch, || multiplexer.get_offset_limits())
         });
         Ok(Response::new(events.boxed()))
     }
@@ -97,7 +107,8 @@ impl Relay for ProxyService {
         if !user_id.is_some_and(|user_id| list_trusted_user_ids().contains(&user_id)) {
             check_user_request(&request.get_ref().json)?;
         }
-        let MessageStream { mut sender, receiver } = self.open_stream(Service::Manage).await?;
+        let MessageStream { mut sender, receiver } =
+            self.wait_for_multiplexer().await?.open_stream(Service::Manage)?;
         sender.send_message(request.into_inner().json.into(), Priority::Normal).await?;
         Ok(Response::new(JsonDocument { json: receiver.receive_text().await? }))
     }

@@ -1,0 +1,154 @@
+//! What may overtake what on one stream, and what becomes of a backlog.
+
+use flatwire_attachment::Service;
+use flatwire_flow::api::{ClientRequest, IncomingFlow, Message, Priority, RelayEvent};
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, Grant, NS_PER_MS, Protection};
+
+use crate::harness::{Attachment, create_attach};
+
+fn create_grant(flow: u64, class: FlowClass, bound_ms: u64, burst_messages: u32) -> Grant {
+    let spec = FlowSpec {
+        source: EndpointId(0),
+        destinations: vec![EndpointId(1)],
+        class,
+        deadline_ns: bound_ms * NS_PER_MS,
+        max_message_bytes: 2_000,
+        burst_messages,
+        message_interval_ns: NS_PER_MS,
+        protection: Protection::None,
+    };
+    let (flow, name, legs) = (FlowId(flow), "flow".to_owned(), Vec::new());
+    Grant { flow, version: 1, name, bound_ns: spec.deadline_ns, spec, legs }
+}
+
+fn create_message(flow: u64, sequence: u64, origin_ns: u64) -> Message {
+    let payload = vec![0; 2_000].into();
+    Message { flow: FlowId(flow), sequence, origin_ns, payload, ..Message::default() }
+}
+
+fn create_send(attachment: &Attachment, flow: u64, sequence: u64) -> ClientRequest {
+    ClientRequest::Send(create_message(flow, sequence, attachment.now_ns))
+}
+
+fn collect_requests(attachment: &mut Attachment, tick_count: usize) -> Vec<ClientRequest> {
+    let requests = (0..tick_count).flat_map(|_| attachment.run_tick().requests);
+    requests.map(|(_, request)| request).collect()
+}
+
+#[test]
+fn nothing_overtakes_attach() {
+    let mut attachment = Attachment::new();
+    let index = attachment.open_stream();
+    let expected =
+        [create_attach(), ClientRequest::Ping { client_ns: 1 }, create_send(&attachment, 1, 0)];
+    for (request, priority) in
+        expected.iter().zip([Priority::Normal, Priority::Urgent, Priority::Urgent])
+    {
+        attachment.send_request(index, request.clone(), priority);
+    }
+    assert_eq!(collect_requests(&mut attachment, 2), expected);
+}
+
+#[test]
+fn confirm_pause_follows_the_earlier_messages_and_holds_up_no_later_one() {
+    let mut attachment = Attachment::new();
+    let index = attachment.attach_client();
+    attachment.install_flow(index, create_grant(1, FlowClass::Telemetry, 4_000, 100));
+    attachment.install_flow(index, create_grant(2, FlowClass::Alarm, 40, 1));
+    let mut expected =
+        Vec::from_iter((0..100).map(|sequence| create_send(&attachment, 1, sequence)));
+    expected.extend([ClientRequest::ConfirmPause { length_ns: 1 }, create_send(&attachment, 2, 0)]);
+    for request in &expected {
+        attachment.send_request(index, request.clone(), Priority::Normal);
+    }
+    expected.rotate_right(1);
+    assert!(collect_requests(&mut attachment, 100) == expected);
+}
+
+#[test]
+fn delivery_takes_only_the_announcement_of_its_own_flow_along() {
+    let mut attachment = Attachment::new();
+    let index = attachment.attach_client();
+    attachment.install_flow(index, create_grant(2_000, FlowClass::Trip, 40, 1));
+    let create_announcement = |flow| {
+        let (name, source) = ("flow".to_owned(), "source".to_owned());
+        let (flow, class, bound_ns) = (FlowId(flow), FlowClass::Trip, 40 * NS_PER_MS);
+        RelayEvent::IncomingFlow(IncomingFlow { flow, name, source, class, bound_ns })
+    };
+    (1..=2_000)
+        .for_each(|flow| attachment.send_event(index, create_announcement(flow), Priority::Urgent));
+    let delivery = RelayEvent::Deliver(create_message(2_000, 0, attachment.now_ns));
+    attachment.send_event(index, delivery.clone(), Priority::Urgent);
+    let events = Vec::from_iter(attachment.run_tick().events.into_iter().map(|(_, event)| event));
+    assert!(events.windows(2).any(|pair| pair == [create_announcement(2_000), delivery.clone()]));
+}
+
+#[test]
+fn trip_overtakes_a_burst_of_alarms_with_its_bound() {
+    let mut attachment = Attachment::new();
+    let index = attachment.attach_client();
+    attachment.install_flow(index, create_grant(1, FlowClass::Alarm, 40, 22));
+    attachment.install_flow(index, create_grant(2, FlowClass::Trip, 40, 1));
+    for sequence in 0..22 {
+        attachment.send_request(index, create_send(&attachment, 1, sequence), Priority::Alarm);
+    }
+    collect_requests(&mut attachment, 10);
+    let trip = create_send(&attachment, 2, 0);
+    attachment.send_request(index, trip.clone(), Priority::Urgent);
+    assert!(collect_requests(&mut attachment, 1).contains(&trip));
+}
+
+/// The frames stop for 1 s while a flow that fills 75% of them continues.
+#[test]
+fn flow_recovers_within_its_bound_after_a_stall() {
+    let mut attachment = Attachment::new();
+    let index = attachment.attach_client();
+    attachment.install_flow(index, create_grant(1, FlowClass::Trip, 100, 1));
+    attachment.saturate_stream(Service::Manage, Priority::Normal);
+    let mut ages_ns = Vec::new();
+    for sequence in 0..1_500 {
+        attachment.send_request(index, create_send(&attachment, 1, sequence), Priority::Urgent);
+        if sequence < 1_000 {
+            attachment.now_ns += NS_PER_MS;
+            continue;
+        }
+        for request in collect_requests(&mut attachment, 1) {
+            let ClientRequest::Send(message) = request else { panic!("{request:?}") };
+            ages_ns
+                .extend((message.sequence >= 1_000).then(|| attachment.now_ns - message.origin_ns));
+        }
+    }
+    assert_eq!(ages_ns.len(), 500);
+    assert!(ages_ns.iter().all(|&age_ns| age_ns < 100 * NS_PER_MS), "{ages_ns:?}");
+}
+
+#[test]
+fn backlog_of_a_stalled_receiver_delays_no_other_client() {
+    let mut attachment = Attachment::new();
+    let [stalled, other] = [(); 2].map(|()| attachment.attach_client());
+    attachment.install_flow(stalled, create_grant(1, FlowClass::Trip, 200, 1));
+    attachment.install_flow(other, create_grant(2, FlowClass::Alarm, 40, 1));
+    let mut ages_ns = Vec::new();
+    for sequence in 0..5_000 {
+        attachment.streams[stalled].is_reading = sequence >= 4_000;
+        let now_ns = attachment.now_ns;
+        attachment.send_event(
+            stalled,
+            RelayEvent::Deliver(create_message(1, sequence, now_ns)),
+            Priority::Urgent,
+        );
+        if sequence % 100 == 0 {
+            attachment.send_event(
+                other,
+                RelayEvent::Deliver(create_message(2, sequence, now_ns)),
+                Priority::Alarm,
+            );
+        }
+        for (index, event) in attachment.run_tick().events {
+            let RelayEvent::Deliver(message) = event else { panic!("{event:?}") };
+            ages_ns.extend((index == other).then(|| attachment.now_ns - message.origin_ns));
+        }
+    }
+    assert_eq!(ages_ns.len(), 50);
+    assert!(ages_ns.iter().all(|&age_ns| age_ns <= 20 * NS_PER_MS), "{ages_ns:?}");
+}
