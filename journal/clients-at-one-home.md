@@ -25,6 +25,15 @@ Only the last was built. The sizes are estimates.
 - A report is a whole snapshot, with flows as runs of identifiers, so that a lost or reordered one needs no repair. Its rate and timeout follow its size.
 - The new state changes no forwarding. A route to a home that lacks the receiver still carries messages, which a receiver that reconnects within the bound takes.
 
+## Measured
+
+One run on real processes, with a circuit and 1,500 online flows of one client over TLS. No run has 30,000 endpoints or 100,000 flows.
+
+| Silent cut of one connection | Every flow listed `degraded` | First list after the leader's crash | Every flow `protected`, from the end of the cut |
+|---|---|---|---|
+| The sender's | 1.0 s | All `degraded` | 2.1 s, with the reconnection |
+| The receiver's | 1.5 s | All `degraded` | 1.5 s |
+
 ## Limits
 
 - A gRPC client that claims some flows of one connection at both homes and others at one is judged by its oldest flow.

@@ -8,6 +8,7 @@
 - **Options that lost,** by reasoning; none was built. The first rule alone leaves the livelock to an application that follows each `pending` with a new name. A list of cancelled names in each put needs a new request in the API and the
   control protocol, and grows with the outage. A no-op put for each abandoned name holds back the opens that a relay can answer without a planner.
 - **Tests.** `repeated_opens_are_granted_after_an_outage`, `cancellations_of_abandoned_opens_starve_no_other` and `put_cancels_unless_it_repeats_the_only_abandoned_one`.
+- **A wrong guess.** The first versions of the two outage tests passed without the fix, since the harness granted an open before the next cancellation. They now slow the searches, and fail with 62 and 65 of 1,500 grants.
 - **Cost.** A put that needs a second cancellation within one attempt of the first waits for that attempt. A plain gRPC client that sets `cancels_puts` after every timeout still has the bug.
 
 ## The starvation of a change of one name

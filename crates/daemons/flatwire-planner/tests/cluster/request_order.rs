@@ -1,6 +1,7 @@
 //! An open or close takes effect at most once, and not after an answer that has cancelled it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_flow::api::{ClientRequest, FlowOperation, RequestId};
@@ -202,17 +203,24 @@ async fn requests_of_a_nearer_process_for_other_names_starve_no_open() {
     cluster.assert_converged([flow]).await;
 }
 
-/// Starts an open each 40 ms, through an outage of the planners that outlasts the client's timeout. The
+/// Starts an open each 10 ms, through an outage of the planners that outlasts the client's timeout. The
 /// application follows each `Pending` with the same open, or else with that of a new name.
 async fn open_through_outage(is_repeated: bool) {
-    const OPEN_COUNT: usize = 375;
+    const OPEN_COUNT: usize = 1_500;
     let mut endpoint = TestEndpoint::start_with_quota(3, None).await;
     let planners = endpoint.cluster.list_planners();
-    endpoint.cluster.planner_delays_ms.extend(planners.iter().map(|&planner| (planner, 20)));
+    // A grant then takes longer than the time between two abandoned opens.
+    endpoint.cluster.search_time = Duration::from_millis(1);
+    for &planner in &planners {
+        endpoint.cluster.crash_planner(planner);
+        endpoint.cluster.start_planner(planner);
+    }
+    endpoint.advance_time(2_000).await;
+    endpoint.cluster.planner_delays_ms.extend(planners.iter().map(|&planner| (planner, 50)));
     endpoint.cluster.partitioned.extend(planners.into_iter().map(NodeId::Planner));
-    let (mut names, mut granted_count) = (BTreeMap::new(), 0);
+    let (mut names, mut granted_count, mut pending_count) = (BTreeMap::new(), 0, 0);
     for time_ms in 0..24_000 {
-        if time_ms % 40 == 0 && time_ms / 40 < OPEN_COUNT {
+        if time_ms % 10 == 0 && time_ms / 10 < OPEN_COUNT {
             let name = format!("flow-{time_ms}");
             names.insert(endpoint.start_open(&name), name);
         }
@@ -224,6 +232,7 @@ async fn open_through_outage(is_repeated: bool) {
             let EndpointEvent::Opened { request, result } = event else { continue };
             let name = names.remove(&request).unwrap();
             if result == Err(OperationError::Pending) {
+                pending_count += 1;
                 let name = if is_repeated { name } else { format!("{name}-again") };
                 names.insert(endpoint.start_open(&name), name);
             } else {
@@ -233,6 +242,7 @@ async fn open_through_outage(is_repeated: bool) {
         }
     }
     assert_eq!(granted_count, OPEN_COUNT);
+    assert!(pending_count > 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -305,10 +315,13 @@ async fn nearer_process_that_repeats_the_same_refused_change_starves_no_request(
     let create_refused_open =
         || create_open_with_spec("a", FlowSpec { deadline_ns: 1, ..create_spec(FlowClass::Trip) });
     let mut cluster = start_cluster(5).await;
-    let result =
-        run_with_competitor(&mut cluster, create_refused_open(), (200, 4), create_refused_open)
-            .await;
-    assert!(matches!(result, OperationResult::Refused(_)), "{result:?}");
+    // An attempt that arrives during the competitor's search shares its refusal, so the delay varies.
+    for delay_ms in 40..80 {
+        let (open, limits) = (create_refused_open(), (delay_ms, 4));
+        let result = run_with_competitor(&mut cluster, open, limits, create_refused_open).await;
+        assert!(matches!(result, OperationResult::Refused(_)), "delay_ms {delay_ms}: {result:?}");
+        cluster.advance_time(100).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
