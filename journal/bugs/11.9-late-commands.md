@@ -18,13 +18,14 @@ The sender's `message_failed` now says that an `unconfirmed` message may be lost
 
 ## Measured
 
-One run each on real processes, with the `iec104` profile, two hops and a Linux device. Each cell has the result with SACK and timestamps, and then without.
+One run each on real processes, with the `iec104` profile and a Linux device. Two values are the results with SACK and timestamps, and then without.
 
 | Case | 0.12.0 | Fixed |
 |---|---|---|
 | The device loses data for 130 ms | The command is 223 ms old, with alarms; 220 ms old, **with none** | Reset, and nothing is late |
 | 40 kB/s into a line of 128 kbit/s | 113 and 131 records are late, the oldest 1.2 s | 16 and 19, the oldest 0.29 s |
 | 10 kB/s on that line; 20 kB/s or a transfer of 60 kB on a fast one | No reset or alarm | The same |
+| A device pauses for 4 s, and its line is cut 20 s later; bound 300 ms, round trip 60 ms | Not run | The pause raises alarms and no reset. The cut resets after 0.62 s in one run, on busy cores, and 0.32 s in another |
 | 25 commands, every second of which the device acknowledges after 40 ms | The device gets 40 segments | 52, with no reset or alarm |
 
 ## Costs

@@ -66,6 +66,9 @@ class Tunnel:
     @contextlib.contextmanager
     def connect_devices(self) -> Iterator[tuple[socket.socket, socket.socket]]:
         """Yield the master's and the device's end of a new connection."""
+        # A host stall may have delayed an earlier connection past its timeout.
+        while select.select([self.server], [], [], 0)[0]:
+            self.server.accept()[0].close()
         with (
             socket.socket()
             if self.is_device_server
@@ -109,7 +112,7 @@ def test_lost_command_is_retransmitted_within_its_bound(
             return device.recv(16) == b"operate" and time.monotonic() < start + BOUND_S
         return False
 
-    wait_until(send_command)
+    wait_until(send_command, 60)
 
 
 def test_command_that_is_lost_for_its_bound_is_not_retransmitted(
