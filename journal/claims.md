@@ -28,8 +28,17 @@ A claim belongs to one destination. With one claim for the whole flow, the repai
 | 64 | A trip stayed `degraded` with a valid claim | Its single route shared a full link with each claimed route, so neither fitted beside it | The leader also keeps the capacity for that route plus one claimed route, if it is free |
 | 85 | One owed message was lost | The replacement of a released route ended at the other home, and the ingress switched before that egress had the flow. The release had erased the earlier egress | Such a reroute is staged |
 
-**Rejected for seed 64:** dropping the last working route for a hold time. That always restores protection, but loses messages that an unprotected flow would deliver.
-So one case remains: the single route fitted only in the capacity of both claimed routes, and has no partner. The flow then delivers, and stays `degraded` until capacity is released.
+**One case has no return without an interruption:** the single route fitted only in the capacity of both claimed routes, and has no partner. Two cuts in a ladder give that
+(`flow_regains_its_pair_although_its_single_route_blocks_both`).
+
+| Option | Cost |
+|---|---|
+| Refuse that single route | The flow is `down` for as long as both faults last |
+| Keep it (the first version) | The flow stays `degraded` for good, and its next fault costs a timeout and a hold time |
+| **Drop it once the claimed links are stable** | The sender gets rejections for one hold time, which an unprotected flow on that route would not |
+
+The first version of that looped: during the hold time a search found the mirror image of the dropped route, which blocked the pair again. The flow now takes no single route meanwhile.
+Switching without a hold time would need a proof of the bound for two routes that share a booking.
 
 ## Ledgers without claims
 

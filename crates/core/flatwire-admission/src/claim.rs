@@ -208,6 +208,15 @@ impl Ledger {
         legs.any(|leg| !subtract_multiset(&leg.planned, &leg.present).is_empty())
     }
 
+    /// Returns whether the leg at `leg_index` of `flow` has dropped all its routes for claimed ones.
+    pub fn is_leg_returning(&self, flow: FlowId, leg_index: usize) -> bool {
+        self.claims.get(&flow).map(|claim| &claim.legs[leg_index]).is_some_and(|leg| {
+            leg.present.is_empty()
+                && leg.planned.len() >= 2
+                && subtract_multiset(&leg.planned, &leg.claimed).is_empty()
+        })
+    }
+
     /// Returns the routes that the leg at `leg_index` of `flow` claims.
     pub fn get_claimed_routes(&self, flow: FlowId, leg_index: usize) -> &[Route] {
         self.claims.get(&flow).map_or(&[], |claim| &claim.legs[leg_index].claimed)

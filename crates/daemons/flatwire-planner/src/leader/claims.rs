@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_admission::{Ledger, Outages, Purpose, Repair, check_bound, needs_repair};
-use flatwire_model::{FlowId, Grant, Leg, Route, assess_leg};
+use flatwire_model::{FlowId, FlowState, Grant, Leg, Route, assess_leg};
 
 use super::release::LINK_OUTAGE_TIMEOUT_NS;
 use crate::ledger::{FlowPhase, LedgerState, subtract_multiset};
@@ -119,5 +119,71 @@ pub(super) fn find_claimed_repair(
             (target.iter().find_map(keep_claimed_route))
                 .or_else(|| others.find_map(keep_other_route))
         })?
+    })
+}
+
+/// Drops every route of the only leg of `grant`, if the `claimed` ones then fit and protect it. This last
+/// resort interrupts the flow for a hold time, so none of their links may be flapping.
+pub(super) fn find_interrupting_repair(
+    ledger: &Ledger,
+    outages: &Outages,
+    grant: &Grant,
+    claimed: &[Route],
+    wait_ns: u64,
+) -> Option<Repair> {
+    let (network, spec, leg) = (ledger.network(), &grant.spec, &grant.legs[0]);
+    let mut hops = claimed.iter().flat_map(Route::iter_hops);
+    if wait_ns < LINK_OUTAGE_TIMEOUT_NS
+        || leg.routes.is_empty()
+        || leg.routes.iter().any(|route| outages.relays.contains(&route.ingress))
+        || hops.any(|hop| outages.flapping_directions.contains(&hop.direction))
+    {
+        return None;
+    }
+    let empty = Grant { legs: vec![Leg { routes: Vec::new(), ..leg.clone() }], ..grant.clone() };
+    let mut after_hold = ledger.clone();
+    after_hold.release_routes(spec, &leg.routes);
+    let restored = find_complete_return(&after_hold, outages, &empty, claimed)?;
+    let deferred = restored.added.into_iter().map(|route| (0, route)).collect();
+    let is_protected = assess_leg(network, spec.source, spec.protection, leg, |_| true).state
+        == FlowState::Protected;
+    (!is_protected).then(|| Repair {
+        legs: empty.legs,
+        removed: leg.routes.clone(),
+        deferred,
+        ..Repair::default()
+    })
+}
+
+/// Gives the only leg of `grant` the `claimed` routes, if it has none and those protect it.
+pub(super) fn find_complete_return(
+    ledger: &Ledger,
+    outages: &Outages,
+    grant: &Grant,
+    claimed: &[Route],
+) -> Option<Repair> {
+    let spec = &grant.spec;
+    let repair = grant.legs[0]
+        .routes
+        .is_empty()
+        .then(|| find_claimed_repair(ledger, outages, grant, claimed, 0))??;
+    let health =
+        assess_leg(ledger.network(), spec.source, spec.protection, &repair.legs[0], |_| true);
+    (health.state == FlowState::Protected).then_some(repair)
+}
+
+/// Returns whether `repair` gives a single route to a leg that waits for its claimed ones after
+/// [`find_interrupting_repair`]. That route could block them again, and so repeat the interruption.
+pub(super) fn obstructs_return(
+    ledger: &Ledger,
+    outages: &Outages,
+    flow: FlowId,
+    repair: &Repair,
+) -> bool {
+    repair.legs.iter().enumerate().any(|(index, leg)| {
+        let mut claimed = ledger.get_claimed_routes(flow, index).iter();
+        leg.routes.len() == 1
+            && ledger.is_leg_returning(flow, index)
+            && claimed.all(|route| outages.is_route_live(ledger.network(), route))
     })
 }

@@ -291,7 +291,9 @@ impl RepairQueue {
         let current = &self.scanner.outages;
         if !Arc::ptr_eq(&previous, current) {
             self.states.retry_infeasible();
-            if !previous.directions.is_subset(&current.directions) {
+            if !previous.directions.is_subset(&current.directions)
+                || !previous.flapping_directions.is_subset(&current.flapping_directions)
+            {
                 self.states.end_backoffs();
             }
         }

@@ -12,7 +12,10 @@ use flatwire_model::{
     Circuit, FlowClass, FlowSpec, FlowState, Grant, Leg, Refusal, Route, assess_flow,
 };
 
-use super::claims::{find_claimed_repair, search_within_claim};
+use super::claims::{
+    find_claimed_repair, find_complete_return, find_interrupting_repair, obstructs_return,
+    search_within_claim,
+};
 use super::release::find_release;
 use super::route_cache::CachedRoutes;
 use crate::ledger::{Reservation, Standing, has_same_links};
@@ -152,6 +155,14 @@ impl RepairTask {
             stable.and_then(|stable| search(&stable)).filter(is_complete).or(Some(repair))
         };
         let mut repair = find_planned(*clients == ClientHomes::UNRESTRICTED)
+            .or_else(|| {
+                // A search could find the single route again that the flow has dropped for its claimed ones.
+                let search = |ledger: &Ledger, grant: &Grant, claimed: &[Route]| {
+                    find_complete_return(ledger, outages, grant, claimed)
+                };
+                let has_empty_leg = grant.legs.iter().any(|leg| leg.routes.is_empty());
+                has_empty_leg.then(|| search_within_claim(ledger, outages, grant, search))?
+            })
             .or_else(|| find_routes(ledger, grant, &[]))
             .or_else(|| search_within_claim(ledger, outages, grant, find_routes))
             .or_else(|| find_planned(true))
@@ -180,15 +191,18 @@ impl RepairTask {
                     (wait_ns.unwrap_or(0), ledger.has_deferred_routes(grant.flow));
                 let search = |ledger: &Ledger, grant: &Grant, claimed: &[Route]| {
                     let serves_leg = |repair: &Repair| is_allowed(grant, repair);
-                    (!claimed.is_empty())
-                        .then(|| {
-                            find_claimed_repair(ledger, outages, grant, claimed, wait_ns)
-                                .filter(serves_leg)
-                        })
-                        .flatten()
+                    find_claimed_repair(ledger, outages, grant, claimed, wait_ns)
+                        .filter(serves_leg)
                         .or_else(|| {
                             find_release(ledger, outages, grant, wait_ns, is_deferred)
                                 .filter(serves_leg)
+                        })
+                        .or_else(|| {
+                            let may_interrupt = !claimed.is_empty() && !is_deferred;
+                            may_interrupt.then(|| {
+                                find_interrupting_repair(ledger, outages, grant, claimed, wait_ns)
+                                    .filter(serves_leg)
+                            })?
                         })
                 };
                 repair = match ledger.has_claim(grant.flow) {
@@ -201,6 +215,7 @@ impl RepairTask {
             // The homes have not answered in time. The retry waits for them.
             repair = repair.filter(|repair| serves_clients(grant, repair));
         }
+        let repair = repair.filter(|repair| !obstructs_return(ledger, outages, grant.flow, repair));
         match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
             Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),
             None if matches!(clients, ClientHomes::Known(homes) if !homes.is_empty())

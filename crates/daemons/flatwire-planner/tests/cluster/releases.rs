@@ -5,6 +5,7 @@ use flatwire_model::{
     RelayId, Schedule,
 };
 
+use crate::claims::set_link_state;
 use crate::harness::Cluster;
 use crate::workload::*;
 
@@ -85,6 +86,28 @@ async fn route_returns_to_its_home_although_a_link_does_not_hold_it_twice() {
         FlowSpec { source: EndpointId(2), protection: Protection::None, ..create_large_spec() };
     cluster.run_operation(RelayId(2), create_open_with_spec("rival", rival)).await;
     cluster.wait_until(2_000, |cluster| list_paths(cluster, flow) == [[2, 5], [3, 6]]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn flow_regains_its_pair_although_its_single_route_blocks_both() {
+    let links = [[1, 2], [2, 5], [1, 3], [3, 5], [2, 3], [1, 0], [1, 4], [1, 6], [1, 7]];
+    let mut cluster = start_grid(&links, &[5]).await;
+    let flow = open_flow(&mut cluster, create_large_spec()).await;
+    let cuts = [[2, 5], [1, 3]]
+        .map(|[a, b]| cluster.network.find_direction(RelayId(a), RelayId(b)).unwrap());
+    cluster.advance_time(6_000).await;
+    cuts.into_iter().for_each(|cut| set_link_state(&mut cluster, cut, false));
+    cluster.wait_until(4_000, |cluster| list_paths(cluster, flow) == [[2, 3, 5]]).await;
+    // The route stays while a claimed link is flapping.
+    for is_in_service in [true, false] {
+        set_link_state(&mut cluster, cuts[0], is_in_service);
+        cluster.advance_time(3_000).await;
+    }
+    cuts.into_iter().for_each(|cut| set_link_state(&mut cluster, cut, true));
+    cluster.advance_time(4_900).await;
+    assert_eq!(list_paths(&cluster, flow), [[2, 3, 5]]);
+    cluster.wait_until(4_000, |cluster| list_paths(cluster, flow) == [[2, 5], [3, 5]]).await;
+    cluster.assert_converged([flow]).await;
 }
 
 #[tokio::test(start_paused = true)]
