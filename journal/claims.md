@@ -26,6 +26,7 @@ A claim belongs to one destination. With one claim for the whole flow, the repai
 | Seed | Failure | Cause | Change |
 |---|---|---|---|
 | 64 | A trip stayed `degraded` with a valid claim | Its single route shared a full link with each claimed route, so neither fitted beside it | The leader also keeps the capacity for that route plus one claimed route, if it is free |
+| 10 | The leader counted a working flow as `down` for over 2 s | While one home was down, the other had reported itself as the sender's only one. That report outlasted the home's return | A request for a move counts as a report only while both homes are in service, and not from cluster version 4 on, where seeds 11 and 17 showed it outlasting a client's reconnection |
 | 85 | One owed message was lost | The replacement of a released route ended at the other home, and the ingress switched before that egress had the flow. The release had erased the earlier egress | Such a reroute is staged |
 
 **One case has no return without an interruption:** the single route fitted only in the capacity of both claimed routes, and has no partner. Two cuts in a ladder give that

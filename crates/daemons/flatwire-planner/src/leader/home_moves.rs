@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use flatwire_admission::{ClientHomes, SoleHome, validate_spec};
 use flatwire_control::messages::{ClientKey, OperationResult, Presence};
-use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
+use flatwire_model::{ClusterVersion, FlowId, NS_PER_MS, Protection, RelayId};
 
 use super::search::QueuedOpen;
 use super::{Context, Leader, Requester};
@@ -105,7 +105,14 @@ impl Leader {
                     true => ClientKey::Sender(flow),
                     false => ClientKey::Receiver(home.endpoint),
                 };
-            self.home_reports.add_report(context.now_ns, client, home.relay);
+            // This report outlasts its cause. From cluster version 4 on, the homes' own reports replace it.
+            // Every client lacks a home that is down, which must not count after that home's return.
+            let mut homes = endpoint.into_iter().flat_map(|endpoint| &endpoint.home_relays);
+            if context.state.get_committed_network().cluster_version < ClusterVersion::V4
+                && homes.all(|home| !context.outages.relays.contains(home))
+            {
+                self.home_reports.add_report(context.now_ns, client, home.relay);
+            }
             self.repairs.request_home_move(context, record, Some(home));
         }
         self.outbox.queue_result(requester, OperationResult::Closed { was_open: false }, None);

@@ -5,8 +5,8 @@ use flatwire_control::messages::{ClientDifferences, ClientKey, Operation, Operat
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{
-    AdminState, EndpointId, FlowClass, FlowId, FlowSpec, FlowState, HealthLabel, Network, NodeId,
-    Protection, RelayId, Route,
+    AdminState, ClusterVersion, EndpointId, FlowClass, FlowId, FlowSpec, FlowState, HealthLabel,
+    Network, NodeId, Protection, RelayId, Route,
 };
 
 use crate::circuits::create_circuit;
@@ -24,10 +24,18 @@ fn create_unprotected_spec() -> FlowSpec {
 
 /// Starts a cluster in which both endpoints of [`create_spec`] have two homes.
 async fn start_dual_homed_cluster(has_circuit: bool) -> (Cluster, SecretKey) {
+    start_dual_homed_cluster_of_version(has_circuit, ClusterVersion::LATEST).await
+}
+
+async fn start_dual_homed_cluster_of_version(
+    has_circuit: bool,
+    version: ClusterVersion,
+) -> (Cluster, SecretKey) {
     let (mut network, key) = (create_network(1, 16), SecretKey::generate(KeyKind::Authority));
     (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
     network.endpoints[INGRESS.to_index()].home_relays.push(SECOND_INGRESS);
     network.endpoints[EGRESS.to_index()].home_relays.push(SECOND_EGRESS);
+    network.cluster_version = version;
     if has_circuit {
         network.circuits.set_circuits(vec![create_circuit("a", create_unprotected_spec(), 7)]);
     }
@@ -331,7 +339,9 @@ async fn read_monitored_states(cluster: &mut Cluster, flow: FlowId) -> (FlowStat
 #[tokio::test(start_paused = true)]
 async fn leader_reports_a_flow_as_down_while_its_client_reaches_only_a_home_without_a_route() {
     for side in 0..2 {
-        let (mut cluster, key) = start_dual_homed_cluster(false).await;
+        // In later versions the homes report their clients, and a request for a move is no report.
+        let (mut cluster, key) =
+            start_dual_homed_cluster_of_version(false, ClusterVersion::V3).await;
         let flow = open_unprotected_flow(&mut cluster).await;
         let (_, endpoint, homes) = get_client(flow, side);
         let used_home = read_ends(&cluster)[0][side];
