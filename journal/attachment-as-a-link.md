@@ -47,17 +47,29 @@ The scheduler joins neighbouring items of a stream again as it fills a frame, si
 
 **My wrong guess** was that flows other than trips could be limited to 90% of the bookable fifteen sixteenths. An existing test's flow was then refused. They keep 90% of the whole frames, so the reserve for online trips falls from 10% to 3.75%.
 
+## Evidence
+
+`flatwire-attachment/tests/bounds` is the rule's property test. It fills admission at random for 12 seeds, lets every flow send its whole contract with all replies, and adds one of eight kinds of unbooked traffic.
+With the multiplexer of release 0.12.0 behind the same harness, all nine of its cases fail at the first seed, and so do five of the six tests of order. The sixth is the trip's lead, which strict priority also gave.
+
+| Cost, from alternating runs in the `dev` profile | Release 0.12.0 | Now |
+|---|---|---|
+| Queueing and framing of one delivery in a burst of 1,088 flows, three times each | 19 to 20 ns | 437 to 438 ns |
+| Part of the frames that trips can book; other classes | 100%; 90% | 93.75%; 90% |
+
+A proxy of release 0.12.0 with a new relay, and the reverse, both carry alarms and telemetry. Each direction has the order of its sending end.
+
 ## What remains
 
 In order of importance.
 
-1. **Make the wait a term of the bound.** Rows 4 and 11 each allow half of the bound, and the route may use all of it, so admitted bursts at both ends can expire a message although every queue keeps its rule. The frames carry twice the circuits' need, which makes that a quarter at each end.
+1. **Make the wait a term of the bound** (`admitted_burst_crosses_within_the_allowance_of_its_bound` is an expected failure). Rows 4 and 11 each allow half of the bound, and the route may use all of it, so admitted bursts at both ends can expire a message although every queue keeps its rule. The frames carry twice the circuits' need, which makes that a quarter at each end.
    State each attachment's frames and endpoints in the signed network (a new cluster version). Book `FrameLoad` in the ledger beside the relays' processing time, choose each end's window as a hop's budget is chosen, and subtract it from the deadline before the route search. Put the window into the grant, from which `Contract` takes it.
 2. **Refuse what does not fit in every case.** The same step refuses circuits that exceed eight frames, which are only a fault today, and ends known issue X15: a replacement, a repair or move to another home, and a flow from before its client attached. `frame_admission.rs` and `raised_bytes_per_ms` then go.
 3. **Book the rest of a begun message.** A stream has two channels. If it has begun two items, a third waits for the shorter rest, at most 16 KiB (6 ms of default frames) if one is a message. A smaller frame makes that longer.
 4. **Police acknowledgements.** They are booked, but one request covers many flows, and the proxy has no contracts of incoming flows. A client that floods them competes from 256 ms on. Add the contract to `incoming_flow`, and take a token for each range. Repeated `subscribe` requests in front of a message are not policed either.
 5. **Book pings.** They have a third of the guaranteed share, 57 bytes a millisecond for each default frame, or about 400 receivers, while booked items, a planner and an export all fill the frames. More receivers could then lose their leases.
-6. **Replies come as bunched as their messages.** The test books a flow's burst of replies, and the shaper postpones any more. So a reply can take 256 ms plus its flow's window, which for a bound over about 1 s can exceed the sender's 850 ms on full frames. Book the burst plus the rate over the window.
+6. **Book the classification.** It takes the relay's event loop about 0.4 µs for each event of a paced client, which `host_cost.rs` does not count. Pass the decoded event to the classifier in place of its bytes, or add the term.
 7. **The library's queue (row 1) and a direct TLS connection** still serve trips first and the rest in order (known issue C3). Only a slow connection without a proxy shows it.
 8. **The proxy's frame writer shares two mutexes with threads of normal priority,** without priority inheritance. Classification runs outside them, but queueing does not. Hand items over in a ring.
 9. **The simulator** models an attachment's ticks but not its bytes. Drive `Multiplexer` from it, so that the property holds from end to end.

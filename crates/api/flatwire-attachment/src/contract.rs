@@ -80,7 +80,7 @@ impl Shaper {
             bucket: TokenBucket::new(burst_count, interval_ns, 0),
             deadline_offset_ns: REPLY_DEADLINE_NS,
             // The replies to the messages of a whole bound can come at once.
-            max_delay_ns: contract.bound_ns + REPLY_DEADLINE_NS,
+            max_delay_ns: contract.bound_ns.saturating_add(REPLY_DEADLINE_NS),
             last_deadline_ns: 0,
         }
     }

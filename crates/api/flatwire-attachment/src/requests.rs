@@ -66,7 +66,8 @@ impl RequestClassifier {
     ) -> ClassifiedBatch {
         let priority = read_batch_priority(&batch);
         let is_first = !std::mem::replace(&mut self.is_started, true);
-        let entries = (priority != Priority::Bulk).then(|| split_batch::<proto::Request>(&batch));
+        let entries =
+            (is_first || priority != Priority::Bulk).then(|| split_batch::<proto::Request>(&batch));
         // The relay reports a malformed batch.
         let Some(Ok(entries)) = entries else {
             return ClassifiedBatch::from_message(batch, priority);

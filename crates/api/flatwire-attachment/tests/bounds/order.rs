@@ -2,6 +2,7 @@
 
 use flatwire_attachment::Service;
 use flatwire_flow::api::{ClientRequest, IncomingFlow, Message, Priority, RelayEvent};
+use flatwire_model::timing::INGRESS_ALLOWANCE_NS;
 use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, Grant, NS_PER_MS, Protection};
 
 use crate::harness::{Attachment, create_attach};
@@ -151,4 +152,18 @@ fn backlog_of_a_stalled_receiver_delays_no_other_client() {
     }
     assert_eq!(ages_ns.len(), 50);
     assert!(ages_ns.iter().all(|&age_ns| age_ns <= 20 * NS_PER_MS), "{ages_ns:?}");
+}
+
+/// The bound has no other term for the way from the sender to the ingress.
+#[test]
+#[should_panic(expected = "known issue X21")]
+fn admitted_burst_crosses_within_the_allowance_of_its_bound() {
+    let mut attachment = Attachment::new();
+    let index = attachment.attach_client();
+    attachment.install_flow(index, create_grant(1, FlowClass::Alarm, 40, 22));
+    for sequence in 0..22 {
+        attachment.send_request(index, create_send(&attachment, 1, sequence), Priority::Alarm);
+    }
+    let tick_count = (INGRESS_ALLOWANCE_NS / NS_PER_MS) as usize;
+    assert_eq!(collect_requests(&mut attachment, tick_count).len(), 22, "known issue X21");
 }
