@@ -12,6 +12,7 @@ from inventory_cluster import InventoryCluster
 from routed_site import Router, Site
 from test_datagrams import WEST_GROUP, collect_frames
 from test_handover import Device
+from test_known_issues import KnownIssueError
 from test_services import FORECAST
 
 from testbed import (
@@ -226,3 +227,23 @@ def test_removed_goose_rows_stall_no_other_trip(
     sent = [build_frame(WEST_GROUP, index) for index in publisher.stop_sending()]
     wait_until(lambda: sent[-1] in frames)
     assert frames == sent
+
+
+@pytest.mark.xfail(reason="known issue H1", raises=KnownIssueError, strict=True)
+def test_raw_sockets_do_not_grow_with_the_goose_rows(
+    stack: contextlib.ExitStack, network: InventoryCluster
+) -> None:
+    """The kernel offers each frame to every one, which delays the trips of a handover."""
+    interface, row_count = create_lan(1)[0], 20
+    rows = [
+        format_row(f"idle-{index}", f"01:0c:cd:02:00:{index:02x}", True, interfaces=",")
+        for index in range(row_count)
+    ]
+    publish_rows(network, rows)
+    west = Gateway(network, "west", format_table("", interface=interface))
+    stack.callback(west.close)
+    wait_until(lambda: west.read_metric("flow_state") is not None)
+    lines = Path("/proc/net/packet").read_text().splitlines()
+    index = str(socket.if_nametoindex(interface))
+    if (socket_count := sum(line.split()[4] == index for line in lines)) >= row_count:
+        raise KnownIssueError(f"{row_count} rows have {socket_count} raw sockets")
