@@ -88,6 +88,8 @@ pub(crate) struct Services {
     /// By the name of their flows.
     groups: HashMap<String, GroupHandle>,
     is_active: bool,
+    /// Whether the partner ran the rows of the next catalog when this gateway took over.
+    has_outdated_catalog: bool,
     /// The resumed groups whose tasks have yet to start, and when the next ones do.
     resumed_names: Vec<String>,
     resume_time: Instant,
@@ -107,6 +109,7 @@ impl Services {
             catalogs,
             groups: HashMap::new(),
             is_active: false,
+            has_outdated_catalog: false,
             resumed_names: Vec::new(),
             resume_time: Instant::now(),
             alarms: alarms.clone(),
@@ -119,6 +122,9 @@ impl Services {
     /// Starts, changes and stops the groups that differ from the latest catalog.
     fn apply_catalog(&mut self, client: Option<&Client>) {
         let catalog = self.catalogs.borrow_and_update().clone();
+        if std::mem::take(&mut self.has_outdated_catalog) {
+            self.report_missed_rows(&catalog);
+        }
         let mut listeners = Listeners::new();
         for (name, handle) in &self.groups {
             if catalog.0.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
@@ -163,6 +169,16 @@ impl Services {
         self.directory.send_replace(groups.collect());
     }
 
+    /// Raises an alarm for each flow whose rows in `catalog` no gateway has run since the takeover.
+    fn report_missed_rows(&self, catalog: &Catalog) {
+        for (name, entry) in catalog.0.iter().filter(|(_, entry)| entry.group.flow.is_some()) {
+            if self.groups.get(name).is_none_or(|handle| !Arc::ptr_eq(&handle.entry, entry)) {
+                let detail = "the takeover may have lost messages of rows that were not yet loaded";
+                self.alarms.raise_for_device(name, AlarmKind::MessageFailed, "", detail);
+            }
+        }
+    }
+
     pub(crate) async fn follow_catalogs(&mut self) -> std::convert::Infallible {
         loop {
             self.catalogs.changed().await.expect("run_gateway holds a sender");
@@ -181,7 +197,8 @@ impl Services {
     }
 
     /// Keeps the packets that the partner may have forwarded out of the new sessions of a takeover.
-    pub(crate) fn start_fencing(&self) {
+    pub(crate) fn start_takeover(&mut self, has_outdated_catalog: bool) {
+        self.has_outdated_catalog = has_outdated_catalog;
         self.iter_running().for_each(|group| group.flow.gate.start_fencing());
     }
 

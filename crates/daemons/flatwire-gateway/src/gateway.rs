@@ -98,11 +98,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         };
         let is_resumed = client.is_some();
         if !is_resumed {
-            services.start_fencing();
-            if partner.has_later_table() {
-                let detail = "the takeover may have lost messages of the rows of services.csv that this gateway has yet to load";
-                alarms.raise(AlarmKind::MessageFailed, detail);
-            }
+            services.start_takeover(partner.has_later_table());
         }
         let client = client.map_or_else(|| Client::start(options.enable_receiving()), Ok)?;
         services.open_sockets(gap_duration);

@@ -1,6 +1,7 @@
 """Rows of services.csv at a redundant pair, and while a version changes them."""
 
 import contextlib
+import signal
 import socket
 import tempfile
 import time
@@ -170,8 +171,9 @@ def start_trips(
     return Device(lambda index: raw.send(build_frame(WEST_GROUP, index))), frames
 
 
-def test_standby_accepts_no_handover_before_it_has_the_rows(
-    stack: contextlib.ExitStack, network: InventoryCluster
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_standby_without_the_rows_loses_no_frame_silently(
+    stack: contextlib.ExitStack, network: InventoryCluster, stop_signal: signal.Signals
 ) -> None:
     """The standby's second home never answers, which delays its first table by 1 s."""
     publish_rows(network, [format_row("trip", WEST_GROUP, interfaces=",")])
@@ -197,7 +199,8 @@ def test_standby_accepts_no_handover_before_it_has_the_rows(
     active.read_alarm("partner_lost")
     standby = start_member(1)
     wait_until(lambda: active.count_alarms("partner_found"))
-    active.process.terminate()
+    time.sleep(0.1)
+    active.process.send_signal(stop_signal)
     wait_until(lambda: standby.read_metric("active") and standby.read_metric("healthy"))
     time.sleep(0.1)
     sent = [build_frame(WEST_GROUP, index) for index in publisher.stop_sending()]
