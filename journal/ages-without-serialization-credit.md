@@ -39,6 +39,8 @@ Least bounds over eight hops, from `cargo test -p flatwire-admission ladder -- -
 
 40 ms hold over seven hops of 2.048 Mbit/s, and over eight from 3 Mbit/s on. A policed line pays the term in its bound, but not in its ages.
 
+On the generated grid of 400 relays (seed 1), all 34,000 flows are still admitted with full protection, the trips at 40 ms. The cover between sites rises from 9,350 to 9,441 Mbit/s, or by 1.0%.
+
 ## Stored flows
 
 The planner divides a flow's whole bound into budgets, so nearly every stored grant exceeds its bound by the new term. My first plan was to add the term from cluster version 4 on. `upgrade finalize` would then

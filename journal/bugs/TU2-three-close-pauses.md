@@ -34,3 +34,14 @@ I did not run the tester's case on real processes.
 
 Of 240 sequences of three alternating pauses on a 20 ms link, four understate an age by over 1 ms, at most by 10 ms. In each, the third pause ends during the gap in the neighbor's cells.
 None has only gaps of 11 ms or more, as the report had. `third_pause_that_ends_while_the_neighbors_cells_are_missing_hides_no_age` is the shortest.
+
+## On real processes, with paused clients
+
+Each relay was paused together with its client and its clock, for 50, 55 and 36 ms in turn, 11 to 25 ms apart, on a 20 ms link. Trips had a bound of 120 ms, and each release had 40 trials.
+
+| Release | Delivered | Stale | Ages too low by over 1 ms |
+|---|---|---|---|
+| 0.12.0 | 12,306 | 0 | 7, by 50 ms |
+| 0.13.0 | 12,723 | 0 | 1, by 49 ms |
+
+The report of 4 to 6 stale trips in 31 of 50 trials is not reproduced. The low ages lack one whole pause, which fits [K1](K1-stale-after-clock-pause.md)'s last step; I did not trace them. The expected failure remains.

@@ -370,6 +370,11 @@ impl LinkLedger {
         self.profile.take();
     }
 
+    /// Returns the most by which the booked records exceed their peak rates.
+    pub(crate) fn get_burst_bytes(&self) -> u64 {
+        self.burst_bytes
+    }
+
     /// Returns the longest time for which records can keep the link busy if they arrive at their
     /// nominal starts. Earlier arrivals add no demand to any window.
     pub(crate) fn compute_busy_period_ns(&self) -> u64 {

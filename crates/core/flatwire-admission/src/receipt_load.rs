@@ -22,6 +22,9 @@ const ROUTE_BYTES_PER_SECOND: u64 = 32;
 /// The packet headers of one egress's batches to one ingress, if those are small.
 const PAIR_BYTES_PER_SECOND: u64 = 96;
 
+/// The longest time for which the bursts of a link's records may delay its receipts.
+const MAX_BURST_DELAY_MS: u64 = 300;
+
 /// For each relay, the last link of its control route from one root.
 type Tree = Vec<Option<DirectedLinkId>>;
 
@@ -194,6 +197,19 @@ pub(crate) fn compute_excess_rate(schedule: Schedule, receipt_rate: u64) -> u64 
     receipt_rate.saturating_sub(share_bytes * NS_PER_S / schedule.period_ns() / 2)
 }
 
+/// Returns the rate beyond the peak rates that sends `burst_bytes` of records before they delay receipts too
+/// long. Records precede the part of `receipt_rate` that exceeds the control share.
+pub(crate) fn compute_burst_clearing_rate(
+    schedule: Schedule,
+    receipt_rate: u64,
+    burst_bytes: u64,
+) -> u64 {
+    let excess_rate = compute_excess_rate(schedule, receipt_rate);
+    let delaying_bytes =
+        u128::from(burst_bytes) * u128::from(excess_rate) / u128::from(receipt_rate.max(1));
+    delaying_bytes as u64 * 1_000 / MAX_BURST_DELAY_MS
+}
+
 fn compute_supply_rate(schedule: Schedule) -> u64 {
     schedule.slot_guaranteed_bytes() * NS_PER_S / schedule.period_ns()
 }
@@ -258,24 +274,32 @@ impl Ledger {
             let directions = loads.list_directions(network, [route.egress, route.ingress]);
             let receipt_rate = loads.compute_added_rate(network, spec, route);
             added_rates
-                .extend(directions.into_iter().map(|direction| (direction, [receipt_rate, 0])));
+                .extend(directions.into_iter().map(|direction| (direction, [receipt_rate, 0, 0])));
             let demands = iter_route_demands(spec, route);
-            added_rates.extend(
-                demands
-                    .map(|(hop, demand)| (hop.direction, [0, demand.compute_bytes_per_second()])),
-            );
+            added_rates.extend(demands.map(|(hop, demand)| {
+                (
+                    hop.direction,
+                    [0, demand.compute_bytes_per_second(), demand.compute_burst_bytes()],
+                )
+            }));
         }
         added_rates.sort_unstable();
         for entries in added_rates.chunk_by(|left, right| left.0 == right.0) {
             let (direction, _) = entries[0];
             let link = &self.links[direction.to_index()];
-            let [receipt_rate, record_rate] =
-                [0, 1].map(|index| entries.iter().map(|(_, rates)| rates[index]).sum::<u64>());
+            let [receipt_rate, record_rate, burst_bytes] =
+                [0, 1, 2].map(|index| entries.iter().map(|(_, rates)| rates[index]).sum::<u64>());
             let booked_rate = link.booked_bytes_per_second();
-            let excess_rate = compute_excess_rate(
-                link.schedule,
-                loads.rates[direction.to_index()] + receipt_rate,
-            );
+            // The bursts of other flows stop no trip.
+            let booked_bytes =
+                if spec.class == FlowClass::Trip { 0 } else { link.get_burst_bytes() };
+            let receipt_rate = loads.rates[direction.to_index()] + receipt_rate;
+            let excess_rate =
+                compute_excess_rate(link.schedule, receipt_rate).max(compute_burst_clearing_rate(
+                    link.schedule,
+                    receipt_rate,
+                    booked_bytes + burst_bytes,
+                ));
             let supply_rate = compute_supply_rate(link.schedule);
             let max_rate = match spec.class {
                 // An earlier release or a new control route can overbook receipts. That stops no trip.

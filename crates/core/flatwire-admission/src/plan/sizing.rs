@@ -17,9 +17,12 @@ use super::optimizer::{DEFAULT_SLOT_MARGIN, Optimizer};
 use super::problem::joins_gateways;
 use super::slots::{CellLimit, MIN_SLOT_BYTES, SlotRule, compute_guaranteed_rate};
 use crate::bound::compute_hop_uncertainty_ns;
+use crate::demand::Traffic;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
-use crate::receipt_load::{ReceiptLoads, RouteCounts, compute_excess_rate};
+use crate::receipt_load::{
+    ReceiptLoads, RouteCounts, compute_burst_clearing_rate, compute_excess_rate,
+};
 use crate::topology::is_leased;
 
 /// Every direction has this many bytes a second for control traffic and unforecast flows.
@@ -118,10 +121,33 @@ impl Optimizer<'_> {
             route_counts.entry(ends).or_default().add_route(&self.network, spec, ends[0]);
         }
         let rates = ReceiptLoads::compute_rates(&self.network, route_counts);
-        for (link, rate) in self.links.iter_mut().zip(rates) {
-            link.receipt_rate = match compute_excess_rate(link.schedule, rate) {
+        let mut burst_sizes = vec![0; self.links.len()];
+        for flow in self.flows.iter().filter(|flow| flow.is_active) {
+            let Traffic { burst_messages, records_per_message, body_bytes, .. } = flow.traffic;
+            for path in flow.legs.iter().flat_map(|leg| leg.get_choice().iter()) {
+                let record_bytes = compute_record_bytes(body_bytes, path.directions.len()) as u64;
+                for id in path.directions.iter() {
+                    burst_sizes[id.to_index()] +=
+                        burst_messages * records_per_message * record_bytes;
+                }
+            }
+        }
+        for ((link, rate), burst_bytes) in self.links.iter_mut().zip(rates).zip(burst_sizes) {
+            // The slot that the records alone need, since a larger one would hide the cause of its size.
+            let least_rate = link.compute_needed_rate().max(link.min_rate);
+            let least = link.cell_limit.size_schedule(
+                link.schedule.period_us,
+                least_rate,
+                link.max_slot_bytes,
+            );
+            let burst_rate = compute_burst_clearing_rate(least, rate, burst_bytes);
+            let free_rate = match compute_excess_rate(link.schedule, rate) {
+                0 if burst_rate <= rate => 0,
+                _ => rate.max(burst_rate),
+            };
+            link.receipt_rate = match free_rate {
                 0 => 0.0,
-                _ => (link.load[RATE_COLUMN] + rate as f64) * RECEIPT_RATE_FACTOR,
+                _ => (link.load[RATE_COLUMN] + free_rate as f64) * RECEIPT_RATE_FACTOR,
             };
         }
     }

@@ -126,3 +126,45 @@ fn replanning_makes_room_for_online_alarms_beside_circuits_with_unbooked_receipt
     assert!(replanned.circuits == network.circuits);
     assert_eq!(open_alarms(&replanned), expected);
 }
+
+fn create_burst_spec() -> FlowSpec {
+    let spec = create_spec(1, 0, Protection::None);
+    FlowSpec {
+        class: FlowClass::Telemetry,
+        deadline_ns: 4 * NS_PER_S,
+        max_message_bytes: 2_000,
+        burst_messages: 24,
+        message_interval_ns: 2 * NS_PER_S,
+        ..spec
+    }
+}
+
+/// The burst takes 1.8 s of the slow direction, in which half of the control share serves 33 flows' receipts.
+#[test]
+fn long_burst_and_receipts_beyond_the_control_share_exclude_each_other() {
+    let (full, _) = fill_reverse_direction();
+    let (burst, spec) = (create_burst_spec(), create_telemetry_spec());
+    let mut ledger = create_ledger(full.network());
+    admit_flow(&mut ledger, &burst).unwrap();
+    let flow_count = std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok()).count();
+    assert!((33..50).contains(&flow_count), "flow_count = {flow_count}");
+    assert_trips_are_admitted(&mut ledger);
+
+    let mut ledger = create_ledger(full.network());
+    (0..200).for_each(|_| _ = admit_flow(&mut ledger, &spec).unwrap());
+    assert_eq!(admit_flow(&mut ledger, &burst), Err(Refusal::Capacity { link: "r1>r0".into() }));
+}
+
+#[test]
+fn plan_sizes_a_direction_for_receipts_beside_long_bursts() {
+    for (flow_count, burst_count) in [(100, 1), (600, 1), (600, 10), (3_000, 30)] {
+        let mut forecast = create_flows(FlowClass::Telemetry, [0, 1], flow_count + burst_count);
+        for (index, flow) in forecast.iter_mut().enumerate() {
+            flow.spec =
+                if index < flow_count { create_telemetry_spec() } else { create_burst_spec() };
+        }
+        let network = create_network(&[(0, 1, 0)]);
+        let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+        assert_eq!(count_admitted(&plan), forecast.len());
+    }
+}

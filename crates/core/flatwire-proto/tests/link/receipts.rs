@@ -73,13 +73,3 @@ fn statuses_for_a_fast_reverse_direction_leave_receipts_their_part_of_the_contro
     let waiting_count = count_waiting_receipts(&mut harness, (30, 8), |_, _| {});
     assert!(waiting_count <= 2, "waiting_count = {waiting_count}");
 }
-
-/// Admission books receipts beside the peak rates, but not beside a burst.
-#[test]
-#[should_panic(expected = "known issue A3")]
-fn burst_leaves_receipts_their_capacity() {
-    let mut harness = connect_pair(SCHEDULE);
-    send_burst(&mut harness);
-    let waiting_count = count_waiting_receipts(&mut harness, (60, 1), |_, _| {});
-    assert!(waiting_count <= 170, "known issue A3");
-}
