@@ -168,3 +168,14 @@ fn plan_sizes_a_direction_for_receipts_beside_long_bursts() {
         assert_eq!(count_admitted(&plan), forecast.len());
     }
 }
+
+/// The bursts of other flows stop no trip, so they can delay the receipts of trips.
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn trips_are_admitted_only_with_timely_receipts_beside_a_long_burst() {
+    let mut ledger = create_ledger(fill_reverse_direction().0.network());
+    admit_flow(&mut ledger, &create_burst_spec()).unwrap();
+    let spec = FlowSpec { class: FlowClass::Trip, ..create_telemetry_spec() };
+    let flow_count = std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok()).count();
+    assert!(flow_count < 50, "known issue A3");
+}
