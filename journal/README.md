@@ -8,6 +8,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [ages-without-serialization-credit.md](ages-without-serialization-credit.md) | Why no age is credited with serialization, and what that costs the bound |
+| [claims.md](claims.md) | A flow's claim on the capacity that a fault takes from it |
 | [replanning-and-time.md](replanning-and-time.md) | Replanning large networks, planning time, and the cover that remains |
 | [plans-for-hosts.md](plans-for-hosts.md) | Choosing periods and routes for the hosts' CPU time |
 | [admission-test.md](admission-test.md) | The test that decides whether a link has room for a flow |
@@ -59,6 +61,12 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [attachment-as-a-link.md](attachment-as-a-link.md) | Deadlines, policing and bookings in a proxy's frames, and what remains |
+| [handover-by-position.md](handover-by-position.md) | Cutting a gateway's handover by position |
+| [peer-prefixes.md](peer-prefixes.md) | Keeping a peer's prefixes in the tunnel or nowhere |
+| [late-commands.md](late-commands.md) | Withdrawing a command that is past its bound |
+| [clients-at-one-home.md](clients-at-one-home.md) | How the leader learns that a client reaches one home |
+| [client-clock-pauses.md](client-clock-pauses.md) | A client's clock offset across a pause |
 | [bulk-traffic.md](bulk-traffic.md) | Routed IP in idle padding, and multicast UDP |
 | [gateway-handover.md](gateway-handover.md) | Restarting a gateway without a loss |
 | [end-to-end-delivery.md](end-to-end-delivery.md) | Once, in order and never late, with two homes at each end |
