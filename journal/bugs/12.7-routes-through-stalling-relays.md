@@ -11,6 +11,6 @@ Relays and existing routes keep the short hold-down.
 
 **Open.** Protection is still granted across a stalling home, and across a stalling transit relay if no other route fits. The flow is `degraded` during each stall, and its sender is told.
 
-**Tests.** `flapping.rs` in the planner's cluster tests.
+**Tests.** `flapping.rs` in the planner's cluster tests. The expected failure is `protection_is_not_granted_across_a_stalling_transit_relay` (K29).
 
 **Cost.** A second search for each such open, which also skips the route cache. A new leader knows the history of its own relay's reports, since followers get them too.

@@ -1,5 +1,6 @@
 //! New routes avoid a relay that stalls periodically, although its links return after each stall.
 
+use flatwire_control::messages::OperationResult;
 use flatwire_model::{FlowClass, FlowId, FlowSpec, Protection, RelayId};
 
 use crate::claims::set_link_state;
@@ -60,4 +61,18 @@ async fn stalling_home_refuses_no_open_and_its_flows_avoid_a_stalling_transit_re
     }
     let flow = open_flow(&mut cluster, "a", Protection::Full).await;
     assert!(!crosses_relay(&cluster, flow, transit));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K29")]
+async fn protection_is_not_granted_across_a_stalling_transit_relay() {
+    let mut cluster = start_cluster(1).await;
+    // The egress then has two neighbors, and a pair needs both.
+    for neighbor in [4, 6].map(RelayId) {
+        let direction = cluster.network.find_direction(neighbor, EGRESS).unwrap();
+        set_link_state(&mut cluster, direction, false);
+    }
+    stall_relay_twice(&mut cluster, RelayId(3)).await;
+    let result = cluster.run_operation(INGRESS, create_open("a")).await;
+    assert!(matches!(result, OperationResult::Refused(_)), "known issue K29: {result:?}");
 }
