@@ -553,12 +553,6 @@ fn open_completes_only_after_the_fence_and_the_last_trip_at_a_home_that_falls_si
 #[test]
 fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
     let mut harness = Harness::start(build_dual_homed_grant());
-    // In a later version, the comparison of the homes' clients keeps a timer running.
-    let mut network = build_network();
-    network.cluster_version = flatwire_model::ClusterVersion::V3;
-    for relay in &mut harness.relays {
-        relay.edge.handle_network(harness.now_ns + relay.offset_ns, network.clone().into());
-    }
     harness.has_wall_clock = true;
     harness.disconnect(SENDER, 1);
     harness.peer_delays_ms[1][0] = None;
@@ -569,6 +563,12 @@ fn claim_report_is_repeated_until_the_other_home_acknowledges_it() {
     harness.peer_delays_ms[1][0] = Some(5);
     harness.run_ms(1_500);
     assert!(harness.send(SENDER, "old").is_err() && harness.send(successor, "new").is_ok());
+    // Cluster version 3 stops the timer of the homes' comparison, which would hide that of a repetition.
+    let mut network = build_network();
+    network.cluster_version = flatwire_model::ClusterVersion::V3;
+    for relay in &mut harness.relays {
+        relay.edge.handle_network(harness.now_ns + relay.offset_ns, network.clone().into());
+    }
     harness.run_ms(3_000);
     assert_eq!(harness.relays[1].edge.poll_work_timeout(), None);
 }
