@@ -20,11 +20,17 @@ impl NetworkIdentity {
         Self { version, ..Self::default() }
     }
 
+    /// Returns whether the relay has stated only the number, and so not whether it has a proof.
+    pub fn is_number_only(self) -> bool {
+        self.digest == [0; 32]
+    }
+
     /// Returns whether a client of the relay may leave `current` for this version. It never leaves a
     /// committed version for one without a proof, which the planners may have refused.
     pub fn may_replace(self, current: Option<Self>) -> bool {
+        let lacks_proof = self.commit_rank.is_none() && !self.is_number_only();
         current.is_none_or(|current| {
-            self != current && (self.commit_rank.is_some() || current.commit_rank.is_none())
+            self != current && (!lacks_proof || current.commit_rank.is_none())
         })
     }
 }

@@ -338,8 +338,9 @@ async fn metric_reference_is_current() {
 async fn network_follows_the_digest_and_never_leaves_a_committed_version_for_an_unproven_one() {
     let context = create_context(20, 10);
     start_collector(&context);
+    // Digest 0 is that of a relay that states only the number.
     for (commit_rank, digest, expected) in
-        [(None, 1, 1), (Some(0), 2, 2), (None, 3, 2), (Some(7), 4, 4)]
+        [(None, 1, 1), (Some(0), 2, 2), (None, 3, 2), (Some(7), 4, 4), (None, 0, 0)]
     {
         let mut network = flatwire_model::Network::clone(&context.overlay.network);
         network.sites[0].name = format!("digest-{digest}");

@@ -62,14 +62,14 @@ impl TableFollower {
                     answers.push(HomeAnswer { home, identity, is_registered });
                 }
             }
-            if let Some(HomeAnswer { home, identity, .. }) =
+            if let Some((HomeAnswer { home, identity, .. }, ranked_identity)) =
                 select_version(applied_version, homes.len(), answers)
             {
                 let home = home.clone().with_timeout(REQUEST_TIMEOUT);
                 match home.list_services(&self.config.endpoint).await {
                     Ok(page) if page.get_identity() == identity => {
                         self.apply_version(page);
-                        applied_version = Some(identity);
+                        applied_version = Some(ranked_identity);
                     }
                     // The home has changed its version since the poll.
                     Ok(_) => {}
@@ -106,17 +106,30 @@ struct HomeAnswer<H> {
 /// Returns the answer with the greatest version, if that may replace `applied_version`. A home may have
 /// started on an old disk, so the gateway goes back from a committed version, as after a rollback of the
 /// whole grid, only if all `home_count` homes have answered and a leader has served the selected one.
+///
+/// A home that states only a number gets the highest known rank, so that numbers decide. The second
+/// result is the answer's identity with that rank.
 fn select_version<H>(
     applied_version: Option<NetworkIdentity>,
     home_count: usize,
     answers: Vec<HomeAnswer<H>>,
-) -> Option<HomeAnswer<H>> {
+) -> Option<(HomeAnswer<H>, NetworkIdentity)> {
     let is_complete = answers.len() == home_count;
-    let latest = answers.into_iter().max_by_key(|answer| (answer.identity, answer.is_registered));
-    latest.filter(|&HomeAnswer { identity, is_registered, .. }| {
-        let may_go_back = is_complete && (is_registered || identity.commit_rank.is_none());
-        identity.may_replace(applied_version) && (Some(identity) > applied_version || may_go_back)
-    })
+    let identities = answers.iter().map(|answer| answer.identity).chain(applied_version);
+    let commit_rank = identities.filter_map(|identity| identity.commit_rank).max();
+    let add_rank = |identity: NetworkIdentity| match identity.commit_rank {
+        None if identity.is_number_only() => NetworkIdentity { commit_rank, ..identity },
+        _ => identity,
+    };
+    let applied_version = applied_version.map(add_rank);
+    let latest = answers
+        .into_iter()
+        .max_by_key(|answer| (add_rank(answer.identity), answer.is_registered))?;
+    let identity = add_rank(latest.identity);
+    let may_go_back =
+        is_complete && (latest.is_registered || latest.identity.commit_rank.is_none());
+    (identity.may_replace(applied_version) && (Some(identity) > applied_version || may_go_back))
+        .then_some((latest, identity))
 }
 
 #[cfg(test)]
@@ -134,7 +147,7 @@ mod tests {
     ) -> Option<NetworkIdentity> {
         let answers =
             identities.iter().map(|&identity| HomeAnswer { home: (), identity, is_registered });
-        select_version(applied, 2, answers.collect()).map(|answer| answer.identity)
+        select_version(applied, 2, answers.collect()).map(|(_, identity)| identity)
     }
 
     #[test]
@@ -172,6 +185,26 @@ mod tests {
         for lost in [2, 3].map(|version| create_identity(Some(0), version, 9)) {
             assert_eq!(select_identity(Some(lost), &[restored], false), Some(restored));
             assert_eq!(select_identity(Some(restored), &[lost, restored], true), None);
+        }
+    }
+
+    #[test]
+    fn home_that_states_only_a_number_is_compared_by_number() {
+        let committed = create_identity(Some(7), 5, 1);
+        let [earlier, equal, later] = [4, 5, 6].map(NetworkIdentity::from_number);
+        let followed = create_identity(Some(7), 6, 0);
+        for (applied, identities, expected) in [
+            (Some(committed), &[later][..], Some(followed)),
+            (Some(committed), &[committed, later], Some(followed)),
+            (None, &[committed, later], Some(followed)),
+            (Some(followed), &[committed, later], None),
+            (Some(followed), &[committed], None),
+            (Some(committed), &[committed, equal], None),
+            (Some(committed), &[earlier], None),
+            (Some(later), &[committed], None),
+            (Some(committed), &[earlier, earlier], Some(create_identity(Some(7), 4, 0))),
+        ] {
+            assert_eq!(select_identity(applied, identities, false), expected, "{identities:?}");
         }
     }
 }
