@@ -97,3 +97,22 @@ async fn planner_of_a_minority_is_disconnected_when_its_certificate_loses_the_ro
     force_change(&ring, 0, "", demote_proxy).await;
     wait_for_planner(&ring, false).await;
 }
+
+#[tokio::test]
+async fn planners_that_have_never_connected_do_not_block_a_change_of_the_accounts() {
+    let ring = Ring::start().await;
+    publish_change(&ring, |network| {
+        for index in 1..3 {
+            let id = network.add_planner(&format!("planner-{index}"), RelayId(index)).unwrap();
+            let key = flatwire_config::SecretKey::generate(flatwire_config::KeyKind::Node);
+            network.planners[id.to_index()].public_key = key.to_public_key();
+        }
+    })
+    .await;
+    force_change(&ring, 0, "", |network| {
+        let principal = Principal { role: Role::Operator, ..create_principal("4321", "*") };
+        network.unix_accounts =
+            Some(vec![UnixAccount { relays: vec![NamePattern::new("*")], principal }]);
+    })
+    .await;
+}

@@ -219,7 +219,10 @@ fn find_planner(driver: &SharedDriver, name: &str) -> Result<PlannerId, Status> 
     planner.ok_or_else(|| Status::invalid_argument(format!("unknown planner {name:?}")))
 }
 
-async fn get_planner_status(driver: &SharedDriver, name: &str) -> Result<PlannerStatus, Status> {
+pub(crate) async fn get_planner_status(
+    driver: &SharedDriver,
+    name: &str,
+) -> Result<PlannerStatus, Status> {
     let query = Query::Planner {
         planner: Some(find_planner(driver, name)?),
         request: PlannerRequest::Status,

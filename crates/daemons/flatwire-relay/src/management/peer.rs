@@ -101,6 +101,25 @@ pub(crate) async fn query_relay<T: DeserializeOwned>(
     version.with_encoding(|| decode(&body)).ok_or_else(create_reply_error)
 }
 
+/// Like [`query_relay`], but returns `None` if the release of `relay` lacks `request`.
+pub(crate) async fn query_relay_if_supported<T: DeserializeOwned>(
+    driver: &SharedDriver,
+    relay: RelayId,
+    request: &PeerRequest,
+    timeout_ns: u64,
+) -> Result<Option<T>, Status> {
+    let (body, version) = send_peer_request(driver, relay, request, timeout_ns).await?;
+    decode_optional_reply(&body, version)
+}
+
+fn decode_optional_reply<T: DeserializeOwned>(
+    body: &[u8],
+    version: ClusterVersion,
+) -> Result<Option<T>, Status> {
+    let decode_body = || version.with_encoding(|| decode(body)).ok_or_else(create_reply_error);
+    (!body.is_empty()).then(decode_body).transpose()
+}
+
 /// Sends `request` to `relay`. Returns the body of its reply, and the version whose encoding that has.
 pub(crate) async fn send_peer_request(
     driver: &SharedDriver,
@@ -229,4 +248,17 @@ async fn answer_peer_request(
 
 fn encode_reply(version: ClusterVersion, reply: &impl Serialize) -> Vec<u8> {
     version.with_encoding(|| encode(reply))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_reply_to_an_unknown_request_is_no_error() {
+        let decode_verdict = |body| decode_optional_reply::<bool>(body, ClusterVersion::V3);
+        assert_eq!(decode_verdict(&[]).unwrap(), None);
+        assert_eq!(decode_verdict(&[0]).unwrap(), Some(false));
+        assert!(decode_verdict(&[2]).is_err());
+    }
 }

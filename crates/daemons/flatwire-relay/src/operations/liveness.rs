@@ -9,7 +9,7 @@ use tonic::Status;
 
 use super::create_refusal;
 use crate::driver::SharedDriver;
-use crate::management::peer::{PeerRequest, query_relay};
+use crate::management::peer::{PeerRequest, query_relay_if_supported};
 
 /// Exceeds the time that the link state takes to show a failure, or the end of one.
 const LINK_STATE_DELAY: Duration = Duration::from_secs(2);
@@ -24,8 +24,8 @@ pub(super) fn compute_connectivity(driver: &SharedDriver) -> Connectivity {
     Connectivity::new(core.get_network(), core.get_relay_id(), down_links)
 }
 
-/// Returns the answer of `relay`, or `None` if no link in service leads to it. Silence of any other relay
-/// is a refusal, since a check must not pass without its answer.
+/// Returns the answer of `relay`, or `None` if no link in service leads to it or its release lacks `request`.
+/// Silence of any other relay is a refusal, since a check must not pass without its answer.
 pub(super) async fn query_running_relay<T: DeserializeOwned>(
     driver: &SharedDriver,
     relay: RelayId,
@@ -39,7 +39,7 @@ pub(super) async fn query_running_relay<T: DeserializeOwned>(
         }
     };
     tokio::select! {
-        result = query_relay(driver, relay, request, MAX_QUERY_DURATION_NS) => match result {
+        result = query_relay_if_supported(driver, relay, request, MAX_QUERY_DURATION_NS) => match result {
             Err(status) if is_reachable() => {
                 let name = driver.lock().core.get_network().get_relay(relay).name.clone();
                 Err(create_refusal(format!(
@@ -47,7 +47,7 @@ pub(super) async fn query_running_relay<T: DeserializeOwned>(
                     status.message()
                 )))
             }
-            result => Ok(result.ok()),
+            result => Ok(result.ok().flatten()),
         },
         () = wait_until_unreachable => Ok(None),
     }

@@ -12,7 +12,7 @@ use crate::api::access::{Identity, iter_unix_principals};
 use crate::api::accounts::{list_accounts, resolve_user_id};
 use crate::driver::SharedDriver;
 use crate::management::peer::PeerRequest;
-use crate::management::run_blocking;
+use crate::management::{get_planner_status, run_blocking};
 
 /// The part of a version that decides who has the `operator` role at one relay.
 #[derive(Serialize, Deserialize)]
@@ -74,7 +74,8 @@ pub(crate) fn is_own_account(identity: Identity) -> bool {
     identity == Identity::UnixUser(Uid::effective().as_raw())
 }
 
-/// Returns whether `planner` could connect to its relay in `network`, or `None` if it is not connected.
+/// Returns whether `planner` could connect to its relay in `network`, or `None` if it is not connected
+/// or that relay's release cannot tell.
 pub(super) async fn query_planner_access(
     driver: &SharedDriver,
     network: &Network,
@@ -105,14 +106,21 @@ pub(super) async fn check_operator_access(
         return Ok(());
     }
     let queries = planners.map(|(index, (old, new))| async move {
+        let id = PlannerId::from_index(index);
         let stays = new.state != AdminState::Removed && new.relay == old.relay;
         let verdict = match stays {
-            true => query_planner_access(driver, next, PlannerId::from_index(index)).await,
+            true => query_planner_access(driver, next, id).await,
             false => Ok(None),
         };
-        (&*old.name, verdict.ok().flatten())
+        (id, &*old.name, verdict.ok().flatten())
     });
-    let verdicts: Vec<(&str, Option<bool>)> = join_all(Vec::from_iter(queries)).await;
+    let verdicts = join_all(Vec::from_iter(queries)).await;
+    // A planner that has yet to connect has no vote, and may need this version to connect.
+    let voters = query_voters(driver).await;
+    let verdicts = verdicts.into_iter().filter(|(id, _, verdict)| {
+        verdict.is_some() || voters.as_ref().is_none_or(|voters| voters.contains(id))
+    });
+    let verdicts = Vec::from_iter(verdicts.map(|(_, name, verdict)| (name, verdict)));
     let list_names = |expected| {
         Vec::from_iter(
             verdicts.iter().filter(|(_, verdict)| *verdict == expected).map(|(name, _)| name),
@@ -136,6 +144,14 @@ pub(super) async fn check_operator_access(
             "the planners could lose their majority: the version changes the operators of users.csv, and the relays of {unknown:?} have not confirmed that those planners stay connected; start or upgrade them, or publish that change separately"
         ))),
     }
+}
+
+/// Returns the planners whose votes count, or `None` if no leader answers.
+async fn query_voters(driver: &SharedDriver) -> Option<Vec<PlannerId>> {
+    let leader = driver.lock().get_status().control.leader?;
+    let name = driver.lock().core.get_network().planners.get(leader.to_index())?.name.clone();
+    let status = get_planner_status(driver, &name).await.ok()?;
+    (status.leader == Some(leader)).then_some(status.voters)
 }
 
 async fn check_operator_remains(driver: &SharedDriver, next: &Network) -> Result<(), Status> {
