@@ -7,7 +7,7 @@ use std::net::IpAddr;
 
 use flatwire_sys::interface_stack::InterfaceTable;
 use ipnet::IpNet;
-use netlink_packet_route::route::RouteType;
+use netlink_packet_route::route::{RouteAttribute, RouteType};
 
 use super::subnets::INTERFACE_PREFIX;
 use crate::route::{iter_subnets, list_routes};
@@ -18,6 +18,8 @@ pub(crate) struct LanRoute {
     metric: u32,
     /// `None` if the route has several next hops, or leads to the peer of another service.
     interface: Option<String>,
+    /// Whether the destination is behind a router.
+    has_next_hop: bool,
 }
 
 /// Lists the routes that can lead to a LAN. `peer_table` is the routing table of the peers' prefixes.
@@ -25,7 +27,7 @@ pub(crate) fn list_lan_routes(
     interfaces: &InterfaceTable,
     peer_table: u32,
 ) -> io::Result<Vec<LanRoute>> {
-    let routes = list_routes()?.into_iter().filter_map(|(route, _)| {
+    let routes = list_routes()?.into_iter().filter_map(|(route, message)| {
         let interface = match (route.kind, route.interface_index) {
             (RouteType::Unreachable, _) if route.table == peer_table => None,
             (RouteType::Unicast, None) => None,
@@ -34,7 +36,18 @@ pub(crate) fn list_lan_routes(
             }
             _ => return None,
         };
-        Some(LanRoute { destination: route.destination, metric: route.metric, interface })
+        let has_next_hop = message.attributes.iter().any(|attribute| {
+            matches!(
+                attribute,
+                RouteAttribute::Gateway(_) | RouteAttribute::Via(_) | RouteAttribute::MultiPath(_)
+            )
+        });
+        Some(LanRoute {
+            destination: route.destination,
+            metric: route.metric,
+            interface,
+            has_next_hop,
+        })
     });
     // An interface that is down has no routes, but keeps its IPv4 addresses.
     let subnets = interfaces.0.iter().flat_map(|interface| {
@@ -42,6 +55,7 @@ pub(crate) fn list_lan_routes(
             destination,
             metric: u32::MAX,
             interface: Some(interface.name.clone()),
+            has_next_hop: false,
         })
     });
     let is_tunnel = |route: &LanRoute| {
@@ -61,7 +75,8 @@ pub(crate) struct LocalSubnets {
 
 impl LocalSubnets {
     /// Returns the interface of the first subnet, or the fault of the first that has one. A less specific route through
-    /// another interface, such as a default route, does not replace a lost one.
+    /// another interface, such as a default route, does not replace a lost one. For a subnet behind a router, a route
+    /// within `prefixes` does.
     pub(crate) fn update(
         &mut self,
         prefixes: &[IpNet],
@@ -72,6 +87,12 @@ impl LocalSubnets {
             let matches = routes.iter().filter(|route| route.destination.contains(subnet));
             matches.min_by_key(|route| (Reverse(route.destination.prefix_len()), route.metric))
         };
+        // The parts of a subnet whose route was split are watched in its place.
+        self.best_routes.retain(|subnet, _| {
+            let destinations = routes.iter().map(|route| route.destination);
+            let parts = destinations.filter(|part| part != subnet && subnet.contains(part));
+            IpNet::aggregate(&parts.collect()) != [*subnet]
+        });
         for prefix in prefixes {
             // A route to a single host comes and goes with that host, or with a virtual address.
             let is_subnet = |subnet: &IpNet| {
@@ -95,6 +116,8 @@ impl LocalSubnets {
             let route = find_route(target).filter(|route| {
                 route.destination.prefix_len() >= best.destination.prefix_len()
                     || route.interface == best.interface
+                    || best.has_next_hop
+                        && prefixes.iter().any(|prefix| prefix.contains(&route.destination))
             });
             best.interface
                 .as_deref()
@@ -138,7 +161,8 @@ impl LocalSubnets {
 mod tests {
     use super::*;
 
-    /// Each step has routes as `DESTINATION INTERFACE`, and the expected interface or fault. `dead` has no carrier.
+    /// Each step has routes as `DESTINATION INTERFACE`, and the expected interface or fault. `dead` has no carrier,
+    /// and the routes through `router` have a next hop.
     fn check_steps(prefixes: &[&str], steps: &[(&[&str], &str)]) {
         let prefixes = Vec::from_iter(prefixes.iter().map(|text| text.parse().unwrap()));
         let mut subnets = LocalSubnets::default();
@@ -146,7 +170,8 @@ mod tests {
             let routes = Vec::from_iter(routes.iter().map(|text| {
                 let (destination, interface) = text.split_once(' ').unwrap();
                 let destination = destination.parse().unwrap();
-                LanRoute { destination, metric: 0, interface: Some(interface.into()) }
+                let has_next_hop = interface == "router";
+                LanRoute { destination, metric: 0, interface: Some(interface.into()), has_next_hop }
             }));
             let result = subnets.update(&prefixes, &routes, |name| {
                 anyhow::ensure!(name != "dead", "no carrier");
@@ -168,6 +193,32 @@ mod tests {
                 (&["0.0.0.0/0 wan"], "the route to 10.1.0.0/24 is missing"),
                 (&["0.0.0.0/0 wan", "10.1.0.0/24 bond"], "bond"),
                 (&["10.1.0.0/24 dead"], "no carrier"),
+            ],
+        );
+    }
+
+    #[test]
+    fn route_within_the_prefixes_replaces_only_that_of_a_routed_subnet() {
+        check_steps(
+            &["10.1.0.0/16"],
+            &[
+                (&["10.1.0.0/16 core", "10.1.2.0/24 router"], "core"),
+                (&["10.1.0.0/16 core"], "core"),
+                (&["10.1.0.0/16 core", "10.1.3.0/24 lan"], "core"),
+                (&["10.1.0.0/16 core"], "the route to 10.1.3.0/24 is missing"),
+            ],
+        );
+    }
+
+    #[test]
+    fn halves_of_a_subnet_replace_its_route() {
+        check_steps(
+            &["10.1.0.0/16"],
+            &[
+                (&["10.1.0.0/16 lan"], "lan"),
+                (&["10.1.0.0/17 lan"], "the route to 10.1.0.0/16 is missing"),
+                (&["10.1.0.0/17 lan", "10.1.128.0/17 router"], "lan"),
+                (&["10.1.0.0/17 lan"], "the route to 10.1.128.0/17 is missing"),
             ],
         );
     }
