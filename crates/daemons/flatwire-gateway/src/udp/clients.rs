@@ -24,7 +24,7 @@ const MIN_SENDING_DURATION: Duration = Duration::from_secs(2);
 /// A datagram that follows the client's latest request by this much was not asked for.
 const MIN_REPORT_DELAY: Duration = Duration::from_secs(1);
 /// For how long a client that gets such datagrams, or is the first, outlasts those that only poll.
-const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(3_600);
+pub(super) const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(3_600);
 
 /// How likely a device is to send to a client again. The gateways at both ends keep the same clients by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

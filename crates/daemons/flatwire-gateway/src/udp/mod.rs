@@ -357,6 +357,11 @@ impl UdpAdapter {
             let oldest =
                 sessions.iter().min_by_key(|(_, session)| session.activity.compute_expiry());
             let session = oldest.map(|(id, _)| *id).and_then(|id| sessions.remove(&id));
+            if let Some(session) = &session
+                && let Some(lease) = &session.socket.lease
+            {
+                lease.set_reservation_end(session.activity.compute_expiry() + REPLY_TIMEOUT);
+            }
             if session.is_some_and(|session| session.activity.is_subscribed(Instant::now())) {
                 let detail = format_args!(
                     "the service exceeds {MAX_CLIENT_COUNT} clients, and has closed a port to which the device sends"

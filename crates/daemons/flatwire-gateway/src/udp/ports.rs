@@ -1,17 +1,20 @@
 //! The ports from which the clients of the peers reach their devices.
 //!
 //! A device may keep sending to a port after its socket has closed, also through a restart of the gateway. A port therefore
-//! stays with its owner, in a file too, and another gets it only if no other port is left, the longest unused first.
+//! stays reserved for its owner, in a file too, and another gets it only if no other port is left, the longest unused first.
+//! Reservations expire, since a client whose derived port is reserved gets one that the partner of a pair does not know.
 
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::time::Instant;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use flatwire_config::file::replace_file;
 
+use super::clients::SUBSCRIPTION_DURATION;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::message::hash_text;
 
@@ -37,6 +40,14 @@ struct Entry {
     is_open: bool,
     /// Higher for a port that was used later.
     use_number: u64,
+    /// Until this time, the port is reserved for `owner` even if it is closed.
+    reservation_end: Option<Instant>,
+}
+
+impl Entry {
+    fn is_reserved(&self, now: Instant) -> bool {
+        self.is_open || self.reservation_end > Some(now)
+    }
 }
 
 struct State {
@@ -54,7 +65,10 @@ impl State {
 
     fn record_use(&mut self, port: u16, owner: Option<u64>, is_open: bool) {
         self.use_count += 1;
-        *self.get_entry(port) = Entry { owner, is_open, use_number: self.use_count };
+        let reservation_end =
+            (owner.is_some() && !is_open).then(|| Instant::now() + SUBSCRIPTION_DURATION);
+        *self.get_entry(port) =
+            Entry { owner, is_open, use_number: self.use_count, reservation_end };
     }
 }
 
@@ -73,11 +87,21 @@ pub(super) struct PortLease {
     port: u16,
 }
 
+impl PortLease {
+    /// Reserves the port until `end` after the drop, instead of for [`SUBSCRIPTION_DURATION`].
+    pub(super) fn set_reservation_end(&self, end: Instant) {
+        self.table.lock_state().get_entry(self.port).reservation_end = Some(end);
+    }
+}
+
 impl Drop for PortLease {
     fn drop(&mut self) {
         let mut state = self.table.lock_state();
-        let owner = state.get_entry(self.port).owner;
+        let Entry { owner, reservation_end, .. } = *state.get_entry(self.port);
         state.record_use(self.port, owner, false);
+        if reservation_end.is_some() {
+            state.get_entry(self.port).reservation_end = reservation_end;
+        }
     }
 }
 
@@ -95,7 +119,7 @@ impl PortTable {
         let hash = digest(&SHA256, label.as_bytes());
         let owner =
             Some(u64::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes")));
-        let state = &mut *self.lock_state();
+        let (state, now) = (&mut *self.lock_state(), Instant::now());
         let find_port = |state: &State, rank: &dyn Fn(&Entry) -> Option<u64>| {
             let entries = std::iter::zip(&state.entries, DERIVED_PORTS);
             entries
@@ -108,7 +132,7 @@ impl PortTable {
             return Err(io::ErrorKind::AddrInUse.into());
         }
         let free_ports =
-            iter_derived_ports(label).filter(|&port| state.get_entry(port).owner.is_none());
+            iter_derived_ports(label).filter(|&port| !state.get_entry(port).is_reserved(now));
         let mut candidates = Vec::from_iter(own_port.into_iter().chain(free_ports)).into_iter();
         for _ in 0..2 * PORT_CANDIDATE_COUNT {
             let find_oldest =
@@ -116,9 +140,10 @@ impl PortTable {
             let Some(port) = candidates.next().or_else(find_oldest) else { break };
             match bind(port) {
                 Ok(socket) => {
+                    let is_stored =
+                        own_port == Some(port) && state.get_entry(port).is_reserved(now);
                     state.record_use(port, owner, true);
-                    if let Some(changes) = state.changes.as_ref().filter(|_| own_port != Some(port))
-                    {
+                    if let Some(changes) = state.changes.as_ref().filter(|_| !is_stored) {
                         let _ = changes.try_send(());
                     }
                     return Ok((socket, Some(PortLease { table: self.clone(), port })));
@@ -133,10 +158,11 @@ impl PortTable {
         Ok((bind(0)?, None))
     }
 
-    /// Lists the ports and their owners, the longest unused first.
+    /// Lists the reserved ports and their owners, the longest unused first.
     fn list_owners(&self) -> Vec<(u16, u64)> {
-        let entries = self.lock_state().entries.clone();
+        let (entries, now) = (self.lock_state().entries.clone(), Instant::now());
         let mut entries = Vec::from_iter(std::iter::zip(entries, DERIVED_PORTS));
+        entries.retain(|(entry, _)| entry.is_reserved(now));
         entries.sort_by_key(|(entry, _)| (entry.is_open, entry.use_number));
         entries.into_iter().filter_map(|(entry, port)| Some((port, entry.owner?))).collect()
     }
@@ -199,6 +225,28 @@ mod tests {
             let (port, _) = bind_client(&restarted, client);
             let owner = sockets.iter().position(|(other, _)| *other == port);
             assert_eq!(owner, (client < sockets.len()).then_some(client));
+        }
+    }
+
+    #[test]
+    fn partner_derives_the_same_port_after_many_expired_clients() {
+        let [table, restarted, partner] = [(); 3].map(|()| Arc::<PortTable>::default());
+        for client in 100..100 + DERIVED_PORTS.len() {
+            bind_client(&table, client).1.unwrap().set_reservation_end(Instant::now());
+        }
+        restarted.restore_owners(table.list_owners());
+        let [ports, restarted_ports, expected] = [table, restarted, partner]
+            .map(|table| Vec::from_iter((0..100).map(|client| bind_client(&table, client).0)));
+        assert_eq!([ports, restarted_ports], [expected.clone(), expected]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 20.3")]
+    fn partner_opens_the_same_ports_in_any_order() {
+        let [table, partner] = [(); 2].map(|()| Arc::<PortTable>::default());
+        let ports = Vec::from_iter((0..256).map(|client| bind_client(&table, client).0));
+        for (client, port) in ports.into_iter().enumerate().rev() {
+            assert_eq!(bind_client(&partner, client).0, port, "known issue 20.3");
         }
     }
 

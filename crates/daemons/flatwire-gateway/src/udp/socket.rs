@@ -56,7 +56,7 @@ pub(super) struct DatagramSocket {
     pub socket: DeviceSocket,
     reports: Mutex<Reports>,
     /// It is dropped after the socket.
-    _lease: Option<PortLease>,
+    pub lease: Option<PortLease>,
 }
 
 impl DatagramSocket {
@@ -66,7 +66,7 @@ impl DatagramSocket {
             0 => PORTS.bind_port(label, |port| UdpSocket::bind((address.ip(), port)))?,
             _ => (UdpSocket::bind(address)?, None),
         };
-        Ok(Self { _lease: lease, ..Self::new(socket, is_urgent)? })
+        Ok(Self { lease, ..Self::new(socket, is_urgent)? })
     }
 
     /// `socket` must be bound.
@@ -84,7 +84,7 @@ impl DatagramSocket {
         Ok(Self {
             socket: DeviceSocket::new(socket.into(), is_urgent)?,
             reports: Mutex::default(),
-            _lease: None,
+            lease: None,
         })
     }
 

@@ -1,0 +1,19 @@
+# 20.1: after many one-time UDP clients, a handover lost every subscriber's reports
+
+**Found by** a model tester, in the fix of [11.6](11.6-udp-ports.md) before its release.
+
+**How it showed.** A device behind a pair was polled from 4,600 sockets. Then 20 clients subscribed, and the pair handed over. None got its report, and one report reached another client. With 0.12.0 all 20 did.
+
+**Cause.** `udp/ports.rs` reserved a closed port for good. Once all were reserved, a new client got the longest unused port instead of its derived one. The partner has a table of its own, and opened the derived one.
+
+**Fix.** A reservation expires: that of a replaced client 10 s after it last counted as active, and any other after an hour. The file lists only current reservations. The same run now delivers 19 of 20.
+
+**Test.** `partner_derives_the_same_port_after_many_expired_clients`.
+
+**Cost.** The port of a client that was replaced before it had a report can go to a new client at once, if that derives it.
+
+## 20.3: what remains
+
+Two clients that derive one port still get different ports at the partner if it opens them in another order, as in 0.12.0. With 250 subscribers, 4 lost their reports in a handover, and 2 of those reached another client, with no alarm.
+No order-independent rule exists, since the earlier client must keep its port. The pair would have to share its table, which needs a new heartbeat format; that was not attempted.
+`partner_opens_the_same_ports_in_any_order` is the expected failure.
