@@ -4,16 +4,13 @@ use bytes::Bytes;
 use flatwire_api::wire::proto::request::Kind;
 use flatwire_api::wire::{proto, read_batch_priority, split_batch};
 use flatwire_flow::api::Priority;
-use flatwire_model::{FlowId, NS_PER_MS, REPLY_DEADLINE_NS};
+use flatwire_model::{FlowId, REPLY_DEADLINE_NS};
 use prost::Message;
 use rustc_hash::FxHashMap;
 
 use crate::contract::{Contract, ContractField, Shaper};
 use crate::item::{Booking, Item, Order};
 use crate::stream::ClassifiedBatch;
-
-/// With a relay that states no contracts, the deadline offset of a message in a batch without `is_urgent`.
-const DEFAULT_DEADLINE_OFFSET_NS: u64 = 20 * NS_PER_MS;
 
 /// An `EventBatch` with only its contracts.
 #[derive(Message)]
@@ -130,12 +127,11 @@ impl RequestClassifier {
                 let to_local_ns = |offset_ns: i64| expiry_ns.saturating_sub_signed(offset_ns);
                 flow.messages.book_item(now_ns, min_offset_ns.map_or(u64::MAX, to_local_ns))
             }
-            None if self.has_contracts => Booking::Unbooked,
-            None => {
-                let is_urgent = priority == Priority::Urgent;
-                let deadline_ns = now_ns + if is_urgent { 0 } else { DEFAULT_DEADLINE_OFFSET_NS };
-                Booking::Booked { deadline_ns, expiry_ns: u64::MAX }
+            // Without contracts, trips come first, and the streams take turns with their other messages.
+            None if !self.has_contracts && priority == Priority::Urgent => {
+                Booking::Booked { deadline_ns: now_ns, expiry_ns: u64::MAX }
             }
+            None => Booking::Unbooked,
         }
     }
 

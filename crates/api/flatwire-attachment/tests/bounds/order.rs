@@ -99,6 +99,27 @@ fn trip_overtakes_a_burst_of_alarms_with_its_bound() {
     assert!(collect_requests(&mut attachment, 1).contains(&trip));
 }
 
+/// A relay of release 0.12.0 states no contracts.
+#[test]
+fn burst_without_contracts_delays_neither_a_trip_nor_another_client() {
+    let mut attachment = Attachment::new();
+    let [first, second] = [(); 2].map(|()| attachment.open_stream());
+    for index in [first, second] {
+        attachment.send_request(index, create_attach(), Priority::Urgent);
+    }
+    for sequence in 0..500 {
+        attachment.send_request(first, create_send(&attachment, 1, sequence), Priority::Normal);
+    }
+    collect_requests(&mut attachment, 100);
+    for (index, flow, priority, tick_count) in
+        [(first, 2, Priority::Urgent, 1), (second, 3, Priority::Alarm, 3)]
+    {
+        let message = create_send(&attachment, flow, 0);
+        attachment.send_request(index, message.clone(), priority);
+        assert!(collect_requests(&mut attachment, tick_count).contains(&message), "{priority:?}");
+    }
+}
+
 /// The frames stop for 1 s while a flow that fills 75% of them continues.
 #[test]
 fn flow_recovers_within_its_bound_after_a_stall() {
