@@ -50,13 +50,15 @@ A ledger of 0.12.0 can have flows without routes, and an image below cluster ver
 | Search again at every release, before the opens | 30. One release was too small for a flow, and a new rival took it |
 | **Opens leave room for the route that the flow would get on idle links** | 0 |
 
-That room is booked only while opens are searched, since it need not fit and must not block repairs. Other flows are not given larger budgets to make room: on a full link that would interrupt them.
+That room is booked only while opens are searched, since it need not fit and must not block repairs. It is booked only on the links that lack it ([20.30](bugs/20.30-missing-routes-refuse-new-flows.md)). Other flows are not given larger budgets to make room: on a full link that would interrupt them.
 
 ## Costs
 
 - While a home is down, the routes through it stay unavailable to other flows. Other repairs cannot borrow them either; borrowing for a more urgent class was not built.
 - An unprotected flow whose link is out of service for its loss or latency now drops that route after 2 s, if a replacement fits only in its capacity. It then delivers nothing for a hold time, where it used to deliver some messages for as long as the fault lasted.
   The leader's link state does not tell a silent link from a lossy one.
+- Claims leave fewer flows repaired if the replacement needs more of a full link than the failed route. Of 42 protected trips, 14 got a detour that is 6 ms longer; in 0.12.0, 32 did, on the capacity of the other 10.
+  19 kept their dead route, so the failed relay's removal needed `--force`. The counts stay after that removal, since a claim outlasts the removal of its links.
 - A restore does not test claims against the routes that flows got after the backup. A return always passes the admission test, so no link is booked twice, but two flows can then claim the same capacity.
 
 **Wrong guess.** That all 40 trips of the script would get the detour while the relay is down. It is 6 ms longer, and only 18 trips have a working route meanwhile. In 0.12.0, 24 had, probably on the capacity of the 3 that lost theirs.

@@ -53,6 +53,16 @@ pub struct Ledger {
     pub(crate) has_former_envelope: bool,
 }
 
+/// Iterates over the demands of `routes` on `directions`.
+fn select_demands(
+    spec: &FlowSpec,
+    routes: &[Route],
+    directions: &[DirectedLinkId],
+) -> impl Iterator<Item = (Hop, HopDemand)> {
+    let demands = routes.iter().flat_map(|route| iter_route_demands(spec, route));
+    demands.filter(|(hop, _)| directions.contains(&hop.direction))
+}
+
 impl Ledger {
     /// Creates a ledger with no demand.
     pub fn new(network: Arc<Network>) -> Self {
@@ -182,6 +192,39 @@ impl Ledger {
         }
         routes.iter().for_each(|route| self.add_route_ends(spec, route));
         Ok(())
+    }
+
+    /// Lists the link directions on which a hop of `routes` fails the admission test of a repair.
+    pub fn list_full_directions(&self, spec: &FlowSpec, routes: &[Route]) -> Vec<DirectedLinkId> {
+        let demands = routes.iter().flat_map(|route| iter_route_demands(spec, route));
+        let is_refused = |(hop, demand): &(Hop, HopDemand)| {
+            let link = &self.links[hop.direction.to_index()];
+            !link.admits_demand(demand, hop.budget.0.into(), Share::Whole)
+        };
+        demands.filter(is_refused).map(|(hop, _)| hop.direction).collect()
+    }
+
+    /// Adds the demand of `routes` on `directions` only, without the admission test.
+    pub fn overbook_hops(
+        &mut self,
+        spec: &FlowSpec,
+        routes: &[Route],
+        directions: &[DirectedLinkId],
+    ) {
+        for (hop, demand) in select_demands(spec, routes, directions) {
+            Arc::make_mut(&mut self.links[hop.direction.to_index()])
+                .add_demand(&demand, hop.budget.0.into());
+        }
+    }
+
+    /// Subtracts the demand that [`Self::overbook_hops`] has added for the same arguments.
+    pub fn release_hops(
+        &mut self,
+        spec: &FlowSpec,
+        routes: &[Route],
+        directions: &[DirectedLinkId],
+    ) {
+        self.subtract_demands(select_demands(spec, routes, directions));
     }
 
     /// Names a link of `routes` whose booked demand exceeds its supply, if there is one.

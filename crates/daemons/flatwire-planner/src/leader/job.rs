@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use flatwire_admission::{Ledger, Outages};
 
 use super::claims::ClaimUpdate;
-use super::search::{MoveTask, SearchResult, SearchTask};
+use super::search::{MissingRoutes, MoveTask, SearchResult, SearchTask};
 use crate::executor::Executor;
 use crate::ledger::Reservation;
 
@@ -34,8 +34,8 @@ pub(crate) struct SearchJob {
     pub(super) released: Vec<Reservation>,
     /// Applied with `released`, so that no search sees the capacity of a claimed route as free.
     pub(super) claim_updates: Vec<ClaimUpdate>,
-    /// Booked only while the opens are searched, also if they do not fit.
-    pub(super) missing_routes: Vec<Reservation>,
+    /// Booked only while the opens are searched, on the links where they do not fit.
+    pub(super) missing_routes: Vec<MissingRoutes>,
     pub(super) outages: Arc<Outages>,
     /// Whether the ledger's room for planned replacements must be derived from `outages` again.
     pub(super) updates_reserves: bool,
@@ -116,16 +116,13 @@ impl SearchJob {
                 _ => LIST_TIME_LIMIT,
             };
             let missing_routes = if has_opens { &missing_routes[..] } else { &[] };
-            for Reservation { grant, routes } in missing_routes {
-                output
-                    .ledger
-                    .overbook_routes(&grant.spec, routes)
-                    .expect("a search has found these routes");
+            for MissingRoutes { grant, routes, full_directions } in missing_routes {
+                output.ledger.overbook_hops(&grant.spec, routes, full_directions);
             }
             let searched_count =
                 output.search_list(executor, is_parallel, &outages, &tasks, get_time_limit);
-            for Reservation { grant, routes } in missing_routes {
-                output.ledger.release_routes(&grant.spec, routes);
+            for MissingRoutes { grant, routes, full_directions } in missing_routes {
+                output.ledger.release_hops(&grant.spec, routes, full_directions);
             }
             output.skipped_tasks.extend(tasks.drain(searched_count..));
         }

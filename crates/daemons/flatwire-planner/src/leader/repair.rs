@@ -14,7 +14,7 @@ use super::claims::ClaimUpdate;
 use super::presence::{ANSWER_POLL_INTERVAL_NS, PresenceCache, SOLE_HOME_POLL_INTERVAL_NS};
 use super::repair_states::{Failures, RepairKey, RepairState, RepairStates, SearchConditions};
 use super::scan::Scanner;
-use super::search::{RepairFailure, RepairTask, SearchTask};
+use super::search::{MissingRoutes, RepairFailure, RepairTask, SearchTask};
 use super::settling::SettlingFlows;
 use super::trip_priority::TripPriority;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
@@ -40,7 +40,7 @@ pub(super) struct RepairQueue {
     /// The flows whose claim in the speculative ledger may be outdated.
     changed_claims: BTreeSet<FlowId>,
     /// For each flow that lacks protection and has no claim, the routes that it would get on idle links.
-    missing_routes: BTreeMap<RepairKey, Reservation>,
+    missing_routes: BTreeMap<RepairKey, MissingRoutes>,
     pub presence: PresenceCache,
     pub returning: ReturningCircuits,
     trip_priority: TripPriority,
@@ -113,13 +113,13 @@ impl RepairQueue {
     }
 
     /// Like [`Self::defer_flow`]. New flows then leave the capacity for the `missing` routes.
-    pub(crate) fn defer_unclaimed_flow(&mut self, context: &Context, missing: Reservation) {
+    pub(crate) fn defer_unclaimed_flow(&mut self, context: &Context, missing: MissingRoutes) {
         self.defer_flow(context, &missing.grant, RepairFailure::Capacity);
         self.missing_routes.insert(create_repair_key(&missing.grant), missing);
     }
 
     /// Lists the missing routes of the most urgent flows that are still open and unchanged.
-    pub(crate) fn list_missing_routes(&mut self, context: &Context) -> Vec<Reservation> {
+    pub(crate) fn list_missing_routes(&mut self, context: &Context) -> Vec<MissingRoutes> {
         self.missing_routes.retain(|&(_, flow), missing| {
             context.state.get_flow(flow).is_some_and(|record| {
                 record.phase == FlowPhase::Active && record.grant.version == missing.grant.version

@@ -9,7 +9,8 @@ use flatwire_admission::{
     needs_client_homes, needs_repair, reuse_routes,
 };
 use flatwire_model::{
-    Circuit, FlowClass, FlowSpec, FlowState, Grant, Leg, Refusal, Route, assess_flow,
+    Circuit, DirectedLinkId, FlowClass, FlowSpec, FlowState, Grant, Leg, Refusal, Route,
+    assess_flow,
 };
 
 use super::claims::{
@@ -18,7 +19,7 @@ use super::claims::{
 };
 use super::release::find_release;
 use super::route_cache::CachedRoutes;
-use crate::ledger::{Reservation, Standing, has_same_links};
+use crate::ledger::{Standing, has_same_links};
 
 /// An open that awaits its route search.
 #[derive(Clone)]
@@ -81,8 +82,16 @@ pub(super) enum SearchResult {
     Repaired(Arc<Grant>, Repair),
     Unrepaired(Arc<Grant>, RepairFailure),
     /// A flow lacks protection and capacity, and has no claim, as in a ledger of an earlier release.
-    /// It would get these routes on idle links.
-    Unclaimed(Reservation),
+    Unclaimed(MissingRoutes),
+}
+
+/// The routes that a flow would get on idle links.
+#[derive(Clone)]
+pub(super) struct MissingRoutes {
+    pub grant: Arc<Grant>,
+    pub routes: Vec<Route>,
+    /// Where `routes` did not fit. New flows leave them capacity only there.
+    pub full_directions: Vec<DirectedLinkId>,
 }
 
 impl MoveTask {
@@ -226,8 +235,9 @@ impl RepairTask {
             None if missing_routes.is_empty() => {
                 SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity)
             }
-            None => SearchResult::Unclaimed(Reservation {
+            None => SearchResult::Unclaimed(MissingRoutes {
                 grant: grant.clone(),
+                full_directions: ledger.list_full_directions(&grant.spec, &missing_routes),
                 routes: missing_routes,
             }),
         }

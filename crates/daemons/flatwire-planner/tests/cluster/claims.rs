@@ -226,6 +226,48 @@ async fn flows_without_routes_or_claims_get_released_capacity_before_new_flows()
     assert_eq!(count_impaired_flows(&cluster, &[]), 0);
 }
 
+/// The second home of the source is behind a thin line, which fits a second route for few of its flows.
+#[tokio::test(start_paused = true)]
+async fn flows_without_claims_leave_new_flows_the_links_that_are_not_full() {
+    let (second_home, junction) = (RelayId(2), RelayId(4));
+    let (mut network, key) = (create_network(0, 1), SecretKey::generate(KeyKind::Authority));
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    network.links.clear();
+    network.relays.iter_mut().for_each(|relay| relay.ports.clear());
+    for relays in [[1, 3], [3, 5], [1, 6], [6, 5], [2, 4], [4, 5], [1, 0], [1, 7]] {
+        let relays = relays.map(RelayId);
+        let cell_bytes = if relays.contains(&second_home) { 400 } else { 1_400 };
+        let cells_per_slot = if relays.contains(&junction) { 1 } else { 4 };
+        let schedule = Schedule { cell_bytes, period_us: 10_000, cells_per_slot };
+        let link = Link::new(relays, 2 * NS_PER_MS, 1_000_000_000);
+        network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
+    }
+    add_planner(&mut network, INGRESS);
+    let mut cluster = Cluster::start(network, 1).await;
+    let spec = FlowSpec {
+        deadline_ns: 500 * NS_PER_MS,
+        max_message_bytes: 200,
+        burst_messages: 1,
+        message_interval_ns: NS_PER_S / 20,
+        protection: Protection::Full,
+        ..create_telemetry_spec()
+    };
+    let opens = (0..60).map(|index| create_open_with_spec(&index.to_string(), spec.clone()));
+    cluster.run_operations(opens).await.into_iter().for_each(|result| _ = expect_grant(result));
+    let add_home = |network: &mut Network| {
+        network.endpoints[spec.source.to_index()].home_relays.push(second_home);
+    };
+    publish_change(&mut cluster, &key, add_home).await;
+    cluster.advance_time(5_000).await;
+    assert!((40..60).contains(&count_impaired_flows(&cluster, &[])));
+    let source = EndpointId::from_index(junction.to_index());
+    let trip = FlowSpec { source, class: FlowClass::Trip, protection: Protection::None, ..spec };
+    for index in 0..10 {
+        let open = create_open_with_spec(&format!("new{index}"), trip.clone());
+        expect_grant(cluster.run_operation(junction, open).await);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn version_that_takes_claimed_capacity_needs_force() {
     let (mut cluster, key) = start_full_grid(&create_telemetry_spec()).await;

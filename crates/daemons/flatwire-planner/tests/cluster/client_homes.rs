@@ -338,10 +338,9 @@ async fn read_monitored_states(cluster: &mut Cluster, flow: FlowId) -> (FlowStat
 
 #[tokio::test(start_paused = true)]
 async fn leader_reports_a_flow_as_down_while_its_client_reaches_only_a_home_without_a_route() {
-    for side in 0..2 {
-        // In later versions the homes report their clients, and a request for a move is no report.
-        let (mut cluster, key) =
-            start_dual_homed_cluster_of_version(false, ClusterVersion::V3).await;
+    let versions = [ClusterVersion::V3, ClusterVersion::LATEST];
+    for (version, side) in versions.into_iter().flat_map(|version| [(version, 0), (version, 1)]) {
+        let (mut cluster, key) = start_dual_homed_cluster_of_version(false, version).await;
         let flow = open_unprotected_flow(&mut cluster).await;
         let (_, endpoint, homes) = get_client(flow, side);
         let used_home = read_ends(&cluster)[0][side];
@@ -355,9 +354,21 @@ async fn leader_reports_a_flow_as_down_while_its_client_reaches_only_a_home_with
         })
         .await;
         assert_eq!(read_ends(&cluster)[0][side], used_home);
+        // From cluster version 4 on, the homes report their clients, and a request for a move is no report.
+        let send_report = |cluster: &mut Cluster, differences: ClientDifferences| {
+            if version >= ClusterVersion::V4 {
+                let control = &mut cluster.relays.get_mut(&reporter).unwrap().control;
+                control.report_client_differences(differences.into());
+            }
+        };
+        let differences = match side {
+            0 => ClientDifferences::new(Vec::new(), vec![flow]),
+            _ => ClientDifferences::new(vec![endpoint], Vec::new()),
+        };
+        send_report(&mut cluster, differences);
         cluster.run_operation(reporter, Operation::MoveFlow { flow, endpoint, home }).await;
         let states = read_monitored_states(&mut cluster, flow).await;
-        assert_eq!(states, (FlowState::Down, HealthLabel::Down), "side {side}");
+        assert_eq!(states, (FlowState::Down, HealthLabel::Down), "{version:?}, side {side}");
         let list = Operation::List { source: None, after: None };
         let OperationResult::Listed { grants, sole_homes, .. } =
             cluster.run_operation(INGRESS, list).await
@@ -365,6 +376,7 @@ async fn leader_reports_a_flow_as_down_while_its_client_reaches_only_a_home_with
             panic!("the leader lists no flows");
         };
         assert!(!sole_homes.is_route_served(&grants[0], &grants[0].legs[0].routes[0]));
+        send_report(&mut cluster, ClientDifferences::default());
         cluster.advance_time(2_500).await;
         let states = read_monitored_states(&mut cluster, flow).await;
         assert_eq!(states, (FlowState::Protected, HealthLabel::Unprotected));
