@@ -141,7 +141,7 @@ def test_no_gateway_selects_the_datagrams_of_another_but_each_selects_a_device_o
     )
     subscriber = site.join_group(GROUP, PORT)
     for gateway in [west, east]:
-        wait_for_health(gateway, 1)
+        wait_for_health(gateway, 2)
     time.sleep(2)
 
     def publish_datagram(address: str, port: int = 0) -> list[tuple[str, int]]:
