@@ -11,11 +11,9 @@ use aws_lc_rs::{aead, hmac};
 
 const TAG_BYTES: usize = 32;
 const NONCE_BYTES: usize = 16;
-/// A datagram has one tag for each: the keys of two homes, and the one before a change.
+/// A datagram has one tag for each: the keys of two homes, and an earlier one that the partner may still use.
 const MAX_KEY_COUNT: usize = 3;
-/// How long a datagram has a tag of a key that the relays have replaced, for a partner that lacks the new one.
-const KEY_OVERLAP: Duration = Duration::from_secs(60);
-/// How long such a key is accepted, which a revoked client may know. The partner asks for its key every 0.25 s.
+/// How long a replaced key is accepted, which a revoked client may know. The partner asks for its key every 0.25 s.
 const ACCEPTANCE_OVERLAP: Duration = Duration::from_secs(1);
 /// How many of the latest nonces an echo may have.
 const MAX_ECHO_AGE: u64 = 25;
@@ -42,6 +40,8 @@ pub(crate) struct Authenticator {
     accepted_nonce: Option<Nonce>,
     /// The key of the latest accepted datagram, which both gateways have.
     common_key: Option<Key>,
+    /// The same, also when it is no longer accepted. A partner without relays verifies only its tag.
+    partner_key: Option<Key>,
     /// Whether a datagram was accepted since the last one was sealed.
     has_accepted: bool,
 }
@@ -66,15 +66,19 @@ impl Authenticator {
             echo: 0,
             accepted_nonce: None,
             common_key: None,
+            partner_key: None,
             has_accepted: false,
         }
     }
 
     /// Records that a relay provides `key`. No key expires while none does.
     pub(crate) fn add_key(&mut self, now: Instant, key: Key) {
-        self.keys.retain(|(other, time)| *other != key && now - *time < KEY_OVERLAP);
+        self.keys.retain(|(other, _)| *other != key);
+        if self.keys.len() == MAX_KEY_COUNT {
+            let is_oldest_in_use = Some(self.keys[MAX_KEY_COUNT - 1].0) == self.partner_key;
+            self.keys.remove(MAX_KEY_COUNT - 1 - usize::from(is_oldest_in_use));
+        }
         self.keys.insert(0, (key, now));
-        self.keys.truncate(MAX_KEY_COUNT);
         // A revoked client may have raised the accepted nonce above all of the partner's.
         if self.common_key.is_some_and(|common| self.iter_accepted_keys().all(|key| *key != common))
         {
@@ -119,6 +123,7 @@ impl Authenticator {
             return Err(self.accepted_nonce.map_or(OpenError::UnknownAge, |_| OpenError::Invalid));
         }
         (self.accepted_nonce, self.common_key, self.has_accepted) = (Some(nonce), Some(key), true);
+        self.partner_key = Some(key);
         Ok(payload)
     }
 
@@ -225,6 +230,22 @@ mod tests {
         first.add_key(start + Duration::from_secs(1), [2; 32]);
         assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Err(Invalid));
         assert_eq!(first.decrypt_state(&second.encrypt_state(vec![1]).unwrap()), None);
+        assert_eq!(second.open_datagram(&first.seal_datagram(ACTIVE)), Ok(ACTIVE));
+    }
+
+    #[test]
+    fn partner_without_relays_accepts_heartbeats_after_any_number_of_key_changes() {
+        let (mut first, mut second) = create_pair();
+        assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Ok(ACTIVE));
+        let mut now = Instant::now();
+        for key_byte in 2..8 {
+            now += Duration::from_secs(3_600);
+            first.add_key(now, [key_byte; 32]);
+            assert_eq!(second.open_datagram(&first.seal_datagram(ACTIVE)), Ok(ACTIVE));
+            assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Err(Invalid));
+        }
+        second.add_key(now, [7; 32]);
+        assert_eq!(first.open_datagram(&second.seal_datagram(ACTIVE)), Ok(ACTIVE));
         assert_eq!(second.open_datagram(&first.seal_datagram(ACTIVE)), Ok(ACTIVE));
     }
 
