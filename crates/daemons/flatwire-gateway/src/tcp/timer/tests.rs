@@ -1,6 +1,9 @@
 use super::*;
 
 const NEVER: u64 = u64::MAX;
+/// One class for each set of the timer's rules.
+const CLASSES: [FlowClass; 4] =
+    [FlowClass::Trip, FlowClass::Control, FlowClass::Telemetry, FlowClass::Other];
 
 /// A timer in virtual time, whose payloads have 10 bytes and the same lifetime.
 struct Harness {
@@ -89,14 +92,20 @@ fn verdict_depends_on_the_bound_the_retransmission_and_the_answer() {
         (1_000, 200, NEVER, Some((1_000, Verdict::Unresponsive))),
     ] {
         let build_state = |time_ms| build_open_state(time_ms, retransmission_ms, answer_ms);
-        let mut harness = Harness::new(lifetime_ms);
-        assert_eq!(harness.find_verdict(0, build_state), expected);
-        assert_eq!(harness.list_confirmations(), [expected.is_none()]);
+        for class in CLASSES {
+            let mut harness = Harness::with_class(lifetime_ms, class);
+            assert_eq!(harness.find_verdict(0, build_state), expected, "{class:?}");
+            assert_eq!(harness.list_confirmations(), [expected.is_none()], "{class:?}");
+        }
     }
 }
 
 #[test]
 fn retransmission_is_late_unless_the_answer_shows_a_duplicate() {
+    CLASSES.into_iter().for_each(check_retransmission_verdicts);
+}
+
+fn check_retransmission_verdicts(class: FlowClass) {
     // `delays_ms` has the delay of each earlier payload's acknowledgement.
     for (has_selective_acknowledgements, duplicate_count, delays_ms, answer_ms, is_late) in [
         (true, 1, &[][..], 200, false),
@@ -107,7 +116,7 @@ fn retransmission_is_late_unless_the_answer_shows_a_duplicate() {
         (false, 0, &[150], 250, true),
         (false, 0, &[150, 0, 0, 0, 0], 200, true),
     ] {
-        let (mut harness, pure_count) = (Harness::new(100), delays_ms.len() as u32);
+        let (mut harness, pure_count) = (Harness::with_class(100, class), delays_ms.len() as u32);
         for (index, &delay_ms) in (0..).zip(delays_ms) {
             let verdict = harness.find_verdict(200 * u64::from(index), |time_ms| TcpState {
                 pure_count: index + u32::from(time_ms >= delay_ms),
