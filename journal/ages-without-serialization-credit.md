@@ -49,3 +49,6 @@ have been refused for nearly every open flow, and a restore would have rejected 
 So the search always includes the term, and the ledger's test of a stored grant (`check_bound`) never does, which also keeps the replicas of both releases alike. From version 4 on, a network version must leave a flow's
 whole delay within its bound, or no longer than it was. A flow of an earlier release keeps its budgets until it is opened again or repaired, and a circuit until the next `configure`. Until then, a message within
 the new term of its worst-case delay is discarded early, and reported as failed.
+
+That proved too optimistic: with large cells on slow lines the term exceeds a flow's whole slack, and every message failed. So ages keep the credit below cluster version 4, and `finalize` is refused for a flow that
+would miss its bound on idle links ([20.40](bugs/20.40-upgrade-fails-every-trip.md)).

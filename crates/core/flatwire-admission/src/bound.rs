@@ -2,7 +2,7 @@
 
 use flatwire_model::timing::{
     CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, HopTiming, INGRESS_ALLOWANCE_NS, LinkLatency,
-    compute_reverse_cell_ns, compute_status_interval_ns,
+    SEND_JITTER_NS, compute_reverse_cell_ns, compute_status_interval_ns,
 };
 use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Path, Refusal, Route};
 
@@ -143,6 +143,24 @@ pub fn check_changed_bound(
     let delay_ns = compute_delay_ns(next);
     check_delay(delay_ns, next.1.bound_ns)
         .or_else(|_| check_delay(delay_ns, compute_delay_ns(previous)))
+}
+
+/// Checks that every path of `grant` keeps its bound, the reverse cells' serialization included, at least while
+/// its links are idle and its relays punctual. A grant of a release before 0.13.0 that fails can lose every message.
+pub fn check_idle_bound(network: &Network, grant: &Grant) -> Result<(), Refusal> {
+    let paths =
+        grant.iter_routes().flat_map(|route| route.paths.iter().map(move |path| (route, path)));
+    let delays_ns = paths.map(|(route, path)| {
+        let (mut uncertainty_ns, mut unused_ns) = (0, 0);
+        for hop in &path.hops {
+            let period_ns = network.get_schedule(hop.direction).period_ns();
+            uncertainty_ns += compute_hop_uncertainty_ns(network, hop.direction);
+            unused_ns += SEND_JITTER_NS + hop.budget.to_ns().saturating_sub(period_ns);
+        }
+        PathDelay::with_uncertainty(network, &grant.spec, route, path, uncertainty_ns).total_ns
+            - unused_ns
+    });
+    check_delay(delays_ns.fold(0, u64::max), grant.bound_ns)
 }
 
 fn check_delay(delay_ns: u64, bound_ns: u64) -> Result<(), Refusal> {

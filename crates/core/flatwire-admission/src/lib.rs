@@ -38,7 +38,8 @@ pub mod version_1;
 pub mod version_2;
 
 pub use bound::{
-    PathDelay, check_bound, check_changed_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns,
+    PathDelay, check_bound, check_changed_bound, check_idle_bound, compute_delay_limit_ns,
+    compute_hop_uncertainty_ns,
 };
 pub use circuits::{
     find_fallback_repair, find_planned_repair, find_standing_legs, keeps_homes_in_service,

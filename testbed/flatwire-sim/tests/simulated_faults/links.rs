@@ -93,13 +93,13 @@ fn no_trip_in_a_million_is_missed_at_1_percent_loss() {
 }
 
 /// Sends a 96-byte trip each way every 20 ms over 8 hops that are like `line`, with the worst timing.
-fn send_trips_over_eight_hops(line: &Link) {
+fn send_trips_over_eight_hops(line: &Link, deadline_ms: u64) {
     for relay_input in [RelayInputMode::Immediate, RelayInputMode::Tick, RelayInputMode::Proxy] {
-        send_trips_with_input(line, relay_input);
+        send_trips_with_input(line, deadline_ms, relay_input);
     }
 }
 
-fn send_trips_with_input(line: &Link, relay_input: RelayInputMode) {
+fn send_trips_with_input(line: &Link, deadline_ms: u64, relay_input: RelayInputMode) {
     let mut grid = Grid::create_line(9, Schedule::default(), 4.0);
     grid.options.host_timing = HostTiming::Limit;
     grid.options.relay_input = relay_input;
@@ -109,8 +109,10 @@ fn send_trips_with_input(line: &Link, relay_input: RelayInputMode) {
             *link = Link { relays: link.relays, shared_risk_groups, ..line.clone() };
         }
     }
-    grid.add_flow("a", "i", 20).spec.max_message_bytes = 96;
-    grid.add_flow("i", "a", 20).spec.max_message_bytes = 96;
+    for (source, destination) in [("a", "i"), ("i", "a")] {
+        let spec = &mut grid.add_flow(source, destination, 20).spec;
+        (spec.max_message_bytes, spec.deadline_ns) = (96, deadline_ms * MS);
+    }
     grid.scenario.messages.iter_mut().for_each(|message| message.size_bytes = 96);
     let result = grid.run_checked();
     assert_no_missed_trip(&result);
@@ -120,17 +122,24 @@ fn send_trips_with_input(line: &Link, relay_input: RelayInputMode) {
 }
 
 #[test]
+fn trips_cross_eight_e1_lines_in_45_ms() {
+    let schedule = Schedule { cell_bytes: 192, period_us: 1_250, cells_per_slot: 1 };
+    let line = Link::new([RelayId(0); 2], MS / 2, 2_048_000);
+    send_trips_over_eight_hops(&Link { schedules: [schedule; 2], ..line }, 45);
+}
+
+#[test]
 fn trips_cross_eight_lines_of_3_mbps_in_40_ms() {
     let schedule = Schedule { cell_bytes: 192, period_us: 1_000, cells_per_slot: 1 };
     let line = Link::new([RelayId(0); 2], MS / 2, 3_000_000);
-    send_trips_over_eight_hops(&Link { schedules: [schedule; 2], ..line });
+    send_trips_over_eight_hops(&Link { schedules: [schedule; 2], ..line }, 40);
 }
 
 #[test]
 fn trips_cross_eight_jittery_lines_in_40_ms() {
     let line = Link::new([RelayId(0); 2], 2 * MS, 100_000_000);
     let floor_latency_ns = Some(MS / 2);
-    send_trips_over_eight_hops(&Link { min_latency_ns: 3 * MS / 10, floor_latency_ns, ..line });
+    send_trips_over_eight_hops(&Link { min_latency_ns: 3 * MS / 10, floor_latency_ns, ..line }, 40);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Protected trips over eight hops of slow or jittery lines. `--nocapture` prints the least deadlines.
 
-use flatwire_admission::{Outages, check_bound, check_changed_bound, find_placement};
+use flatwire_admission::{
+    Outages, check_bound, check_changed_bound, check_idle_bound, find_placement,
+};
 use flatwire_model::*;
 
 use crate::support::*;
@@ -136,4 +138,21 @@ fn grant_without_room_for_the_reverse_cells_stays_valid_but_may_not_get_slower()
     }
     assert_eq!(check_bound(&next, &grant), Ok(()));
     assert!(check_changed_bound((&network, &grant), (&next, &grant)).is_err());
+}
+
+#[test]
+fn grant_without_room_for_the_reverse_cells_keeps_its_idle_bound_unless_those_are_large() {
+    let mut network = create_ladder(&create_line(2_048_000, 500, 1_250, 192));
+    let mut grant = admit_flow(&mut create_ledger(&network), &create_trip(45)).unwrap();
+    grant.bound_ns = 37 * NS_PER_MS;
+    assert_eq!(
+        (check_bound(&network, &grant), check_idle_bound(&network, &grant)),
+        (Ok(()), Ok(()))
+    );
+    for hop in grant.iter_routes().flat_map(Route::iter_hops) {
+        let schedule = Schedule { cell_bytes: 500, period_us: 2_500, cells_per_slot: 1 };
+        network.set_schedule(hop.direction.to_reverse(), schedule);
+    }
+    assert_eq!(check_bound(&network, &grant), Ok(()));
+    assert!(check_idle_bound(&network, &grant).is_err());
 }

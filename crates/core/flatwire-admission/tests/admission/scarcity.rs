@@ -129,6 +129,9 @@ fn trips_cross_eight_lines_of_3_mbps_and_get_advice_for_slower_ones() {
         |rate_bps| create_ladder(&Link::new([RelayId(0); 2], 500 * NS_PER_US, rate_bps));
     let forecast = create_ladder_trips(1);
     assert_eq!(count_admitted(&plan_flows(&create_network(3_000_000), &forecast)), 2);
+    let mut e1_forecast = forecast.clone();
+    e1_forecast.iter_mut().for_each(|flow| flow.spec.deadline_ns = 48 * NS_PER_MS);
+    assert_eq!(count_admitted(&plan_flows(&create_network(2_048_000), &e1_forecast)), 2);
     let slower = create_network(1_000_000);
     assert_eq!(count_admitted(&plan_flows(&slower, &forecast)), 0);
     check_advice(&slower, &forecast);

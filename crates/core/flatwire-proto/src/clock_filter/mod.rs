@@ -57,6 +57,8 @@ pub(crate) struct DeclaredDelay {
     pub outbound_cell_ns: u64,
     /// The longest time between two reports of the neighbor.
     pub report_interval_ns: u64,
+    /// Whether an outbound cell counts as serialized, as far as the round trip has room for that.
+    pub credits_serialization: bool,
 }
 
 impl DeclaredDelay {
@@ -358,18 +360,23 @@ impl ClockFilter {
         report.offset_ns + self.correction.get_total_ns() + drift_ns
     }
 
-    /// Returns a lower bound of an outbound cell's delay. It includes no serialization: a policed line
-    /// has none, and a round trip does not tell serialization from a slow inbound direction.
+    /// Returns a lower bound of an outbound cell's delay. From cluster version 4 on it includes no serialization:
+    /// a policed line has none, and a round trip does not tell serialization from a slow inbound direction.
     fn compute_least_outbound_ns(&self) -> i64 {
         if !self.is_settled() {
             return 0;
         }
-        let DeclaredDelay { latency, inbound_cell_ns, .. } = self.declared;
+        let DeclaredDelay { latency, inbound_cell_ns, outbound_cell_ns, .. } = self.declared;
         let least_ns = latency.least_ns as i64;
         // A round trip below twice the least latency disproves it, perhaps for this direction alone.
         // That round trip still contains the inbound cell's serialization.
         let deficit_ns = (2 * least_ns).saturating_sub(self.least_round_trip_ns).max(0);
-        (least_ns - deficit_ns - deficit_ns.min(inbound_cell_ns as i64)).max(0)
+        let latency_ns = (least_ns - deficit_ns - deficit_ns.min(inbound_cell_ns as i64)).max(0);
+        if !self.declared.credits_serialization {
+            return latency_ns;
+        }
+        let measured_ns = self.least_round_trip_ns - (latency.floor_ns + inbound_cell_ns) as i64;
+        measured_ns.clamp(latency_ns, least_ns + outbound_cell_ns as i64)
     }
 
     /// Lets the limit follow an offset that slewed by `rise_ns` during an outage of `gap_ns`. After

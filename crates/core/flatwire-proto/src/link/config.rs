@@ -2,7 +2,7 @@
 
 use flatwire_model::time_grid::compute_slot_phase_ns;
 use flatwire_model::timing::LinkLatency;
-use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Schedule};
+use flatwire_model::{AdminState, ClusterVersion, DirectedLinkId, NS_PER_S, Network, Schedule};
 
 use crate::slot_offsets::LinkSlots;
 
@@ -18,6 +18,8 @@ pub(crate) struct LinkConfig {
     pub offset_ns: u64,
     /// Whether this end starts the handshakes.
     pub is_initiator: bool,
+    /// Whether ages omit a reverse cell's serialization. The grants of releases before 0.13.0 have no room for it.
+    pub credits_serialization: bool,
 }
 
 impl LinkConfig {
@@ -33,6 +35,7 @@ impl LinkConfig {
             phase_ns: compute_slot_phase_ns(network.get_sender(direction)),
             offset_ns: 0,
             is_initiator: direction.to_side() == 0,
+            credits_serialization: network.cluster_version < ClusterVersion::V4,
         })
     }
 

@@ -24,6 +24,8 @@ const REQUEST_REPEAT_COUNT: u8 = 3;
 const MAX_PENDING_REQUESTS: usize = 32;
 /// For this long after an overtaken cell, a missing cell is requested only once it counts as lost.
 const REORDERING_TIMEOUT_NS: u64 = 10 * NS_PER_S;
+/// For this long after a lost cell, no cell waits for an earlier one, unless the link reorders cells.
+const LOSS_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
 /// A record of a backlog counts as this much later than its remaining budgets, which exceeds what the
 /// allowances of its remaining hops can make up.
@@ -51,6 +53,10 @@ pub(crate) struct Peer {
     requested_end_index: u64,
     /// Until this time, the link counts as one that reorders cells.
     reordering_end_ns: u64,
+    /// The latest cells that count as lost.
+    lost_cells: Range<u64>,
+    /// Until this time, the link counts as one that loses cells.
+    loss_end_ns: u64,
     pub last_arrival_ns: u64,
     /// The neighbor's next cell is overdue.
     pub is_inbound_interrupted: bool,
@@ -91,6 +97,8 @@ impl Peer {
             end_cell_index: next_cell_index,
             requested_end_index: 0,
             reordering_end_ns: 0,
+            lost_cells: 0..0,
+            loss_end_ns: 0,
             last_arrival_ns: 0,
             is_inbound_interrupted: false,
             is_outbound_interrupted: false,
@@ -129,6 +137,7 @@ impl Peer {
             inbound_slot_ns,
             outbound_cell_ns,
             report_interval_ns: compute_status_interval_ns(schedule),
+            credits_serialization: config.credits_serialization,
         });
     }
 
@@ -165,6 +174,25 @@ impl Peer {
         }
         self.end_cell_index = cell_index + 1;
         Arrival::Latest
+    }
+
+    /// Notes that `cells` count as lost, and requests them.
+    pub(super) fn record_loss(&mut self, cells: Range<u64>) {
+        self.request_cells(cells.clone());
+        (self.lost_cells, self.loss_end_ns) = (cells, self.last_arrival_ns + LOSS_TIMEOUT_NS);
+    }
+
+    /// Notes a cell that is dropped as a replay. If it has counted as lost, it was only overtaken.
+    pub(super) fn record_replay(&mut self, cell_index: u64) {
+        if self.lost_cells.contains(&cell_index) {
+            self.loss_end_ns = 0;
+        }
+    }
+
+    /// Returns whether a missing cell may still arrive. On a link that loses cells and keeps their order, a
+    /// wait would only delay the retransmissions of earlier losses, and the requests of the other direction.
+    pub(super) fn expects_missing_cells(&self) -> bool {
+        self.last_arrival_ns >= self.loss_end_ns || self.last_arrival_ns < self.reordering_end_ns
     }
 
     /// Moves `next_cell_index` past the indices that a change of the schedule has left unused, and returns it.

@@ -73,6 +73,7 @@ impl Link {
                     || self.reorder_buffer.contains_cell(cell_index)
                 {
                     self.statistics.replayed_cells += 1;
+                    self.peer.as_mut()?.record_replay(cell_index);
                     return None;
                 }
                 let Ok((slot_time_ns, deadline_ns)) =
@@ -106,8 +107,10 @@ impl Link {
         buffer: &'a mut PlaintextBuffer,
         events: &mut EventQueue,
     ) -> Option<(u64, &'a [u8])> {
-        let next_cell_index = self.peer.as_mut()?.advance_to_used_cell();
-        let (header, segments) = self.reorder_buffer.pop_cell(next_cell_index, now_ns)?;
+        let peer = self.peer.as_mut()?;
+        let time_ns = if peer.expects_missing_cells() { now_ns } else { u64::MAX };
+        let (header, segments) =
+            self.reorder_buffer.pop_cell(peer.advance_to_used_cell(), time_ns)?;
         let buffer = &mut buffer[..segments.len()];
         buffer.copy_from_slice(segments);
         self.advance_sequence(header, events);
@@ -119,7 +122,7 @@ impl Link {
         let peer = self.peer.as_mut().expect("read_header creates the peer");
         let lost_count = header.cell_index.saturating_sub(peer.next_cell_index);
         if lost_count > 0 {
-            peer.request_cells(peer.next_cell_index..header.cell_index);
+            peer.record_loss(peer.next_cell_index..header.cell_index);
             self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
             self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
         }

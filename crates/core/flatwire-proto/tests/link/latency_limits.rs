@@ -1,7 +1,7 @@
 //! The least, floor and limit latencies: what they add to ages, and when a link leaves service.
 
 use flatwire_model::timing::{LinkLatency, compute_reverse_cell_ns};
-use flatwire_model::{DirectedLinkId, NS_PER_US, Network, Schedule};
+use flatwire_model::{ClusterVersion, DirectedLinkId, NS_PER_US, Network, Schedule};
 use flatwire_proto::LinkState;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -71,14 +71,29 @@ fn an_age_is_overstated_by_the_reverse_latency_less_the_least() {
 #[test]
 fn serialization_adds_one_reverse_cell_to_the_age_uncertainty() {
     // A cell takes 1 ms at this capacity, unless the line is policed and has a faster port.
-    for rate_bps in [None, Some(1_000_000_000)] {
+    for (rate_bps, unused_ns) in [(None, 0), (Some(1_000_000_000), MS)] {
         let schedule = Schedule { period_us: 2_000, ..Schedule::default() };
         let mut harness = Harness::new(create_line(2, schedule, 4_624_000));
         harness.get_channel(0, 1).rate_bps = rate_bps;
         harness.get_channel(1, 0).rate_bps = rate_bps;
         harness.run_for(200 * MS);
         let excess_ns = measure_age_excess_ns(&mut harness);
-        assert!(excess_ns <= compute_uncertainty_ns(&harness.network), "{excess_ns}");
+        assert!(excess_ns + unused_ns <= compute_uncertainty_ns(&harness.network), "{excess_ns}");
+    }
+}
+
+#[test]
+fn serialization_adds_nothing_to_the_age_uncertainty_below_cluster_version_4() {
+    // A cell takes 5.7 ms at this capacity, unless the line is policed and has a faster port.
+    for rate_bps in [None, Some(1_000_000_000)] {
+        let schedule = Schedule { cell_bytes: 1_400, period_us: 7_000, cells_per_slot: 1 };
+        let mut network = create_line(2, schedule, 2_048_000);
+        network.cluster_version = ClusterVersion::V3;
+        let uncertainty_ns = LinkLatency::new(&network.links[0]).compute_age_error_ns() + 50 * US;
+        let mut harness = Harness::new(network);
+        (0..2).for_each(|sender| harness.get_channel(sender, 1 - sender).rate_bps = rate_bps);
+        harness.run_for(1_000 * MS);
+        assert!(measure_age_excess_ns(&mut harness) <= uncertainty_ns, "{rate_bps:?}");
     }
 }
 

@@ -98,3 +98,33 @@ fn rekeys_and_schedule_changes_lose_no_reordered_cell() {
         assert_eq!((statistics.lost_cells, statistics.state), (0, LinkState::InService));
     }
 }
+
+#[test]
+fn further_losses_on_an_ordered_line_delay_no_retransmission() {
+    let mut network = create_line(2, Schedule::default(), 1_000_000_000);
+    network.links[0].latency_ns = 20 * MS;
+    network.links[0].min_latency_ns = 0;
+    let mut harness = Harness::new(network);
+    for sender in 0..2 {
+        let channel = harness.get_channel(sender, 1 - sender);
+        (channel.extra_latency_ns, channel.loss_rate) = (-19 * MS as i64, 0.02);
+    }
+    harness.run_for(2_000 * MS);
+    harness.send_stream(&[0, 1], 0..2_000, MS);
+    harness.assert_delivered(1, 2_000, 15 * MS);
+}
+
+#[test]
+fn line_that_starts_to_reorder_after_a_loss_loses_few_cells() {
+    let mut harness = connect_reordering_line(SCHEDULE, 0);
+    harness.get_channel(0, 1).loss_rate = 0.02;
+    harness.run_for(500 * MS);
+    let channel = harness.get_channel(0, 1);
+    (channel.loss_rate, channel.reordering_ns) = (0.0, 4 * MS);
+    harness.run_for(50 * MS);
+    let lost_count = harness.get_statistics(1, 0).lost_cells;
+    let bound_ns = harness.send_stream(&[0, 1], 0..500, MS);
+    harness.assert_delivered(1, 500, bound_ns);
+    assert_eq!(harness.get_statistics(1, 0).lost_cells, lost_count);
+    assert!(harness.nodes[1].state_changes.is_empty());
+}

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, Outages, Purpose, check_bound, check_changed_bound, version_1, version_2,
+    Ledger, Outages, Purpose, check_bound, check_changed_bound, check_idle_bound, version_1,
+    version_2,
 };
 use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
@@ -307,6 +308,9 @@ impl LedgerState {
             true => check_changed_bound((self.get_network(), grant), (next, grant)).is_ok(),
             false => check_bound(next, grant).is_ok(),
         };
+        // Ages include the reverse cells' serialization from cluster version 4 on.
+        let raises_ages = self.get_network().cluster_version < ClusterVersion::V4
+            && next.cluster_version >= ClusterVersion::V4;
         let exceeds_bound = |entry: &CircuitEntry| {
             check_bound(next, &entry.to_circuit().into_grant(entry.flow)).is_err()
         };
@@ -345,6 +349,15 @@ impl LedgerState {
             {
                 return create_error(
                     "would lose a route; drain the relay or link first, or use --force",
+                );
+            } else if raises_ages
+                && !is_forced
+                && !self.has_outdated_routes(grant)
+                && check_idle_bound(next, grant).is_err()
+            {
+                return create_error(
+                    "would miss its bound at cluster version 4, where ages include each hop's reverse cell; \
+                     publish smaller cells or a longer deadline, or close the flow, or use --force",
                 );
             }
         }

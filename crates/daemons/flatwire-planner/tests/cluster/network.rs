@@ -9,7 +9,7 @@ use flatwire_model::{
 };
 
 use crate::harness::Cluster;
-use crate::restores::{create_backup, restore_backup};
+use crate::restores::{create_backup, publish_change, restore_backup};
 use crate::workload::*;
 
 pub(crate) async fn start_signed_cluster() -> (Cluster, SecretKey) {
@@ -345,4 +345,33 @@ async fn version_whose_reverse_cells_break_a_bound_is_refused_from_cluster_versi
         let refusal = OperatorReply::Refused("flow e1/a would exceed its bound".into());
         assert_eq!(reply, if is_refused { refusal } else { OperatorReply::Done });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_version_4_needs_force_if_reverse_cells_break_a_bound_on_idle_links() {
+    let key = SecretKey::generate(KeyKind::Authority);
+    let mut network = create_network(3, 1);
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    network.cluster_version = ClusterVersion::V3;
+    for link in &mut network.links {
+        (link.capacity_bps, link.mtu) = (6_000_000, Some(9_000));
+    }
+    let mut cluster = Cluster::start(network, 1).await;
+    let spec = FlowSpec { deadline_ns: 30 * NS_PER_MS, ..create_spec(FlowClass::Trip) };
+    expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
+    let grant = cluster.read_leader_records()[0].grant.clone();
+    publish_change(&mut cluster, &key, |network| {
+        let schedule = Schedule { cell_bytes: 8_972, period_us: 20_000, cells_per_slot: 1 };
+        let hops = grant.iter_routes().flat_map(|route| route.iter_hops());
+        hops.for_each(|hop| network.set_schedule(hop.direction.to_reverse(), schedule));
+    })
+    .await;
+    let next =
+        create_next_version(&cluster, &key, |network| network.cluster_version = ClusterVersion::V4);
+    let reply = call_leader(&mut cluster, create_stage(&next, false)).await;
+    assert!(
+        matches!(&reply, OperatorReply::Refused(cause) if cause.contains("e1/a would miss its bound")),
+        "{reply:?}"
+    );
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, true)).await, OperatorReply::Done);
 }
