@@ -199,10 +199,16 @@ def test_collector_without_connect_gets_the_datagrams_of_two_senders(
     wait_until(lambda: all(gateway.read_metric("healthy") for gateway in gateways))
     collector, *senders = (open_device()[0] for _ in range(3))
     collector.sendto(b"hello", east)
-    wait_until(lambda: gateways[0].read_metric('messages_total.*"sent"'))
+    # A host stall can take the flow down, which fails a datagram before it reaches the far gateway.
+    wait_until(
+        lambda: (
+            gateways[0].read_metric('messages_total.*"sent"')
+            or gateways[0].count_alarms("message")
+        )
+    )
     for index in range(20):
-        senders[index % 2].sendto(b"event %d" % index, west)
-        assert collector.recv(16) == b"event %d" % index
+        exchange_datagram(senders[index % 2], west, collector, b"event %d" % index)
+    assert gateways[0].count_alarms("device_error") == 0, "a sender was refused"
 
 
 def start_clients(
@@ -301,12 +307,15 @@ def test_device_that_replies_to_a_fixed_port_serves_one_client_at_a_time(
 
     wait_until(has_surplus_alarm)
     device.gateway.read_alarm("message_failed", "followed a reply")
+    wait_until(lambda: b"part" in collect_datagrams(device.second, 0.1))
     exchange_datagram(device.socket, device.listen, device.second, b"last part")
     assert b"other poll" not in collect_datagrams(device.socket, 0.1)
     assert not collect_datagrams(device.first, 0.1)
     if endpoints[0] == endpoints[1]:
         exchange_datagram(device.socket, device.listen, device.first, b"event")
         exchange_datagram(device.first, device.first_address, device.socket, b"poll 2")
+        exchange_datagram(device.socket, device.listen, device.first, b"reply 2")
+        assert b"reply 2" not in collect_datagrams(device.second, 0.1)
 
 
 @pytest.mark.parametrize("endpoints", [["west", "west"], ["west", "west2"]])
