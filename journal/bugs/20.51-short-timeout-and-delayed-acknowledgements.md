@@ -26,3 +26,4 @@ With BBR the timeout also doubles, because `TCP_THIN_LINEAR_TIMEOUTS` needs a fi
 | Use the default timeout for a service's later connections | Not built. One overloaded line would end the timely retransmissions until a restart |
 
 No case confirms a late command. A deadline above the device's delay avoids both.
+The fix of 11.9 stays, because that bug was worse: any device could execute a command after its bound, with a confirmation and no alarm.
