@@ -128,7 +128,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
-| [changed-checks.md](changed-checks.md) | A verdict on each test that changed since 0.8.0 |
+| [changed-checks.md](changed-checks.md) | A verdict on each test that changed from 0.8.0 to 0.12.0 |
+| [changed-checks-0.13.0.md](changed-checks-0.13.0.md) | The same for 0.13.0 |
 | [final-check.md](final-check.md) | The last runs of release 0.12.0, and its comparison with 0.8.0 |
 | [crate-layout.md](crate-layout.md) | A daemon executable without test equipment, and the layers of the crates |
 | [simulator.md](simulator.md) | The deterministic simulator, and what it found |
