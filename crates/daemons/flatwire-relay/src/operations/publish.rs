@@ -121,8 +121,8 @@ async fn submit_network(
     }
     check_planner_keys(driver, network).await?;
     check_operator_access(driver, network, is_forced).await?;
-    check_planner_releases(driver).await?;
     check_cluster_version(driver, network, is_forced).await?;
+    check_planner_releases(driver).await?;
     upload_to_leader(driver, request).await.map(drop)
 }
 
