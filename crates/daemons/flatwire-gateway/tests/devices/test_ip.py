@@ -20,6 +20,7 @@ from test_services import FORECAST
 from testbed import FLATWIRE, Cluster, Gateway, format_table, wait_until
 
 RECORD_BYTES = 1_000_000
+UDP_SEGMENT = 103
 
 
 class Sites:
@@ -261,9 +262,10 @@ def test_flood_leaves_trips_sparse_connections_and_control_traffic_working(
     east.device.open_socket(east.device_ip, 9)
 
     def send_flood() -> None:
+        # With a system call for each datagram, a busy host stays below the padding's rate.
+        flooder.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 1_472)
         while not is_done.wait(0.002):
-            for _ in range(20):
-                flooder.sendto(bytes(1_472), (east.device_ip, 9))
+            flooder.sendto(bytes(20 * 1_472), (east.device_ip, 9))
 
     def count_dropped_packets() -> int:
         return count_padding_packets(west_gateway, "sent") - count_padding_packets(
