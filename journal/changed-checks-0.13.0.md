@@ -95,6 +95,25 @@ A model tester compared each with its form in release 0.12.0.
 | `cluster_version.rs`, `stored_format.rs`, `handshake_suites.rs`, the console's metric, `tests/promises` | The next version numbers, and further cases | As strict |
 | `.ci/suites/upgrades.sh` | Upgrades from 0.12.0 instead of 0.11.0 | Right for adjacent releases. No suite runs the programs of 0.11.0 any longer; its stored data is still tested |
 
-## Not reviewed
+## Two tests that failed in CI
 
-`test_no_gateway_selects_the_datagrams_of_another_but_each_selects_a_device_on_their_port` waited for a health of 1, which lasts only until the second flow is protected. It waits for 2.
+These verdicts come from reading.
+
+| Check | Change | Verdict |
+|---|---|---|
+| Gateway `test_no_gateway_selects_...` | Waits for a health of 2, not 1 | The old value was transient, and passed with one flow unhealthy. Stricter |
+| Gateway `test_flood_leaves_trips_...` | Sends each batch of 20 datagrams in one system call | The old generator was too slow to cause the drops that the test waits for, also with release 0.12.0. As strict, and burstier |
+
+The flood's rates, in datagrams a second, from one run each. Those of the two failures in CI were not recorded.
+
+| Generator | Release | Cores | Offered | Received |
+|---|---|---|---|---|
+| Old | 0.13.0 | 16 | 6,900 | 6,300 |
+| Old | 0.13.0 | 8 | 1,950 | Nearly all |
+| Old | 0.12.0 | 8 | 3,600 | Nearly all |
+| New | 0.13.0 | 8 | 4,700 | 3,600 |
+
+**Open.** The old generator shared its cores with the cluster, and was slower beside 0.13.0. That may be noise, or more CPU time for each routed packet, which the new test would not show.
+The drops on 8 cores may come from the bursts or the busy cores, and not from the padding's rate.
+
+The plan `rolling-upgrade` failed once, with pauses of admission of up to 1.1 s, at a load average over 100. It passed unchanged on the idle host.
