@@ -6,13 +6,13 @@ use flatwire_model::{
     Link, MIN_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, PortIndex, RelayId, Schedule, SiteId,
 };
 
-use crate::key_exchange::KeyAction;
+use crate::key_exchange::{KeyAction, KeyExchangeEvent, KeyRequest};
 use crate::session::{KeyRole, Session, SessionTable};
 use crate::wire::cell::CellWriter;
 use crate::wire::link_message::{LinkMessage, Status};
 use crate::wire::record::{Record, RecordBytes};
 use crate::wire::timeline::Timeline;
-use crate::{Forwarder, ForwarderCommand, KeyExchangeCommand};
+use crate::{Forwarder, ForwarderCommand, ForwarderEvent, KeyExchangeCommand};
 
 const CELL_BYTES: usize = MIN_CELL_BYTES as usize;
 const PORTS: [PortIndex; 2] = [PortIndex(0), PortIndex(1)];
@@ -45,6 +45,7 @@ pub fn fuzz_cells(mut input: &[u8]) {
     PORTS.into_iter().for_each(|port| relay.handle_cell(now_ns, port, &first_cell));
 
     let (mut cell_index, mut cells) = (0_u64, Vec::new());
+    let mut restarted_ports = Vec::new();
     while let Some(&[selector, length]) = input.split_off(..2) {
         let plaintext = input.split_off(..input.len().min(length.into())).unwrap_or_default();
         let selector = usize::from(selector);
@@ -60,7 +61,11 @@ pub fn fuzz_cells(mut input: &[u8]) {
         while let Some(slot) = relay.poll_slot().filter(|slot| slot.prepare_ns <= now_ns) {
             if relay.fill_slot(now_ns, slot.port, &mut cells).is_some() {
                 assert_eq!(cells.len(), CELL_BYTES);
-                observer.handle_cell(now_ns, slot.port, &cells);
+                restarted_ports.extend(take_restarted_ports(&mut relay));
+                restarted_ports.extend(take_restarted_ports(&mut observer));
+                if !restarted_ports.contains(&slot.port) {
+                    observer.handle_cell(now_ns, slot.port, &cells);
+                }
             }
         }
         while relay.advance_rerouting(now_ns) {}
@@ -68,6 +73,18 @@ pub fn fuzz_cells(mut input: &[u8]) {
     for statistics in PORTS.into_iter().filter_map(|port| observer.get_statistics(port)) {
         assert_eq!((statistics.malformed_cells, statistics.rejected_cells), (0, 0));
     }
+}
+
+/// Returns the ports whose keys `forwarder` has dropped because of an acknowledgement of a cell that it has
+/// not sent. The input can cause that at the relay, and at the observer through the cell indices that the relay acknowledges.
+fn take_restarted_ports(forwarder: &mut Forwarder) -> impl Iterator<Item = PortIndex> {
+    std::iter::from_fn(|| forwarder.poll_event()).filter_map(|event| match event {
+        ForwarderEvent::KeyExchange(KeyExchangeEvent {
+            port,
+            request: KeyRequest::ReplaceBootId,
+        }) => Some(port),
+        _ => None,
+    })
 }
 
 fn create_session() -> Box<Session> {
@@ -147,6 +164,12 @@ mod tests {
         });
         assert_eq!(first[..8], second[..8], "the cell indices differ");
         assert!(first[8..].chunks(8).zip(second[8..].chunks(8)).all(|(a, b)| a != b));
+    }
+
+    #[test]
+    fn acknowledgement_past_the_observers_cell_index_does_not_panic() {
+        let selectors = [&[0x27, 0xf8, 0x27, 0xf8, 2][..], &[0xf8; 8], &[2], &[0xf8; 10]].concat();
+        fuzz_cells(&Vec::from_iter(selectors.into_iter().flat_map(|selector| [selector, 0])));
     }
 
     #[test]
