@@ -15,6 +15,8 @@ use crate::wire::timeline::Timeline;
 use crate::{Forwarder, ForwarderCommand, ForwarderEvent, KeyExchangeCommand};
 
 const CELL_BYTES: usize = MIN_CELL_BYTES as usize;
+/// Puts the observer's cell indices above those that the relay acknowledges, so that it detects no rollback.
+const OBSERVER_OFFSET_NS: u64 = 1_000_000_000 * NS_PER_S;
 const PORTS: [PortIndex; 2] = [PortIndex(0), PortIndex(1)];
 
 /// Checks that whatever the record, link message and timeline decoders accept encodes to the same
@@ -38,17 +40,18 @@ pub fn fuzz_codecs(input: &[u8]) {
 /// Checks that the relay keeps its schedule, and that it sends only well-formed cells.
 pub fn fuzz_cells(mut input: &[u8]) {
     let mut now_ns = 1_000 * NS_PER_S;
-    let [mut relay, mut observer] = [(); 2].map(|()| create_forwarder(now_ns));
+    let [mut relay, mut observer] = [now_ns, now_ns + OBSERVER_OFFSET_NS].map(create_forwarder);
     let mut sessions = SessionTable::new();
     sessions.replace_session(KeyRole::Current, Some(create_session()));
     let first_cell = create_first_cell(&sessions);
     PORTS.into_iter().for_each(|port| relay.handle_cell(now_ns, port, &first_cell));
 
     let (mut cell_index, mut cells) = (0_u64, Vec::new());
-    let mut restarted_ports = Vec::new();
+    let mut has_plaintext = [false; 2];
     while let Some(&[selector, length]) = input.split_off(..2) {
         let plaintext = input.split_off(..input.len().min(length.into())).unwrap_or_default();
         let selector = usize::from(selector);
+        has_plaintext[selector & 1] |= !plaintext.is_empty();
         let index_step = [1, 1, 1, 2, 70_000, 1 << 59, 0, u64::MAX][selector >> 1 & 7];
         cell_index = cell_index.wrapping_add(index_step);
         now_ns += [0, 1, 5, 5_000][selector >> 4 & 3] * NS_PER_MS;
@@ -61,22 +64,22 @@ pub fn fuzz_cells(mut input: &[u8]) {
         while let Some(slot) = relay.poll_slot().filter(|slot| slot.prepare_ns <= now_ns) {
             if relay.fill_slot(now_ns, slot.port, &mut cells).is_some() {
                 assert_eq!(cells.len(), CELL_BYTES);
-                restarted_ports.extend(take_restarted_ports(&mut relay));
-                restarted_ports.extend(take_restarted_ports(&mut observer));
-                if !restarted_ports.contains(&slot.port) {
-                    observer.handle_cell(now_ns, slot.port, &cells);
-                }
+                observer.handle_cell(now_ns + OBSERVER_OFFSET_NS, slot.port, &cells);
             }
         }
         while relay.advance_rerouting(now_ns) {}
     }
-    for statistics in PORTS.into_iter().filter_map(|port| observer.get_statistics(port)) {
-        assert_eq!((statistics.malformed_cells, statistics.rejected_cells), (0, 0));
+    let restarted_ports = Vec::from_iter(take_restarted_ports(&mut relay));
+    for (port, has_plaintext) in PORTS.into_iter().zip(has_plaintext) {
+        let statistics = observer.get_statistics(port).expect("each port has a link");
+        assert_eq!(statistics.malformed_cells, 0);
+        // Only a status in the plaintext can acknowledge a cell that the relay has not sent.
+        let is_restarted = restarted_ports.contains(&port);
+        assert!(if is_restarted { has_plaintext } else { statistics.rejected_cells == 0 });
     }
 }
 
-/// Returns the ports whose keys `forwarder` has dropped because of an acknowledgement of a cell that it has
-/// not sent. The input can cause that at the relay, and at the observer through the cell indices that the relay acknowledges.
+/// Returns the ports whose keys `forwarder` has dropped because it detected a rollback.
 fn take_restarted_ports(forwarder: &mut Forwarder) -> impl Iterator<Item = PortIndex> {
     std::iter::from_fn(|| forwarder.poll_event()).filter_map(|event| match event {
         ForwarderEvent::KeyExchange(KeyExchangeEvent {
