@@ -4,6 +4,7 @@ import contextlib
 import csv
 import os
 import re
+import select
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -82,8 +83,12 @@ class Tutorial:
 
     def stop_job(self, text: str, number: signal.Signals = signal.SIGKILL) -> None:
         """End the job that `find_pid` returns."""
-        self.send_signal(text, number)
-        wait_until(lambda: not self.find_pid(text))
+        pid = self.find_pid(text)
+        assert pid, f"no job has {text!r}"
+        # An exiting process loses its command line before it releases its locks and ports.
+        with os.fdopen(os.pidfd_open(pid)) as pidfd:
+            os.kill(pid, number)
+            wait_until(lambda: select.select([pidfd], [], [], 0)[0])
 
     def start_relay(self, name: str) -> None:
         """Start a relay again. `configure` has restored the paths of a real host in its file."""
