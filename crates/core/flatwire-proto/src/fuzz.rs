@@ -6,16 +6,16 @@ use flatwire_model::{
     Link, MIN_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, PortIndex, RelayId, Schedule, SiteId,
 };
 
-use crate::key_exchange::{KeyAction, KeyExchangeEvent, KeyRequest};
+use crate::key_exchange::KeyAction;
 use crate::session::{KeyRole, Session, SessionTable};
 use crate::wire::cell::CellWriter;
 use crate::wire::link_message::{LinkMessage, Status};
 use crate::wire::record::{Record, RecordBytes};
 use crate::wire::timeline::Timeline;
-use crate::{Forwarder, ForwarderCommand, ForwarderEvent, KeyExchangeCommand};
+use crate::{Forwarder, ForwarderCommand, KeyExchangeCommand};
 
 const CELL_BYTES: usize = MIN_CELL_BYTES as usize;
-/// Puts the observer's cell indices above those that the relay acknowledges, so that it detects no rollback.
+/// Raises the observer's cell indices, since it takes an acknowledgement of a higher index for a rollback.
 const OBSERVER_OFFSET_NS: u64 = 1_000_000_000 * NS_PER_S;
 const PORTS: [PortIndex; 2] = [PortIndex(0), PortIndex(1)];
 
@@ -47,11 +47,9 @@ pub fn fuzz_cells(mut input: &[u8]) {
     PORTS.into_iter().for_each(|port| relay.handle_cell(now_ns, port, &first_cell));
 
     let (mut cell_index, mut cells) = (0_u64, Vec::new());
-    let mut has_plaintext = [false; 2];
     while let Some(&[selector, length]) = input.split_off(..2) {
         let plaintext = input.split_off(..input.len().min(length.into())).unwrap_or_default();
         let selector = usize::from(selector);
-        has_plaintext[selector & 1] |= !plaintext.is_empty();
         let index_step = [1, 1, 1, 2, 70_000, 1 << 59, 0, u64::MAX][selector >> 1 & 7];
         cell_index = cell_index.wrapping_add(index_step);
         now_ns += [0, 1, 5, 5_000][selector >> 4 & 3] * NS_PER_MS;
@@ -69,25 +67,9 @@ pub fn fuzz_cells(mut input: &[u8]) {
         }
         while relay.advance_rerouting(now_ns) {}
     }
-    let restarted_ports = Vec::from_iter(take_restarted_ports(&mut relay));
-    for (port, has_plaintext) in PORTS.into_iter().zip(has_plaintext) {
-        let statistics = observer.get_statistics(port).expect("each port has a link");
-        assert_eq!(statistics.malformed_cells, 0);
-        // Only a status in the plaintext can acknowledge a cell that the relay has not sent.
-        let is_restarted = restarted_ports.contains(&port);
-        assert!(if is_restarted { has_plaintext } else { statistics.rejected_cells == 0 });
+    for statistics in PORTS.into_iter().filter_map(|port| observer.get_statistics(port)) {
+        assert_eq!((statistics.malformed_cells, statistics.rejected_cells), (0, 0));
     }
-}
-
-/// Returns the ports whose keys `forwarder` has dropped because it detected a rollback.
-fn take_restarted_ports(forwarder: &mut Forwarder) -> impl Iterator<Item = PortIndex> {
-    std::iter::from_fn(|| forwarder.poll_event()).filter_map(|event| match event {
-        ForwarderEvent::KeyExchange(KeyExchangeEvent {
-            port,
-            request: KeyRequest::ReplaceBootId,
-        }) => Some(port),
-        _ => None,
-    })
 }
 
 fn create_session() -> Box<Session> {
@@ -170,7 +152,7 @@ mod tests {
     }
 
     #[test]
-    fn acknowledgement_past_the_observers_cell_index_does_not_panic() {
+    fn acknowledgement_of_a_high_cell_index_does_not_panic() {
         let selectors = [&[0x27, 0xf8, 0x27, 0xf8, 2][..], &[0xf8; 8], &[2], &[0xf8; 10]].concat();
         fuzz_cells(&Vec::from_iter(selectors.into_iter().flat_map(|selector| [selector, 0])));
     }
