@@ -95,7 +95,7 @@ A model tester compared each with its form in release 0.12.0.
 | `cluster_version.rs`, `stored_format.rs`, `handshake_suites.rs`, the console's metric, `tests/promises` | The next version numbers, and further cases | As strict |
 | `.ci/suites/upgrades.sh` | Upgrades from 0.12.0 instead of 0.11.0 | Right for adjacent releases. No suite runs the programs of 0.11.0 any longer; its stored data is still tested |
 
-## Two tests that failed in CI
+## Tests that failed in CI
 
 These verdicts come from reading.
 
@@ -103,6 +103,10 @@ These verdicts come from reading.
 |---|---|---|
 | Gateway `test_no_gateway_selects_...` | Waits for a health of 2, not 1 | The old value was transient, and passed with one flow unhealthy. Stricter |
 | Gateway `test_flood_leaves_trips_...` | Sends each batch of 20 datagrams in one system call | The old generator was too slow to cause the drops that the test waits for, also with release 0.12.0. As strict, and burstier |
+| Tutorial `stop_job` | Waits for the process's exit, not for an empty command line | The old one could restart a relay while the killed one held its lock. Stricter |
+| Fuzz target `link_cells` | The observer's clock is far ahead | The old observer took the relay's acknowledgements for a rollback, and dropped its keys. The assertion is unchanged. Two versions that excused a restarted link were rejected as weaker; the final one is the second without that excuse |
+
+`link_cells` can still fail falsely, on an input that acknowledges a cell which the relay has not sent, or that announces a timeline with a huge index. A run of 20 s on a grown corpus found neither.
 
 The flood's rates, in datagrams a second, from one run each. Those of the two failures in CI were not recorded.
 
