@@ -10,7 +10,7 @@ use flatwire_model::NS_PER_S;
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 
-use crate::{EventKind, EventPage, EventQuery, EventRow, EventStream};
+use crate::{CircuitHealth, EventKind, EventPage, EventQuery, EventRow, EventStream};
 
 /// A relay repeats the row of each circuit at this interval, so no reader goes back further.
 pub const CHECKPOINT_INTERVAL_NS: u64 = 86_400 * NS_PER_S;
@@ -18,8 +18,6 @@ pub const CHECKPOINT_INTERVAL_NS: u64 = 86_400 * NS_PER_S;
 const LOOKBACK_DURATION: SignedDuration = SignedDuration::from_hours(25);
 /// Exceeds the time in which any fault is detected.
 const LOOKAHEAD_DURATION: SignedDuration = SignedDuration::from_mins(1);
-/// Marks a state that follows from the routes alone.
-pub const UNSUPERVISED_CAUSE: &str = "by its routes; no gateway probes it";
 const NO_RECORD_CAUSE: &str = "no home relay has a record";
 
 /// The source and the name of a circuit.
@@ -68,8 +66,7 @@ impl Timeline {
         self.0[..self.0.partition_point(|change| change.time <= time)].last()
     }
 
-    /// Returns the least state of the two at each time: a circuit works if it does from either home relay.
-    /// A home that has seen no gateway since its start knows only the routes, and so yields to the other.
+    /// Returns what [`CircuitHealth::select_record`] selects from the two at each time.
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
         let mut times = Vec::from_iter(self.0.iter().chain(&other.0).map(|change| change.time));
@@ -77,16 +74,12 @@ impl Timeline {
         let mut merged = Self::default();
         for time in times {
             let changes = [self, other].into_iter().filter_map(|side| side.find_change(time));
-            let least = changes
-                .min_by_key(|change| {
-                    (
-                        change.state >= CircuitState::Closed,
-                        change.cause == UNSUPERVISED_CAUSE,
-                        change.state,
-                    )
-                })
-                .expect("one side has `time`");
-            merged.set_state(time, least.state, &least.cause);
+            let change = CircuitHealth::select_record(changes, |change| CircuitHealth {
+                state: change.state,
+                cause: &change.cause,
+            });
+            let change = change.expect("one side has `time`");
+            merged.set_state(time, change.state, &change.cause);
         }
         merged
     }

@@ -4,6 +4,7 @@ mod alarms;
 mod changes;
 mod client;
 mod events;
+mod health;
 mod history;
 mod logs;
 mod ranges;
@@ -21,9 +22,11 @@ pub use events::{
 pub use flatwire_edge::FlowLatency;
 pub use flatwire_flow::probe::CircuitState;
 pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};
-pub use history::{
-    CHECKPOINT_INTERVAL_NS, CircuitName, RelayHistory, StateInterval, Timeline, UNSUPERVISED_CAUSE,
+pub use health::{
+    CAUSE_SEPARATOR, CircuitHealth, NO_HOME_CAUSE, NOT_OPEN_CAUSE, SERVICE_CAUSE_PREFIX,
+    UNSUPERVISED_CAUSE,
 };
+pub use history::{CHECKPOINT_INTERVAL_NS, CircuitName, RelayHistory, StateInterval, Timeline};
 pub use logs::{LogCursor, LogPage};
 pub use report::{
     CircuitStatus, FailedFlow, MAX_FAILED_FLOW_COUNT, MAX_REPORTED_CIRCUIT_COUNT,
