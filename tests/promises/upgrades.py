@@ -26,7 +26,7 @@ from record import Event
 from route_faults import list_permanent_flows
 from versions import Version, publish_version
 
-LATEST_CLUSTER_VERSION = 4
+LATEST_CLUSTER_VERSION = 5
 # The rows of each relay and stream.
 EventLogs = dict[tuple[str, str], list[Event]]
 

@@ -14,9 +14,9 @@
 //! | Link handshake and cells | A handshake proves its version, and a relay accepts none below the one in effect | `flatwire_proto::handshake_suite` |
 //! | Control, peer and Raft messages, log entries | Append an enum variant, and send it only from the new version on. Never change an existing variant | Beside the sender |
 //! | Results of applying a log entry | Append a command, or test the ledger's version | `ledger::previous_version` of the planner |
-//! | Ledger images and backups | Mark a new field with [`since_4`]. An image states its version | `storage::format` of the planner |
+//! | Ledger images and backups | Mark a new field with [`since_5`]. An image states its version | `storage::format` of the planner |
 //! | Network file | The same, also in the file's own types. `Network::validate` refuses a new enum variant in an earlier version. The version selects the format | `flatwire_config::format` |
-//! | Management replies between relays | [`since_4`]. The request states the version of the reply | `management::peer` of the relay |
+//! | Management replies between relays | [`since_5`]. The request states the version of the reply | `management::peer` of the relay |
 //! | Planner socket | The first byte of a connection | `flatwire_config::planner_socket` |
 //! | Attachment | A new ALPN name. Both ends keep the previous one for a release | |
 //! | Client API | A new protobuf field. Send a new kind of request or event only to a peer that has announced it in `Attach` or `Attached` | |
@@ -51,10 +51,12 @@ impl ClusterVersion {
     pub const V3: Self = Self(3);
     /// Added by release 0.13.0.
     pub const V4: Self = Self(4);
+    /// Added by release 0.14.0.
+    pub const V5: Self = Self(5);
     /// The earliest version that this release runs.
     pub const OLDEST: Self = Self::V1;
     /// The latest version that this release runs, and that of a new network.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
     /// Returns the version of an encoding that states none.
     pub fn get_implied() -> Self {
@@ -152,6 +154,11 @@ define_field_gate! {
 define_field_gate! {
     /// Marks a field that [`ClusterVersion::V4`] has added, like [`since_3`].
     since_4, V4
+}
+
+define_field_gate! {
+    /// Marks a field that [`ClusterVersion::V5`] has added, like [`since_3`].
+    since_5, V5
 }
 
 /// Like [`since_2::deserialize`], with [`ClusterVersion::get_implied`] as the default.

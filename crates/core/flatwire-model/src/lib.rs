@@ -36,7 +36,7 @@ pub use budget::BudgetIndex;
 pub use circuit::*;
 pub use circuit_table::*;
 pub use clock_pauses::{ClockPause, ClockPauses};
-pub use cluster_version::{ClusterVersion, Release, since_2, since_3, since_4};
+pub use cluster_version::{ClusterVersion, Release, since_2, since_3, since_4, since_5};
 pub use datagram::*;
 pub use flow::*;
 pub use frame_load::{

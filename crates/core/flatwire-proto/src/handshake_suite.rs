@@ -6,6 +6,7 @@
 //! | 2 | `Noise_KKpsk0_25519_AESGCM_SHA256`; a link without a pre-shared key uses zeros | `flatwire link v9 <link index>` |
 //! | 3 | The same | `flatwire link v10 <link index>` |
 //! | 4 | The same | `flatwire link v11 <link index>` |
+//! | 5 | The same | `flatwire link v12 <link index>` |
 //!
 //! A neighbor may run an earlier or later network version, and needs the link to fetch or pass that on.
 //! So a relay accepts every suite that is at least as strong as the one that its own version requires. No

@@ -311,7 +311,7 @@ async fn metrics_have_the_release_of_each_node_that_answers() {
     start_collector(&context);
     let network = &context.overlay.network;
     let count_series = || {
-        let suffix = format!("release=\"{}\"}} 4.0", env!("CARGO_PKG_VERSION"));
+        let suffix = format!("release=\"{}\"}} 5.0", env!("CARGO_PKG_VERSION"));
         let metrics = format_metrics(context.store.clone());
         let series =
             metrics.lines().filter(|line| line.starts_with("flatwire_node_latest_cluster_version"));

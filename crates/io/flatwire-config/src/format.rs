@@ -6,7 +6,7 @@
 use flatwire_model::ClusterVersion;
 
 /// The latest format version that this release reads.
-pub(crate) const LATEST_FORMAT: u32 = 7;
+pub(crate) const LATEST_FORMAT: u32 = 8;
 
 /// Returns the format version in which a network of `version` is signed.
 pub(crate) fn select_format(version: ClusterVersion) -> u32 {
@@ -14,6 +14,7 @@ pub(crate) fn select_format(version: ClusterVersion) -> u32 {
         ClusterVersion::V1 => 4,
         ClusterVersion::V2 => 5,
         ClusterVersion::V3 => 6,
+        ClusterVersion::V4 => 7,
         _ => LATEST_FORMAT,
     }
 }
@@ -24,7 +25,8 @@ pub(crate) fn select_encoding(format_version: u32) -> ClusterVersion {
         ..=4 => ClusterVersion::V1,
         5 => ClusterVersion::V2,
         6 => ClusterVersion::V3,
-        _ => ClusterVersion::V4,
+        7 => ClusterVersion::V4,
+        _ => ClusterVersion::V5,
     }
 }
 
@@ -32,7 +34,7 @@ pub(crate) fn select_encoding(format_version: u32) -> ClusterVersion {
 /// the encoding of that format.
 macro_rules! with_format {
     ($format_version:expr, |$name:ident| $body:expr) => {
-        with_format!($format_version, |$name| $body, [2, 3, 4, 5, 6, 7])
+        with_format!($format_version, |$name| $body, [2, 3, 4, 5, 6, 7, 8])
     };
     ($format_version:expr, |$name:ident| $body:expr, [$($known:literal),*]) => {
         $crate::format::select_encoding($format_version).with_encoding(|| match $format_version {

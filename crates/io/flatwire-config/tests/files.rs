@@ -85,14 +85,14 @@ fn errors_name_the_line_and_cause() {
     assert!(error.line == Some(4) && error.cause.contains("U+00A0"), "{error}");
     replace_text(
         &deployment.network_file,
-        "format_version = 7",
-        "format_version = 8\nadded_field = 1",
+        "format_version = 8",
+        "format_version = 9\nadded_field = 1",
     );
     assert!(
         SignedNetwork::read(&deployment.network_file)
             .unwrap_err()
             .cause
-            .contains("unsupported format_version 8")
+            .contains("unsupported format_version 9")
     );
 }
 

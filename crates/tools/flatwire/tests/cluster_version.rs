@@ -64,7 +64,7 @@ async fn finalization_needs_every_node_and_reaches_those_that_missed_it() {
     let mut ring = Ring::start_with(network, |_, _| {}).await;
     fs::copy(&ring.deployment.network_file, ring.directory.path().join("next.toml")).unwrap();
     let traffic = Traffic::start(&ring).await;
-    wait_for_status(&ring, 0, &["(cluster versions 1 to 4); cluster version 1 is in effect"]).await;
+    wait_for_status(&ring, 0, &["(cluster versions 1 to 5); cluster version 1 is in effect"]).await;
     let status =
         retry_until_ok(async || ring.create_management_client(0).get_relay_status("r1").await)
             .await;

@@ -15,9 +15,13 @@ const VERSION_1: Requirement = (ClusterVersion::V1, None);
 const VERSION_2: Requirement = (ClusterVersion::V2, None);
 const VERSION_3: Requirement = (ClusterVersion::V3, None);
 const VERSION_4: Requirement = (ClusterVersion::V4, None);
+const VERSION_5: Requirement = (ClusterVersion::V5, None);
 const KEY_1: Requirement = (ClusterVersion::V2, Some(1));
 const KEY_2: Requirement = (ClusterVersion::V2, Some(2));
-const CHANGES: [[Requirement; 2]; 11] = [
+const CHANGES: [[Requirement; 2]; 14] = [
+    [VERSION_3, VERSION_5],
+    [VERSION_4, VERSION_5],
+    [(ClusterVersion::V4, Some(1)), (ClusterVersion::V5, Some(1))],
     [VERSION_1, VERSION_4],
     [VERSION_3, VERSION_4],
     [(ClusterVersion::V3, Some(1)), (ClusterVersion::V4, Some(1))],

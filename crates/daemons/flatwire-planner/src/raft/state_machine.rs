@@ -300,12 +300,12 @@ mod tests {
         let replica = SharedReplica::new(ActivityRecorder::default());
         let mut replica = replica.lock();
         let error = replica.apply_entry(entry).unwrap_err();
-        assert!(error.to_string().starts_with("unsupported cluster_version 5"), "{error}");
+        assert!(error.to_string().starts_with("unsupported cluster_version 6"), "{error}");
         assert!(replica.divergence.is_none() && replica.last_applied.is_none());
 
         let mut network = Network::default();
         network.cluster_version = LATER_VERSION;
         let image = encode_image(&LedgerState::new(Arc::new(network)).to_image());
-        assert!(matches!(decode_state(&image), Err(PlannerError::UnsupportedFormat(12))));
+        assert!(matches!(decode_state(&image), Err(PlannerError::UnsupportedFormat(13))));
     }
 }

@@ -95,8 +95,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x0c";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(12))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x0d";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(13))));
 }
 
 #[test]
@@ -110,8 +110,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[12]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(12))));
+    write_metadata(&disk, "format_version", &[13]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(13))));
 }
 
 #[test]
@@ -204,7 +204,7 @@ async fn ledger_keeps_its_format_until_it_applies_the_next_cluster_version() {
     let (mut cluster, key) = start_cluster_of_version(ClusterVersion::V1).await;
     let flow = cluster.open_flow("a").await;
     for (cluster_version, expected_format) in
-        [(1, 8), (2, 9), (2, 9), (3, 10), (3, 10), (4, 11), (4, 11)]
+        [(1, 8), (2, 9), (2, 9), (3, 10), (3, 10), (4, 11), (4, 11), (5, 12), (5, 12)]
     {
         let next = create_next_version(&cluster, &key, |network| {
             network.cluster_version = ClusterVersion(cluster_version)
