@@ -40,6 +40,11 @@ pub(super) struct Fields {
 }
 
 impl Fields {
+    /// Returns whether the message is an unchanged repeat of a GOOSE state.
+    pub(super) fn is_repeat(&self) -> bool {
+        self.trip.as_ref().is_some_and(|trip| trip.is_repeat)
+    }
+
     /// Returns the source and name of the flow.
     pub(super) fn find_flow(&self) -> Option<(EndpointId, String)> {
         let flow = self.grant.as_ref().map(|grant| (grant.spec.source, grant.name.clone()));
@@ -69,9 +74,7 @@ impl Entry {
             st_num: frame.map(|frame| frame.state_number),
             sq_num: frame.map(|frame| frame.sequence_number),
             is_simulated: frame.map(|frame| frame.is_simulated),
-            repeat_count: fields
-                .repeat_count
-                .or(fields.trip.as_ref().and_then(|trip| trip.is_repeat.then_some(1))),
+            repeat_count: fields.repeat_count.or(fields.is_repeat().then_some(1)),
             state: fields.state,
             counted_as: fields.counted_as,
             sequence: fields.sequence,

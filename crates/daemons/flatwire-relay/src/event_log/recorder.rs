@@ -461,15 +461,18 @@ impl Recorder {
         self.record_outcome(EventKind::NotDelivered, fields);
     }
 
-    /// Counts the trip in `fields` as `kind`, unless another of its destinations has failed. Returns
-    /// the fields for its row, from which a later run counts it in the same way.
+    /// Counts the trip in `fields` as `kind`, unless another of its destinations has failed or it is a
+    /// repeat. Returns the fields for its row, from which a later run counts it in the same way.
     fn count_failure(&mut self, now_ns: u64, fields: Fields, kind: FailureKind) -> Fields {
         let is_counted = kind != FailureKind::Nothing
             && fields
                 .trip
                 .as_ref()
                 .is_none_or(|trip| !trip.has_failed.swap(true, Ordering::Relaxed));
-        if is_counted && let Some(flow) = fields.find_flow() {
+        if is_counted
+            && !fields.is_repeat()
+            && let Some(flow) = fields.find_flow()
+        {
             let expiry_ns = now_ns + RECENT_FAILURE_WINDOW_NS;
             self.recent_failures.count_failure(expiry_ns, flow, kind, fields.sequence);
         }
@@ -477,8 +480,15 @@ impl Recorder {
     }
 
     fn record_outcome(&mut self, event: EventKind, fields: Fields) {
-        self.trip_counters.count_event(event);
+        self.count_outcome(event, &fields);
         self.push_trip_entry(event, fields);
+    }
+
+    /// A repeat that fails is no failed trip: the first frame of its state has had its own outcome.
+    fn count_outcome(&mut self, event: EventKind, fields: &Fields) {
+        if !fields.is_repeat() || matches!(event, EventKind::Confirmed | EventKind::Delivered) {
+            self.trip_counters.count_event(event);
+        }
     }
 
     /// A gateway of release 0.10.0 does not state that it is one.

@@ -69,12 +69,13 @@ fn count_row(failures: &mut RecentFailures, network: &Network, start: StartTime,
     let source = row.source.and_then(|name| network.find_endpoint(&name));
     match (row.event, row.counted_as, source.zip(row.flow)) {
         (_, Some(FailureKind::Nothing), _) => {}
+        _ if row.repeat_count.is_some() => {}
         (_, Some(kind), Some(flow)) => failures.count_failure(expiry_ns, flow, kind, row.sequence),
         // A gap for damaged rows has the time of the row before them, which may precede the window.
         (Gap, ..) if expiry_ns == start.monotonic_ns => {
             failures.add_gap(start.compute_expiry_ns(start.wall_time));
         }
-        // These also are the rows that count further rejections and repeats, and the rows of earlier releases.
+        // These also are the rows that count further rejections, and the rows of earlier releases.
         (Gap | Rejected | NotDelivered | Unconfirmed, ..) => failures.add_gap(expiry_ns),
         _ => {}
     }

@@ -84,7 +84,7 @@ impl Recorder {
     /// Counts a rejected trip. `fields` must have a `grant` or a `request`.
     pub(super) fn record_rejection(&mut self, now_ns: u64, fields: Fields, kind: FailureKind) {
         let Some(flow) = fields.find_flow() else { return };
-        self.trip_counters.count_event(EventKind::Rejected);
+        self.count_outcome(EventKind::Rejected, &fields);
         let fields = self.count_failure(now_ns, fields, kind);
         let count = self.rejection_counts.entry(flow).or_default();
         *count += 1;

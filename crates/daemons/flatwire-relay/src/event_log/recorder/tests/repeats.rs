@@ -65,13 +65,15 @@ fn new_state_its_first_delivery_and_a_simulated_frame_have_their_rows() {
 }
 
 #[test]
-fn long_outage_has_few_rows_and_the_console_counts_each_failure() {
+fn long_outage_has_few_rows_and_the_console_counts_its_state_once() {
     let mut recorder = create_recorder();
     for repeat in 0..100 {
         carry_message(&mut recorder, 0, repeat.into(), &build_frame(1, 1, repeat, false), false);
     }
     recorder.record_stop();
-    assert_eq!(recorder.list_failed_flows(0)[0].failed_count, 100);
+    assert_eq!(recorder.list_failed_flows(0)[0].failed_count, 1);
+    // The relay is both the ingress and the egress.
+    assert_eq!(recorder.trip_counters.not_delivered_count, 2);
     let rows = take_rows(&recorder, EventStream::Trips);
     let counts = rows
         .iter()
@@ -79,4 +81,24 @@ fn long_outage_has_few_rows_and_the_console_counts_each_failure() {
         .map(|row| row.repeat_count.unwrap_or(1));
     // The relay is both the ingress and the egress, so the first 8 frames have two rows each.
     assert_eq!((counts.clone().count(), counts.sum::<u32>()), (17, 16 + 92));
+}
+
+#[test]
+fn failed_repeats_of_a_delivered_state_are_no_failed_trips_also_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut recorder, guard) = start_stored_recorder(directory.path());
+    for repeat in 0..40 {
+        let frame = build_frame(1, 1, repeat, false);
+        carry_message(&mut recorder, 0, repeat.into(), &frame, repeat == 0);
+    }
+    let (payload, rejection) = (build_frame(1, 1, 40, false).into(), Rejection::NoRoute);
+    let report = ClientRequest::ReportRejection { flow: FLOW, origin_ns: 0, payload, rejection };
+    recorder.handle_request(0, SENDER, &report);
+    assert_eq!(count_outcomes(&mut recorder), ([1, 0, 0, 0], 0));
+    assert_eq!(recorder.list_failed_flows(0), []);
+    recorder.record_stop();
+    drop(guard);
+
+    let (recorder, _guard) = start_stored_recorder(directory.path());
+    assert_eq!((recorder.list_failed_flows(0), recorder.has_failure_gap(0)), (vec![], false));
 }
