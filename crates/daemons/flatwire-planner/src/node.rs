@@ -337,10 +337,11 @@ async fn run_consensus(
     log_store.watermark = poller.rpc.watermark.clone();
     let mut state_machine = StateMachine::load(&storage, replica.clone(), writer, executor).await?;
     let mut successor = state_machine.create_successor();
+    let mut interval_ms = compute_heartbeat_interval_ms(&poller.network);
+    poller.rpc.transfer_timeouts.set_heartbeat_interval(interval_ms);
     let mut raft =
         boot::start_raft(&poller, &gate, &storage, log_store.clone(), state_machine).await?;
     let mut network_version = poller.network.version;
-    let mut interval_ms = compute_heartbeat_interval_ms(&poller.network);
     loop {
         let participate = async {
             boot::wait_until_trusted(&poller, &gate, &raft).await?;
@@ -354,6 +355,7 @@ async fn run_consensus(
         };
         (network_version, interval_ms) = (network.version, compute_heartbeat_interval_ms(&network));
         tracing::info!(interval_ms, "restarting Raft with another heartbeat interval");
+        poller.rpc.transfer_timeouts.set_heartbeat_interval(interval_ms);
         raft.shutdown().await.map_err(PlannerError::from_consensus)?;
         state_machine = successor.await;
         successor = state_machine.create_successor();

@@ -1,7 +1,6 @@
 //! Requests to other planners.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use flatwire_control::RequestError;
 use flatwire_control::messages::{decode, encode};
@@ -21,9 +20,8 @@ use serde::{Deserialize, Serialize};
 use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
 use crate::rpc::RpcClient;
 
-const BASE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The voter answers once its vote is durable, and a later request would need another write.
-const VOTE_TIMEOUT: Duration = Duration::from_secs(8);
+const VOTE_TIMEOUT_FACTOR: u32 = 16;
 /// Most unanswered replication requests to one follower.
 const PIPELINE_DEPTH: u32 = 16;
 const TRANSFER_CHUNK_BYTES: usize = 64 << 10;
@@ -136,11 +134,13 @@ impl PeerClient {
         &self,
         request: PeerRequest,
     ) -> Result<T, PeerError> {
-        let base_timeout = match request {
-            PeerRequest::Append { is_pipelined: true, .. } => BASE_TIMEOUT * PIPELINE_DEPTH,
-            PeerRequest::Vote { .. } => VOTE_TIMEOUT,
-            _ => BASE_TIMEOUT,
-        };
+        let timeouts = &self.rpc.transfer_timeouts;
+        let base_timeout = timeouts.get_base_timeout()
+            * match request {
+                PeerRequest::Append { is_pipelined: true, .. } => PIPELINE_DEPTH,
+                PeerRequest::Vote { .. } => VOTE_TIMEOUT_FACTOR,
+                _ => 1,
+            };
         let is_election = matches!(
             request,
             PeerRequest::Vote { .. } | PeerRequest::PreVote(_) | PeerRequest::TransferLeader(_)
@@ -150,7 +150,6 @@ impl PeerClient {
         let (node, byte_count) = (NodeId::Planner(self.peer), body.len());
         let send_request =
             |timeout| self.rpc.call_node(node, priority, body, base_timeout + timeout);
-        let timeouts = &self.rpc.transfer_timeouts;
         let reply = timeouts.run_transfer((self.peer, priority), byte_count, send_request).await?;
         let reply: Option<T> = decode(&reply).ok_or(RequestError::MalformedReply)?;
         reply.ok_or(PeerError::Unavailable)

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use flatwire_control::messages::{decode, encode};
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
@@ -14,8 +13,6 @@ use super::client::{AppendReply, PeerRequest, SnapshotChunk};
 use super::rollback_check::read_position;
 use super::{Failover, LeaderId, LogId, RollbackCheck, SharedReplica, Snapshot, Types, Vote};
 use crate::boot::BootGate;
-
-const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The chunks received so far of the snapshot that `transfer` identifies.
 #[derive(Default)]
@@ -136,7 +133,7 @@ impl PeerServer {
     /// proceeds out of order is rejected by Raft, which costs only time.
     async fn wait_for_predecessor(&self, request: &AppendEntriesRequest<Types>) {
         let predecessor = Some((request.vote.leader_id, request.prev_log_id));
-        let deadline = Instant::now() + REORDER_TIMEOUT;
+        let deadline = Instant::now() + 2 * self.failover.rpc.transfer_timeouts.get_base_timeout();
         loop {
             let submission = self.submission.notified();
             let is_next = *self.submitted.lock() >= predecessor;

@@ -1,4 +1,5 @@
-//! The part of a request's timeout that covers its transfer, adapted to the rate of each peer's links.
+//! The timeout of a request between planners: a base for the distance, and a part for its transfer,
+//! which is adapted to the rate of each peer's links.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,13 +13,15 @@ use tokio::time::Instant;
 
 use crate::rpc::RpcResult;
 
+const MIN_BASE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A heartbeat interval is 1.5 round trips. A request can need a handshake, and its reply a commit.
+const BASE_TIMEOUT_INTERVAL_COUNT: u32 = 4;
 /// Corresponds to 10 kB/s.
 const MIN_TIMEOUT_PER_BYTE: Duration = Duration::from_micros(100);
 /// Corresponds to about 150 B/s.
 const MAX_DOUBLING_COUNT: u32 = 6;
-/// Between a leader and a follower, such a gap means an outage. It is shorter than the time for which
-/// a peer retransmits a reply.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+/// Between a leader and a follower, a gap of so many base timeouts means an outage.
+const OUTAGE_TIMEOUT_COUNT: u32 = 6;
 
 #[derive(Default)]
 struct PeerState {
@@ -30,16 +33,32 @@ struct PeerState {
 
 /// Clones share their state.
 #[derive(Clone, Default)]
-pub(crate) struct TransferTimeouts(Arc<Mutex<BTreeMap<PlannerId, PeerState>>>);
+pub(crate) struct TransferTimeouts {
+    peers: Arc<Mutex<BTreeMap<PlannerId, PeerState>>>,
+    heartbeat_interval: Arc<Mutex<Duration>>,
+}
 
 impl TransferTimeouts {
+    pub(crate) fn set_heartbeat_interval(&self, interval_ms: u64) {
+        *self.heartbeat_interval.lock() = Duration::from_millis(interval_ms);
+    }
+
+    /// Returns the timeout of a short request.
+    pub(super) fn get_base_timeout(&self) -> Duration {
+        MIN_BASE_TIMEOUT.max(BASE_TIMEOUT_INTERVAL_COUNT * *self.heartbeat_interval.lock())
+    }
+
+    fn get_min_outage_duration(&self) -> Duration {
+        OUTAGE_TIMEOUT_COUNT * self.get_base_timeout()
+    }
+
     /// Notes a datagram from `peer`. The timeouts during an outage show nothing about the rate, and
     /// its replies may be lost, so its end cancels the transfers from before it, and those with a doubled timeout.
     pub(crate) fn record_datagram(&self, peer: PlannerId) {
-        let mut peers = self.0.lock();
+        let mut peers = self.peers.lock();
         let state = peers.entry(peer).or_default();
         let previous = state.last_datagram_time.replace(Instant::now());
-        if previous.is_some_and(|time| time.elapsed() >= MIN_OUTAGE_DURATION) {
+        if previous.is_some_and(|time| time.elapsed() >= self.get_min_outage_duration()) {
             state.doubling_counts.clear();
             state.outage_end.notify_waiters();
         }
@@ -56,7 +75,7 @@ impl TransferTimeouts {
         send_request: impl FnOnce(Duration) -> F,
     ) -> RpcResult {
         let (doubling_count, outage_end) = {
-            let mut peers = self.0.lock();
+            let mut peers = self.peers.lock();
             let state = peers.entry(peer).or_default();
             (state.doubling_counts.get(&priority).copied().unwrap_or(0), state.outage_end.clone())
         };
@@ -64,7 +83,7 @@ impl TransferTimeouts {
         let start = Instant::now();
         let wait_for_outage_end = async {
             if doubling_count == 0 {
-                tokio::time::sleep(MIN_OUTAGE_DURATION).await;
+                tokio::time::sleep(self.get_min_outage_duration()).await;
             }
             outage_end.notified().await
         };
@@ -79,7 +98,7 @@ impl TransferTimeouts {
             Ok(_) if 4 * start.elapsed() < timeout => doubling_count.saturating_sub(1),
             _ => return result,
         };
-        self.0.lock().entry(peer).or_default().doubling_counts.insert(priority, doubling_count);
+        self.peers.lock().entry(peer).or_default().doubling_counts.insert(priority, doubling_count);
         result
     }
 }

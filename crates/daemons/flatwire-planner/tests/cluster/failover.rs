@@ -264,3 +264,37 @@ async fn setups_keep_their_rate_when_round_trips_between_planners_get_longer() {
     }
     cluster.results.values().cloned().map(expect_grant).for_each(drop);
 }
+
+#[tokio::test(start_paused = true)]
+async fn distant_planners_start_replace_their_leader_and_catch_up() {
+    for (planner_count, delay_ms) in [(3, 100), (3, 275), (3, 500), (5, 500)] {
+        let mut cluster = Cluster::start(create_network(planner_count, 64), 1).await;
+        let planners = cluster.list_planners();
+        planners.iter().for_each(|&id| cluster.crash_planner(id));
+        let mut network = flatwire_model::Network::clone(&cluster.network);
+        network.links.iter_mut().for_each(|link| link.latency_ns = delay_ms * NS_PER_S / 2_000);
+        cluster.network = network.into();
+        cluster.planner_delays_ms.extend(planners.iter().map(|&id| (id, delay_ms)));
+        let wait_for_group = async |cluster: &mut Cluster| {
+            cluster
+                .wait_until(80 * delay_ms, |cluster| {
+                    let mut statuses =
+                        cluster.planners.values().map(|planner| planner.handle.get_status());
+                    cluster.find_leader().is_some()
+                        && statuses.all(|status| status.is_trusted && status.leader.is_some())
+                })
+                .await
+        };
+        planners.iter().for_each(|&id| cluster.start_planner(id));
+        wait_for_group(&mut cluster).await;
+        let leader = cluster.find_leader().unwrap();
+        cluster.crash_planner(leader);
+        wait_for_group(&mut cluster).await;
+        let successor = cluster.find_leader();
+        cluster.disks.remove(&leader);
+        cluster.start_planner(leader);
+        wait_for_group(&mut cluster).await;
+        cluster.advance_time(20 * delay_ms).await;
+        assert_eq!(cluster.find_leader(), successor, "delay_ms {delay_ms}");
+    }
+}
