@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_client::FlowInfo;
-use flatwire_model::{AdminState, FlowState, LinkId, Network, Protection, RelayId};
+use flatwire_model::{AdminState, FlowState, LinkId, Network, PlannerId, Protection, RelayId};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 
@@ -19,8 +19,7 @@ const ITERATION_COUNT: usize = 200;
 pub(super) struct Outages {
     pub links: BTreeSet<LinkId>,
     pub relays: BTreeSet<RelayId>,
-    /// Whether one more stopped planner would leave no majority, although the group has slack when complete.
-    pub lacks_spare_planner: bool,
+    pub planners: BTreeSet<PlannerId>,
 }
 
 /// The routes of a flow to one destination, or the homes of an endpoint, of which one must keep working.
@@ -28,6 +27,12 @@ pub(super) struct Outages {
 struct Redundancy {
     /// The relays on which each alternative in service depends, without those that are unavoidable.
     alternatives: Vec<BTreeSet<RelayId>>,
+}
+
+impl Redundancy {
+    fn survives_any_relay(&self) -> bool {
+        intersect_sets(self.alternatives.iter()).is_empty()
+    }
 }
 
 /// The constraints on batches, and the effect of each relay's restart.
@@ -59,7 +64,7 @@ struct Batch {
 }
 
 impl<'a> Constraints<'a> {
-    pub(super) fn new(network: &'a Network, flows: &[FlowInfo], outages: &'a Outages) -> Self {
+    fn from_topology(network: &'a Network, outages: &'a Outages) -> Self {
         let planners =
             network.planners.iter().filter(|planner| planner.state != AdminState::Removed);
         let mut constraints = Self {
@@ -81,20 +86,21 @@ impl<'a> Constraints<'a> {
         constraints.dependents = iter_relays(network)
             .map(|relay| constraints.iter_disconnected(&[relay]).collect())
             .collect();
+        constraints
+    }
+
+    pub(super) fn new(network: &'a Network, flows: &[FlowInfo], outages: &'a Outages) -> Self {
+        let mut constraints = Self::from_topology(network, outages);
         let mut redundancies = constraints.list_homes();
         flows.iter().for_each(|flow| redundancies.extend(constraints.list_routes(flow)));
-        for (index, Redundancy { alternatives }) in redundancies.into_iter().enumerate() {
-            let mut masks = BTreeMap::<_, u8>::new();
-            for (bit, relays) in alternatives.iter().enumerate() {
-                relays.iter().for_each(|&relay| *masks.entry(relay).or_default() |= 1 << bit);
-            }
-            masks.into_iter().for_each(|(relay, mask)| {
-                constraints.effects[relay.to_index()].push((index, mask))
-            });
-            constraints.full_masks.push(u8::MAX >> (8 - alternatives.len()));
-        }
-        for relay in iter_relays(network).filter(|_| outages.lacks_spare_planner) {
-            if constraints.stops_planner(relay) {
+        constraints.add_redundancies(redundancies);
+        let no_outages = Outages::default();
+        let complete = Constraints::from_topology(network, &no_outages);
+        for relay in iter_relays(network) {
+            if constraints.stops_planner(relay)
+                && !constraints.keeps_majority(relay)
+                && complete.keeps_majority(relay)
+            {
                 constraints
                     .blocked_relays
                     .insert(relay, "the planners would lose their majority".into());
@@ -103,9 +109,52 @@ impl<'a> Constraints<'a> {
         constraints
     }
 
+    /// Also keeps a route of each of `flows`, to which a repair may return before the restart. They block no relay.
+    pub(super) fn add_future_routes(&mut self, flows: &[FlowInfo]) {
+        let mut scratch = Self::from_topology(self.network, self.outages);
+        self.add_redundancies(
+            flows
+                .iter()
+                .flat_map(|flow| scratch.list_routes(flow))
+                .filter(Redundancy::survives_any_relay)
+                .collect(),
+        );
+    }
+
+    fn add_redundancies(&mut self, redundancies: BTreeSet<Redundancy>) {
+        for Redundancy { alternatives } in redundancies {
+            let index = self.full_masks.len();
+            let mut masks = BTreeMap::<_, u8>::new();
+            for (bit, relays) in alternatives.iter().enumerate() {
+                relays.iter().for_each(|&relay| *masks.entry(relay).or_default() |= 1 << bit);
+            }
+            masks
+                .into_iter()
+                .for_each(|(relay, mask)| self.effects[relay.to_index()].push((index, mask)));
+            self.full_masks.push(u8::MAX >> (8 - alternatives.len()));
+        }
+    }
+
     /// Returns whether a planner is out of reach while `relay` is stopped.
     pub(super) fn stops_planner(&self, relay: RelayId) -> bool {
         self.planner_hosts.iter().any(|host| self.dependents[relay.to_index()].contains(host))
+    }
+
+    /// Returns whether a majority of the planners is in service and connected while `relay` is stopped.
+    fn keeps_majority(&self, relay: RelayId) -> bool {
+        let is_connected = self.find_connected(&[relay]);
+        2 * self.count_planners(&is_connected) > self.planner_hosts.len()
+    }
+
+    /// Counts the planners in service at the relays that `is_reached` marks.
+    fn count_planners(&self, is_reached: &[bool]) -> usize {
+        let planners = self.network.planners.iter().enumerate();
+        let is_counted = |(index, planner): &(usize, &flatwire_model::Planner)| {
+            planner.state != AdminState::Removed
+                && is_reached[planner.relay.to_index()]
+                && !self.outages.planners.contains(&PlannerId::from_index(*index))
+        };
+        planners.filter(is_counted).count()
     }
 
     /// Marks the relays that the best connected planner reaches without `stopped`. If every planner's relay
@@ -133,8 +182,10 @@ impl<'a> Constraints<'a> {
             );
         }
         let rank = |is_reached: &Vec<bool>| {
-            let hosts = self.planner_hosts.iter().filter(|host| is_reached[host.to_index()]);
-            (hosts.count(), is_reached.iter().filter(|&&is_reached| is_reached).count())
+            (
+                self.count_planners(is_reached),
+                is_reached.iter().filter(|&&is_reached| is_reached).count(),
+            )
         };
         let mut best = vec![false; self.neighbors.len()];
         for &root in roots {
@@ -199,8 +250,8 @@ impl<'a> Constraints<'a> {
                     endpoints.into_iter().flatten().map(|id| &network.get_endpoint(id).home_relays);
                 unavoidable =
                     homes.filter(|homes| homes.len() == 1).map(|homes| homes[0]).collect();
-                // The cause may be a client that lacks a home, which leaves any of these routes as the only one.
-                if routes.iter().all(|(_, is_live)| *is_live) {
+                // A client that lacks a home leaves any of these routes as the only one.
+                if routes.iter().all(|(_, is_live)| *is_live) && lacks_home(flow, destination) {
                     routes =
                         vec![(routes.into_iter().flat_map(|(relays, _)| relays).collect(), true)];
                 }
@@ -301,6 +352,16 @@ impl<'a> Constraints<'a> {
         }
         best
     }
+}
+
+/// Returns whether `flow` depends on one home although its routes to `destination` use two.
+fn lacks_home(flow: &FlowInfo, destination: &str) -> bool {
+    let routes = flow.routes.iter().filter(|route| route.destination == destination);
+    let (ingresses, egresses): (BTreeSet<_>, BTreeSet<_>) =
+        routes.flat_map(|route| &route.paths).map(|path| (path.first(), path.last())).unzip();
+    let tolerance = flow.health.tolerance;
+    ingresses.len() > 1 && !tolerance.survives_source_home
+        || egresses.len() > 1 && !tolerance.survives_destination_home
 }
 
 pub(super) fn iter_relays(network: &Network) -> impl Iterator<Item = RelayId> + use<> {

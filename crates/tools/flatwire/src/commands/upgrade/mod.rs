@@ -15,7 +15,7 @@ use flatwire_model::{ClusterVersion, Network, RelayId, Release};
 use serde::Serialize;
 
 use self::batches::Constraints;
-use self::survey::Survey;
+use self::survey::{Survey, list_circuits};
 use super::endpoint::connection::{RelayArguments, run_async};
 use super::operate::{EditArguments, publish_edit};
 use crate::output::print_json;
@@ -128,7 +128,8 @@ fn create_plan<'a>(survey: &'a Survey, arguments: &PlanArguments) -> Plan<'a> {
     let due_planners = Vec::from_iter(due_planners.map(|(id, _)| &network.planners[id.to_index()]));
     let hosts = &due_relays | &due_planners.iter().map(|planner| planner.relay).collect();
 
-    let constraints = Constraints::new(network, &survey.flows, &survey.outages);
+    let mut constraints = Constraints::new(network, &survey.flows, &survey.outages);
+    constraints.add_future_routes(&list_circuits(network));
     let mut batches = constraints.create_batches(hosts.iter().copied().collect());
     // Only a relay of this release reports the releases of the others. A leader that restarts last causes one election.
     let leader_host =
@@ -164,7 +165,7 @@ fn create_plan<'a>(survey: &'a Survey, arguments: &PlanArguments) -> Plan<'a> {
     let blocked = constraints.blocked_relays.iter().filter(|(relay, _)| hosts.contains(relay));
     let stopped_relays =
         survey.outages.relays.iter().map(|&relay| format!("relay {}", get_name(relay)));
-    let stopped_planners = survey.list_stopped_planners().into_iter();
+    let stopped_planners = survey.outages.planners.iter();
     let stopped_planners =
         stopped_planners.map(|id| format!("planner {}", network.planners[id.to_index()].name));
     Plan {

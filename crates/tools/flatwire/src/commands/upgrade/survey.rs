@@ -12,11 +12,12 @@ use flatwire_model::{
 use flatwire_relay::ManagementClient;
 use futures_util::{StreamExt, stream};
 
-use super::batches::{Outages, iter_relays};
+use super::batches::{Constraints, Outages, iter_relays};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
 /// A relay counts as stopped for this long after its start, in which its clients and proxies reconnect.
+/// An ingress can also reject a flow's messages for one bound, which is added.
 const MIN_UPTIME_NS: u64 = 2 * NS_PER_S;
 
 /// The state from which batches are planned.
@@ -31,18 +32,15 @@ pub(super) struct Survey {
     pub planner_releases: BTreeMap<PlannerId, Option<Release>>,
     pub connected_relay: Option<RelayId>,
     pub leader: Option<PlannerId>,
+    /// The latest log entry that a planner had stored.
+    log_index: u64,
 }
 
 impl Survey {
     /// Assumes that every node runs, and that the circuits are the only flows.
     pub(super) fn from_network(network: Network) -> Self {
-        let grants = network
-            .circuits
-            .get_entries()
-            .iter()
-            .map(|entry| entry.to_circuit().into_grant(entry.flow));
         Self {
-            flows: grants.map(|grant| describe_grant(&network, &grant, |_| true)).collect(),
+            flows: list_circuits(&network),
             relay_releases: list_relays(&network).into_iter().map(|relay| (relay, None)).collect(),
             planner_releases: list_planners(&network)
                 .into_iter()
@@ -59,61 +57,74 @@ impl Survey {
         timeout: Duration,
     ) -> anyhow::Result<Self> {
         let start = Instant::now();
+        let mut min_log_index = None;
         loop {
-            let result = Self::query_states(client).await;
-            if result.as_ref().is_ok_and(Self::is_recovered) || start.elapsed() >= timeout {
-                let mut survey = result?;
-                survey.query_releases(client).await;
-                return Ok(survey);
+            // Each list of the flows commits an entry, which a planner with a working disk has by the next survey.
+            let result = Self::query_states(client, min_log_index.unwrap_or(0)).await;
+            let has_timed_out = start.elapsed() >= timeout;
+            match result {
+                Ok(mut survey)
+                    if min_log_index.is_some() && (has_timed_out || survey.is_recovered()) =>
+                {
+                    survey.query_releases(client).await;
+                    return Ok(survey);
+                }
+                Ok(survey) => min_log_index = Some(survey.log_index),
+                Err(error) if has_timed_out => return Err(error),
+                Err(_) => {}
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
     fn is_recovered(&self) -> bool {
-        let is_impaired = |flow: &FlowInfo| {
-            flow.spec.protection != Protection::None && flow.health.state != FlowState::Protected
+        let is_down = |flow: &FlowInfo| {
+            flow.spec.protection != Protection::None && flow.health.state == FlowState::Down
         };
-        self.outages.relays.is_empty()
-            && self.outages.links.is_empty()
-            && self.list_stopped_planners().is_empty()
-            && !self.flows.iter().any(is_impaired)
+        let Outages { links, relays, planners } = &self.outages;
+        relays.is_empty()
+            && links.is_empty()
+            && planners.is_empty()
+            && !self.flows.iter().any(is_down)
+            && Constraints::new(&self.network, &self.flows, &self.outages).blocked_relays.is_empty()
     }
 
-    pub(super) fn list_stopped_planners(&self) -> Vec<PlannerId> {
-        let planners = list_planners(&self.network).into_iter();
-        planners.filter(|planner| !self.planner_releases.contains_key(planner)).collect()
-    }
-
-    async fn query_states(client: &ManagementClient) -> anyhow::Result<Self> {
+    async fn query_states(client: &ManagementClient, min_log_index: u64) -> anyhow::Result<Self> {
         let network = client.get_network().await?;
         let mut survey = Self::default();
         let query_relay =
             async |relay| (relay, client.get_relay_status(&network.get_relay(relay).name).await);
-        for (relay, status) in run_queries(list_relays(&network), query_relay).await {
-            if status.is_ok_and(|status| status.is_ready() && status.uptime_ns >= MIN_UPTIME_NS) {
+        let relay_statuses = run_queries(list_relays(&network), query_relay).await;
+        // The routes are read afterwards, since the restart that was awaited may have changed them.
+        survey.flows = client.list_flows().await.context("the flows are unknown")?;
+        let bounds_ns = find_ingress_bounds_ns(&survey.flows);
+        for (relay, status) in relay_statuses {
+            let bound_ns = bounds_ns.get(&*network.get_relay(relay).name).unwrap_or(&0);
+            if status.is_ok_and(|status| {
+                status.is_ready() && status.uptime_ns >= MIN_UPTIME_NS + bound_ns
+            }) {
                 survey.relay_releases.insert(relay, None);
             } else {
                 survey.outages.relays.insert(relay);
             }
         }
-        let planners = list_planners(&network);
         let query_planner = async |id: PlannerId| {
             (id, client.get_planner_status(&network.planners[id.to_index()].name).await)
         };
-        for (planner, status) in run_queries(planners.clone(), query_planner).await {
-            if let Some(status) =
-                status.ok().filter(|status| status.is_trusted && status.leader.is_some())
+        for (planner, status) in run_queries(list_planners(&network), query_planner).await {
+            if let Ok(status) = status
+                && status.is_trusted
+                && status.leader.is_some()
+                && status.voters.contains(&planner)
+                && status.version.log_index >= min_log_index
             {
                 survey.planner_releases.insert(planner, None);
                 survey.leader = status.leader;
+                survey.log_index = survey.log_index.max(status.version.log_index);
+            } else {
+                survey.outages.planners.insert(planner);
             }
         }
-        let majority_count = planners.len() / 2 + 1;
-        survey.outages.lacks_spare_planner =
-            planners.len() > majority_count && survey.planner_releases.len() <= majority_count;
-        // The routes are read last, since the restart that was awaited may have changed them.
-        survey.flows = client.list_flows().await.context("the flows are unknown")?;
         let status = client.get_status().await?;
         let is_listed = |link: &flatwire_model::LinkId| {
             network.links.get(link.to_index()).is_some_and(|link| link.state != AdminState::Removed)
@@ -137,6 +148,26 @@ impl Survey {
         self.relay_releases.extend(relays);
         self.planner_releases.extend(planners);
     }
+}
+
+/// Describes the circuits on their own routes.
+pub(super) fn list_circuits(network: &Network) -> Vec<FlowInfo> {
+    let entries = network.circuits.get_entries().iter();
+    let grants = entries.map(|entry| entry.to_circuit().into_grant(entry.flow));
+    grants.map(|grant| describe_grant(network, &grant, |_| true)).collect()
+}
+
+/// Returns, by the name of each ingress, the longest bound of the protected flows that start there.
+fn find_ingress_bounds_ns(flows: &[FlowInfo]) -> BTreeMap<&str, u64> {
+    let mut bounds_ns = BTreeMap::new();
+    for flow in flows.iter().filter(|flow| flow.spec.protection != Protection::None) {
+        let paths = flow.routes.iter().flat_map(|route| &route.paths);
+        for ingress in paths.filter_map(|path| path.first()) {
+            let bound_ns = bounds_ns.entry(&**ingress).or_default();
+            *bound_ns = flow.bound_ns.max(*bound_ns);
+        }
+    }
+    bounds_ns
 }
 
 async fn run_queries<T: Copy, R>(nodes: Vec<T>, query_node: impl AsyncFn(T) -> R) -> Vec<R> {

@@ -38,7 +38,9 @@ fn create_flow(routes: &[&[u16]], state: FlowState) -> FlowInfo {
         message_interval_ns: 0,
         protection: Protection::Full,
     };
-    let health = FlowHealth { state, tolerance: FaultTolerance::FULL };
+    let survives_destination_home = state == FlowState::Protected;
+    let tolerance = FaultTolerance { survives_destination_home, ..FaultTolerance::FULL };
+    let health = FlowHealth { state, tolerance };
     FlowInfo {
         flow: FlowId(1),
         name: "trip".into(),
@@ -130,6 +132,44 @@ fn last_route_home_or_majority_blocks_its_relays() {
     assert_eq!(list_blocked(&routes, FlowState::Degraded, stop_relay(7)), [4, 6]);
     assert_eq!(list_blocked(&routes[..1], FlowState::Degraded, Outages::default()), [4, 6]);
     assert_eq!(list_blocked(&routes, FlowState::Degraded, Outages::default()), [4, 5, 6, 7]);
-    let outages = Outages { lacks_spare_planner: true, ..Outages::default() };
-    assert_eq!(list_blocked(&routes, FlowState::Protected, outages), [0, 1, 2]);
+    let outages = Outages { planners: [PlannerId(2)].into(), ..Outages::default() };
+    assert_eq!(list_blocked(&routes, FlowState::Protected, outages), [0, 1]);
+}
+
+#[test]
+fn relay_that_connects_the_majority_is_blocked_only_during_an_outage() {
+    let list_blocked = |links: &[[u16; 2]], down_links: &[usize]| {
+        let network = create_network(4, links.iter().copied());
+        let links = down_links.iter().copied().map(LinkId::from_index).collect();
+        let outages = Outages { links, ..Outages::default() };
+        let blocked = Constraints::new(&network, &[], &outages).blocked_relays;
+        Vec::from_iter(blocked.keys().map(|relay| relay.0))
+    };
+    let triangle = [[1, 2], [0, 1], [0, 2]];
+    assert!(list_blocked(&triangle, &[]).is_empty());
+    assert_eq!(list_blocked(&triangle, &[0]), [0]);
+    assert!(list_blocked(&triangle[1..], &[]).is_empty());
+    assert_eq!(list_blocked(&[[0, 1], [1, 2], [0, 2], [0, 3], [1, 3], [2, 3]], &[0, 1, 2]), [3]);
+}
+
+#[test]
+fn routes_that_share_only_a_risk_group_restart_in_turn() {
+    let (network, outages) = (create_mesh(9), Outages::default());
+    let mut flow = create_flow(&[&[3, 4, 6], &[8, 5, 7]], FlowState::Degraded);
+    flow.health.tolerance =
+        FaultTolerance { protection: Protection::Relay, ..FaultTolerance::FULL };
+    let constraints = Constraints::new(&network, &[flow], &outages);
+    assert!(constraints.blocked_relays.is_empty());
+    for batch in create_batches(&constraints) {
+        assert!(batch.is_disjoint(&[3, 4, 6].into()) || batch.is_disjoint(&[8, 5, 7].into()));
+    }
+}
+
+#[test]
+fn batch_is_also_safe_once_a_circuit_has_returned_to_its_own_routes() {
+    let (network, outages) = (create_mesh(9), Outages::default());
+    let detour = create_flow(&[&[3, 4, 6], &[3, 5, 6]], FlowState::Protected);
+    let mut constraints = Constraints::new(&network, &[detour], &outages);
+    constraints.add_future_routes(&[create_flow(&[&[3, 7, 6], &[3, 8, 6]], FlowState::Protected)]);
+    assert_eq!(constraints.create_batches(vec![RelayId(7), RelayId(8)]).len(), 2);
 }
