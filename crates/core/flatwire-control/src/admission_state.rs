@@ -94,6 +94,10 @@ impl<'a> PlannerGroup<'a> {
                     silent.join(" --lost-planner ")
                 ),
             ),
+            (None, false, true) if 2 * silent.len() < self.members.len() => (
+                format!("no planner leads a majority, and {silent_names} does not answer"),
+                format!("a majority answers and holds the ledger; if that lasts, check {silent_names} and the links between the planners"),
+            ),
             (None, false, _) => (
                 format!("no planner leads a majority, and {silent_names} does not answer"),
                 format!("start or reconnect {silent_names}; if a majority is gone for good, run `flatwire planner restore`"),
@@ -113,5 +117,32 @@ impl<'a> PlannerGroup<'a> {
     fn list_names(&self, is_match: impl Fn(Option<&PlannerStatus>) -> bool) -> Vec<&'a str> {
         let members = self.members.iter().filter(|(_, status)| is_match(*status));
         members.map(|(id, _)| &*self.network.planners[id.to_index()].name).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::SiteId;
+
+    use super::*;
+
+    #[test]
+    fn restore_is_advised_only_without_an_answer_from_a_majority() {
+        let mut network = Network::default();
+        let relay = network.add_relay("relay", SiteId(0)).unwrap();
+        let voters =
+            Vec::from(["a", "b", "c"].map(|name| network.add_planner(name, relay).unwrap()));
+        let follower = PlannerStatus {
+            leader: Some(voters[2]),
+            is_trusted: true,
+            voters,
+            ..PlannerStatus::default()
+        };
+        for (answer_count, expected) in [(2, false), (1, true)] {
+            let group = PlannerGroup::new(&network, |id| {
+                (id.to_index() < answer_count).then_some(&follower)
+            });
+            assert_eq!(group.diagnose_stop().unwrap().remedy.contains("restore"), expected);
+        }
     }
 }
