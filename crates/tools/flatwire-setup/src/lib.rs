@@ -6,6 +6,7 @@ mod check;
 mod columns;
 mod configure;
 mod firewall;
+mod forecast;
 mod host_files;
 mod inventory;
 mod links;
@@ -22,6 +23,7 @@ mod services;
 pub use certificate::{create_certificate, read_fingerprint};
 pub use check::{CheckReport, check_path};
 pub use configure::{Configuration, ConfigureOptions, configure_network};
+pub use forecast::read_forecast;
 pub use inventory::DeploymentInventory;
 pub use refusal::{clear_refusal, read_accepted_version, record_refusal};
 #[cfg(any(test, fuzzing))]

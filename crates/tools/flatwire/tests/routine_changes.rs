@@ -390,5 +390,6 @@ async fn publish_fails_and_names_a_changed_link_that_stays_down() {
         if result.exit_code == 0 { Ok(()) } else { Err(result) }
     })
     .await;
-    assert!(!file.with_extension("changed-links.json").exists());
+    let record = std::fs::read_to_string(file.with_extension("changed-links.json")).unwrap();
+    assert!(record.contains(r#""links":{}"#), "{record}");
 }

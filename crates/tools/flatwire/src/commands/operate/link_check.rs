@@ -27,6 +27,9 @@ pub(crate) struct LinkCheck {
     links: BTreeMap<LinkId, ChangedLink>,
     /// The relays that did not answer before the version, or that it adds.
     absent_relays: Vec<String>,
+    /// Whether `links` has every link, since the changed ones are unknown.
+    #[serde(default)]
+    pub lacks_previous_version: bool,
     /// Since when the version has been complete with all those links in service.
     #[serde(skip)]
     stable_start: Option<Instant>,
@@ -38,7 +41,8 @@ fn get_record_file(network_file: &Path) -> PathBuf {
 
 impl LinkCheck {
     /// Must be called before `next`, the content of `network_file`, is committed. If it already is,
-    /// this continues the check that [`Self::store_result`] left beside that file.
+    /// this continues the check that [`Self::store_result`] left beside that file. Without that record any link
+    /// may have changed, so all are checked.
     pub(crate) async fn new(
         client: &ManagementClient,
         current: &Network,
@@ -48,14 +52,14 @@ impl LinkCheck {
         if current == next {
             let bytes = std::fs::read(get_record_file(network_file)).unwrap_or_default();
             let stored = serde_json::from_slice::<Self>(&bytes).ok();
-            return stored.filter(|check| check.version == next.version).unwrap_or_default();
+            return stored.filter(|check| check.version == next.version).unwrap_or_else(|| Self {
+                lacks_previous_version: true,
+                ..Self::from_change(&Network::default(), next)
+            });
         }
-        let links = BTreeMap::from_iter(iter_changed_links(current, next).map(|(id, link)| {
-            let relay_names = link.relays.map(|relay| next.get_relay(relay).name.clone());
-            (id, ChangedLink { relay_names, is_down: false })
-        }));
-        if links.is_empty() {
-            return Self::default();
+        let check = Self::from_change(current, next);
+        if check.links.is_empty() {
+            return check;
         }
         let progress = client.get_update_progress().await;
         let mut absent_relays =
@@ -64,27 +68,27 @@ impl LinkCheck {
             current.relays.get(index).is_none_or(|old| old.state == AdminState::Removed)
         });
         absent_relays.extend(added.map(|(_, relay)| relay.name.clone()));
-        Self { version: next.version, links, absent_relays, stable_start: None }
+        Self { absent_relays, ..check }
     }
 
-    pub(crate) fn has_links(&self) -> bool {
-        !self.links.is_empty()
+    fn from_change(current: &Network, next: &Network) -> Self {
+        let links = iter_changed_links(current, next).map(|(id, link)| {
+            let relay_names = link.relays.map(|relay| next.get_relay(relay).name.clone());
+            (id, ChangedLink { relay_names, is_down: false })
+        });
+        Self { version: next.version, links: links.collect(), ..Self::default() }
     }
 
-    /// Keeps the changed links beside `network_file` until the version `is_in_effect`. A repeated
+    /// Keeps the changed links beside `network_file`, and none once the version `is_in_effect`. A repeated
     /// `publish` cannot derive them, since the previous version is gone.
     pub(crate) fn store_result(
         &self,
         network_file: &Path,
         is_in_effect: bool,
     ) -> anyhow::Result<()> {
-        let record_file = get_record_file(network_file);
-        if !is_in_effect && self.has_links() {
-            replace_file(&record_file, &serde_json::to_vec(self)?)?;
-        } else if record_file.exists() {
-            std::fs::remove_file(&record_file)?;
-        }
-        Ok(())
+        let completed = Self { version: self.version, ..Self::default() };
+        let record = serde_json::to_vec(if is_in_effect { &completed } else { self })?;
+        Ok(replace_file(&get_record_file(network_file), &record)?)
     }
 
     /// Notes the `down_links`, except those of a relay that was absent before and is among the

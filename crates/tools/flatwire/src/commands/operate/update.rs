@@ -116,7 +116,7 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
 
 fn store_link_check(link_check: &LinkCheck, network_file: &Path, is_in_effect: bool) {
     if let Err(cause) = link_check.store_result(network_file, is_in_effect) {
-        eprintln!("warning: a repeated `publish` may not check the changed links: {cause:#}");
+        eprintln!("warning: a repeated `publish` will check every link: {cause:#}");
     }
 }
 
@@ -292,9 +292,13 @@ async fn wait_for_completion(
     };
     spinner.finish_and_clear();
     let down_links = link_check.list_down_links();
+    let subject = match link_check.lacks_previous_version {
+        true => "links that this version may have changed, and",
+        false => "changed links",
+    };
     let heading =
-        "changed links that are out of service; `flatwire status` at each end gives the cause";
-    print_list(heading, &down_links)?;
+        format!("{subject} that are out of service; `flatwire status` at each end gives the cause");
+    print_list(&heading, &down_links)?;
     let progress = progress?;
     print_list(
         "unreachable relays, which update when they reconnect",

@@ -13,8 +13,7 @@ use flatwire_admission::{
 };
 
 use flatwire_inventory::{
-    Inventory, PlanArguments, create_forecast, read_flows, read_previous_plan, resolve_protection,
-    write_plan,
+    Inventory, PlanArguments, create_forecast, read_previous_plan, resolve_protection, write_plan,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -26,7 +25,7 @@ pub(crate) enum Command {
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Directory with sites.csv, relays.csv, links.csv, endpoints.csv and flows.csv
+    /// Directory with sites.csv, relays.csv, links.csv, endpoints.csv, and flows.csv or services.csv
     scenario: PathBuf,
     /// Directory that receives schedule.csv, circuits.csv, admissions.csv and the other tables of the plan
     #[arg(
@@ -51,7 +50,7 @@ pub(crate) struct Arguments {
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Plan(arguments) = command;
     let mut network = Inventory::read(&arguments.scenario)?.network;
-    let mut flows = read_flows(&arguments.scenario, &network)?;
+    let mut flows = flatwire_setup::read_forecast(&arguments.scenario, &network)?;
     for table in ["schedule.csv", "policy.csv"] {
         if arguments.scenario.join(table).exists() {
             eprintln!(
