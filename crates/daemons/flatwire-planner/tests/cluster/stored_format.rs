@@ -240,7 +240,8 @@ fn backup_of_cluster_version_2_has_the_bytes_that_release_0_11_0_writes() {
 }
 
 #[test]
-fn backup_of_cluster_version_3_has_the_bytes_that_release_0_12_0_writes() {
-    let bytes = read_fixture("release-0.12.0.backup");
-    assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
+fn backups_of_cluster_versions_3_and_4_have_the_bytes_that_their_releases_write() {
+    for bytes in ["release-0.12.0.backup", "release-0.13.0.backup"].map(read_fixture) {
+        assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
+    }
 }
