@@ -20,7 +20,7 @@ impl Report {
         })
     }
 
-    /// Explains why the run has failed, and what its misses and late cells mean, if it has any.
+    /// Explains why the run has failed, which flows fell short, and what its misses and late cells mean, if it has any.
     pub(crate) fn explain_verdicts(&self) -> Vec<Sentence> {
         let verdicts = self.list_verdicts().into_iter();
         let violated = verdicts.filter(|(_, verdict)| *verdict == Verdict::Violated);
@@ -33,7 +33,31 @@ impl Report {
             let text = "The missed messages violate no promise: their flows were not open, or faults had hit their routes or endpoints.";
             (Verdict::NotChecked, text.to_owned())
         });
-        failure.into_iter().chain(misses).chain(self.explain_late_cells()).collect()
+        let sentences = failure.into_iter().chain(self.explain_flows()).chain(misses);
+        sentences.chain(self.explain_late_cells()).collect()
+    }
+
+    /// States the flows that did not get or keep what they requested, which the count of misses need not show.
+    fn explain_flows(&self) -> Option<Sentence> {
+        let sum_classes = |get_count: fn(&ClassReport) -> u64| -> u64 {
+            self.history.classes.values().map(get_count).sum()
+        };
+        let mut texts = Vec::new();
+        if let count @ 1.. = sum_classes(|class| class.refused_flow_count) {
+            texts.push(format!(
+                "Refused flows: {count} of {}, with {} trip flows among them.",
+                sum_classes(|class| class.flow_count),
+                self.history.get_class("trip").refused_flow_count
+            ));
+        }
+        if let count @ 1.. = sum_classes(|class| class.lost_protection_flow_count) {
+            texts.push(format!(
+                "Flows that lost their full protection: {count} of {}, of which {} did not regain it.",
+                sum_classes(|class| class.fully_protected_flow_count),
+                sum_classes(|class| class.permanently_lost_protection_flow_count)
+            ));
+        }
+        (!texts.is_empty()).then(|| (Verdict::NotChecked, texts.join(" ")))
     }
 
     fn explain_late_cells(&self) -> Option<Sentence> {

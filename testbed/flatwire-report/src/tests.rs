@@ -319,6 +319,23 @@ fn missed_alarms_prevent_green() {
 }
 
 #[test]
+fn refused_flows_and_lost_protection_follow_the_headline() {
+    let mut report = create_report(0, false);
+    let class = ClassReport {
+        flow_count: 100,
+        refused_flow_count: 45,
+        fully_protected_flow_count: 50,
+        lost_protection_flow_count: 7,
+        permanently_lost_protection_flow_count: 2,
+        ..ClassReport::default()
+    };
+    report.history.classes = [("trip".to_owned(), class)].into();
+    let expected = "Refused flows: 45 of 100, with 45 trip flows among them. \
+        Flows that lost their full protection: 7 of 50, of which 2 did not regain it.";
+    assert!(report.explain_verdicts().iter().any(|(_, text)| text == expected), "{report}");
+}
+
+#[test]
 fn longest_of_several_bounds_is_not_shown_as_the_bound() {
     let mut report = create_report(0, false);
     let trips = report.history.classes.get_mut("trip").unwrap();
