@@ -78,6 +78,18 @@ tests:
             exp_annotations:
               summary: "Circuit trip of a is faulted."
 
+  # A service without a circuit is in no count of the ledger.
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_circuit_unavailable{source="a",flow="rtu",state="down"}', values: 1x5}
+    alert_rule_test:
+      - alertname: FlatwireCircuitFaulted
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, source: a, flow: rtu, state: down}
+            exp_annotations:
+              summary: "Circuit rtu of a is down."
+
   - interval: 1m
     input_series:
       - {series: 'flatwire_flows{class="alarm",state="down"}', values: 0x5 2x9}

@@ -87,7 +87,7 @@ groups:
           summary: "{{ $value }} {{ $labels.class }} flows have no route in service."
 
       - alert: FlatwireCircuitFaulted
-        expr: flatwire_circuit_unavailable{state=~"faulted|no_gateway"} > 0
+        expr: flatwire_circuit_unavailable{state=~"down|faulted|no_gateway"} > 0
         for: 15s
         labels: {severity: critical}
         annotations:

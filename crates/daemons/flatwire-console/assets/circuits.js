@@ -1,10 +1,10 @@
 // The state of a circuit from end to end, and its timeline.
 
 import {
-  createBadge, createCaption, createElement, createNote, createTable, createValue, fetchJson, formatDuration, formatQuery, formatState,
+  createBadge, createCaption, createElement, createLink, createNote, createTable, createValue, fetchJson, formatDuration, formatQuery, formatState,
 } from "./elements.js";
 
-const MAX_LISTED_INTERVAL_COUNT = 50;
+const PAGE_INTERVAL_COUNT = 50;
 const WINDOW_DURATIONS_S = [[24 * 3600, "24 h"], [3600, "1 h"], [300, "5 min"]];
 
 export const findFlow = (flows, { source, name }) => flows.find((flow) => flow.source === source && flow.name === name);
@@ -26,18 +26,25 @@ export function renderCircuitCause(overview, flow) {
 export const listMiscountedCircuits = ({ unavailable_circuits: circuits }, isTrip) =>
   circuits.filter(({ routes }) => routes?.state === "protected" && (routes.class === "trip") === isTrip);
 
+/** Returns the services' flows that have no circuit, so that the planners do not count them at all. */
+export const listUnbookedCircuits = ({ unavailable_circuits: circuits }, isTrip) =>
+  circuits.filter((circuit) => !circuit.routes && circuit.state !== "unknown" && (circuit.class === "trip") === isTrip);
+
 const formatTime = (time) => createValue(`${new Date(time).toISOString().slice(0, 21).replace("T", " ")}`);
 const computeDurationS = ({ start, end }) => (new Date(end) - new Date(start)) / 1e3;
 const formatSeconds = (seconds) => (seconds < 120 ? `${seconds.toFixed(1)}\u00a0s` : formatDuration(seconds));
 
 /** Returns the `timeline` and the table of `changes`, or false for a flow without a history. */
-export async function renderHistory({ source, name }, timeoutMs) {
+export async function renderHistory(parameters, timeoutMs) {
+  const { source, name } = parameters;
   const { errors, intervals, state_start: stateStart } = await fetchJson(`history?${formatQuery({ source, name })}`, timeoutMs)
     .catch((error) => ({ errors: [error.message] }));
   const notes = errors.map((error) => createNote(`No record from a home relay: ${error}`));
   if (!intervals?.length) return notes.length > 0 && { timeline: notes };
   const { state, end } = intervals.at(-1);
-  const rows = intervals.slice(-MAX_LISTED_INTERVAL_COUNT).reverse().map((interval) =>
+  const offset = Number(parameters.offset ?? 0);
+  const nextOffset = offset + PAGE_INTERVAL_COUNT;
+  const rows = [...intervals].reverse().slice(offset, nextOffset).map((interval) =>
     [formatTime(interval.start), createValue(formatSeconds(computeDurationS(interval))), [createBadge(interval.state), createCause(interval.cause)]]);
   const timeline = [
     stateStart && createElement("p", { id: "state-since" }, createBadge(state), " since ", formatTime(stateStart),
@@ -48,7 +55,8 @@ export async function renderHistory({ source, name }, timeoutMs) {
   const changes = [
     createElement("h3", {}, "History"),
     createElement("div", { id: "history" }, createTable(["From (UTC)", "For", "State"], rows)),
-    intervals.length > rows.length && createNote("For earlier changes: flatwire report availability --outages"),
+    createNote(nextOffset < intervals.length ? createLink({ ...parameters, offset: nextOffset }, "Earlier changes")
+      : "For the time before the last 24 h: flatwire report availability --outages"),
   ];
   return { timeline, changes };
 }

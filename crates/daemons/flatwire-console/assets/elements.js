@@ -77,8 +77,9 @@ export function formatDuration(seconds) {
   return `${Math.round(seconds / divisor)}\u00a0${unit}`;
 }
 
+/** The error has a `status` if the console has answered. */
 export async function fetchJson(path, timeoutMs = 5000) {
   const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(timeoutMs) });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
   return response.json();
 }

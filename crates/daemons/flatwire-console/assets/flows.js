@@ -19,7 +19,7 @@ function renderFailedTrips(overview, flow) {
   return createCaption(createElement("span", { class: `badge ${failures.trip_count ? "down" : "unknown"}` }, text));
 }
 
-/** Returns whether the filter in `parameters` certainly selects a flow with this `source`, `name` and `class`. */
+/** Returns whether the filter in `parameters` certainly selects a flow of which only `source`, `name`, `class` and `state` are known. */
 function isSelected({ source, name, class: flowClass, state }, parameters) {
   const { text = "", relay, link, site, is_impaired: isImpaired } = parameters;
   return !(relay || link || site || (isImpaired && !state)) && (parameters.class || flowClass) === flowClass
@@ -27,22 +27,30 @@ function isSelected({ source, name, class: flowClass, state }, parameters) {
     && [name, source].some((entry) => normalizeText(entry).includes(normalizeText(text)));
 }
 
-/** The leader orders `rows` by their routes alone. Circuits that do not work, and then flows with failed trips, move up to follow those that are down. */
-function orderByFailures(rows, { failed_flows: failedFlows, unavailable_circuits: circuits }, parameters) {
+/**
+ * The leader selects and orders `rows` by their routes alone. Circuits that do not work, and then flows with failed trips, move up to follow those that are down.
+ * `failingRows` has those of them that have planned routes and match the filter.
+ */
+function orderByFailures(rows, failingRows, { failed_flows: failedFlows, unavailable_circuits: circuits }, parameters) {
   const flows = [
-    ...circuits.filter(({ state }) => state !== "unknown").map(({ source, name, state, routes }) => ({ source, name, state, class: routes?.class ?? "" })),
+    ...circuits.filter(({ state }) => state !== "unknown").map(({ source, name, state, class: flowClass }) => ({ source, name, state, class: flowClass ?? "" })),
     ...failedFlows.map(({ source, name }) => ({ source, name, class: "trip" })),
   ];
+  const findUnlistedRow = (flow) => {
+    const row = findFlow(failingRows, flow);
+    return row ? { ...row, state: flow.state } : isSelected(flow, parameters) && flow;
+  };
   const movedRows = flows.filter((flow) => findFlow(flows, flow) === flow)
-    .map((flow) => findFlow(rows, flow) ?? (!parameters.offset && isSelected(flow, parameters) && flow));
+    .map((flow) => findFlow(rows, flow) ?? (!parameters.offset && findUnlistedRow(flow)));
   return [...new Set([...rows.filter((row) => row.state === "down"), ...movedRows.filter(Boolean), ...rows])];
 }
 
 export async function renderFlows({ overview }, parameters) {
-  const { rows, match_count: matchCount } = await fetchJson(`flows?${formatQuery(parameters)}`, QUERY_TIMEOUT_MS);
+  // `text` names the flow if the search names one of its services.
+  const { rows, failing_rows: failingRows, text, match_count: matchCount } = await fetchJson(`flows?${formatQuery(parameters)}`, QUERY_TIMEOUT_MS);
   const [last, offset] = [rows.at(-1), Number(parameters.offset ?? 0) + rows.length];
   const nextPage = last && { ...parameters, offset, after_state: last.state, after_class: last.class, after_flow: last.flow };
-  const orderedRows = orderByFailures(rows, overview, parameters);
+  const orderedRows = orderByFailures(rows, failingRows, overview, { ...parameters, text });
   const content = [
     createNote(`${formatCount(Math.max(matchCount, orderedRows.length))} found, worst first`),
     createTable(["Flow", "Class", "State"], orderedRows.map((row) => [
@@ -81,7 +89,7 @@ async function fetchFlows({ source, name }) {
 export async function renderFlow(state, parameters) {
   const flows = await fetchFlows(parameters).catch((error) => error);
   const source = flows[0]?.source ?? parameters.source;
-  const history = Boolean(source) && await renderHistory({ source, name: parameters.name }, QUERY_TIMEOUT_MS);
+  const history = Boolean(source) && await renderHistory({ ...parameters, source }, QUERY_TIMEOUT_MS);
   if (flows instanceof Error) {
     // The home relays have the history also while there is no leader, or the flow is closed.
     if (!history) throw flows;

@@ -3,6 +3,8 @@
 export const RELAY_RADIUS = 4;
 const SITE_GAP = 22;
 const SEPARATION_ROUND_COUNT = 60;
+const LINK_BEND_RATIO = 0.3;
+const ROTATION_COUNT = 12;
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 
 export function computeBounds(points, margin = 0) {
@@ -16,7 +18,7 @@ export function computeBounds(points, margin = 0) {
 
 /** Returns `{sites, relays}`, the positions by identifier. A site's relays lie on a circle. */
 export function computeLayout(topology) {
-  const sites = topology.sites.map((site) => ({ x: site.x_km, y: -site.y_km, relayIds: [] }));
+  const sites = topology.sites.map((site) => ({ x: site.x_km, y: -site.y_km, relayIds: [], lineAngles: [] }));
   topology.relays.forEach((relay, id) => sites[relay.site].relayIds.push(id));
   const bounds = computeBounds(sites);
   const extent = Math.max(bounds.width, bounds.height);
@@ -31,13 +33,39 @@ export function computeLayout(topology) {
   });
   for (let round = 0; round < SEPARATION_ROUND_COUNT; round++) separateSites(sites);
   const relays = [];
-  for (const { x, y, ringRadius, relayIds } of sites) {
+  for (const link of topology.links) {
+    const [first, second] = link.relays.map((relay) => sites[topology.relays[relay].site]);
+    if (first === second) continue;
+    for (const site of [first, second]) site.lineAngles.push(Math.atan2(second.x - first.x, first.y - second.y));
+  }
+  for (const { x, y, ringRadius, relayIds, lineAngles } of sites) {
+    const rotation = selectRotation(lineAngles);
     relayIds.forEach((id, index) => {
-      const angle = (2 * Math.PI * index) / relayIds.length;
+      const angle = rotation + (2 * Math.PI * index) / relayIds.length;
       relays[id] = { x: x + ringRadius * Math.sin(angle), y: y - ringRadius * Math.cos(angle) };
     });
   }
   return { sites, relays };
+}
+
+/** Returns the angle of a site's first relay that is farthest from the axis of each of its lines, along which its relays would hide each other's links. */
+function selectRotation(lineAngles) {
+  const computeClearance = (rotation) => Math.min(1, ...lineAngles.map((angle) => Math.abs(Math.sin(rotation - angle))));
+  const rotations = Array.from({ length: ROTATION_COUNT }, (_, index) => (Math.PI * index) / ROTATION_COUNT);
+  return rotations.reduce((best, rotation) => (computeClearance(rotation) > computeClearance(best) + 1e-3 ? rotation : best));
+}
+
+/** Returns the SVG path from `start` to `end`. It bends around a site on its way, whose own links it would otherwise cover. */
+export function computeLinkPath(start, end, sites) {
+  const [deltaX, deltaY] = [end.x - start.x, end.y - start.y];
+  const length = Math.hypot(deltaX, deltaY);
+  const isOnTheWay = ({ x, y, radius }) => {
+    const along = ((x - start.x) * deltaX + (y - start.y) * deltaY) / length;
+    const across = ((x - start.x) * deltaY - (y - start.y) * deltaX) / length;
+    return Math.abs(across) < radius && along > radius && along < length - radius;
+  };
+  const bend = sites.some(isOnTheWay) ? LINK_BEND_RATIO : 0;
+  return `M ${start.x} ${start.y} Q ${start.x + deltaX / 2 + bend * deltaY} ${start.y + deltaY / 2 - bend * deltaX} ${end.x} ${end.y}`;
 }
 
 function separateSites(sites) {

@@ -13,10 +13,11 @@ const FLOW_REFRESH_INTERVAL_MS = 5000;
 /** The panel's content is outdated once its refresh has been pending for this long. */
 const PANEL_EXPIRY_MS = 2000;
 const INPUT_DEBOUNCE_MS = 300;
+/** A view that `isStored` shows what the console remembers, and so needs no relay. */
 const VIEWS = new Map([
   ["flows", { renderList: renderFlows, renderDetail: renderFlow, detailKey: "name" }],
-  ["alarms", { renderList: renderAlarms }],
-  ["failures", { renderList: renderFailures }],
+  ["alarms", { renderList: renderAlarms, isStored: true }],
+  ["failures", { renderList: renderFailures, isStored: true }],
   ["relays", { renderList: renderRelays, renderDetail: renderRelay, detailKey: "id" }],
   ["links", { renderList: renderLinks, renderDetail: renderLink, detailKey: "id" }],
   ["planners", { renderList: renderPlanners }],
@@ -50,6 +51,7 @@ function invalidateOverview(overview) {
   return {
     ...overview,
     is_connected: false,
+    is_outdated: true,
     relay_states: overview.relay_states.map(invalidateState),
     link_states: overview.link_states.map(invalidateState),
     reservations: [],
@@ -70,15 +72,20 @@ function describeConnectivity() {
   return JSON.stringify([overview?.network_version, overview?.link_states, hasLeader, failedFlows, circuits]);
 }
 
+function describeError({ status, message }) {
+  if (status === 401) return "the console has refused the user name or password; reload the page to log in again";
+  return status ? `the console has refused the request: ${message}` : "the console does not answer";
+}
+
 async function refreshOverview() {
   const [wasConnected, previousConnectivity] = [model?.overview.is_connected, describeConnectivity()];
   let problem = "";
   try {
     model = await fetchModel();
     if (!model.overview.is_connected) problem = model.overview.connection_error ?? "the local relay does not answer";
-  } catch {
+  } catch (error) {
     model &&= { ...model, overview: invalidateOverview(model.overview) };
-    problem = "the console does not answer";
+    problem = describeError(error);
   }
   setTimeout(refreshOverview, REFRESH_INTERVAL_MS);
   const alerts = renderAlerts(model, problem);
@@ -125,8 +132,9 @@ function showActiveFilter(parameters) {
 }
 
 async function renderPanel(parameters) {
-  if (!model?.overview.is_connected) return { content: createNote("No current data.") };
-  const { renderList, renderDetail } = VIEWS.get(parameters.view);
+  const { renderList, renderDetail, isStored } = VIEWS.get(parameters.view);
+  const hasData = model && !model.overview.is_outdated && (model.overview.is_connected || isStored);
+  if (!hasData) return { content: createNote("No current data.") };
   try {
     return await (isDetailView(parameters) ? renderDetail : renderList)(model, parameters);
   } catch (error) {

@@ -1,7 +1,7 @@
 // The SVG map. Elements are built once for each network version; an update changes only classes.
 
 import { classifyLoad, createSvgElement, formatQuery, updateChildren } from "./elements.js";
-import { RELAY_RADIUS, computeBounds, computeLayout } from "./layout.js";
+import { RELAY_RADIUS, computeBounds, computeLayout, computeLinkPath } from "./layout.js";
 import { formatLinkName, getLinkLoad } from "./lists.js";
 
 const LABEL_SIZE_PX = 11;
@@ -35,7 +35,7 @@ export class NetworkMap {
     this.sites = topology.sites.map(({ name }, id) =>
       createShape("circle", toCircle(sites[id], sites[id].radius), name, { view: "relays", site: id }));
     this.links = topology.links.map((link, id) =>
-      createShape("line", this.#getLinkGeometry(id), `${formatLinkName(topology, id)}${link.is_leased ? ", leased" : ""}`, { view: "links", id }));
+      createShape("path", this.#getLinkGeometry(id), `${formatLinkName(topology, id)}${link.is_leased ? ", leased" : ""}`, { view: "links", id }));
     this.relays = topology.relays.map(({ name }, id) =>
       createShape("circle", toCircle(relays[id], RELAY_RADIUS), name, { view: "relays", id }));
     this.labels = topology.sites.map(({ name }, id) =>
@@ -66,7 +66,7 @@ export class NetworkMap {
   setSelection({ relays = [], links = [] } = {}) {
     if (!this.topology) return;
     const lines = links.filter(({ id }) => this.links[id]).map(({ id, className }) =>
-      createSvgElement("line", { ...this.#getLinkGeometry(id), class: `selection ${className}` }));
+      createSvgElement("path", { ...this.#getLinkGeometry(id), class: `selection ${className}` }));
     const rings = relays.map((id) =>
       createSvgElement("circle", { ...toCircle(this.layout.relays[id], 1.6 * RELAY_RADIUS), class: "selection route-0" }));
     const hasSelection = this.svg.classList.toggle("has-selection", lines.length + rings.length > 0);
@@ -116,7 +116,7 @@ export class NetworkMap {
 
   #getLinkGeometry(id) {
     const [first, second] = this.topology.links[id].relays.map((relay) => this.layout.relays[relay]);
-    return { x1: first.x, y1: first.y, x2: second.x, y2: second.y };
+    return { d: computeLinkPath(first, second, this.layout.sites) };
   }
 
   #registerPointerHandlers() {

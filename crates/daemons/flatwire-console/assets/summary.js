@@ -1,6 +1,6 @@
 // The tiles above the map.
 
-import { listMiscountedCircuits } from "./circuits.js";
+import { listMiscountedCircuits, listUnbookedCircuits } from "./circuits.js";
 import {
   classifyLoad, createCaption, createElement, formatCount, formatDuration, formatPercent, formatQuery, formatRate, formatState,
 } from "./elements.js";
@@ -11,7 +11,7 @@ const LIMITED_STATES = ["partly_protected", "unprotected"];
 const NO_DATA = { value: "–", detail: "no current data", tone: "unknown" };
 
 export function renderSummary({ topology, overview }) {
-  const otherFlows = summarizeFlows(overview.flow_counts?.filter((counts) => counts.class !== "trip"), listMiscountedCircuits(overview, false));
+  const otherFlows = summarizeOtherFlows(overview);
   return [
     createTile("Trip flows protected", { view: "flows", class: "trip" }, summarizeTripFlows(overview)),
     createTile(`Trips failed in ${formatDuration(overview.failure_window_s)}`, { view: "failures" }, summarizeFailures(overview)),
@@ -60,20 +60,21 @@ function summarizeTripFlows(overview) {
   if (!counts) return NO_DATA;
   const [protectedCount, oneRouteCount] = [counts.protected + counts.partly_protected, counts.degraded + counts.unprotected];
   const miscounted = listMiscountedCircuits(overview, true);
+  const downCount = counts.down + listUnbookedCircuits(overview, true).length;
   const workingCount = Math.max(protectedCount - miscounted.filter(({ routes }) => routes.has_protection).length, 0);
   const [faultedCount, unknownCount] = countFaults(overview.unavailable_circuits.filter(({ routes }) => routes?.class === "trip" && routes.state !== "down"));
   const details = [
     faultedCount && `${formatCount(faultedCount)} faulted`,
     unknownCount && `${formatCount(unknownCount)} unverified`,
     `${formatCount(oneRouteCount)} on one route`,
-    `${formatCount(counts.down)} down`,
+    `${formatCount(downCount)} down`,
     counts.partly_protected && `${formatCount(counts.partly_protected)} only partly protected`,
     failedFlows.length && `${formatCount(failedFlows.length)} with failed trips`,
   ];
-  const tones = [[counts.down + faultedCount + failedFlows.length, "down"], [counts.degraded, "degraded"], [unknownCount, "unknown"],
+  const tones = [[downCount + faultedCount + failedFlows.length, "down"], [counts.degraded, "degraded"], [unknownCount, "unknown"],
     [counts.unprotected, "unprotected"]];
   return {
-    value: `${formatCount(workingCount)} / ${formatCount(protectedCount + oneRouteCount + counts.down)}`,
+    value: `${formatCount(workingCount)} / ${formatCount(protectedCount + oneRouteCount + downCount)}`,
     detail: details.filter(Boolean).join(", "),
     tone: tones.find(([count]) => count)?.[1] ?? "up",
   };
@@ -81,7 +82,7 @@ function summarizeTripFlows(overview) {
 
 /** A lower limit says so, and is never healthy. */
 function summarizeFailures(overview) {
-  if (!overview.is_connected) return NO_DATA;
+  if (!overview.is_connected && !overview.failed_flows.length) return NO_DATA;
   const { failed_flows: flows, omits_failed_flows: omitsFlows, event_log_gap_count: gapCount } = overview;
   const silentCount = overview.relay_states.filter((state) => ["unknown", "stale", "unreachable"].includes(state)).length;
   const [failedCount, unknownCount] = ["trip_count", "unknown_count"].map((key) => flows.reduce((sum, flow) => sum + flow[key], 0));
@@ -90,7 +91,7 @@ function summarizeFailures(overview) {
     flows.length && `on ${formatQuantity(flows.length, "flow")}, last ${formatDuration(flows[0].idle_s)} ago`,
     unknownCount && `${formatCount(unknownCount)} more with an unknown outcome`,
     omitsFlows && "further flows are not counted",
-    gapCount && `a gap in the event log of ${formatQuantity(gapCount, "relay")}`,
+    gapCount && `${formatQuantity(gapCount, "relay")} may have missed trips, as in a gateway's outage`,
     silentCount && `no report from ${formatQuantity(silentCount, "relay")}`,
   ];
   return {
@@ -108,11 +109,12 @@ function summarizeRelays(overview) {
   return summary.isImpaired ? { ...summary, detail: `${summary.detail}, ${detail}` } : { ...summary, detail, tone: "degraded" };
 }
 
-function summarizeFlows(flowCounts, miscounted) {
+function summarizeOtherFlows(overview) {
+  const flowCounts = overview.flow_counts?.filter((counts) => counts.class !== "trip");
   if (!flowCounts) return NO_DATA;
-  const [faultedCount, unknownCount] = countFaults(miscounted);
-  const countState = (state) =>
-    flowCounts.reduce((sum, counts) => sum + (counts[state] ?? 0), { faulted: faultedCount, unknown: unknownCount }[state] ?? 0);
+  const [faultedCount, unknownCount] = countFaults(listMiscountedCircuits(overview, false));
+  const circuitCounts = { faulted: faultedCount, unknown: unknownCount, down: listUnbookedCircuits(overview, false).length };
+  const countState = (state) => flowCounts.reduce((sum, counts) => sum + (counts[state] ?? 0), circuitCounts[state] ?? 0);
   const totalCount = ["protected", ...LIMITED_STATES, "degraded", "down"].reduce((sum, state) => sum + countState(state), 0);
   const summary = summarizeCounts(totalCount, countState);
   const limits = LIMITED_STATES.filter(countState).map((state) => `${formatCount(countState(state))} ${formatState(state)}`);

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_management::{CircuitState, CircuitStatus, RouteSummary};
-use flatwire_model::{EndpointId, FlowState, NS_PER_S, RelayId, summarize_names};
+use flatwire_management::{
+    CircuitHealth, CircuitState, CircuitStatus, RouteSummary, UNSUPERVISED_CAUSE,
+};
+use flatwire_model::{EndpointId, FlowClass, FlowState, NS_PER_S, RelayId, summarize_names};
 use serde::Serialize;
 
 use crate::store::Store;
@@ -17,6 +19,8 @@ pub(crate) struct UnavailableCircuit<'a> {
     pub cause: &'a str,
     /// For how long it has been in that state, if a relay has said so.
     pub age_s: Option<u64>,
+    pub class: Option<FlowClass>,
+    /// `None` if it has no grant, so that the planners do not count it.
     pub routes: Option<RouteSummary>,
 }
 
@@ -54,34 +58,42 @@ impl Store {
         statuses: &[(RelayId, &'a CircuitStatus)],
     ) -> Option<UnavailableCircuit<'a>> {
         let endpoint = self.network.endpoints.get(source.to_index())?;
-        let least = statuses.iter().min_by_key(|(_, status)| status.state);
-        let is_available_at = |&home: &RelayId| {
+        let service_class =
+            self.service_flows.get(&(source, name.to_owned())).map(|&(class, _)| class);
+        // A home with a complete report omits the circuits that work.
+        let working_homes = endpoint.home_relays.iter().filter(|&&home| {
             statuses.iter().all(|&(relay, _)| relay != home)
                 && self.get_report(home).is_some_and(|report| !report.omits_circuits)
+        });
+        let records = statuses.iter().copied().map(Some).chain(working_homes.map(|_| None));
+        let record = CircuitHealth::select_record(records, |record| match record {
+            Some((_, status)) => CircuitHealth { state: status.state, cause: &status.cause },
+            None => CircuitHealth { state: CircuitState::Healthy, cause: "" },
+        });
+        let create_unknown = |cause, routes: Option<RouteSummary>| UnavailableCircuit {
+            source: &endpoint.name,
+            name,
+            state: CircuitState::Unknown,
+            cause,
+            age_s: None,
+            class: routes.map(|routes| routes.class).or(service_class),
+            routes,
         };
-        // Only the gateway states a fault. Any other state can be due to the home that reports it.
-        let is_faulted = least.is_some_and(|(_, status)| status.state == CircuitState::Faulted);
-        if !is_faulted && endpoint.home_relays.iter().any(is_available_at) {
-            return None;
-        }
-        let Some(&(relay, status)) = least else {
+        let Some(record) = record else {
             let is_reachable =
                 endpoint.home_relays.iter().any(|home| self.relays[home.to_index()].is_reachable);
-            return Some(UnavailableCircuit {
-                source: &endpoint.name,
-                name,
-                state: CircuitState::Unknown,
-                cause: "no home relay of the source reports on it",
-                age_s: None,
-                routes: self.service_flows.get(&(source, name.to_owned())).map(|&(class, _)| {
-                    RouteSummary {
-                        class,
-                        state: if is_reachable { FlowState::Protected } else { FlowState::Down },
-                        has_protection: true,
-                    }
-                }),
-            });
+            let state = if is_reachable { FlowState::Protected } else { FlowState::Down };
+            let routes =
+                service_class.map(|class| RouteSummary { class, state, has_protection: true });
+            return Some(create_unknown("no home relay of the source reports on it", routes));
         };
+        let (relay, status) = record?;
+        let is_local_view =
+            status.state == CircuitState::NoGateway || status.cause == UNSUPERVISED_CAUSE;
+        if is_local_view && self.has_partitioned_home(source) {
+            let cause = "it can work from the source's other home relay, which is out of reach";
+            return Some(create_unknown(cause, status.routes));
+        }
         let report_age = self.relays[relay.to_index()].report.get_age().unwrap_or_default();
         Some(UnavailableCircuit {
             source: &endpoint.name,
@@ -89,6 +101,7 @@ impl Store {
             state: status.state,
             cause: &status.cause,
             age_s: Some(status.age_ns / NS_PER_S + report_age.as_secs()),
+            class: status.routes.map(|routes| routes.class).or(service_class),
             routes: status.routes,
         })
     }

@@ -6,7 +6,9 @@ use flatwire_control::admission_state::{AdmissionStop, Isolation, PlannerGroup};
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{FlowCounts, LinkReservation};
 use flatwire_management::RelayReport;
-use flatwire_model::{AdminState, DirectedLinkId, FlowClass, LinkId, PlannerId, RelayId};
+use flatwire_model::{
+    AdminState, DirectedLinkId, EndpointId, FlowClass, LinkId, PlannerId, RelayId,
+};
 use serde::Serialize;
 
 use crate::store::{Sample, Store};
@@ -47,11 +49,29 @@ impl Store {
         Isolation::find(&self.network, observer, |id| self.relays[id.to_index()].is_reachable)
     }
 
+    /// Returns whether `endpoint` has a home that is out of reach, and has a link that is not known to be down.
+    /// Unlike one whose neighbors have all lost it, that home may be carrying messages.
+    pub(crate) fn has_partitioned_home(&self, endpoint: EndpointId) -> bool {
+        self.network.get_endpoint(endpoint).home_relays.iter().any(|&home| {
+            let mut ports = self.network.get_relay(home).ports.iter();
+            !self.relays[home.to_index()].is_reachable
+                && ports.any(|port| {
+                    self.network.get_link(*port).state != AdminState::Removed
+                        && self
+                            .down_links
+                            .get_fresh()
+                            .is_none_or(|links| !links.contains(&port.to_link()))
+                })
+        })
+    }
+
     /// Returns `None` until every planner was queried, and while the console is cut off or has just
     /// reconnected: the planners that it cannot reach may then be admitting flows, and the remedy would be wrong.
+    /// A leader's status from before the present network version is no evidence that it lacks that version.
     pub(crate) fn diagnose_admission_stop(&self) -> Option<AdmissionStop> {
         let mut planners = (0..self.planners.len()).map(PlannerId::from_index);
         let is_known = self.is_connected()
+            && (self.planner_poll_version == self.network.version || self.find_leader().is_none())
             && self
                 .reconnection_time
                 .is_none_or(|time| time.elapsed() >= RECONNECTION_SETTLING_TIME)

@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use crate::alarms::Alarm;
+use crate::failures::FailureRecord;
 
 pub(crate) type SharedStore = Arc<RwLock<Store>>;
 
@@ -67,6 +68,8 @@ pub(crate) struct RelayEntry {
     pub alarm_digest: u64,
     /// Those of its gateways, with the time to which their ages refer.
     pub alarms: Option<(Instant, Vec<GatewayAlarms>)>,
+    /// Its failed trips, which stay known while it does not report.
+    pub failures: FailureRecord,
     /// Its release, and the time of that answer. It is dropped when a report shows a later start.
     pub release: Option<(Release, Instant)>,
 }
@@ -90,6 +93,8 @@ pub(crate) struct Store {
     pub reconnection_time: Option<Instant>,
     pub relays: Vec<RelayEntry>,
     pub planners: Vec<Sample<PlannerStatus>>,
+    /// The version of `network` at the start of the latest complete poll of the planners.
+    pub planner_poll_version: u64,
     /// Each with the time of its answer.
     pub planner_releases: BTreeMap<PlannerId, (Release, Instant)>,
     pub flow_counts: Sample<FlowCounts>,

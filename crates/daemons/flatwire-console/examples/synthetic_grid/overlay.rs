@@ -2,7 +2,6 @@
 //! counters, reservations and latencies are made up. The first relay is the local one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -23,6 +22,7 @@ use flatwire_proto::{LinkState, LinkStatistics};
 use flatwire_scenario::generate::{GenerateOptions, generate_unsized_grid};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::Overlay;
 
@@ -31,6 +31,13 @@ pub(crate) struct OverlayState {
     pub crashed_relays: BTreeSet<RelayId>,
     /// The names of the relays and planners whose queries fail although their links are up.
     pub silent_nodes: BTreeSet<String>,
+    pub down_links: BTreeSet<LinkId>,
+    /// The relays whose reports have no room for all failed flows and unavailable circuits.
+    pub overflowing_relays: BTreeSet<RelayId>,
+    /// The uptime of the relays that have not run for a day.
+    pub start_times: BTreeMap<RelayId, Instant>,
+    /// The ledger's network version, if that is not the generated one.
+    pub ledger_version: Option<u64>,
     pub restarted_relays: BTreeSet<RelayId>,
     pub is_disconnected: bool,
     /// What the local relay runs, if that is not the generated network.
@@ -38,7 +45,8 @@ pub(crate) struct OverlayState {
     /// What each relay, by name, reports as failed.
     pub failed_flows: BTreeMap<String, Vec<FailedFlow>>,
     pub unavailable_circuits: BTreeMap<String, Vec<CircuitStatus>>,
-    pub gateway_alarms: BTreeMap<String, Vec<GatewayAlarms>>,
+    /// Each relay's digest and lists.
+    pub gateway_alarms: BTreeMap<String, (u64, Vec<GatewayAlarms>)>,
     pub host_faults: BTreeMap<RelayId, Vec<HostFault>>,
     /// The encoded size of all replies that would cross a link.
     pub reply_bytes: usize,
@@ -72,7 +80,7 @@ impl SyntheticOverlay {
     fn list_down_links(&self) -> BTreeSet<LinkId> {
         let state = self.state.lock();
         let ports = state.crashed_relays.iter().flat_map(|&id| &self.network.get_relay(id).ports);
-        ports.map(|direction| direction.to_link()).collect()
+        ports.map(|direction| direction.to_link()).chain(state.down_links.iter().copied()).collect()
     }
 
     fn create_status(&self, id: RelayId) -> Result<RelayStatus> {
@@ -94,13 +102,15 @@ impl SyntheticOverlay {
             },
         });
         let down_links = Vec::from_iter(self.list_down_links());
+        let start = self.state.lock().start_times.get(&id).copied();
+        let uptime_ns = start.map_or(86_400 * NS_PER_S, |start| start.elapsed().as_nanos() as u64);
         Ok(RelayStatus {
             input: Default::default(),
             network_identity: None,
             faults: self.state.lock().host_faults.get(&id).cloned().unwrap_or_default(),
             name: relay.name.clone(),
             network_version: network.version,
-            uptime_ns: 86_400 * NS_PER_S,
+            uptime_ns,
             leader: Some(network.planners[0].name.clone()),
             links: links.collect(),
             control: ControlStatus { incarnation: Some(1), down_links, ..Default::default() },
@@ -148,11 +158,9 @@ impl Overlay for SyntheticOverlay {
     async fn fetch_report(&self, relay: &str) -> Result<RelayReport> {
         let id = self.network.find_relay(relay).expect("a known relay");
         let status = self.create_status(id)?;
-        let alarm_digest =
-            self.state.lock().gateway_alarms.get(relay).map_or(0, |lists| {
-                BuildHasherDefault::<DefaultHasher>::new().hash_one(encode(lists))
-            });
+        let alarm_digest = self.state.lock().gateway_alarms.get(relay).map_or(0, |entry| entry.0);
         let has_restarted = self.state.lock().restarted_relays.contains(&id);
+        let is_overflowing = self.state.lock().overflowing_relays.contains(&id);
         let failed_flows = self.state.lock().failed_flows.get(relay).cloned().unwrap_or_default();
         let unavailable_circuits =
             self.state.lock().unavailable_circuits.get(relay).cloned().unwrap_or_default();
@@ -162,11 +170,11 @@ impl Overlay for SyntheticOverlay {
                 status,
                 trips: Default::default(),
                 failed_flows,
-                omits_failed_flows: false,
+                omits_failed_flows: is_overflowing,
                 has_event_log_gap: false,
                 has_restarted,
                 unavailable_circuits,
-                omits_circuits: false,
+                omits_circuits: is_overflowing,
                 alarm_digest,
                 refused_flow_count: 0,
             },
@@ -176,7 +184,7 @@ impl Overlay for SyntheticOverlay {
     async fn fetch_planner_status(&self, planner: &str) -> Result<PlannerStatus> {
         let leader = Some(PlannerId(0));
         let voters = (0..self.network.planners.len()).map(PlannerId::from_index).collect();
-        let network_version = self.network.version;
+        let network_version = self.state.lock().ledger_version.unwrap_or(self.network.version);
         self.send_reply(
             planner,
             PlannerStatus {
@@ -218,7 +226,7 @@ impl Overlay for SyntheticOverlay {
     }
 
     async fn fetch_alarms(&self, relay: &str) -> Result<Vec<GatewayAlarms>> {
-        let lists = self.state.lock().gateway_alarms.get(relay).cloned().unwrap_or_default();
+        let (_, lists) = self.state.lock().gateway_alarms.get(relay).cloned().unwrap_or_default();
         self.send_reply(relay, lists)
     }
 

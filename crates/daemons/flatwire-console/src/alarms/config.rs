@@ -61,7 +61,7 @@ fn get_default_state_file() -> PathBuf {
     "/var/lib/flatwire-console/snmp-engine-boots".into()
 }
 
-/// `HOST:PORT`. The name is resolved at each attempt to connect.
+/// `HOST:PORT`. The name is resolved again for each connection, and for datagrams every few seconds.
 #[derive(Deserialize)]
 #[serde(try_from = "String")]
 pub(super) struct Address(pub String);

@@ -4,6 +4,7 @@
 
 mod conditions;
 mod config;
+mod datagrams;
 mod snmp;
 mod syslog;
 #[cfg(test)]
@@ -27,8 +28,6 @@ use crate::store::SharedStore;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Most notifications that wait for one receiver. Past that, it gets `alarms_lost` in place of the oldest.
 const QUEUE_CAPACITY: usize = 16_384;
-/// Keeps a burst within the socket buffer of a receiver of datagrams.
-const DATAGRAM_INTERVAL: Duration = Duration::from_millis(2);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The values are those of the MIB.
@@ -67,8 +66,8 @@ enum Action {
 
 type Notification = (Action, Alarm);
 
-fn create_event(kind: &str, detail: String) -> Notification {
-    let (source, subject, time) = ("console".into(), String::new(), Timestamp::now());
+fn create_event(kind: &str, source: &str, detail: String) -> Notification {
+    let (source, subject, time) = (source.into(), String::new(), Timestamp::now());
     (
         Action::Event,
         Alarm {
@@ -90,9 +89,11 @@ impl Queue {
     async fn take_next(&mut self) -> Notification {
         match self.0.recv().await {
             Ok(notification) => notification,
-            Err(RecvError::Lagged(count)) => {
-                create_event("alarms_lost", format!("{count} notifications did not fit the queue"))
-            }
+            Err(RecvError::Lagged(count)) => create_event(
+                "alarms_lost",
+                "console",
+                format!("{count} notifications did not fit the queue"),
+            ),
             Err(RecvError::Closed) => std::future::pending().await,
         }
     }
@@ -130,7 +131,7 @@ impl AlarmService {
 
     pub(crate) async fn follow_store(&self, store: &SharedStore) -> Infallible {
         let detail = "its earlier alarms are void; those that still hold follow".into();
-        let _ = self.notifications.send(create_event("console_started", detail));
+        let _ = self.notifications.send(create_event("console_started", "console", detail));
         let mut tracker = Tracker::new();
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;

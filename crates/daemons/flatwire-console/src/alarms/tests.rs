@@ -51,6 +51,7 @@ impl Harness {
         });
         let endpoint = self.context.overlay.network.get_endpoint(self.endpoint).name.clone();
         let lists = vec![GatewayAlarms { endpoint, run_id: 1, alarms: alarms.collect() }];
+        let lists = (1 + lists[0].alarms.len() as u64, lists);
         self.context.overlay.state.lock().gateway_alarms =
             self.list_homes().into_iter().map(|home| (home, lists.clone())).collect();
     }

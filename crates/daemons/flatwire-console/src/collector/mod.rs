@@ -130,6 +130,7 @@ async fn poll_planners(context: &Context<impl Overlay>) {
             .await;
         }))
         .await;
+        context.store.write().planner_poll_version = network.version;
         sleep(PLANNER_INTERVAL).await;
     }
 }

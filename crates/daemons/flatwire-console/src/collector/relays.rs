@@ -114,6 +114,9 @@ fn record_report(
     entry.release.take_if(|(_, time)| uptime.is_some_and(|uptime| uptime < time.elapsed()));
     let lacks_release = uptime.is_some() && entry.report_bytes.is_some() && entry.release.is_none();
     entry.report_bytes = report_bytes.or(entry.report_bytes);
+    if let Ok(report) = &result {
+        entry.failures.add_report(report);
+    }
     entry.report.record_result(result, cycle_duration * MAX_AGE_CYCLE_COUNT);
     lacks_release
 }

@@ -9,8 +9,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router};
-use flatwire_control::monitor::{FlowDetail, FlowFilter, FlowRank, FlowScan};
-use flatwire_management::{RelayHistory, Timeline};
+use flatwire_control::monitor::{
+    Connectivity, FlowDetail, FlowFilter, FlowRank, FlowRow, FlowScan, MAX_FLOW_ROW_COUNT,
+};
+use flatwire_management::{CircuitState, Timeline};
 use flatwire_model::{
     ClusterVersion, EndpointId, FlowClass, FlowId, HealthLabel, LinkId, MAX_NAME_BYTES, Network,
     RelayId,
@@ -22,9 +24,11 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::history::HistoryCache;
 use crate::Overlay;
 use crate::collector::Context;
 use crate::ledger::LedgerClient;
+use crate::store::Store;
 
 /// Most distinct queries in progress.
 const MAX_PENDING_QUERY_COUNT: usize = 8;
@@ -41,6 +45,7 @@ struct FlowService<O> {
     context: Arc<Context<O>>,
     /// Pending and recent queries, so that browsers that show the same view share one.
     queries: Mutex<HashMap<QueryKey, Shared<BoxFuture<'static, Reply>>>>,
+    histories: HistoryCache,
 }
 
 #[derive(Deserialize)]
@@ -72,7 +77,11 @@ pub(crate) fn build_router(context: Arc<Context<impl Overlay>>) -> Router {
         .route("/api/flows", get(list_flows))
         .route("/api/flows/{flow}", get(get_flow))
         .route("/api/history", get(get_history))
-        .with_state(Arc::new(FlowService { context, queries: Mutex::default() }))
+        .with_state(Arc::new(FlowService {
+            context,
+            queries: Mutex::default(),
+            histories: HistoryCache::default(),
+        }))
 }
 
 async fn list_flows<O: Overlay>(
@@ -167,24 +176,19 @@ impl<O: Overlay> FlowService<O> {
     }
 
     async fn search_flows(self: Arc<Self>, scan: FlowScan) -> Reply {
+        let filter = scan.filter.clone();
         let result =
             self.query_ledger(|ledger| async move { ledger.search_flows(scan).await }).await?;
-        let network = self.context.store.read().network.clone();
-        let rows = result.rows.iter().map(|row| {
-            let destinations = row.destinations.iter().map(|&id| get_endpoint_name(&network, id));
-            json!({
-                "flow": row.rank.flow,
-                "class": row.rank.class,
-                "state": row.rank.state,
-                "survives": row.tolerance.to_string(),
-                "name": row.name,
-                "services": self.context.store.read().describe_services(row.source, &row.name),
-                "source": get_endpoint_name(&network, row.source),
-                "destinations": Value::from_iter(destinations),
-            })
-        });
+        let store = self.context.store.read();
+        let describe_rows =
+            |rows: &[FlowRow]| Value::from_iter(rows.iter().map(|row| describe_row(&store, row)));
         let match_count: u32 = result.flow_counts.as_flattened().iter().sum();
-        Ok(Json(json!({ "match_count": match_count, "rows": Value::from_iter(rows) })))
+        Ok(Json(json!({
+            "match_count": match_count,
+            "rows": describe_rows(&result.rows),
+            "text": filter.text,
+            "failing_rows": describe_rows(&search_failing_circuits(&store, filter)),
+        })))
     }
 
     async fn describe_flow(self: Arc<Self>, flow: FlowId) -> Reply {
@@ -227,7 +231,8 @@ impl<O: Overlay> FlowService<O> {
                 "{relay} is unreachable"
             );
             let fetch_page = |query| limits.browsers.run_query(overlay.fetch_events(relay, query));
-            RelayHistory::fetch(since, now, Some(key.1.clone()), fetch_page)
+            self.histories
+                .fetch_history((relay, &key.1), (since, now), fetch_page)
                 .await
                 .context(relay.clone())
         }))
@@ -268,6 +273,53 @@ impl<O: Overlay> FlowService<O> {
     }
 }
 
+fn describe_row(store: &Store, row: &FlowRow) -> Value {
+    let destinations = row.destinations.iter().map(|&id| get_endpoint_name(&store.network, id));
+    json!({
+        "flow": row.rank.flow,
+        "class": row.rank.class,
+        "state": row.rank.state,
+        "survives": row.tolerance.to_string(),
+        "name": row.name,
+        "services": store.describe_services(row.source, &row.name),
+        "source": get_endpoint_name(&store.network, row.source),
+        "destinations": Value::from_iter(destinations),
+    })
+}
+
+/// Applies `filter` to the planned routes of the circuits that have an outage or failed trips. The leader
+/// knows of neither, so it takes them for healthy. A circuit with an outage counts as impaired.
+fn search_failing_circuits(store: &Store, filter: FlowFilter) -> Vec<FlowRow> {
+    let network = &store.network;
+    let Some((relay, down_links)) = store.local_relay.zip(store.down_links.get_fresh()) else {
+        return Vec::new();
+    };
+    let circuits = store.list_unavailable_circuits();
+    let outages = circuits.iter().filter(|circuit| circuit.state != CircuitState::Unknown);
+    let failures = store.list_flow_failures().into_iter().filter(|_| !filter.is_impaired);
+    let names = BTreeSet::from_iter(
+        outages
+            .map(|circuit| (circuit.source, circuit.name))
+            .chain(failures.map(|flow| (flow.source, flow.name))),
+    );
+    let sources = BTreeSet::from_iter(names.iter().map(|&(source, _)| source));
+    let get_source = |source| &*network.get_endpoint(source).name;
+    let entries = network
+        .circuits
+        .get_entries()
+        .iter()
+        .filter(|entry| sources.contains(get_source(entry.source)));
+    let grants = entries.map(|entry| entry.to_circuit().into_grant(entry.flow));
+    let grants = Vec::from_iter(
+        grants.filter(|grant| names.contains(&(get_source(grant.spec.source), &grant.name))),
+    );
+    let scan =
+        FlowScan { filter: FlowFilter { is_impaired: false, ..filter }, ..FlowScan::default() };
+    let connectivity = Connectivity::new(network, relay, down_links.clone());
+    let pages = grants.chunks(MAX_FLOW_ROW_COUNT);
+    pages.flat_map(|page| scan.scan_grants(network, page.iter(), &connectivity).rows).collect()
+}
+
 fn describe_routes(network: &Network, detail: &FlowDetail) -> Value {
     let legs = detail.grant.legs.iter();
     let routes = legs.flat_map(|leg| leg.routes.iter().map(|route| (leg.destination, route)));
@@ -295,4 +347,41 @@ fn get_endpoint_name(network: &Network, id: EndpointId) -> String {
 
 fn to_http_error(error: anyhow::Error) -> HttpError {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_management::CircuitStatus;
+
+    use super::*;
+    use crate::tests::{create_context, start_collector};
+
+    #[tokio::test(start_paused = true)]
+    async fn faulted_circuit_is_impaired_and_is_found_only_at_its_relays() {
+        let context = create_context(24, 2);
+        let (mut network, grants) =
+            (Network::clone(&context.overlay.network), &context.overlay.grants);
+        network.circuits.set_circuits(grants.iter().map(|grant| grant.to_circuit()));
+        let (source, name) = (grants[0].spec.source, grants[0].name.clone());
+        let (state, cause) = (CircuitState::Faulted, String::new());
+        let status =
+            CircuitStatus { source, name: name.clone(), state, cause, age_ns: 0, routes: None };
+        let ingress = grants[0].legs[0].routes[0].ingress;
+        {
+            let mut state = context.overlay.state.lock();
+            state
+                .unavailable_circuits
+                .insert(network.get_relay(ingress).name.clone(), vec![status]);
+            let identity = flatwire_model::NetworkIdentity::from_number(network.version);
+            state.local_version = Some((identity, network));
+        }
+        start_collector(&context);
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        for (relay, expected) in [(ingress, vec![name]), (RelayId(24), vec![])] {
+            let filter =
+                FlowFilter { is_impaired: true, relay: Some(relay), ..FlowFilter::default() };
+            let rows = search_failing_circuits(&context.store.read(), filter);
+            assert_eq!(Vec::from_iter(rows.into_iter().map(|row| row.name)), expected);
+        }
+    }
 }

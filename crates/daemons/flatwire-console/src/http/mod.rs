@@ -1,6 +1,7 @@
 //! The HTTP interface. Every route is a `GET`.
 
 mod flows;
+mod history;
 mod login;
 mod views;
 

@@ -1,0 +1,7 @@
+# Notifications did not reach a receiver that moved, had two addresses or had rebooted
+
+- **Found by** a model tester and a model's review. Traps kept going to a name's old address. Syslog never got past a dropped IPv6 address. A dead connection lost what was written to it.
+- **Cause.** The SNMP client resolved once. One timeout covered all addresses, and datagrams took the first. A write counted as delivery.
+- **Fix.** One `DatagramSender` serves traps and syslog: it resolves again after 2 s and follows refusals. TCP races the addresses, and keeps each line until the kernel has its acknowledgement, with a user timeout of 10 s.
+- **Test.** Those of `alarms/datagrams.rs` and `alarms/syslog.rs`.
+- **Cost.** A line whose acknowledgement is lost arrives twice. A datagram that the network drops is still lost without a sign, and a fault of a link, relay or planner that is shorter than its poll still gets no notification.
