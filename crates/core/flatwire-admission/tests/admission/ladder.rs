@@ -76,6 +76,13 @@ fn a_trip_crosses_eight_e1_lines_in_48_ms() {
 }
 
 #[test]
+#[should_panic(expected = "known issue A.10")]
+fn a_trip_crosses_eight_e1_lines_in_40_ms() {
+    let mut ledger = create_ledger(&create_ladder(&create_line(2_048_000, 500, 1_250, 192)));
+    admit_flow(&mut ledger, &create_trip(40)).expect("known issue A.10");
+}
+
+#[test]
 fn a_trip_crosses_eight_lines_of_3_mbps_in_40_ms() {
     assert_admitted(&create_line(3_000_000, 500, 1_000, 192), &create_trip(40), 1);
 }

@@ -28,6 +28,8 @@ struct SentMessage {
     /// Those that were omitted because they lead to another receiver, whose verdict does not count.
     rival_mask: u64,
     verdicts: [Option<Verdict>; MAX_DESTINATION_COUNT],
+    /// Whether this relay may have sent and forgotten an earlier attempt, so that `Discarded` proves nothing.
+    may_be_repeated: bool,
 }
 
 impl SentMessage {
@@ -54,7 +56,9 @@ impl SentMessage {
         connection: Option<ConnectionId>,
         leg_index: usize,
     ) {
-        if let Some(verdict) = self.verdicts[leg_index] {
+        if let Some(verdict) = self.verdicts[leg_index]
+            && !(self.may_be_repeated && verdict == Verdict::Discarded)
+        {
             let event = RelayEvent::Receipt {
                 flow: self.grant.flow,
                 sequence: self.sequence,
@@ -185,8 +189,8 @@ impl Claim {
         now_ns: u64,
         grant: &Arc<GrantSummary>,
         sequence: u64,
-        route_mask: u64,
-        rival_mask: u64,
+        [route_mask, rival_mask]: [u64; 2],
+        may_be_repeated: bool,
     ) {
         let is_outdated = |message: &SentMessage| message.expiry_ns + RETENTION_NS < now_ns;
         while let Some(message) = self.messages.pop_front_if(|message| is_outdated(message)) {
@@ -200,6 +204,7 @@ impl Claim {
             route_mask,
             rival_mask,
             verdicts: Default::default(),
+            may_be_repeated,
         };
         for leg_index in 0..grant.leg_count {
             if route_mask & grant.compute_route_mask(leg_index, None) == 0 {

@@ -149,10 +149,14 @@ impl Ingress {
         message: Message,
     ) {
         let Message { flow, sequence, origin_ns, .. } = message;
-        let Err(rejection) = self.accept_message(context, now_ns, client, message) else { return };
+        let may_be_repeated = self.may_have_lost_record(context, client, flow, origin_ns);
+        let Err(rejection) = self.accept_message(context, now_ns, client, message, may_be_repeated)
+        else {
+            return;
+        };
         context.counters.rejected_message_count += 1;
         // `Rejected` states that no copy has left. Without a receipt, `Accepted` ends as unconfirmed.
-        let event = match self.may_have_lost_record(context, client, flow, origin_ns) {
+        let event = match may_be_repeated {
             true => RelayEvent::Accepted { flow, sequence },
             false => RelayEvent::Rejected { flow, sequence, rejection },
         };
@@ -210,6 +214,7 @@ impl Ingress {
         now_ns: u64,
         client: Client,
         mut message: Message,
+        may_be_repeated: bool,
     ) -> Result<(), Rejection> {
         let Message { flow: id, sequence, .. } = message;
         let accepted = RelayEvent::Accepted { flow: id, sequence };
@@ -274,7 +279,14 @@ impl Ingress {
             flow.send_message(context, now_ns, &message, rival_mask, &mut self.local_fragments)?;
         context.counters.accepted_message_count += 1;
         context.send_event(client.connection, accepted);
-        claim.add_message(context, now_ns, &flow.summary, sequence, route_mask, rival_mask);
+        claim.add_message(
+            context,
+            now_ns,
+            &flow.summary,
+            sequence,
+            [route_mask, rival_mask],
+            may_be_repeated,
+        );
         Ok(())
     }
 }

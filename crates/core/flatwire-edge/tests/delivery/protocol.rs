@@ -239,6 +239,39 @@ fn repeated_send_of_a_delivered_message_is_never_rejected() {
 }
 
 #[test]
+fn repeated_send_of_a_delivered_message_is_never_discarded() {
+    let legs = [("sink", [0, 2]), ("dual_sink", [0, 3])];
+    let mut grant =
+        build_grant("source", legs.map(|(name, path)| (name, vec![build_route(&[&path])])).into());
+    (grant.bound_ns, grant.spec.deadline_ns) = (4_000 * NS_PER_MS, 4_000 * NS_PER_MS);
+    let mut harness = Harness::start(grant);
+    harness.run_ms(5_000);
+    let sent_ns = harness.now_ns;
+    let send_message = |harness: &mut Harness| {
+        let origin_ns = sent_ns + harness.relays[0].offset_ns;
+        exchange_requests(harness, "source", build_requests(1, [origin_ns].into_iter()))
+    };
+    send_message(&mut harness);
+    harness.run_ms(100);
+    assert_eq!(harness.get_payloads(RECEIVER), ["raw"]);
+    harness.restart_relay(0);
+    harness.isolate_relay(2);
+    harness.run_ms(1_500);
+    let accepted_count = harness.relays[0].edge.get_status().counters.accepted_message_count;
+    let mut events = send_message(&mut harness);
+    harness.run_ms(4_000);
+    events.append(&mut harness.unrouted_events);
+    assert_eq!(
+        harness.relays[0].edge.get_status().counters.accepted_message_count,
+        accepted_count + 1
+    );
+    let is_discarded = |event: &RelayEvent| {
+        matches!(event, RelayEvent::Receipt { verdict: flatwire_flow::api::Verdict::Discarded, .. })
+    };
+    assert!(!events.iter().any(is_discarded), "{events:?}");
+}
+
+#[test]
 fn expired_message_that_a_later_one_has_overtaken_is_rejected_as_expired() {
     let mut harness = Harness::start(build_single_homed_grant());
     harness.run_ms(1_000);
