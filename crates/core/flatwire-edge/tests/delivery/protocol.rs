@@ -254,8 +254,8 @@ fn repeated_send_of_a_delivered_message_is_never_discarded() {
     send_message(&mut harness);
     harness.run_ms(100);
     assert_eq!(harness.get_payloads(RECEIVER), ["raw"]);
+    harness.crash_relay(2);
     harness.restart_relay(0);
-    harness.isolate_relay(2);
     harness.run_ms(1_500);
     let accepted_count = harness.relays[0].edge.get_status().counters.accepted_message_count;
     let mut events = send_message(&mut harness);
