@@ -1,11 +1,12 @@
 //! The slots, bytes and cells a second that schedules put on a relay's host, and their limits.
 
+use flatwire_model::timing::window_work::{MAX_WINDOW_WORK_NS, estimate_window_share_ns};
 use flatwire_model::{AdminState, DirectedLinkId, HostLimits, Network, Relay, RelayId, Schedule};
 
 /// The cells a second for which the pacer is designed, at a `speed_percent` of 100.
 const DESIGN_CELL_RATE: u64 = 200_000;
 
-/// Something of which a host carries a limited amount a second.
+/// Something of which a host carries a limited amount, in a second unless stated otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[expect(missing_docs, reason = "the first four are the fields of `HostLimits`")]
 pub enum HostResource {
@@ -15,17 +16,29 @@ pub enum HostResource {
     BytesOut,
     /// Its limit follows from the relay's `speed_percent`. A jumbo cell counts as the standard cells that it replaces.
     CellsOut,
+    /// The nanoseconds of work in one window of the pacer, which must end within the send jitter.
+    WindowWork,
 }
 
 impl HostResource {
     /// Those that a relay declares, in the order of [`HostLimits::NAMES`].
     pub const DECLARED: [Self; 4] = [Self::SlotsIn, Self::SlotsOut, Self::BytesIn, Self::BytesOut];
-    pub(crate) const ALL: [Self; 5] =
-        [Self::SlotsIn, Self::SlotsOut, Self::BytesIn, Self::BytesOut, Self::CellsOut];
+    pub(crate) const ALL: [Self; 6] = [
+        Self::SlotsIn,
+        Self::SlotsOut,
+        Self::BytesIn,
+        Self::BytesOut,
+        Self::CellsOut,
+        Self::WindowWork,
+    ];
 
-    /// Returns the column of `relays.csv` that sets the limit.
+    /// Returns the column of `relays.csv` that sets the limit, or the name of a fixed limit.
     pub fn get_column_name(self) -> &'static str {
-        HostLimits::NAMES.get(self as usize).unwrap_or(&"speed_percent")
+        match self {
+            Self::CellsOut => "speed_percent",
+            Self::WindowWork => "window_work_ns",
+            _ => HostLimits::NAMES[self as usize],
+        }
     }
 
     pub(crate) fn is_slots(self) -> bool {
@@ -33,8 +46,11 @@ impl HostResource {
     }
 
     pub(crate) fn get_limit(self, relay: &Relay) -> Option<u64> {
-        let cell_rate = DESIGN_CELL_RATE * u64::from(relay.speed_percent) / 100;
-        relay.limits.to_array().get(self as usize).copied().unwrap_or(Some(cell_rate))
+        match self {
+            Self::CellsOut => Some(DESIGN_CELL_RATE * u64::from(relay.speed_percent) / 100),
+            Self::WindowWork => Some(MAX_WINDOW_WORK_NS),
+            _ => relay.limits.to_array()[self as usize],
+        }
     }
 
     /// Returns the field of `limits` for one of [`Self::DECLARED`].
@@ -44,7 +60,7 @@ impl HostResource {
             Self::SlotsOut => Some(&mut limits.slots_out_per_second),
             Self::BytesIn => Some(&mut limits.bytes_in_per_second),
             Self::BytesOut => Some(&mut limits.bytes_out_per_second),
-            Self::CellsOut => None,
+            Self::CellsOut | Self::WindowWork => None,
         }
     }
 
@@ -54,6 +70,7 @@ impl HostResource {
             Self::SlotsIn | Self::SlotsOut => 1,
             Self::BytesIn | Self::BytesOut => schedule.slot_bytes(),
             Self::CellsOut => schedule.count_standard_cells() as u64,
+            Self::WindowWork => return estimate_window_share_ns(schedule),
         };
         (slot_amount * 1_000_000).div_ceil(schedule.period_us.into())
     }
@@ -79,6 +96,14 @@ impl HostResource {
             Self::BytesIn => format!("receive {load} bytes"),
             Self::BytesOut => format!("send {load} bytes"),
             Self::CellsOut => format!("send {load} cells"),
+            Self::WindowWork => {
+                return format!(
+                    "relay {:?} would need {} µs to send the slots that are due together, but only {} µs keep them within 1 ms; give some of its links a period of 4 ms or more",
+                    relay.name,
+                    load.div_ceil(1_000),
+                    limit / 1_000
+                );
+            }
         };
         let (name, column) = (&relay.name, self.get_column_name());
         format!("relay {name:?} would {action} a second, but its {column} allows {limit}")

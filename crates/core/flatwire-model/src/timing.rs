@@ -1,5 +1,7 @@
 //! Fixed allowances of the delay bound. The forwarder and the admission test both use them.
 
+pub mod window_work;
+
 use crate::ids::DirectedLinkId;
 use crate::network::{Link, Network};
 use crate::schedule::Schedule;

@@ -30,7 +30,7 @@ mod recorded_formats;
 mod route_source;
 mod session;
 mod slot_clock;
-pub mod slot_offsets;
+mod slot_offsets;
 mod wire;
 
 pub use api::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};

@@ -12,10 +12,10 @@
 //! has the measurements behind the constants.
 
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{NS_PER_US, Schedule};
-use flatwire_proto::slot_offsets::{
+use flatwire_model::timing::window_work::{
     LINK_COST_NS, SEND_CALL_COST_NS, estimate_fill_ns, estimate_send_ns,
 };
+use flatwire_model::{NS_PER_US, Schedule};
 
 use crate::masking::MAX_DELAY_FACTOR;
 

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 
 use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_model::timing::SEND_JITTER_NS;
+use flatwire_model::timing::window_work::estimate_fill_ns;
 use flatwire_model::{MAX_PORT_COUNT, MIN_BOOKED_RECORD_BYTES, NS_PER_MS, PortIndex};
-use flatwire_proto::slot_offsets::estimate_fill_ns;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, estimate_record_bytes};
 use flatwire_sys::udp::ReceiveBatch;
 use flatwire_sys::wall_clock_steps::StepMonitor;

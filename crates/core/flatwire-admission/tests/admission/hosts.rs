@@ -7,7 +7,7 @@ use flatwire_admission::{
 };
 use flatwire_model::*;
 
-use crate::planning::{count_admitted, create_flows, replan};
+use crate::planning::{count_admitted, create_flows, lease_all_links, replan};
 use crate::routes::create_parallel_paths;
 use crate::support::create_network;
 
@@ -228,4 +228,24 @@ fn version_may_not_add_load_beyond_a_limit() {
     let mut lowered = next.clone();
     set_limit(&mut lowered, 2, HostResource::SlotsIn, 2_999);
     assert_eq!(list_host_excesses(&next, &lowered).len(), 1);
+}
+
+#[test]
+fn slots_of_64_links_are_spread_over_windows_or_refused() {
+    let mut network =
+        lease_all_links(create_network(&Vec::from_iter((1..=64).map(|end| (0, end, 100)))));
+    let forecast =
+        Vec::from_iter((1..=64).flat_map(|end| create_flows(FlowClass::Trip, [0, end], 1)));
+    let plan = plan_flows(&network, &forecast);
+    assert_eq!(count_admitted(&plan), 64);
+    // A slot of one cell takes 16 µs, and windows are 2 ms apart.
+    let work_us = sum_schedules(&plan.network, 0, false, |schedule| {
+        16.0 / f64::from((schedule.period_us / 2_000).max(1))
+    });
+    assert!(work_us <= 700.0, "{work_us}");
+
+    let schedule = Schedule { period_us: 2_000, ..Schedule::default() };
+    network.links.iter_mut().for_each(|link| link.schedules = [schedule; 2]);
+    let excesses = list_host_excesses(&Network::default(), &network);
+    assert!(excesses.len() == 1 && excesses[0].contains("1024 µs"), "{excesses:?}");
 }

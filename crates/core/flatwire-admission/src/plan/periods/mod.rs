@@ -479,8 +479,9 @@ impl<'a> PeriodChooser<'a> {
             let counts = direction.path_indices.iter().map(|&i| self.paths[i].path_count);
             harm += f64::from(counts.sum::<u32>());
         }
-        let saved_load =
-            resource.measure_schedule(old.least) - resource.measure_schedule(new.least);
+        let saved_load = resource
+            .measure_schedule(old.least)
+            .saturating_sub(resource.measure_schedule(new.least));
         Some(harm / saved_load.max(1) as f64)
     }
 
