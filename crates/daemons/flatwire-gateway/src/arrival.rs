@@ -115,6 +115,11 @@ pub(crate) fn measure_recent_stall(age: Duration) -> Option<Duration> {
     update_history(|history| history.measure_stall(age))
 }
 
+/// Makes [`drain_sockets`] wait for the packets behind one that has just left a socket or queue.
+pub(crate) fn record_read_packet(arrival: Instant) {
+    OLDEST_ARRIVAL.set(Some(OLDEST_ARRIVAL.get().map_or(arrival, |time| time.min(arrival))));
+}
+
 /// Returns once this thread's tasks have read every packet that arrived before the call.
 pub(crate) async fn drain_sockets() {
     let start = Instant::now();
@@ -138,11 +143,17 @@ pub(crate) struct ArrivalClock {
     backlog_start: Option<ClockSample>,
     /// The previous packet's earliest arrival.
     last_arrival_ns: i64,
+    sample_time_ns: i64,
 }
 
 impl ArrivalClock {
     pub(crate) fn record_empty_socket(&mut self) {
         self.backlog_start = None;
+    }
+
+    /// Returns the unslewed time to which the latest age refers.
+    pub(crate) fn get_sample_time_ns(&self) -> u64 {
+        self.sample_time_ns as u64
     }
 
     /// Returns an upper limit of the time since the packet with the wall-clock `timestamp` arrived, and
@@ -153,7 +164,7 @@ impl ArrivalClock {
             update_history(|history| self.compute_ages(history, timestamp.as_nanos() as i64));
         let [earliest, latest] = [(start, max_age), (Instant::now(), min_age)]
             .map(|(time, age)| time.checked_sub(age).unwrap_or(time));
-        OLDEST_ARRIVAL.set(Some(OLDEST_ARRIVAL.get().map_or(latest, |time| time.min(latest))));
+        record_read_packet(latest);
         (max_age, TimeRange { earliest, latest })
     }
 
@@ -175,7 +186,7 @@ impl ArrivalClock {
         if let Some(stall) = history.stalls.iter().find(is_in_window) {
             arrival_ns = arrival_ns.min(stall.start_ns.max(self.last_arrival_ns));
         }
-        self.last_arrival_ns = arrival_ns;
+        (self.last_arrival_ns, self.sample_time_ns) = (arrival_ns, now.time_ns);
         [latest_ns, arrival_ns]
             .map(|time_ns| Duration::from_nanos((now.time_ns - time_ns).max(0) as u64))
     }

@@ -17,8 +17,8 @@ use socket2::{Domain, SockRef, Socket};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
-use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
+use crate::goose::Subscription;
 use crate::handover::TimeRange;
 use crate::uplink::Uplink;
 
@@ -29,7 +29,7 @@ const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 /// `TC_PRIO_INTERACTIVE`, the highest `SO_PRIORITY` that needs no capability.
 const URGENT_PRIORITY: libc::c_int = 6;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct PacketInfo {
     pub length: usize,
     /// An upper limit.
@@ -66,6 +66,29 @@ impl Drop for DeviceSocket {
     }
 }
 
+/// A raw socket that no task awaits.
+pub(crate) struct RawSocket(Option<Socket>);
+
+impl From<Socket> for RawSocket {
+    fn from(socket: Socket) -> Self {
+        Self(Some(socket))
+    }
+}
+
+impl std::ops::Deref for RawSocket {
+    type Target = Socket;
+
+    fn deref(&self) -> &Socket {
+        self.0.as_ref().expect("only `drop` takes it")
+    }
+}
+
+impl Drop for RawSocket {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(|socket| close_raw_socket(socket.into()));
+    }
+}
+
 /// The raw sockets that [`close_raw_socket`] has yet to close.
 static CLOSING_COUNT: AtomicUsize = AtomicUsize::new(0);
 
@@ -78,7 +101,7 @@ impl Drop for ClosingSocket {
 }
 
 /// Closes `socket` on another thread, since that blocks for an RCU grace period.
-pub(crate) fn close_raw_socket(socket: OwnedFd) {
+fn close_raw_socket(socket: OwnedFd) {
     static QUEUE: LazyLock<mpsc::Sender<ClosingSocket>> = LazyLock::new(|| {
         let (queue, sockets) = mpsc::channel();
         // Concurrent calls share a grace period.
@@ -101,13 +124,13 @@ pub fn wait_for_closing_sockets() {
     }
 }
 
-/// The socket from which a service selects packets. The next version of the service continues to read
+/// That from which a service selects packets. The next version of the service continues to read
 /// it, so that a changed row misses no packet.
 #[derive(Clone)]
-pub(crate) struct Listener {
-    /// Describes the arguments with which it was opened.
-    pub key: String,
-    pub socket: Arc<DeviceSocket>,
+pub(crate) enum Listener {
+    /// With a description of the arguments with which it was opened.
+    Socket(String, Arc<DeviceSocket>),
+    Frames(Arc<Subscription>),
 }
 
 impl DeviceSocket {
@@ -167,18 +190,11 @@ impl DeviceSocket {
 
     /// Raises an alarm for the packets that overflowed the receive buffer.
     pub(crate) fn report_losses(&self, uplink: &Uplink) {
-        // The packets that overflow it during a handover may be for this gateway to forward.
-        if !uplink.flow.gate.is_closed()
-            && let Ok(total_count) = get_drop_count(&self.get_socket())
-        {
-            let count =
-                total_count.wrapping_sub(self.reported_drop_count.swap(total_count, Relaxed));
-            if count > 0 && !uplink.is_standby() {
-                let detail =
-                    format_args!("the kernel dropped {count} incoming packets, as in a flood");
-                uplink.raise_counted_alarm(AlarmKind::MessageRejected, count.into(), detail);
-            }
-        }
+        uplink.report_overflow(|| {
+            get_drop_count(&self.get_socket()).map_or(0, |total_count| {
+                total_count.wrapping_sub(self.reported_drop_count.swap(total_count, Relaxed))
+            })
+        });
     }
 }
 

@@ -1,6 +1,6 @@
 //! The groups of one gateway, and the dispatch of the endpoint's deliveries and events to them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::arrival::drain_sockets;
 use crate::catalog::{Catalog, GroupEntry};
-use crate::group::{Listeners, RunningGroup, Stage};
+use crate::group::{BATCH_SIZE, RunningGroup, Stage, Transition};
 use crate::handover::{Activation, HandoverState, PacketList, Timeline};
 use crate::monitor::GroupDirectory;
 use crate::receipt::{Injection, report_outcomes};
@@ -90,7 +90,7 @@ pub(crate) struct Services {
     is_active: bool,
     /// Whether the partner ran the rows of the next catalog when this gateway took over.
     has_outdated_catalog: bool,
-    /// The resumed groups whose tasks have yet to start, and when the next ones do.
+    /// The resumed and the new groups whose tasks have yet to start, and when the next ones do.
     resumed_names: Vec<String>,
     resume_time: Instant,
     alarms: Arc<Alarms>,
@@ -125,29 +125,32 @@ impl Services {
         if std::mem::take(&mut self.has_outdated_catalog) {
             self.report_missed_rows(&catalog);
         }
-        let mut listeners = Listeners::new();
+        let mut transition = Transition {
+            batches_trips: self.is_active && self.count_changed_trips(&catalog) > BATCH_SIZE,
+            ..Transition::default()
+        };
         for (name, handle) in &self.groups {
             if catalog.0.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
-                handle.running.collect_listeners(&mut listeners);
+                handle.running.collect_listeners(&mut transition.listeners);
             }
         }
         let is_obsolete = |name: &String, handle: &mut GroupHandle| {
             catalog.0.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
         };
         for (name, handle) in self.groups.extract_if(is_obsolete) {
-            handle.running.retire_services();
+            handle.running.retire_services(&transition);
             self.alarms.remove_flow(&name);
         }
         for (name, entry) in &catalog.0 {
             if let Some(handle) = self.groups.get_mut(name) {
                 if !Arc::ptr_eq(&std::mem::replace(&mut handle.entry, entry.clone()), entry) {
-                    handle.running.apply_entry(entry, &mut listeners);
+                    handle.running.apply_entry(entry, &mut transition);
                 }
                 continue;
             }
             let running = RunningGroup::start(
                 entry,
-                &mut listeners,
+                &mut transition,
                 self.endpoint.clone(),
                 self.alarms.clone(),
             );
@@ -162,11 +165,37 @@ impl Services {
                 outcomes: OnceLock::new(),
                 tasks: JoinSet::new(),
             };
-            client.inspect(|client| handle.start_flows(client));
+            match client {
+                Some(_) if transition.batches_trips => self.resumed_names.push(name.clone()),
+                Some(client) => handle.start_flows(client),
+                None => {}
+            }
             self.groups.insert(name.clone(), handle);
         }
         let groups = self.groups.values().map(|handle| Arc::downgrade(&handle.running));
         self.directory.send_replace(groups.collect());
+    }
+
+    /// Returns the number of services with trips that `catalog` starts or stops.
+    fn count_changed_trips(&self, catalog: &Catalog) -> usize {
+        let (mut services, mut change_count) = (HashSet::new(), 0);
+        for (name, handle) in &self.groups {
+            if catalog.0.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
+                services.extend(handle.running.list_trip_services());
+            }
+        }
+        for (name, entry) in &catalog.0 {
+            let handle = self.groups.get(name);
+            if handle.is_none_or(|handle| !Arc::ptr_eq(entry, &handle.entry)) {
+                let is_kept =
+                    handle.is_some_and(|handle| handle.entry.group.has_same_flows(&entry.group));
+                let trips = entry.group.services.iter().filter(|service| service.carries_trips);
+                change_count += trips
+                    .filter(|service| !(is_kept && services.remove(&Arc::as_ptr(service))))
+                    .count();
+            }
+        }
+        change_count + services.len()
     }
 
     /// Raises an alarm for each flow whose rows in `catalog` no gateway has run since the takeover.

@@ -1,7 +1,7 @@
 //! The outgoing flow of a group of services. It is kept open, and replaced when the configuration has changed.
 
 use std::fmt::Display;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use flatwire_client::{
@@ -9,14 +9,16 @@ use flatwire_client::{
     ResumedSender,
 };
 use flatwire_flow::probe::is_probe;
-use flatwire_model::TokenBucket;
+use flatwire_model::{Protocol, TokenBucket};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::alarm::{AlarmKind, Alarms};
+use crate::booking::Booking;
 use crate::config::ServiceGroup;
 use crate::goose::name_publisher;
 use crate::handover::PacketGate;
+use crate::message::ServiceId;
 use crate::uplink::{append_frame_identity, describe_failures};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,6 +38,7 @@ pub(crate) struct OutgoingFlow {
     /// Gives the flow's tokens to those who wait for them, in their order. Its clock starts at `start`.
     turns: Mutex<TokenBucket>,
     start: Instant,
+    booking: Mutex<Booking>,
     pub gate: PacketGate,
 }
 
@@ -50,6 +53,7 @@ impl OutgoingFlow {
             flow_closed: Notify::new(),
             turns: Mutex::default(),
             start: Instant::now(),
+            booking: Mutex::default(),
             gate: PacketGate::default(),
         })
     }
@@ -60,6 +64,20 @@ impl OutgoingFlow {
 
     pub(crate) fn set_group(&self, group: Arc<ServiceGroup>) {
         self.group.send_replace(group);
+        self.lock_booking().invalidate_rows();
+    }
+
+    pub(crate) fn lock_booking(&self) -> MutexGuard<'_, Booking> {
+        self.booking.lock().expect("no holder of the lock panics")
+    }
+
+    /// Returns false if a message of service `id` at `time_ns` would take a token that is booked for other
+    /// rows. TCP services take turns instead.
+    pub(crate) fn has_token(&self, sender: &FlowSender, id: ServiceId, time_ns: u64) -> bool {
+        let (group, spec) = (self.get_group(), &sender.get_info().spec);
+        let contract = (spec.burst_messages, spec.message_interval_ns);
+        group.protocol == Protocol::Tcp
+            || self.lock_booking().has_token(time_ns, &group, contract, id)
     }
 
     pub(crate) fn get_sender(&self) -> Option<Arc<FlowSender>> {

@@ -20,14 +20,17 @@ use crate::receipt::Injection;
 use crate::service::RunningService;
 use crate::supervision::Supervision;
 
-/// The published services without trips that an active gateway starts or stops in one `BATCH_INTERVAL`, in all
-/// groups together. Thousands at once would delay the trips.
-const BATCH_SIZE: usize = 16;
+/// The published services that an active gateway starts or stops in one `BATCH_INTERVAL`, in all
+/// groups of one [`BatchQueue`] together. Hundreds at once would delay the trips.
+pub(crate) const BATCH_SIZE: usize = 16;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// Held for one batch, with the count of the services since the last pause. No service starts while one
-/// has yet to stop, since it may need that one's port.
-static BATCH_LOCK: tokio::sync::Mutex<usize> = tokio::sync::Mutex::const_new(0);
-static RETIRED_MEMBERS: Mutex<Vec<Member>> = Mutex::new(Vec::new());
+/// That of the services without trips, and that of the others, which need not wait for thousands of those.
+static BATCH_QUEUES: [BatchQueue; 2] = [const {
+    BatchQueue {
+        service_count: tokio::sync::Mutex::const_new(0),
+        retired_members: Mutex::new(Vec::new()),
+    }
+}; 2];
 
 /// Which sockets a gateway has open. It never returns to an earlier stage.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,8 +43,32 @@ pub(crate) enum Stage {
     Active,
 }
 
-/// The listeners of the services that a new version may change.
-pub(crate) type Listeners = HashMap<ServiceId, Listener>;
+/// The change from one catalog to the next.
+#[derive(Default)]
+pub(crate) struct Transition {
+    /// Those of the services that may change.
+    pub listeners: HashMap<ServiceId, Listener>,
+    /// Whether the services with trips start and stop in batches too.
+    pub batches_trips: bool,
+}
+
+impl Transition {
+    fn is_batched(&self, service: &Service) -> bool {
+        self.batches_trips || !service.carries_trips
+    }
+
+    /// Stops `members` now or in batches.
+    fn retire_members(&self, members: impl Iterator<Item = Member>) {
+        for member in members.filter(|member| self.is_batched(&member.service.uplink.service)) {
+            let queue = &BATCH_QUEUES[usize::from(member.service.uplink.service.carries_trips)];
+            let mut retired = queue.lock_retired_members();
+            if retired.is_empty() {
+                tokio::spawn(queue.run_batches(Stage::Active, || false));
+            }
+            retired.push(member);
+        }
+    }
+}
 
 struct Member {
     service: Arc<RunningService>,
@@ -51,45 +78,53 @@ struct Member {
     tasks: JoinSet<()>,
 }
 
-/// A multicast service holds no port of its own. It must select and deliver what `next` does.
+/// A multicast or GOOSE service holds no port of its own. It must select and deliver what `next` does.
 fn may_run_until_replaced(previous: &Service, next: &Service) -> bool {
-    let (Device::Multicast(old), Device::Multicast(new)) = (&previous.device, &next.device) else {
-        return false;
-    };
-    (old.address, &old.interface, old.publisher) == (new.address, &new.interface, new.publisher)
-}
-
-fn lock_retired_members() -> MutexGuard<'static, Vec<Member>> {
-    RETIRED_MEMBERS.lock().expect("no holder of the lock panics")
-}
-
-/// Stops the services with trips now, and the others in batches.
-fn retire_members(members: impl Iterator<Item = Member>) {
-    let mut retired = lock_retired_members();
-    let was_empty = retired.is_empty();
-    retired.extend(members.filter(|member| !member.service.uplink.service.carries_trips));
-    if was_empty && !retired.is_empty() {
-        tokio::spawn(run_batches(Stage::Active, || {
-            let mut retired = lock_retired_members();
-            drop(retired.pop());
-            !retired.is_empty()
-        }));
+    match (&previous.device, &next.device) {
+        (Device::Multicast(old), Device::Multicast(new)) => {
+            (old.address, &old.interface, old.publisher)
+                == (new.address, &new.interface, new.publisher)
+        }
+        (
+            Device::Goose { interface, filter: old },
+            Device::Goose { interface: lan, filter: new },
+        ) => {
+            (interface, &old.groups, old.app_id, &old.control_block)
+                == (lan, &new.groups, new.app_id, &new.control_block)
+        }
+        _ => false,
     }
 }
 
-/// Repeats `process_service` while it returns true. A standby has no trips to protect, and makes no pause.
-async fn run_batches(stage: Stage, mut process_service: impl FnMut() -> bool) {
-    let mut has_more = true;
-    while has_more {
-        let mut service_count = BATCH_LOCK.lock().await;
-        while has_more && *service_count < BATCH_SIZE {
-            (has_more, *service_count) = (process_service(), *service_count + 1);
-        }
-        if *service_count == BATCH_SIZE {
-            *service_count = 0;
-            match stage {
-                Stage::Active => tokio::time::sleep(BATCH_INTERVAL).await,
-                _ => tokio::task::yield_now().await,
+struct BatchQueue {
+    /// Held for one batch. It counts the services since the last pause.
+    service_count: tokio::sync::Mutex<usize>,
+    /// No service starts while one has yet to stop, since it may need that one's port or select its frames.
+    retired_members: Mutex<Vec<Member>>,
+}
+
+impl BatchQueue {
+    fn lock_retired_members(&self) -> MutexGuard<'_, Vec<Member>> {
+        self.retired_members.lock().expect("no holder of the lock panics")
+    }
+
+    /// Stops the retired members, and then repeats `start_service` while it returns true. A standby has no
+    /// trips to protect, and makes no pause.
+    async fn run_batches(&self, stage: Stage, mut start_service: impl FnMut() -> bool) {
+        let mut has_more = true;
+        while has_more {
+            let mut service_count = self.service_count.lock().await;
+            while has_more && *service_count < BATCH_SIZE {
+                let retired = self.lock_retired_members().pop();
+                has_more = retired.is_some() || start_service();
+                *service_count += 1;
+            }
+            if *service_count == BATCH_SIZE {
+                *service_count = 0;
+                match stage {
+                    Stage::Active => tokio::time::sleep(BATCH_INTERVAL).await,
+                    _ => tokio::task::yield_now().await,
+                }
             }
         }
     }
@@ -123,7 +158,7 @@ impl RunningGroup {
     /// Starts in [`Stage::Standby`].
     pub(crate) fn start(
         entry: &GroupEntry,
-        listeners: &mut Listeners,
+        transition: &mut Transition,
         endpoint: Arc<str>,
         alarms: Arc<Alarms>,
     ) -> Arc<Self> {
@@ -137,7 +172,7 @@ impl RunningGroup {
             endpoint,
             state: Mutex::default(),
         });
-        running.apply_entry(entry, listeners);
+        running.apply_entry(entry, transition);
         running
     }
 
@@ -149,7 +184,7 @@ impl RunningGroup {
     pub(crate) fn apply_entry(
         self: &Arc<Self>,
         GroupEntry { group, statuses }: &GroupEntry,
-        listeners: &mut Listeners,
+        transition: &mut Transition,
     ) {
         self.flow.set_group(group.clone());
         let state = &mut *self.lock_state();
@@ -167,16 +202,16 @@ impl RunningGroup {
                 Some(member) if may_run_until_replaced(&member.service.uplink.service, service) => {
                     state.members.insert(service.id, member);
                 }
-                member => retire_members(member.into_iter()),
+                member => transition.retire_members(member.into_iter()),
             }
             let (service, lan, listener) =
-                (service.clone(), lan.clone(), listeners.remove(&service.id));
-            match service.carries_trips || !group.is_published {
+                (service.clone(), lan.clone(), transition.listeners.remove(&service.id));
+            match !transition.is_batched(&service) || !group.is_published {
                 true => self.start_member(state, service, lan, listener),
                 false => state.queue.push_back((service, lan, listener)),
             }
         }
-        retire_members(previous.into_values());
+        transition.retire_members(previous.into_values());
         state.digests = group.compute_digests();
         state.is_batched =
             group.is_published && !group.services.iter().any(|service| service.carries_trips);
@@ -184,7 +219,7 @@ impl RunningGroup {
     }
 
     /// Adds the listeners of the running and the queued services to `listeners`.
-    pub(crate) fn collect_listeners(&self, listeners: &mut Listeners) {
+    pub(crate) fn collect_listeners(&self, listeners: &mut HashMap<ServiceId, Listener>) {
         if matches!(self.flow.get_group().protocol, Protocol::Goose | Protocol::Multicast) {
             let State { members, queue, .. } = &*self.lock_state();
             let queued = queue.iter().map(|(service, _, listener)| (service.id, listener.clone()));
@@ -195,6 +230,13 @@ impl RunningGroup {
         }
     }
 
+    /// Identifies the running services with trips.
+    pub(crate) fn list_trip_services(&self) -> Vec<*const Service> {
+        let state = self.lock_state();
+        let services = state.members.values().map(|member| &member.service.uplink.service);
+        services.filter(|service| service.carries_trips).map(Arc::as_ptr).collect()
+    }
+
     fn start_member(
         &self,
         state: &mut State,
@@ -203,7 +245,7 @@ impl RunningGroup {
         listener: Option<Listener>,
     ) {
         let running = RunningService::new(service.clone(), self.flow.clone(), lan, &self.alarms);
-        running.uplink.inherit_listener(listener);
+        running.uplink.replace_listener(listener);
         let mut member = Member { service: running, stage: None, tasks: JoinSet::new() };
         self.advance_member(&mut member, state.stage);
         state.members.insert(service.id, member);
@@ -212,11 +254,17 @@ impl RunningGroup {
     fn restart_starter(self: &Arc<Self>, state: &mut State) {
         state.starter = JoinSet::new();
         if state.has_outdated_members || !state.queue.is_empty() {
-            state.starter.spawn(Self::start_queued_services(Arc::downgrade(self), state.stage));
+            let has_trips = state.queue.iter().any(|(service, ..)| service.carries_trips);
+            let queue = &BATCH_QUEUES[usize::from(has_trips)];
+            state.starter.spawn(Self::start_queued_services(
+                Arc::downgrade(self),
+                queue,
+                state.stage,
+            ));
         }
     }
 
-    async fn start_queued_services(group: Weak<Self>, stage: Stage) {
+    async fn start_queued_services(group: Weak<Self>, queue: &BatchQueue, stage: Stage) {
         let mut outdated_ids = None;
         let mut start_service = || {
             let group = group.upgrade()?;
@@ -233,8 +281,7 @@ impl RunningGroup {
             }
             Some(state.has_outdated_members || !state.queue.is_empty())
         };
-        run_batches(stage, || !lock_retired_members().is_empty() || start_service() == Some(true))
-            .await;
+        queue.run_batches(stage, || start_service() == Some(true)).await;
     }
 
     /// Opens the sockets of `stage`. For services without trips it only starts to do so.
@@ -252,9 +299,8 @@ impl RunningGroup {
         let is_entered = |first_stage| previous < Some(first_stage) && first_stage <= stage;
         let (Member { service, tasks, .. }, protocol) = (member, self.flow.get_group().protocol);
         let socket_stage = match service.uplink.service.device {
-            _ if service.uplink.service.selects_frames() => Stage::Standby,
-            Device::Multicast(_) => Stage::Standby,
-            Device::Goose { .. } | Device::Udp { .. } => Stage::Overlap,
+            Device::Goose { .. } | Device::Multicast(_) => Stage::Standby,
+            Device::Udp { .. } => Stage::Overlap,
             _ => Stage::Active,
         };
         if let Some(activation) =
@@ -276,8 +322,8 @@ impl RunningGroup {
     }
 
     /// Stops the services of a group that the table no longer has.
-    pub(crate) fn retire_services(&self) {
-        retire_members(std::mem::take(&mut self.lock_state().members).into_values());
+    pub(crate) fn retire_services(&self, transition: &Transition) {
+        transition.retire_members(std::mem::take(&mut self.lock_state().members).into_values());
     }
 
     /// Closes the sockets, although a task or a reader of the samples may still hold the group.
@@ -373,7 +419,7 @@ mod tests {
         let statuses = vec![LanStatus::create_working(); group.services.len()];
         let entry = GroupEntry { group: group.into(), statuses };
         let running =
-            RunningGroup::start(&entry, &mut Listeners::new(), "west".into(), Alarms::new());
+            RunningGroup::start(&entry, &mut Transition::default(), "west".into(), Alarms::new());
         // The paused clock advances only when no task can run.
         tokio::time::sleep(BATCH_INTERVAL).await;
         assert_eq!(running.lock_state().members.len(), 12_000);

@@ -24,7 +24,7 @@ use tokio::sync::watch;
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig, Service};
-use crate::goose::{FrameFilter, InjectedStates};
+use crate::goose::{FilterIndex, FrameFilter, InjectedStates};
 use crate::ip::{LanRoute, LocalSubnets, PeerRoutes, RouteErrors, Subnets, list_lan_routes};
 use crate::membership::list_memberships;
 use crate::neighbor::{Resolution, resolve_neighbor};
@@ -159,7 +159,7 @@ type SilenceTime = watch::Sender<Option<Instant>>;
 type HostAddresses = watch::Sender<BTreeMap<u32, [u8; 6]>>;
 
 /// The filters of the services that select frames, with their interfaces.
-type Filters = watch::Sender<Vec<(String, FrameFilter)>>;
+type Filters = watch::Sender<FilterIndex<Arc<(String, FrameFilter)>>>;
 
 /// A service's view of its port.
 #[derive(Clone)]
@@ -210,17 +210,24 @@ impl LanStatus {
 
     /// Returns whether some service takes `frame` from `interface`.
     pub(crate) fn is_frame_selected(&self, interface: &str, frame: &[u8]) -> bool {
-        self.filters
-            .borrow()
-            .iter()
-            .any(|(name, filter)| name == interface && filter.matches(frame))
+        self.has_filter(interface, frame, |_| true)
     }
 
     /// Returns whether such a service also lists the source of `frame` among its `publishers`.
     pub(crate) fn is_publisher_listed(&self, interface: &str, frame: &[u8]) -> bool {
-        let lists_source =
-            |filter: &FrameFilter| !filter.publishers.is_empty() && filter.matches(frame);
-        self.filters.borrow().iter().any(|(name, filter)| name == interface && lists_source(filter))
+        self.has_filter(interface, frame, |filter| !filter.publishers.is_empty())
+    }
+
+    fn has_filter(
+        &self,
+        interface: &str,
+        frame: &[u8],
+        is_counted: fn(&FrameFilter) -> bool,
+    ) -> bool {
+        let filters = self.filters.borrow();
+        let mut candidates = filters.iter_candidates(frame).map(|entry| &**entry);
+        candidates
+            .any(|(name, filter)| name == interface && is_counted(filter) && filter.matches(frame))
     }
 
     pub(crate) fn is_host_address(&self, address: &[u8; 6]) -> bool {
@@ -392,13 +399,13 @@ impl LanMonitor {
         let known = HashSet::<_>::from_iter(previous.iter().map(Arc::as_ptr));
         let new_ports = ports.iter().filter(|port| !known.contains(&Arc::as_ptr(port)));
         self.update_or_report(&mut routes, &ports, &Vec::from_iter(new_ports.cloned()));
-        let filters = ports.iter().filter_map(|port| match &port.device {
-            Device::Goose { interface, filter } if !filter.groups.is_empty() => {
-                Some((interface.clone(), filter.clone()))
+        let mut filters = FilterIndex::default();
+        for port in ports.iter() {
+            if let Device::Goose { interface, filter } = &port.device {
+                filters.insert_entry(filter, Arc::new((interface.clone(), filter.clone())));
             }
-            _ => None,
-        });
-        self.filters.send_replace(filters.collect());
+        }
+        self.filters.send_replace(filters);
         self.ports.send_replace(ports);
     }
 

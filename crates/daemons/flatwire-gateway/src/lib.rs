@@ -11,6 +11,7 @@ mod alarm;
 mod alarm_list;
 mod arrival;
 mod authentication;
+mod booking;
 mod catalog;
 mod circuit_state;
 mod config;

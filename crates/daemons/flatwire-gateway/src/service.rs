@@ -154,16 +154,17 @@ impl RunningService {
                     }
                     self.adapter.send_replace(None);
                     self.uplink.clear_alarms(AlarmKind::DeviceSilent);
+                    // A socket that closed after its successor had opened would take that one's
+                    // group membership with it.
                     tasks.shutdown().await;
-                    // Closing a raw socket blocks for an RCU grace period. A socket that closed after
-                    // its successor had opened would take that one's group membership with it.
-                    let _ = tokio::task::spawn_blocking(|| drop(adapter)).await;
+                    self.uplink.replace_listener(None);
                 }
                 // The service that this one replaces may not have closed its socket yet.
                 Err(_) if std::mem::take(&mut is_first_attempt) => {
                     tokio::time::sleep(FIRST_RETRY_INTERVAL).await
                 }
                 Err(error) => {
+                    self.uplink.replace_listener(None);
                     // The monitor may not have recorded the fault yet.
                     if lan.get_fault().is_none() && lan.check_carrier().is_ok() {
                         self.uplink.raise_alarm(AlarmKind::DeviceError, error);
@@ -177,6 +178,8 @@ impl RunningService {
 
 impl Drop for RunningService {
     fn drop(&mut self) {
+        // A message that awaits its outcome still holds `uplink`.
+        self.uplink.replace_listener(None);
         self.uplink.clear_alarms(AlarmKind::DeviceSilent);
     }
 }

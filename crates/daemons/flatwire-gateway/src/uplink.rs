@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use flatwire_client::{Bytes, FlowSender, Outcome, PendingMessage, Rejection};
@@ -31,9 +31,8 @@ pub(crate) struct Uplink {
     sent_count: Counter,
     /// The selected packets that the partner should be carrying.
     standby_packets: Mutex<RecentMessages>,
-    /// That of the service's previous version, until [`Self::open_listener`].
-    inherited_listener: Mutex<Option<Listener>>,
-    listener: Mutex<(String, Weak<DeviceSocket>)>,
+    /// That of the service's previous version, until this one has opened its own.
+    listener: Mutex<Option<Listener>>,
 }
 
 impl Uplink {
@@ -59,7 +58,6 @@ impl Uplink {
             policer,
             sent_count,
             standby_packets: Mutex::default(),
-            inherited_listener: Mutex::default(),
             listener: Mutex::default(),
         })
     }
@@ -149,8 +147,19 @@ impl Uplink {
         self.report_ranges(packets.take_ranges(time, gap_duration), "the takeover");
     }
 
-    pub(crate) fn inherit_listener(&self, listener: Option<Listener>) {
-        *lock(&self.inherited_listener) = listener;
+    /// Raises an alarm for the packets that a full receive buffer has dropped since the previous call of `take_count`.
+    pub(crate) fn report_overflow(&self, take_count: impl FnOnce() -> u32) {
+        // The packets that overflow it during a handover may be for this gateway to forward.
+        let count = if self.flow.gate.is_closed() { 0 } else { take_count() };
+        if count > 0 && !self.is_standby() {
+            let detail = format_args!("the kernel dropped {count} incoming packets, as in a flood");
+            self.raise_counted_alarm(AlarmKind::MessageRejected, count.into(), detail);
+        }
+    }
+
+    /// Returns the previous listener.
+    pub(crate) fn replace_listener(&self, listener: Option<Listener>) -> Option<Listener> {
+        std::mem::replace(&mut *lock(&self.listener), listener)
     }
 
     /// Returns the inherited socket if it has the same `key`, and else the result of `open_socket`.
@@ -160,18 +169,19 @@ impl Uplink {
         open_socket: impl FnOnce() -> std::io::Result<socket2::Socket>,
     ) -> std::io::Result<Arc<DeviceSocket>> {
         let key = format!("{key} {}", self.service.is_urgent());
-        let socket = match lock(&self.inherited_listener).take().filter(|other| other.key == key) {
-            Some(listener) => listener.socket,
-            None => Arc::new(DeviceSocket::new(open_socket()?, self.service.is_urgent())?),
+        let socket = match self.replace_listener(None) {
+            Some(Listener::Socket(other, socket)) if other == key => socket,
+            previous => {
+                drop(previous);
+                Arc::new(DeviceSocket::new(open_socket()?, self.service.is_urgent())?)
+            }
         };
-        *lock(&self.listener) = (key, Arc::downgrade(&socket));
+        self.replace_listener(Some(Listener::Socket(key, socket.clone())));
         Ok(socket)
     }
 
     pub(crate) fn get_listener(&self) -> Option<Listener> {
-        let (key, socket) = lock(&self.listener).clone();
-        let own = socket.upgrade().map(|socket| Listener { key, socket });
-        own.or_else(|| lock(&self.inherited_listener).clone())
+        lock(&self.listener).clone()
     }
 
     pub(crate) fn get_alarms(&self) -> &Arc<Alarms> {
@@ -229,6 +239,16 @@ impl Uplink {
         is_held: impl Fn() -> bool + Send + 'static,
     ) -> Result<(), Rejection> {
         let payload_bytes = payload.len();
+        let origin_ns = read_unslewed_time_ns().saturating_sub(age.as_nanos() as u64);
+        let lacks_token =
+            |sender: &Arc<_>| !self.flow.has_token(sender, self.service.id, origin_ns);
+        if let Some(sender) = self.get_sender().filter(lacks_token) {
+            sender.report_rejection(&payload, age, Rejection::RateExceeded);
+            let detail = "the circuit is too small for this service, and its tokens are booked for earlier ones";
+            let detail = append_frame_identity(detail, &payload);
+            self.raise_device_alarm(AlarmKind::MessageRejected, device, detail);
+            return Err(Rejection::RateExceeded);
+        }
         let result = self
             .get_sender()
             .ok_or(Rejection::NotOpen)
@@ -238,6 +258,7 @@ impl Uplink {
             let detail = append_frame_identity(detail, &payload);
             self.raise_device_alarm(AlarmKind::MessageRejected, &device, detail)
         })?;
+        self.flow.lock_booking().record_message(origin_ns);
         self.sent_count.inc();
         tokio::spawn(self.clone().report_failure(sender, pending, payload, device, is_held));
         Ok(())

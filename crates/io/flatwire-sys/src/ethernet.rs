@@ -1,5 +1,6 @@
 //! Raw Ethernet sockets, and the state of their interfaces.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsRawFd;
 
@@ -7,48 +8,73 @@ use nix::errno::Errno;
 use socket2::{Domain, SockAddr, SockAddrStorage, SockFilter, Socket, Type};
 
 /// The upper half of the `SO_MARK` of the frames that these sockets send. None of them receives such
-/// a frame. The lower half identifies the socket.
+/// a frame. The lower half identifies the sockets whose frames one tap receives.
 const SENT_FRAME_MARK: u32 = 0x88b8_0000;
 const SENT_FRAME_MASK: u32 = 0xffff_0000;
 const MARK_OFFSET: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_MARK) as u32;
 const TYPE_OFFSET: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
 
-/// Opens a socket that sends on `interface_index` and receives its frames for the multicast
-/// `groups`, which it joins. That includes the frames that other programs on this host send.
+/// The most groups of [`set_group_filter`], whose size `net.core.optmem_max` limits.
+pub const MAX_FILTER_GROUP_COUNT: usize = 256;
+
+/// Opens a socket that only sends on `interface_index`, and so adds no work to that interface's other frames.
+/// Its frames have the mark of `template`, or else a new one.
+pub fn open_sending_socket(interface_index: u32, template: Option<&Socket>) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
+    let new_mark = SENT_FRAME_MARK | socket.as_raw_fd() as u32 & !SENT_FRAME_MASK;
+    let _ = template.map_or(Ok(new_mark), Socket::mark).and_then(|mark| socket.set_mark(mark));
+    socket.bind(&build_protocol_address(interface_index as libc::c_int, 0))?;
+    Ok(socket)
+}
+
+/// Opens a socket that receives the frames of `interface_index` that [`set_group_filter`] selects, or with 0
+/// those of every interface. That includes the frames that other programs on this host send.
 /// The kernel reports VLAN tags in `PACKET_AUXDATA`.
-///
-/// Unless `groups` is empty, the interface is promiscuous while the socket is open, because an
-/// adapter's VLAN filter otherwise discards tagged frames. Only the last 4 bytes of the destination
-/// address are compared, so the caller must filter again.
-pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Result<Socket> {
-    let interface_index = interface_index as libc::c_int;
+pub fn open_receiving_socket(interface_index: u32) -> io::Result<Socket> {
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
-    socket.attach_filter(&build_group_filter(groups))?;
+    set_group_filter(&socket, &BTreeSet::new())?;
     set_packet_option(&socket, libc::PACKET_AUXDATA, &1i32)?;
-    let _ = socket.set_mark(SENT_FRAME_MARK | socket.as_raw_fd() as u32 & !SENT_FRAME_MASK);
-    let multicast = groups.iter().map(|group| (libc::PACKET_MR_MULTICAST as u16, group));
-    let promiscuous = groups.first().map(|_| (libc::PACKET_MR_PROMISC as u16, &[0; 6]));
-    for (mr_type, group) in multicast.chain(promiscuous) {
-        let mut mr_address = [0; 8];
-        mr_address[..6].copy_from_slice(group);
-        let membership =
-            libc::packet_mreq { mr_ifindex: interface_index, mr_type, mr_alen: 6, mr_address };
-        set_packet_option(&socket, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
-    }
-    socket.bind(&build_address(interface_index))?;
+    socket.bind(&build_address(interface_index as libc::c_int))?;
     Ok(socket)
 }
 
-/// Opens a socket that receives the frames for `groups` that any interface receives or sends, with the
-/// filter of [`open_ethernet_socket`]. It joins no group.
-pub fn open_host_socket(groups: &[[u8; 6]]) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
-    socket.attach_filter(&build_group_filter(groups))?;
-    socket.bind(&build_address(0))?;
-    Ok(socket)
+/// Makes `socket` receive the frames for `groups`. Only the last 4 bytes of the destination address are
+/// compared, so the caller must filter again.
+pub fn set_group_filter(socket: &Socket, groups: &BTreeSet<[u8; 6]>) -> io::Result<()> {
+    socket.attach_filter(&build_group_filter(groups))
 }
 
-/// Opens a socket that receives the frames of `sender` when they leave the queue of
+/// Frames that an adapter passes to the host.
+#[derive(Clone, Copy, Debug)]
+pub enum Membership {
+    /// All frames. An adapter's VLAN filter otherwise discards tagged ones.
+    Promiscuous,
+    /// Those for a multicast address.
+    Group([u8; 6]),
+}
+
+/// Adds or removes one reference to `membership`. Closing `socket` removes all of its references.
+pub fn set_membership(
+    socket: &Socket,
+    interface_index: u32,
+    membership: Membership,
+    is_added: bool,
+) -> io::Result<()> {
+    let (mr_type, group) = match membership {
+        Membership::Promiscuous => (libc::PACKET_MR_PROMISC as u16, [0; 6]),
+        Membership::Group(group) => (libc::PACKET_MR_MULTICAST as u16, group),
+    };
+    let (mr_ifindex, mut mr_address) = (interface_index as libc::c_int, [0; 8]);
+    mr_address[..6].copy_from_slice(&group);
+    let name = if is_added { libc::PACKET_ADD_MEMBERSHIP } else { libc::PACKET_DROP_MEMBERSHIP };
+    set_packet_option(
+        socket,
+        name,
+        &libc::packet_mreq { mr_ifindex, mr_type, mr_alen: 6, mr_address },
+    )
+}
+
+/// Opens a socket that receives the frames with the mark of `sender` when they leave the queue of
 /// `interface_index`. If `sender` has no mark, it receives every outgoing multicast frame.
 pub fn open_tap_socket(interface_index: u32, sender: &Socket) -> io::Result<Socket> {
     const GROUP_BIT: u32 = 1 << 24;
@@ -85,8 +111,8 @@ pub fn count_queued_bytes(socket: &Socket) -> io::Result<u64> {
     Ok(queued_bytes.max(0) as u64)
 }
 
-/// Returns whether the frames that `socket` sends are hidden from the other sockets of
-/// [`open_ethernet_socket`]. Before Linux 5.17, that needs `CAP_NET_ADMIN`.
+/// Returns whether the frames that `socket` sends are hidden from the sockets of
+/// [`open_receiving_socket`]. Before Linux 5.17, that needs `CAP_NET_ADMIN`.
 pub fn marks_sent_frames(socket: &Socket) -> bool {
     socket.mark().is_ok_and(|mark| mark & SENT_FRAME_MASK == SENT_FRAME_MARK)
 }
@@ -156,7 +182,7 @@ pub fn get_drop_count(socket: &Socket) -> io::Result<u32> {
 
 /// Accepts the frames whose destination address ends like one of `groups`. The kernel expands each
 /// packet load to many instructions, which count toward `net.core.optmem_max`, so there is only one.
-fn build_group_filter(groups: &[[u8; 6]]) -> Vec<SockFilter> {
+fn build_group_filter(groups: &BTreeSet<[u8; 6]>) -> Vec<SockFilter> {
     let match_group = |&[_, _, suffix @ ..]: &[u8; 6]| {
         [skip_unless_equal(u32::from_be_bytes(suffix), 1), accept_bytes(u32::MAX)]
     };
@@ -194,11 +220,15 @@ fn accept_bytes(count: u32) -> SockFilter {
 
 /// Selects every protocol, because a socket bound to one gets frames after their tag is discarded.
 fn build_address(interface_index: libc::c_int) -> SockAddr {
+    build_protocol_address(interface_index, libc::ETH_P_ALL as u16)
+}
+
+fn build_protocol_address(interface_index: libc::c_int, protocol: u16) -> SockAddr {
     let mut storage = SockAddrStorage::zeroed();
     // SAFETY: `sockaddr_ll` is a socket address type, and all zeros is a valid value of it.
     let address = unsafe { storage.view_as::<libc::sockaddr_ll>() };
     address.sll_family = libc::AF_PACKET as u16;
-    address.sll_protocol = (libc::ETH_P_ALL as u16).to_be();
+    address.sll_protocol = protocol.to_be();
     address.sll_ifindex = interface_index;
     // SAFETY: `storage` holds an initialized `sockaddr_ll`, and the length is that type's.
     unsafe { SockAddr::new(storage, size_of::<libc::sockaddr_ll>() as libc::socklen_t) }

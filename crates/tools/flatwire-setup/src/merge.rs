@@ -10,6 +10,8 @@ use flatwire_model::{
     AdminState, DirectedLinkId, Link, Network, NetworkError, Planner, Relay, RelayId,
 };
 
+use crate::services::sort_rows;
+
 /// Returns `previous` with the content of `inventory` and `planners`. The version is unchanged.
 pub(crate) fn merge_network(
     previous: &Network,
@@ -27,6 +29,7 @@ pub(crate) fn merge_network(
     }
     network.services = inventory.services.clone();
     keep_order(&mut network.services, &previous.services);
+    sort_rows(&mut network.services, &previous.services);
     mark_all_removed(&mut network);
     let relay_ids = merge_relays(&mut network, inventory)?;
     let translate_id = |relay: RelayId| relay_ids[relay.to_index()];
@@ -51,7 +54,7 @@ pub(crate) fn merge_network(
     Ok(network)
 }
 
-/// Gives `rows` the order of `previous`, which has no meaning. New rows follow the others.
+/// Gives `rows` the order of `previous`. New rows follow the others.
 fn keep_order<T: Debug>(rows: &mut [T], previous: &[T]) {
     let format_key = |row: &T| format!("{row:?}");
     let indices: HashMap<String, usize> = previous.iter().map(format_key).zip(0..).collect();

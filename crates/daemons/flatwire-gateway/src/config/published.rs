@@ -216,9 +216,11 @@ fn convert_contract(contract: ServiceContract, peers: &[String]) -> FlowOptions 
 
 #[cfg(test)]
 mod tests {
-    use flatwire_model::{GooseSelection, Profile, Protocol};
+    use flatwire_model::{GooseSelection, Profile, Protocol, TokenBucket};
 
     use super::*;
+    use crate::booking::Booking;
+    use crate::flow::compute_interval_ns;
     use crate::message::{HEADER_BYTES, Message};
 
     const GROUP: [u8; 6] = [1, 0x0c, 0xcd, 1, 0, 1];
@@ -275,6 +277,35 @@ mod tests {
         assert!(destination.select_service(Message::Frame(frame.clone())).is_err());
         let result = create_group("east", &rows[1..]).select_service(Message::Frame(frame));
         assert_eq!(result.unwrap().0, hash_text("b"));
+    }
+
+    #[test]
+    fn rows_that_do_not_fit_take_no_token_of_those_that_do() {
+        let rows = [1, 2, 3].map(|id| build_goose_row(&format!("row-{id}"), Some(id), None));
+        let (group, mut booking) = (create_group("west", &rows), Booking::default());
+        let circuit = create_group("west", &rows[..2]).flow.unwrap();
+        let contract = (circuit.burst_messages, compute_interval_ns(&circuit));
+        let own = group.services[0].flow.as_ref().unwrap();
+        let mut policers = [TokenBucket::new(own.burst_messages, compute_interval_ns(own), 0); 2];
+        let (mut flow, mut counts) = (TokenBucket::new(contract.0, contract.1, 0), [0; 3]);
+        // The third row floods. The others send their whole contracts in every second half of a second.
+        for time_ns in (0..10_000_000_000).step_by(100_000) {
+            for index in [2].into_iter().chain([0, 1].repeat(own.burst_messages as usize)) {
+                let is_busy = time_ns % 1_000_000_000 >= 500_000_000;
+                if index < 2 && !(is_busy && policers[index].try_take_token(time_ns)) {
+                    continue;
+                }
+                let is_sent =
+                    booking.has_token(time_ns, &group, contract, group.services[index].id)
+                        && flow.try_take_token(time_ns);
+                assert!(is_sent || index == 2, "row {index} has no token at {time_ns} ns");
+                if is_sent {
+                    booking.record_message(time_ns);
+                    counts[index] += 1;
+                }
+            }
+        }
+        assert!(counts[2] > counts[0] && counts[0] > 800, "{counts:?}");
     }
 
     #[test]

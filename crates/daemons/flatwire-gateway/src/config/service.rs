@@ -76,11 +76,6 @@ impl fmt::Display for Device {
 }
 
 impl Service {
-    /// Returns whether GOOSE frames leave the LAN through this service.
-    pub(crate) fn selects_frames(&self) -> bool {
-        matches!(self.device, Device::Goose { .. }) && self.flow.is_some()
-    }
-
     pub(crate) fn takes_frame(&self, frame: &[u8]) -> bool {
         self.incoming.as_ref().is_none_or(|filter| filter.matches(frame))
     }

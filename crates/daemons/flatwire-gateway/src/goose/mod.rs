@@ -1,35 +1,39 @@
 //! GOOSE frames, carried byte for byte.
 
 mod frame;
+mod index;
 mod injected;
 mod origins;
+mod port;
 mod publishers;
+mod receiver;
 mod scheduler;
 mod taps;
 
 use std::fmt::Display;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
 use flatwire_flow::goose::{ADDRESS_BYTES, is_simulated, split_header};
-use flatwire_sys::ethernet::{
-    get_bound_interface, get_interface_flags, marks_sent_frames, open_ethernet_socket,
-};
+use flatwire_sys::ethernet::{get_interface_flags, marks_sent_frames, open_sending_socket};
 
 #[cfg(any(test, fuzzing))]
 pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame, parse_reference, parse_time_to_live};
+pub(crate) use self::index::FilterIndex;
 pub(crate) use self::injected::InjectedStates;
-use self::origins::{Origin, OriginMonitor};
+use self::origins::Origin;
+use self::port::lock;
 use self::publishers::PublisherMonitor;
+pub(crate) use self::receiver::Subscription;
 use self::scheduler::{Contract, Scheduler, Throttle};
-use self::taps::Taps;
+use self::taps::Transmission;
 use crate::alarm::AlarmKind;
-use crate::arrival::ArrivalClock;
-use crate::departure::confirm_departure;
-use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
+use crate::departure::{OverdueDestinations, confirm_departure};
+use crate::device_socket::{Listener, RawSocket, raise_priority};
 use crate::flow::compute_interval_ns;
 use crate::lan::LanStatus;
 use crate::message::{HEADER_BYTES, Message};
@@ -80,12 +84,13 @@ pub(crate) fn name_publisher(message: &[u8]) -> Option<String> {
 }
 
 pub(crate) struct GooseAdapter {
-    socket: Arc<DeviceSocket>,
+    subscription: Arc<Subscription>,
     interface: String,
     filter: FrameFilter,
-    taps: Mutex<Taps>,
-    /// `None` unless the interface is the port of a bridge or bond, and `filter` has groups.
-    origins: Mutex<Option<OriginMonitor>>,
+    /// The service's own socket, whose queued bytes are therefore its own frames. It opens with the first.
+    sender: OnceLock<RawSocket>,
+    /// Every frame has the same ports as its destination.
+    overdue: Mutex<OverdueDestinations<()>>,
     publishers: Mutex<PublisherMonitor>,
     uplink: Arc<Uplink>,
 }
@@ -96,24 +101,23 @@ impl GooseAdapter {
         filter: FrameFilter,
         uplink: Arc<Uplink>,
     ) -> anyhow::Result<Self> {
-        let socket = nix::net::if_::if_nametoindex(interface)
-            .map_err(Into::into)
-            .and_then(|index| {
-                let key = format_args!("{index} {:?}", filter.groups);
-                uplink.open_listener(key, || open_ethernet_socket(index, &filter.groups))
-            })
-            .with_context(|| format!("cannot open a raw socket on {interface:?}"))?;
+        let subscription = match uplink.replace_listener(None) {
+            Some(Listener::Frames(frames)) if frames.replace_filter(interface, &filter) => frames,
+            _ => Subscription::open(interface, &filter)
+                .with_context(|| format!("cannot open a raw socket on {interface:?}"))?,
+        };
+        uplink.replace_listener(Some(Listener::Frames(subscription.clone())));
         let publishers = Mutex::new(PublisherMonitor::new(
             Instant::now(),
             &filter,
             uplink.service.incoming.as_ref(),
         ));
         Ok(Self {
-            socket,
+            subscription,
             interface: interface.to_owned(),
             filter,
-            taps: Mutex::default(),
-            origins: Mutex::default(),
+            sender: OnceLock::new(),
+            overdue: Mutex::default(),
             publishers,
             uplink,
         })
@@ -121,12 +125,11 @@ impl GooseAdapter {
 
     /// Sends the LAN's matching frames to the peers. Never returns.
     pub(crate) async fn forward_frames(self: Arc<Self>, lan: LanStatus) {
-        let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
         scheduler.is_shared = self.uplink.flow.get_group().is_published;
         loop {
-            let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
-            let frame = &buffer[..info.length];
+            let (frame, mut info) = self.subscription.receive_frame().await;
+            let frame = &frame[..];
             if !self.filter.matches(frame) {
                 if !info.is_outgoing {
                     self.report_unlisted_frame(
@@ -181,18 +184,18 @@ impl GooseAdapter {
     /// Returns whether an outgoing `frame` is known to come from a publisher on this host, and not
     /// to be a copy of a frame that the host has received or a gateway has injected.
     fn is_local_frame(&self, frame: &[u8], lan: &LanStatus) -> bool {
-        let socket = self.socket.get_socket();
-        let is_loopback = get_interface_flags(&socket, &self.interface)
+        let socket = self.subscription.port.get_socket();
+        let is_loopback = get_interface_flags(socket, &self.interface)
             .is_ok_and(|flags| flags & nix::libc::IFF_LOOPBACK != 0);
         !is_loopback
             && (frame.as_chunks().0.get(1).is_some_and(|source| lan.is_host_address(source))
-                || marks_sent_frames(&socket)
+                || marks_sent_frames(socket)
                     && (!lan.has_controller() || self.has_local_origin(frame)))
     }
 
     /// Raises an alarm if the origin of an outgoing `frame` on a bridge's port is unknown.
     fn has_local_origin(&self, frame: &[u8]) -> bool {
-        let origin = self.lock_origins().as_mut().map(|origins| origins.find_origin(frame));
+        let origin = self.subscription.find_origin(frame);
         if origin == Some(Origin::Unknown)
             && !self.uplink.is_standby()
             && let Some(summary) = parse_frame(frame)
@@ -206,24 +209,6 @@ impl GooseAdapter {
             );
         }
         origin == Some(Origin::Local)
-    }
-
-    fn lock_origins(&self) -> MutexGuard<'_, Option<OriginMonitor>> {
-        self.origins.lock().expect("no holder of the lock panics")
-    }
-
-    /// `port_index` is the index of the interface.
-    fn update_origins(&self, port_index: Option<u32>, lan: &LanStatus) -> std::io::Result<()> {
-        let mut origins = self.lock_origins();
-        let is_needed = lan.has_controller() && !self.filter.groups.is_empty();
-        match (port_index.filter(|_| is_needed), &mut *origins) {
-            (None, _) => *origins = None,
-            (Some(_), Some(origins)) => origins.remove_old_frames(),
-            (Some(index), None) => {
-                *origins = Some(OriginMonitor::open(index, &self.filter.groups)?);
-            }
-        }
-        Ok(())
     }
 
     fn lock_publishers(&self) -> MutexGuard<'_, PublisherMonitor> {
@@ -249,8 +234,40 @@ impl GooseAdapter {
         }
     }
 
-    fn lock_taps(&self) -> MutexGuard<'_, Taps> {
-        self.taps.lock().expect("no holder of the lock panics")
+    /// Fails if `frame` would wait behind an overdue one.
+    fn send_frame(&self, frame: &[u8]) -> io::Result<Transmission> {
+        let port = &self.subscription.port;
+        let sender = match self.sender.get() {
+            Some(sender) => sender,
+            None => {
+                let socket =
+                    RawSocket::from(open_sending_socket(port.index, Some(port.get_socket()))?);
+                socket.set_nonblocking(true)?;
+                if self.uplink.service.is_urgent() {
+                    raise_priority(&socket)?;
+                }
+                self.sender.get_or_init(|| socket)
+            }
+        };
+        lock(&self.overdue).check_queue(sender, &())?;
+        let transmission = port.lock_taps().start_transmission();
+        sender.send(frame)?;
+        Ok(transmission)
+    }
+
+    /// Returns when the last required copy of `frame`, whose bound ends at `expiry`, left, if all have.
+    fn find_departure(
+        &self,
+        transmission: &mut Transmission,
+        frame: &[u8],
+        expiry: Instant,
+    ) -> Option<Instant> {
+        let departure = self.subscription.port.lock_taps().find_departure(transmission, frame);
+        // One congested port of a bridge does not stop the frames for the others.
+        if !transmission.has_left_any_port() {
+            lock(&self.overdue).record_missing_packet(self.sender.get()?, (), expiry);
+        }
+        departure
     }
 
     fn report_frame_error(&self, summary: FrameSummary, frame: &[u8], detail: impl Display) {
@@ -357,12 +374,7 @@ impl Adapter for GooseAdapter {
             self.uplink.raise_device_alarm(AlarmKind::MessageUnexpected, control_block, detail);
             return Injection::Complete(false);
         }
-        let result = lan.check_carrier().and_then(|()| {
-            let transmission =
-                self.lock_taps().start_transmission(&self.socket.get_socket(), expiry)?;
-            self.socket.send_packet(frame, None)?;
-            Ok(transmission)
-        });
+        let result = lan.check_carrier().and_then(|()| Ok(self.send_frame(frame)?));
         lan.lock_injected_states().record_frame(Instant::now(), summary);
         if !is_simulated(frame) {
             let time_to_live = parse_time_to_live(frame);
@@ -380,10 +392,7 @@ impl Adapter for GooseAdapter {
         confirm_departure(
             lan,
             expiry,
-            move || {
-                let sender = adapter.socket.get_socket();
-                adapter.lock_taps().find_departure(&sender, &mut transmission, &sent_frame)
-            },
+            move || adapter.find_departure(&mut transmission, &sent_frame, expiry),
             move |cause| self.report_frame_error(summary, &frame, format_args!("a frame {cause}")),
         )
     }
@@ -397,15 +406,17 @@ impl Adapter for GooseAdapter {
     }
 
     fn check_socket(&self, lan: &LanStatus) -> bool {
-        self.socket.report_losses(&self.uplink);
+        let (subscription, port) = (&self.subscription, &self.subscription.port);
+        self.uplink.report_overflow(|| subscription.take_drop_count());
         self.lock_publishers().report_changes(&self.uplink);
-        let index = get_bound_interface(&self.socket.get_socket()).ok().flatten();
-        let result =
-            self.lock_taps().update_ports(lan.list_port_groups(), &self.socket.get_socket());
-        if let Err(error) = result.and(self.update_origins(index, lan)) {
+        if !port.is_current() {
+            return false;
+        }
+        let result = port.update_monitors(lan);
+        if let Err(error) = result.and(subscription.update_origins(lan.has_controller())) {
             let detail = format_args!("cannot watch the physical ports: {error}");
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
         }
-        index.is_some() && index == nix::net::if_::if_nametoindex(self.interface.as_str()).ok()
+        true
     }
 }

@@ -2,19 +2,18 @@
 //!
 //! Both are outgoing frames on that port. Only a forwarded one has first arrived at another interface.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
-use flatwire_sys::ethernet::{get_drop_count, open_host_socket};
+use flatwire_sys::ethernet::{get_drop_count, open_receiving_socket, set_group_filter};
 use nix::libc;
 use nix::sys::socket::{LinkAddr, recvfrom};
-use socket2::Socket;
 
-use crate::device_socket::{PACKET_BUFFER_BYTES, close_raw_socket, configure_reception};
+use crate::device_socket::{PACKET_BUFFER_BYTES, RawSocket, configure_reception};
 
 /// How long a frame may wait in the port's queue and the service's socket.
 const RETENTION: Duration = Duration::from_secs(10);
@@ -33,8 +32,10 @@ pub(super) enum Origin {
 }
 
 pub(super) struct OriginMonitor {
-    /// Gets the frames of every interface in their order. `None` only while it is dropped.
-    socket: Option<Socket>,
+    /// Gets the frames of every interface in their order.
+    socket: RawSocket,
+    /// When the filter began to select each group.
+    start_times: HashMap<[u8; 6], Instant>,
     port_index: u32,
     /// The origin of each frame by its hash, and when it was last seen.
     frames: HashMap<u64, (Origin, Instant)>,
@@ -45,25 +46,30 @@ pub(super) struct OriginMonitor {
     buffer: Vec<u8>,
 }
 
-impl Drop for OriginMonitor {
-    fn drop(&mut self) {
-        self.socket.take().into_iter().for_each(|socket| close_raw_socket(socket.into()));
-    }
-}
-
 impl OriginMonitor {
-    pub(super) fn open(port_index: u32, groups: &[[u8; 6]]) -> io::Result<Self> {
-        let socket = open_host_socket(groups)?;
+    pub(super) fn open(port_index: u32, groups: &BTreeSet<[u8; 6]>) -> io::Result<Self> {
+        let socket = RawSocket::from(open_receiving_socket(0)?);
         configure_reception(&socket)?;
-        Ok(Self {
-            socket: Some(socket),
+        let mut monitor = Self {
+            socket,
+            start_times: HashMap::new(),
             port_index,
             frames: HashMap::new(),
             hasher: RandomState::new(),
             drop_count: 0,
             gap_time: Instant::now(),
             buffer: vec![0; PACKET_BUFFER_BYTES],
-        })
+        };
+        monitor.set_groups(groups)?;
+        Ok(monitor)
+    }
+
+    pub(super) fn set_groups(&mut self, groups: &BTreeSet<[u8; 6]>) -> io::Result<()> {
+        set_group_filter(&self.socket, groups)?;
+        let now = Instant::now();
+        let get_start_time = |group| *self.start_times.get(group).unwrap_or(&now);
+        self.start_times = groups.iter().map(|group| (*group, get_start_time(group))).collect();
+        Ok(())
     }
 
     /// Returns the origin of a `frame` that has left through the port.
@@ -87,7 +93,7 @@ impl OriginMonitor {
     }
 
     fn read_frames(&mut self) {
-        let (Some(socket), now) = (&self.socket, Instant::now()) else { return };
+        let (socket, now) = (&self.socket, Instant::now());
         for _ in 0..MAX_READ_COUNT {
             let Ok((length, Some(address))) =
                 recvfrom::<LinkAddr>(socket.as_raw_fd(), &mut self.buffer)
@@ -100,9 +106,12 @@ impl OriginMonitor {
                 self.gap_time = now;
             }
             let is_on_port = address.ifindex() == self.port_index as usize;
+            let start_time =
+                self.buffer.first_chunk().and_then(|group| self.start_times.get(group));
+            let gap_time = self.gap_time.max(*start_time.unwrap_or(&now));
             let origin = match (is_on_port, address.pkttype() == libc::PACKET_OUTGOING) {
                 (false, false) => Origin::Forwarded,
-                (true, true) if now >= self.gap_time + GAP_TIMEOUT => Origin::Local,
+                (true, true) if now >= gap_time + GAP_TIMEOUT => Origin::Local,
                 (true, true) => Origin::Unknown,
                 _ => continue,
             };

@@ -8,22 +8,24 @@ use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
 use std::time::Instant;
 
-use flatwire_flow::goose::split_header;
+use flatwire_flow::goose::{ADDRESS_BYTES, split_header};
 use flatwire_sys::ethernet::open_tap_socket;
 use nix::libc;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use socket2::Socket;
 
-use crate::departure::{OverdueDestinations, convert_timestamp};
-use crate::device_socket::{PACKET_BUFFER_BYTES, close_raw_socket, configure_reception};
+use crate::departure::convert_timestamp;
+use crate::device_socket::{PACKET_BUFFER_BYTES, RawSocket, configure_reception};
 
-/// Limits the copies that no frame claims, and those that one call reads.
-const MAX_COPY_COUNT: usize = 1_024;
+/// Limits the copies that no frame has claimed yet.
+const MAX_COPY_COUNT: usize = 8_192;
+/// Most copies that one call reads from a socket.
+const MAX_READ_COUNT: usize = 1_024;
 
 /// A frame that has left one port.
 struct FrameCopy {
     port_index: u32,
-    /// The bytes after the tags, which a bridge may change.
+    /// See [`remove_tags`].
     body: Vec<u8>,
     read_time: Instant,
     departure: Instant,
@@ -32,46 +34,42 @@ struct FrameCopy {
 /// A frame whose copies have not all been seen.
 pub(super) struct Transmission {
     start: Instant,
-    expiry: Instant,
     /// The groups of ports through which it has yet to leave.
     groups: Vec<Vec<u32>>,
     departure: Option<Instant>,
+}
+
+impl Transmission {
+    pub(super) fn has_left_any_port(&self) -> bool {
+        self.departure.is_some()
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Taps {
     /// See [`crate::physical::PhysicalPorts::groups`].
     groups: Vec<Vec<u32>>,
-    sockets: BTreeMap<u32, Socket>,
+    sockets: BTreeMap<u32, RawSocket>,
     copies: VecDeque<FrameCopy>,
     buffer: Vec<u8>,
-    /// Every frame has the same ports as its destination.
-    overdue: OverdueDestinations<()>,
-}
-
-impl Drop for Taps {
-    fn drop(&mut self) {
-        let sockets = std::mem::take(&mut self.sockets).into_values();
-        sockets.for_each(|socket| close_raw_socket(socket.into()));
-    }
 }
 
 impl Taps {
-    /// Watches the ports of `groups` for the frames of `sender`, and empties the sockets.
+    /// Watches the ports of `groups` for the frames with the mark of `sender`.
     pub(super) fn update_ports(
         &mut self,
         groups: Vec<Vec<u32>>,
         sender: &Socket,
     ) -> io::Result<()> {
-        self.read_copies();
         let indices = groups.concat();
-        self.groups = groups;
-        for (_, socket) in self.sockets.extract_if(.., |index, _| !indices.contains(index)) {
-            close_raw_socket(socket.into());
+        if groups != self.groups {
+            self.read_copies();
+            self.sockets.retain(|index, _| indices.contains(index));
+            self.groups = groups;
         }
         for index in indices {
             if let Entry::Vacant(entry) = self.sockets.entry(index) {
-                let socket = open_tap_socket(index, sender)?;
+                let socket = RawSocket::from(open_tap_socket(index, sender)?);
                 configure_reception(&socket)?;
                 entry.insert(socket);
             }
@@ -79,27 +77,18 @@ impl Taps {
         Ok(())
     }
 
-    /// Fails if a frame of `sender` whose bound ends at `expiry` would wait behind an overdue one.
-    pub(super) fn start_transmission(
-        &mut self,
-        sender: &Socket,
-        expiry: Instant,
-    ) -> io::Result<Transmission> {
-        self.overdue.check_queue(sender, &())?;
-        let groups = self.groups.clone();
-        Ok(Transmission { start: Instant::now(), expiry, groups, departure: None })
+    pub(super) fn start_transmission(&self) -> Transmission {
+        Transmission { start: Instant::now(), groups: self.groups.clone(), departure: None }
     }
 
     /// Returns when the last required copy of `frame` left, if all have.
     pub(super) fn find_departure(
         &mut self,
-        sender: &Socket,
         transmission: &mut Transmission,
         frame: &[u8],
     ) -> Option<Instant> {
         self.read_copies();
-        let (Transmission { start, expiry, groups, departure }, (_, body)) =
-            (transmission, split_header(frame)?);
+        let (Transmission { start, groups, departure }, body) = (transmission, remove_tags(frame)?);
         groups.retain(|group| {
             let first_index = self.copies.partition_point(|copy| copy.read_time < *start);
             let is_match = |copy: &FrameCopy| group.contains(&copy.port_index) && copy.body == body;
@@ -108,18 +97,14 @@ impl Taps {
             *departure = (*departure).max(copy.as_ref().map(|copy| copy.departure));
             copy.is_none()
         });
-        // One congested port of a bridge does not stop the frames for the others.
-        if departure.is_none() {
-            self.overdue.record_missing_packet(sender, (), *expiry);
-        }
         departure.filter(|_| groups.is_empty())
     }
 
-    fn read_copies(&mut self) {
+    pub(super) fn read_copies(&mut self) {
         self.buffer.resize(PACKET_BUFFER_BYTES, 0);
         for (&port_index, socket) in &self.sockets {
             let copies = std::iter::from_fn(|| read_frame(socket, &mut self.buffer));
-            for (body, departure) in copies.take(MAX_COPY_COUNT) {
+            for (body, departure) in copies.take(MAX_READ_COUNT) {
                 if self.copies.len() == MAX_COPY_COUNT {
                     self.copies.pop_front();
                 }
@@ -128,6 +113,12 @@ impl Taps {
             }
         }
     }
+}
+
+/// Returns a GOOSE `frame` without its tags, which a bridge may change.
+fn remove_tags(frame: &[u8]) -> Option<Vec<u8>> {
+    let (app_id, rest) = split_header(frame)?;
+    Some([&frame[..ADDRESS_BYTES], &app_id.to_be_bytes(), rest].concat())
 }
 
 /// Returns the next frame's body, which is empty unless it is GOOSE, and the time of its transmission.
@@ -145,6 +136,5 @@ fn read_frame(socket: &Socket, buffer: &mut [u8]) -> Option<(Vec<u8>, Instant)> 
         return None;
     };
     let length = message.bytes;
-    let body = split_header(&buffer[..length]).map_or(&[][..], |(_, body)| body);
-    Some((body.to_vec(), convert_timestamp(time.into())))
+    Some((remove_tags(&buffer[..length]).unwrap_or_default(), convert_timestamp(time.into())))
 }

@@ -13,7 +13,6 @@ from inventory_cluster import InventoryCluster
 from routed_site import Router, Site
 from test_datagrams import WEST_GROUP, collect_frames
 from test_handover import Device
-from test_known_issues import KnownIssueError
 from test_services import FORECAST
 
 from testbed import (
@@ -232,7 +231,6 @@ def test_removed_goose_rows_stall_no_other_trip(
     assert frames == sent
 
 
-@pytest.mark.xfail(reason="known issue H1", raises=KnownIssueError, strict=True)
 def test_raw_sockets_do_not_grow_with_the_goose_rows(
     stack: contextlib.ExitStack, network: InventoryCluster
 ) -> None:
@@ -248,5 +246,36 @@ def test_raw_sockets_do_not_grow_with_the_goose_rows(
     wait_until(lambda: west.read_metric("flow_state") is not None)
     lines = Path("/proc/net/packet").read_text().splitlines()
     index = str(socket.if_nametoindex(interface))
-    if (socket_count := sum(line.split()[4] == index for line in lines)) >= row_count:
-        raise KnownIssueError(f"{row_count} rows have {socket_count} raw sockets")
+    assert sum(line.split()[4] == index for line in lines) < row_count
+
+
+def test_rows_that_share_a_socket_keep_their_frames_while_all_of_them_change(
+    stack: contextlib.ExitStack, network: InventoryCluster
+) -> None:
+    """There are more groups than sockets, and more changes than one batch holds."""
+    lans = [create_lan(2), create_lan(2)]
+    groups = [f"01:0c:cd:02:00:{index:02x}" for index in range(40)]
+
+    def format_rows(max_time_ms: int) -> list[str]:
+        return [
+            format_row(f"row-{index}", group, True, "", max_time_ms, interfaces=",")
+            for index, group in enumerate(groups)
+        ]
+
+    publish_rows(network, format_rows(60_000))
+    gateways = [
+        Gateway(network, name, format_table("", interface=lan[0]))
+        for name, lan in zip(["west", "east"], lans, strict=True)
+    ]
+    for gateway in gateways:
+        stack.callback(gateway.close)
+    wait_until(lambda: gateways[0].read_metric("healthy") == 1)
+    publish_rows(network, format_rows(50_000))
+    wait_for_version(gateways, 3)
+    raw, frames = open_raw_socket(lans[0][1]), collect_frames(lans[1][1])
+    time.sleep(1)
+    sent = [build_frame(group, 1) for group in groups]
+    for frame in sent:
+        raw.send(frame)
+    wait_until(lambda: len(frames) >= len(sent))
+    assert sorted(frames) == sent

@@ -44,6 +44,35 @@ pub(crate) fn get_table_name(network: &Network, name: &str) -> &'static str {
     }
 }
 
+/// Reorders the rows of each flow of frames or datagrams: those of `previous` in their order, those whose burst or
+/// rate has grown, and the new ones. While a circuit is too small, a gateway keeps it for the first rows.
+pub(crate) fn sort_rows(services: &mut [Service], previous: &[Service]) {
+    let previous = previous
+        .iter()
+        .enumerate()
+        .map(|(index, row)| ((&row.name, &row.flow), (index, row.contract)));
+    let previous = HashMap::<_, _>::from_iter(previous);
+    let rank_row = |row: &Service| match previous.get(&(&row.name, &row.flow)) {
+        Some((index, old)) => {
+            let has_grown = row.contract.burst_messages > old.burst_messages
+                || row.contract.peak_messages_per_second > old.peak_messages_per_second;
+            (has_grown, *index)
+        }
+        None => (true, usize::MAX),
+    };
+    let mut flows = HashMap::<_, Vec<_>>::new();
+    for (index, row) in services.iter().enumerate() {
+        if row.transport.get_protocol() != Protocol::Tcp {
+            flows.entry(row.flow.clone()).or_default().push(index);
+        }
+    }
+    for indices in flows.into_values() {
+        let mut rows = Vec::from_iter(indices.iter().map(|&index| services[index].clone()));
+        rows.sort_by_cached_key(rank_row);
+        indices.into_iter().zip(rows).for_each(|(index, row)| services[index] = row);
+    }
+}
+
 impl DeploymentInventory {
     /// Adds the flows of the services to the forecast, and the rules that permit them to the policy. A flow
     /// covers its circuit in `previous`, since a smaller one would interrupt the services that remain.

@@ -12,7 +12,7 @@ use flatwire_inventory::table::read_table;
 use flatwire_model::{MAX_SERVICE_COUNT, Network, Service};
 
 use self::conflicts::ServiceIndex;
-pub(crate) use self::flows::{count_service_circuits, get_table_name};
+pub(crate) use self::flows::{count_service_circuits, get_table_name, sort_rows};
 pub(crate) use self::row::derive_flow_name;
 
 pub(crate) const REQUIRED_COLUMNS: [&str; 4] = ["name", "profile", "source", "destinations"];

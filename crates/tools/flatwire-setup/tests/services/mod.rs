@@ -93,6 +93,26 @@ fn changed_table_leaves_every_circuit_covering_its_predecessor() {
 }
 
 #[test]
+fn earlier_rows_of_a_flow_precede_its_grown_and_its_new_ones() {
+    let workspace = create_workspace();
+    for (rows, expected) in [
+        (&[(1, 10), (2, 10)][..], &["1", "2"][..]),
+        (&[(3, 10), (1, 20), (2, 10)], &["2", "1", "3"]),
+        (&[(4, 10), (3, 10), (1, 20), (2, 5)], &["2", "1", "3", "4"]),
+    ] {
+        let rows = rows.iter().map(|(id, rate)| {
+            format!("{id},goose,north-gateway,center-gateway,01:0c:cd:01:00:0{id},{rate}\n")
+        });
+        let header = "name,profile,source,destinations,group,peak_messages_per_second";
+        workspace
+            .edit_table("services", |_| format!("{header}\n{}", String::from_iter(rows.clone())));
+        let configuration = workspace.configure_network().unwrap();
+        let services = &configuration.network.get_network().services;
+        assert_eq!(Vec::from_iter(services.iter().map(|row| &row.name)), expected);
+    }
+}
+
+#[test]
 fn bad_row_gets_its_line_and_cause_and_changes_nothing() {
     let (workspace, rtu) = (create_workspace(), format_rtus(1));
     let rows = format!("{rtu}{TRIP}");
