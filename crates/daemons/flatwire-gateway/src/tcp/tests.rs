@@ -23,6 +23,8 @@ struct SinkState {
     /// How often a stream has begun to wait while `lacks_tokens` was set.
     wait_count: usize,
     has_stalled: bool,
+    /// Whether both sinks have the class `other` instead of `control`.
+    is_class_other: bool,
     reset_causes: Vec<String>,
     /// The payloads of both directions that have reached their gateway and are not confirmed.
     unconfirmed_count: usize,
@@ -70,7 +72,7 @@ impl MessageSink for MemorySink {
     }
 
     fn get_class(&self) -> FlowClass {
-        FlowClass::Other
+        if self.1.borrow().is_class_other { FlowClass::Other } else { FlowClass::Control }
     }
 
     fn get_deadline(&self) -> Duration {
@@ -118,7 +120,11 @@ async fn start_adapters_with_state(
     let [(forward, forward_queue), (reverse, reverse_queue)] =
         [(); 2].map(|()| mpsc::channel(MAX_STREAM_COUNT * STREAM_QUEUE_CAPACITY));
     let forward = MemorySink(forward, listener_state.clone());
-    let reverse = MemorySink(reverse, watch::Sender::default());
+    let is_class_other = listener_state.borrow().is_class_other;
+    let reverse = MemorySink(
+        reverse,
+        watch::Sender::new(SinkState { is_class_other, ..SinkState::default() }),
+    );
     for (role, sink, mut queue) in [
         (Role::Listen(listener), forward, reverse_queue),
         (Role::Connect(server.local_addr().unwrap()), reverse, forward_queue),
@@ -163,7 +169,11 @@ async fn data_survives_sequence_wraparound_and_half_close() {
 
 #[tokio::test]
 async fn stalled_reader_blocks_its_writer_and_no_other_stream() {
-    let state = watch::Sender::default();
+    tokio::join!(check_stalled_reader(false), check_stalled_reader(true));
+}
+
+async fn check_stalled_reader(is_class_other: bool) {
+    let state = watch::Sender::new(SinkState { is_class_other, ..SinkState::default() });
     let adapters = start_adapters_with_state(&state).await;
     let (mut blocked_client, _stalled_server) = connect_pair(&adapters).await;
     let mut written_bytes = 0;
@@ -175,8 +185,10 @@ async fn stalled_reader_blocks_its_writer_and_no_other_stream() {
     }
     let (mut client, mut server) = connect_pair(&adapters).await;
     transfer_data(&mut client, &mut server, b"unaffected").await;
-    // Backpressure must not make the sending gateway report failed messages.
-    wait_for_state(&state, |state| count_held_messages(state) >= state.unconfirmed_count).await;
+    if is_class_other {
+        // Backpressure must not make the sending gateway report failed messages.
+        wait_for_state(&state, |state| count_held_messages(state) >= state.unconfirmed_count).await;
+    }
 }
 
 #[tokio::test]
@@ -378,7 +390,7 @@ async fn stall_does_not_reset_a_backlog_behind_a_full_window() {
 
 #[tokio::test]
 async fn data_behind_a_closed_window_is_unconfirmed_and_raises_an_alarm_only_after_a_reset() {
-    let state = watch::Sender::default();
+    let state = watch::Sender::new(SinkState { is_class_other: true, ..SinkState::default() });
     let adapters = start_adapters_with_state(&state).await;
     SockRef::from(&adapters.1).set_recv_buffer_size(1).unwrap();
     let (mut client, server) = connect_pair(&adapters).await;
