@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import socket
+import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -20,8 +21,14 @@ from record import select_events
 
 WEST, EAST = GATEWAY_HOMES
 CLIENT_COUNT = 3
-# The address to which each kind of device replies.
-DEVICE_KINDS = ["source-port", "fixed-port", "no-connect"]
+# The address to which each kind of device replies, and whether its datagrams have a Modbus header.
+DEVICE_KINDS = {
+    "source-port": ("source-port", False),
+    "fixed-port": ("fixed-port", False),
+    "no-connect": ("no-connect", False),
+    "modbus-fixed": ("fixed-port", True),
+    "modbus-listen": ("no-connect", True),
+}
 Address = tuple[str, int]
 Task = Callable[[threading.Event], None]
 
@@ -95,26 +102,35 @@ def answer_polls(
 
 
 def poll_device(
-    cluster: Cluster, client: str, address: Address, stop: threading.Event
+    cluster: Cluster,
+    client: str,
+    is_modbus: bool,
+    address: Address,
+    stop: threading.Event,
 ) -> None:
     """Send a request, and the next after a timeout or a reply and a pause."""
     with open_socket(0.25) as master:
         for index in itertools.count():
             if stop.wait(random.uniform(0, 0.3)):
                 return
-            master.sendto(f"{client} {index}".encode(), address)
+            request = f"{client} {index}".encode()
+            header = struct.pack("!HHHBB", index, 0, len(request) + 2, 1, 3) * is_modbus
+            master.sendto(header + request, address)
             with suppress(TimeoutError):
-                while (reply := master.recv(64).decode()) != "hello":
+                while (datagram := master.recv(64)) != b"hello":
+                    reply = datagram[len(header) :].decode()
                     cluster.record.append_event("udp_reply", client=client, reply=reply)
                     if reply == f"{client} {index}":
                         break
 
 
 def wait_for_replies(cluster: Cluster) -> None:
-    """A device that does not reply to the port that asked serves one client at a time."""
+    """A device whose replies show their addressee neither by port nor by header serves one client at a time."""
     start = time.monotonic()
-    expected = {f"source-port/{index}" for index in range(CLIENT_COUNT)}
-    expected.update(DEVICE_KINDS)
+    expected = set(DEVICE_KINDS)
+    for name, (kind, is_modbus) in DEVICE_KINDS.items():
+        if kind == "source-port" or is_modbus:
+            expected.update(f"{name}/{index}" for index in range(CLIENT_COUNT))
 
     def list_unanswered_clients() -> list[str]:
         replies = select_events(cluster.record.read_events(), "udp_reply")
@@ -128,16 +144,18 @@ def plan_udp_polls(cluster: Cluster) -> Plan:
     """Three clients poll each kind of device, while the gateways and their homes fail."""
     rng = random.Random(cluster.seed)
     services, tasks = dict.fromkeys(GATEWAY_HOMES, ""), list[Task]()
-    for kind in DEVICE_KINDS:
+    for name, (kind, is_modbus) in DEVICE_KINDS.items():
         device, west, east = open_socket(2), create_address(), create_address()
         connect = {} if kind == "no-connect" else {"connect": device.getsockname()}
-        services[WEST] += format_service(kind, EAST, "modbus", 900, listen=west)
+        services[WEST] += format_service(name, EAST, "modbus", 900, listen=west)
         services[EAST] += format_service(
-            kind, WEST, "modbus", 900, listen=east, **connect
+            name, WEST, "modbus", 900, listen=east, **connect
         )
         tasks.append(partial(answer_polls, device, kind, east))
         for index in range(CLIENT_COUNT):
-            tasks.append(partial(poll_device, cluster, f"{kind}/{index}", west))
+            tasks.append(
+                partial(poll_device, cluster, f"{name}/{index}", is_modbus, west)
+            )
     with run_gateways(cluster, services, tasks):
         wait_for_replies(cluster)
         for nodes in [[EAST], [WEST], [EAST], ["b1", "b2"], ["g1", "g2"]] * 3:

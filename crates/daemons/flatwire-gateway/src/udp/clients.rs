@@ -120,6 +120,7 @@ impl ClientTable {
         now: Instant,
         address: SocketAddr,
         local_address: Option<IpAddr>,
+        datagram: &[u8],
     ) -> anyhow::Result<Envelope> {
         let mut client = Client {
             address,
@@ -152,7 +153,7 @@ impl ClientTable {
         let is_first = self.first_key == Some(key);
         client.activity.record_request(now, is_first);
         self.clients.insert(key, client);
-        let requester = if is_first { self.requests.record_reply(now)? } else { None };
+        let requester = if is_first { self.requests.record_reply(now, datagram)? } else { None };
         let destination = requester.map_or(Destination::AllPeers { is_first }, Destination::Client);
         Ok(Envelope { source: key, destination })
     }
@@ -173,13 +174,13 @@ impl ClientTable {
         (self.first_key, self.requests) = (Some(key), Requests::default());
     }
 
-    /// Returns the client with `key`, or the first one without it. `requester` is the datagram's
-    /// source if that may expect an answer.
+    /// Returns the client with `key`, or the first one without it. `request` is the datagram
+    /// and its source, if that may expect an answer.
     pub(super) fn select_recipient(
         &mut self,
         now: Instant,
         key: Option<u32>,
-        requester: Option<ClientId>,
+        request: Option<(ClientId, &[u8])>,
     ) -> anyhow::Result<Client> {
         if let Some(first) = self
             .get_first()
@@ -210,7 +211,8 @@ impl ClientTable {
             client.context("its client has sent no datagram since this gateway started")?;
         ensure!(
             self.first_key != Some(key)
-                || requester.is_none_or(|id| self.requests.admit_request(now, id)),
+                || request
+                    .is_none_or(|(id, datagram)| self.requests.admit_request(now, id, datagram)),
             "the device may still answer another client; {REMEDY}"
         );
         client.activity.record_reply(now);
@@ -257,7 +259,7 @@ mod tests {
     }
 
     fn record_request(table: &mut ClientTable, now: Instant, address: SocketAddr) -> Option<u32> {
-        Some(table.record_datagram(now, address, None).unwrap().source)
+        Some(table.record_datagram(now, address, None, &[]).unwrap().source)
     }
 
     fn find_address(table: &mut ClientTable, now: Instant, key: Option<u32>) -> Option<SocketAddr> {

@@ -10,6 +10,7 @@ mod ports;
 mod requests;
 mod socket;
 mod streams;
+mod transactions;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,11 +94,12 @@ impl State {
         &mut self,
         now: Instant,
         destination: Destination,
+        datagram: &[u8],
     ) -> Result<Destination, AmbiguousReply> {
         self.fixed_port_requests.take_if(|_| matches!(destination, Destination::Client(_)));
         match &mut self.fixed_port_requests {
             Some(requests) if requests.is_reply_due(now) => {
-                Ok(requests.record_reply(now)?.map_or(destination, Destination::Client))
+                Ok(requests.record_reply(now, datagram)?.map_or(destination, Destination::Client))
             }
             _ => Ok(destination),
         }
@@ -190,7 +192,7 @@ impl UdpAdapter {
             if !has_flow {
                 *clients = ClientTable::default();
             }
-            let _ = clients.record_datagram(Instant::now(), source, info.local_address);
+            let _ = clients.record_datagram(Instant::now(), source, info.local_address, &[]);
         }
     }
 
@@ -208,7 +210,7 @@ impl UdpAdapter {
                     self.lan.record_device(source);
                     resolve_neighbor(self.local_address, source);
                 }
-                state.clients.record_datagram(now, source, info.local_address)
+                state.clients.record_datagram(now, source, info.local_address, datagram)
             }
             Some(device) if device.ip().to_canonical() == source.ip().to_canonical() => {
                 state.reply_address = info.local_address;
@@ -223,7 +225,8 @@ impl UdpAdapter {
                     );
                     self.uplink.raise_device_alarm(AlarmKind::MessageFailed, source, detail);
                 }
-                let destination = state.address_reply(now, destination).map_err(Into::into);
+                let destination =
+                    state.address_reply(now, destination, datagram).map_err(Into::into);
                 destination.map(|destination| Envelope { source: CONFIGURED_DEVICE, destination })
             }
             Some(_) if has_flow => {
@@ -286,6 +289,7 @@ impl UdpAdapter {
         self: &Arc<Self>,
         peer: &str,
         envelope: Envelope,
+        datagram: &[u8],
     ) -> anyhow::Result<Option<Recipient>> {
         let (mut state, now, service) = (self.lock_state(), Instant::now(), &self.uplink.service);
         let was_heard = !state.heard_peers.insert(hash_text(peer));
@@ -318,7 +322,7 @@ impl UdpAdapter {
                 && key.is_none()
             {
                 ensure!(
-                    requests.admit_request(now, source),
+                    requests.admit_request(now, source, datagram),
                     "the device may still answer another client; {REMEDY}"
                 );
                 state.is_requester_first = is_first && service.peers.len() == 1;
@@ -343,7 +347,11 @@ impl UdpAdapter {
         if state.clients.has_several_clients() {
             self.report_errors(&self.socket, &mut state.clients);
         }
-        let client = state.clients.select_recipient(now, key, may_be_request.then_some(source))?;
+        let client = state.clients.select_recipient(
+            now,
+            key,
+            may_be_request.then_some((source, datagram)),
+        )?;
         let (address, local_address) = (client.address, client.local_address);
         Ok(Some(Recipient { socket: self.socket.clone(), address, local_address }))
     }
@@ -472,7 +480,7 @@ impl Adapter for UdpAdapter {
                 .raise_alarm(AlarmKind::MessageUnexpected, "the datagram's header is invalid");
             return Injection::Complete(false);
         };
-        let recipient = match self.select_recipient(peer, envelope) {
+        let recipient = match self.select_recipient(peer, envelope, datagram) {
             Ok(Some(recipient)) => recipient,
             Ok(None) => return Injection::Complete(true),
             Err(error) => {

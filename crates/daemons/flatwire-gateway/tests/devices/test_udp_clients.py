@@ -1,8 +1,10 @@
 """Several clients of one UDP service, and devices that keep sending through a restart."""
 
+import itertools
 import select
 import socket
 import time
+from functools import partial
 
 import pytest
 from conftest import StartGateway
@@ -206,8 +208,27 @@ def test_collector_without_connect_gets_the_datagrams_of_two_senders(
             or gateways[0].count_alarms("message")
         )
     )
-    for index in range(20):
-        exchange_datagram(senders[index % 2], west, collector, b"event %d" % index)
+    sent: list[bytes] = []
+    received: list[bytes] = []
+
+    def try_delivery(sender: socket.socket) -> bool:
+        """Send a datagram once. It must arrive or raise an alarm."""
+        alarm_count = gateways[1].count_alarms("message")
+        sent.append(b"event %d" % len(sent))
+        sender.sendto(sent[-1], west)
+        wait_until(
+            lambda: (
+                received.extend(collect_datagrams(collector, 0.01))
+                or sent[-1] in received
+                or gateways[1].count_alarms("message") > alarm_count
+            )
+        )
+        return sent[-1] in received
+
+    for sender in senders * 10:
+        wait_until(partial(try_delivery, sender))
+    received += collect_datagrams(collector, 0.1)
+    assert received == [datagram for datagram in sent if datagram in received]
     assert gateways[0].count_alarms("device_error") == 0, "a sender was refused"
 
 
@@ -249,6 +270,50 @@ def test_reply_after_a_restart_without_connect_goes_to_no_other_client(
     exchange_datagram(device, listen, second, b"later value")
     while select.select([first], [], [], 0.2)[0]:
         assert first.recv(16) == b"hello"
+
+
+def build_poll(protocol: str, master: int, number: int, is_reply: bool) -> bytes:
+    """Return a request or reply whose last byte is the index of its master."""
+    if protocol == "modbus":
+        return number.to_bytes(2) + bytes([0, 0, 0, 3, 1, 3, master])
+    addresses = [master, 0, 9, 0] if is_reply else [9, 0, master, 0]
+    return bytes([0x05, 0x64, 5, 0xC4, *addresses, *number.to_bytes(2), master])
+
+
+@pytest.mark.parametrize(
+    ("protocol", "endpoints"),
+    [("modbus", ["west", "west"]), ("dnp3", ["west", "west2"])],
+)
+def test_masters_of_a_device_that_replies_to_a_fixed_port_take_turns(
+    start_gateway: StartGateway, protocol: str, endpoints: list[str]
+) -> None:
+    """Each poll is repeated before its first reply. A DNP3 reply also has two datagrams."""
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    table = format_device_service(
+        endpoints, connect=connect, listen="{}:{}".format(*listen)
+    )
+    start_gateway("east", table).wait_until_protected()
+    clients, numbers = start_clients(start_gateway, endpoints), itertools.count()
+
+    def try_poll(index: int) -> bool:
+        (master, address), number = clients[index], next(numbers)
+        for _ in range(2):
+            master.sendto(build_poll(protocol, index, number, False), address)
+        for request in collect_datagrams(device, 0.1):
+            offset = 0 if protocol == "modbus" else 8
+            request_number = int.from_bytes(request[offset : offset + 2])
+            for _ in range(1 if protocol == "modbus" else 2):
+                reply = build_poll(protocol, request[-1], request_number, True)
+                device.sendto(reply, listen)
+        replies = [collect_datagrams(client, 0.1) for client, _ in clients]
+        for other, datagrams in enumerate(replies):
+            assert all(datagram[-1] == other for datagram in datagrams)
+        return bool(replies[index])
+
+    wait_until(partial(try_poll, 0))
+    for _ in range(3):
+        # The first master keeps polling while the second waits for its turn.
+        wait_until(lambda: try_poll(0) and try_poll(1))
 
 
 def collect_datagrams(receiver: socket.socket, timeout_s: float) -> list[bytes]:
