@@ -91,3 +91,25 @@ It also settles the event that went to the client with an open request: the devi
 Taking turns was rejected: each change needs 10 s without requests, so a stray tool would stop the production master for half of the time.
 
 **What remains.** Several peers that all have `connect`, as above. A datagram that is more than 10 s late. After a restart of the device's gateway, only the first datagram is checked against the requests from before it.
+
+## Turns where the protocol names the addressee
+
+A model reviewer of 0.13.0 found that of two masters that each poll once a second, the second got 30 of 30 replies in 0.12.0 and none since. For opaque datagrams that follows from the argument above.
+Two protocols with fixed-port devices do state the addressee, and `udp/transactions.rs` reads their headers, whatever the profile:
+
+| Protocol | Key | It is reserved |
+|---|---|---|
+| Modbus with the MBAP header | Transaction identifier, unit and function | Until its one reply, or for 10 s |
+| DNP3 | The master's link address | For 10 s after the last request |
+
+Another client is admitted if the device has answered with a key before, no opaque request is open, and its key is not reserved. A reply with no reserved key fails if several clients are active.
+
+| Rejected | Why |
+|---|---|
+| Learning that a device answers once | A device that continues only some replies would be misjudged, as in 0.12.0 |
+| Trusting the profile `modbus` for opaque datagrams | Users also choose a profile only for its rates |
+| Concurrent Modbus requests of several masters | After a restart only the first reply is checked against earlier requests, so those should be of one master. An unanswered request therefore excludes the others for 1 s |
+| Ending the newest of two requests with one key | It recovers from a lost reply, but misdirects if the device is always one reply behind. A master with a constant identifier therefore excludes the others after a loss, until it pauses for 10 s |
+
+**Tests.** `masters_whose_protocol_names_the_request_get_every_reply`, `no_reply_reaches_another_client_whose_keys_collide` and `test_masters_of_a_device_that_replies_to_a_fixed_port_take_turns`.
+`udp-polls` has two further devices with Modbus headers, for which it waits for all three clients as in 0.12.0. The collector's test again sends each datagram once, and notices a duplicate or a silent loss.
