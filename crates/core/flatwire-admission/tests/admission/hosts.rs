@@ -234,8 +234,9 @@ fn version_may_not_add_load_beyond_a_limit() {
 fn slots_of_64_links_are_spread_over_windows_or_refused() {
     let mut network =
         lease_all_links(create_network(&Vec::from_iter((1..=64).map(|end| (0, end, 100)))));
-    let forecast =
+    let mut forecast =
         Vec::from_iter((1..=64).flat_map(|end| create_flows(FlowClass::Trip, [0, end], 1)));
+    forecast.iter_mut().for_each(|flow| flow.spec.protection = Protection::None);
     let plan = plan_flows(&network, &forecast);
     assert_eq!(count_admitted(&plan), 64);
     // A slot of one cell takes 16 µs, and windows are 2 ms apart.
