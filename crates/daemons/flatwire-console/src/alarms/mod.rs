@@ -5,6 +5,7 @@
 mod conditions;
 mod config;
 mod datagrams;
+mod gateways;
 mod snmp;
 mod syslog;
 #[cfg(test)]

@@ -1,5 +1,7 @@
 //! The notifications in virtual time, against a mock overlay.
 
+mod faults;
+
 use flatwire_management::{CircuitState, CircuitStatus, GatewayAlarm, GatewayAlarms};
 use flatwire_model::EndpointId;
 
@@ -57,11 +59,15 @@ impl Harness {
     }
 
     fn set_states(&self, states: [Option<CircuitState>; 2]) {
+        self.set_states_with_cause(states, "");
+    }
+
+    fn set_states_with_cause(&self, states: [Option<CircuitState>; 2], cause: &str) {
         let create_status = |state| CircuitStatus {
             source: self.endpoint,
             name: "trip".into(),
             state,
-            cause: String::new(),
+            cause: cause.into(),
             age_ns: 0,
             routes: None,
         };
