@@ -8,9 +8,9 @@ use flatwire_api::wire::proto::event::Kind;
 use flatwire_api::wire::proto::ingress_status;
 use flatwire_api::wire::{proto, split_batch};
 use flatwire_flow::api::Priority;
-use flatwire_model::FlowId;
+use flatwire_model::{FlowId, NS_PER_MS};
 use prost::Message;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contract::{Contract, ContractField, Shaper};
 use crate::item::{Booking, Item, Order};
@@ -21,6 +21,8 @@ use crate::stream::ClassifiedBatch;
 const MAX_COPY_BACKLOG_BYTES: usize = 128 << 10;
 /// The idle flows are removed once the table has this many entries, and twice as many as after the last removal.
 const MIN_SWEEP_COUNT: usize = 1_024;
+/// The deliveries of a flow follow a change of its deadline within this time.
+const REFRESH_INTERVAL_NS: u64 = 100 * NS_PER_MS;
 
 /// An `EventBatch` with encoded events.
 #[derive(Message)]
@@ -33,6 +35,8 @@ struct EncodedBatch {
 struct ActiveFlow {
     bound_ns: u64,
     shaper: Shaper,
+    /// The time from which the next delivery reads the flow's contract again.
+    refresh_ns: u64,
     /// The sequence numbers whose booking a provisional copy has taken, with the expiry of that copy.
     provisional_expiries_ns: BTreeMap<u64, u64>,
 }
@@ -64,6 +68,8 @@ impl ActiveFlow {
 pub struct EventClassifier {
     flows: FxHashMap<Order, ActiveFlow>,
     sweep_count: usize,
+    /// The outgoing flows whose latest stated contract has no booking.
+    unbooked_flows: FxHashSet<u64>,
 }
 
 impl EventClassifier {
@@ -85,13 +91,32 @@ impl EventClassifier {
         let items = entries.into_iter().filter_map(|(bytes, event)| {
             let kind = event.kind?;
             let terms = self.classify_event(now_ns, priority, &kind, &find_contract);
-            let bytes = match select_contract(&kind, &find_contract) {
+            let bytes = match self.state_contract(&kind, &find_contract) {
                 Some(contract) => encode_with_contract(kind, contract),
                 None => bytes,
             };
             Some(Item::from_batch_entry(bytes, terms))
         });
         ClassifiedBatch { items: items.collect(), entry_ns: now_ns, is_bulk: false }
+    }
+
+    /// Returns the contract to add to `event`. The answer to a message states that of a flow which has gained a booking.
+    fn state_contract(
+        &mut self,
+        event: &Kind,
+        find_contract: impl Fn(FlowId) -> Option<Contract>,
+    ) -> Option<Contract> {
+        let contract = match event {
+            Kind::Accepted(accepted) if self.unbooked_flows.contains(&accepted.flow) => {
+                find_contract(FlowId(accepted.flow)).filter(|contract| !contract.is_unbooked())
+            }
+            _ => select_contract(event, find_contract),
+        }?;
+        match contract.is_unbooked() {
+            true => self.unbooked_flows.insert(contract.flow),
+            false => self.unbooked_flows.remove(&contract.flow),
+        };
+        Some(contract)
     }
 
     fn classify_event(
@@ -104,10 +129,10 @@ impl EventClassifier {
         let order = find_order(event, priority);
         let booking = match (event, order) {
             (Kind::Deliver(message), Order::Incoming(flow)) => self
-                .activate_flow(order, || find_contract(flow))
+                .activate_flow(now_ns, order, || find_contract(flow))
                 .map(|flow| flow.book_delivery(now_ns, message)),
             (Kind::Accepted(_) | Kind::Rejected(_) | Kind::Receipt(_), Order::Outgoing(flow)) => {
-                let flow = self.activate_flow(order, || find_contract(flow));
+                let flow = self.activate_flow(now_ns, order, || find_contract(flow));
                 flow.map(|flow| flow.shaper.book_item(now_ns, u64::MAX))
             }
             (Kind::DeliverBulk(_), _) => {
@@ -123,11 +148,21 @@ impl EventClassifier {
 
     fn activate_flow(
         &mut self,
+        now_ns: u64,
         order: Order,
         find_contract: impl FnOnce() -> Option<Contract>,
     ) -> Option<&mut ActiveFlow> {
         let entry = match self.flows.entry(order) {
-            Entry::Occupied(entry) => return Some(entry.into_mut()),
+            Entry::Occupied(entry) => {
+                let active = entry.into_mut();
+                if active.refresh_ns <= now_ns
+                    && let Some(contract) = find_contract()
+                {
+                    active.shaper.update_deadline(&contract);
+                    active.refresh_ns = compute_refresh_ns(now_ns, order, &contract);
+                }
+                return Some(active);
+            }
             Entry::Vacant(entry) => entry,
         };
         let contract = find_contract()?;
@@ -139,8 +174,19 @@ impl EventClassifier {
         Some(entry.insert(ActiveFlow {
             bound_ns: contract.bound_ns,
             shaper,
+            refresh_ns: compute_refresh_ns(now_ns, order, &contract),
             provisional_expiries_ns,
         }))
+    }
+}
+
+/// Only the deadline of messages changes, and not that of a booked circuit.
+fn compute_refresh_ns(now_ns: u64, order: Order, contract: &Contract) -> u64 {
+    match order {
+        Order::Incoming(flow) if !flow.is_circuit() || contract.is_unbooked() => {
+            now_ns + REFRESH_INTERVAL_NS
+        }
+        _ => u64::MAX,
     }
 }
 
@@ -171,7 +217,11 @@ fn select_contract(
 ) -> Option<Contract> {
     let create_withdrawal = |flow| Contract { flow, ..Contract::default() };
     match event {
-        Kind::Attached(_) => Some(create_withdrawal(0)),
+        Kind::Attached(_) => Some(Contract { has_incoming_contracts: true, ..Contract::default() }),
+        Kind::IncomingFlow(incoming) => {
+            find_contract(FlowId(incoming.flow)).map(Contract::to_incoming)
+        }
+        Kind::IncomingFlowRemoved(flow) => Some(create_withdrawal(*flow)),
         Kind::Outranked(outranked) => outranked.flow.map(create_withdrawal),
         Kind::Status(status) => match status.kind {
             Some(ingress_status::Kind::Absent(_)) => Some(create_withdrawal(status.flow)),

@@ -16,7 +16,12 @@ pub(crate) const CHUNK_HEADER_BYTES: usize = 7;
 const NO_WAIT: u16 = u16::MAX;
 /// In place of a wait, in a frame that release 0.11.0 has added for a burst.
 const BURST_MARK: u16 = u16::MAX - 1;
-const URGENT_FLAG: u8 = 0x80;
+/// The channels of a stream toward a peer that has not stated more.
+pub(crate) const DEFAULT_CHANNEL_COUNT: usize = 2;
+pub(crate) const MAX_CHANNEL_COUNT: usize = 16;
+/// The lowest bit of a chunk's channel, and its other three.
+const ODD_CHANNEL_FLAG: u8 = 0x80;
+const CHANNEL_MASK: u8 = 0x38;
 const LAST_FLAG: u8 = 0x40;
 
 /// A peer's violation of the protocol, which ends the attachment.
@@ -84,11 +89,12 @@ pub(crate) enum ItemKind {
     Reset,
 }
 
-/// A part of an item. The parts of one stream and channel are in order. `is_urgent` only selects the channel.
+/// A part of an item. The parts of one stream and channel are in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Chunk<'a> {
     pub kind: ItemKind,
-    pub is_urgent: bool,
+    /// Below [`MAX_CHANNEL_COUNT`].
+    pub channel: u8,
     pub is_last: bool,
     pub stream_id: u32,
     pub bytes: &'a [u8],
@@ -96,7 +102,9 @@ pub(crate) struct Chunk<'a> {
 
 impl<'a> Chunk<'a> {
     pub(crate) fn encode(self, frame: &mut Vec<u8>) {
-        let flags = u8::from(self.is_urgent) * URGENT_FLAG + u8::from(self.is_last) * LAST_FLAG;
+        let flags = (self.channel % 2 * ODD_CHANNEL_FLAG)
+            | ((self.channel / 2) << CHANNEL_MASK.trailing_zeros())
+            | (u8::from(self.is_last) * LAST_FLAG);
         frame.put_u8(self.kind as u8 | flags);
         frame.put_u32(self.stream_id);
         frame.put_u16(self.bytes.len() as u16);
@@ -107,11 +115,12 @@ impl<'a> Chunk<'a> {
     pub(crate) fn decode(body: &mut &'a [u8]) -> Result<Option<Self>, FrameError> {
         let Ok(tag @ 1..) = body.try_get_u8() else { return Ok(None) };
         let mut decode_fields = || {
-            let kind = ItemKind::from_repr(tag & !(URGENT_FLAG | LAST_FLAG))?;
+            let kind = ItemKind::from_repr(tag & !(ODD_CHANNEL_FLAG | CHANNEL_MASK | LAST_FLAG))?;
             let (stream_id, length) = (body.try_get_u32().ok()?, body.try_get_u16().ok()?);
             let bytes = body.split_off(..usize::from(length))?;
-            let (is_urgent, is_last) = (tag & URGENT_FLAG != 0, tag & LAST_FLAG != 0);
-            Some(Self { kind, is_urgent, is_last, stream_id, bytes })
+            let channel = ((tag & CHANNEL_MASK) >> CHANNEL_MASK.trailing_zeros()) * 2
+                + u8::from(tag & ODD_CHANNEL_FLAG != 0);
+            Some(Self { kind, channel, is_last: tag & LAST_FLAG != 0, stream_id, bytes })
         };
         decode_fields().map(Some).ok_or(FrameError::Malformed("chunk"))
     }
@@ -136,8 +145,8 @@ mod recorded_formats {
         let kinds =
             [ItemKind::Open, ItemKind::Message, ItemKind::End, ItemKind::Credit, ItemKind::Reset];
         for (kind, stream_id) in kinds.into_iter().zip(0..) {
-            let (is_urgent, is_last) = (stream_id == 1, stream_id == 2);
-            Chunk { kind, is_urgent, is_last, stream_id, bytes: b"item" }.encode(&mut frame);
+            let (channel, is_last) = (u8::from(stream_id == 1), stream_id == 2);
+            Chunk { kind, channel, is_last, stream_id, bytes: b"item" }.encode(&mut frame);
         }
         flatwire_formats::assert_recorded_bytes(
             flatwire_model::ClusterVersion::V1,

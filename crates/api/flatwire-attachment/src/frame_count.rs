@@ -2,12 +2,10 @@
 //! (`journal/constant-frames.md`).
 
 use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
-use flatwire_model::{FRAME_SHARE_DIVISOR, FrameDirections, NS_PER_MS};
+use flatwire_model::{FRAME_RESERVE_FACTOR, FRAME_SHARE_DIVISOR, FrameDirections, NS_PER_MS};
 
 use crate::frame::{CHUNK_HEADER_BYTES, FRAME_HEADER_BYTES};
 
-/// The circuits may take the frames' capacity divided by this. The rest is for online flows.
-const RESERVE_FACTOR: u64 = 2;
 /// What a proxy sends at least to a relay of release 0.11.0, which states no count. It holds the alarm
 /// burst of the reference grid's largest source, and fits a LAN of 100 Mbit/s.
 const DEFAULT_BYTES_PER_MS: u64 = 8_000;
@@ -15,7 +13,7 @@ const DEFAULT_BYTES_PER_MS: u64 = 8_000;
 /// The settings from which a relay derives the frames of an attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FramePlan {
-    /// The least rates of the circuits that the attachment may carry, and of any admitted flows that exceeded its frames.
+    /// The least rates of the circuits that the attachment may carry, and of any flows from before its start that exceeded those frames.
     pub required_bytes_per_ms: FrameDirections<u64>,
     /// From 1 to [`MAX_TICK_FRAME_COUNT`].
     pub max_frame_count: u8,
@@ -32,7 +30,7 @@ impl FramePlan {
     /// Returns the number of frames in a tick of `tick_ns`.
     pub(crate) fn count_frames(self, frame_bytes: u16, tick_ns: u64) -> FrameDirections<u8> {
         let counts = self.required_bytes_per_ms.map_values(|bytes_per_ms| {
-            count_frames(bytes_per_ms.saturating_mul(RESERVE_FACTOR), frame_bytes, tick_ns)
+            count_frames(bytes_per_ms.saturating_mul(FRAME_RESERVE_FACTOR), frame_bytes, tick_ns)
                 .min(self.max_frame_count)
         });
         // A relay with many circuits in one direction also has many online flows in the other.

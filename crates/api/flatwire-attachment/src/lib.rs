@@ -10,19 +10,20 @@
 //! |---|---|
 //! | Header | The frame's size (2), which the relay copies from the first frame; the wait in µs of the other direction's last frame (2), or 65,535, or 65,534 in a frame that release 0.11.0 adds for a burst; the tick in µs (2), which the proxy copies |
 //! | Times, in ns | No later than this frame's departure (8); that field of the other direction's last frame (8), or 0; no earlier than that frame's arrival (8). From these the proxy adds `proxy_limits` to each `pong` |
-//! | Chunks | Kind (1), with 0x80 for the second of a stream's two channels and 0x40 for an item's last chunk; stream (4); length (2); the bytes. A channel carries one item at a time |
+//! | Chunks | Kind (1), with the lowest bit of the stream's channel in 0x80, its other bits in 0x38, and 0x40 for an item's last chunk; stream (4); length (2); the bytes. A channel carries one item at a time |
 //! | Padding | Zeros |
 //!
 //! | Kind | Item |
 //! |---|---|
 //! | 1, open | From the proxy: the [`Service`] |
-//! | 2, message | A batch, in which the relay adds a [`Contract`] to each `status` event; a JSON document; or bytes of the planner socket |
+//! | 2, message | A batch, in which the relay adds a [`Contract`] to each `status` and `incoming_flow` event; a JSON document; or bytes of the planner socket |
 //! | 3, end | A gRPC status code (1) and its text |
 //! | 4, credit | Bytes (4) that return to the sender's window of 4 MiB. A message counts its length plus 64, and at most half of the window |
 //! | 5, reset | The receiver is gone |
 //!
 //! The relay chooses the number of frames in a tick for each direction. It states the proxy's in its first
 //! frame and after each change, as a message of one byte on stream 4,294,967,295, which is never opened.
+//! Each end states in the same way, on stream 4,294,967,294, that it reassembles 16 channels. Until then it gets two.
 
 mod arrival;
 mod connection;

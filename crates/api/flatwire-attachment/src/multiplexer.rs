@@ -3,15 +3,16 @@
 //! Only the proxy opens streams. Each direction of a stream ends by itself, with its sender's `End`.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, Bytes};
 use flatwire_flow::OffsetLimits;
+use flatwire_sys::priority_mutex::{PriorityMutex, PriorityMutexGuard};
 use rustc_hash::FxHashMap;
 use tonic::{Code, Status};
 
-use crate::frame::{Chunk, FrameError, ItemKind};
+use crate::frame::{Chunk, FrameError, ItemKind, MAX_CHANNEL_COUNT};
 use crate::item::{Item, Order};
 use crate::scheduler::{Ring, Scheduler};
 use crate::stream::{ClassifiedBatch, MessageReceiver, MessageSender, MessageStream};
@@ -29,6 +30,8 @@ const MAX_BULK_BACKLOG_BYTES: usize = 128 << 10;
 const MAX_BYTE_STREAM_BACKLOG_BYTES: usize = 32 << 10;
 /// Its messages set the proxy's frames in each tick. Release 0.11.0 ignores them, as those of any ended stream.
 const FRAME_COUNT_STREAM_ID: u32 = u32::MAX;
+/// Its message states the channels of a stream that its sender reassembles. Releases before 0.14.0 ignore it.
+const CHANNEL_COUNT_STREAM_ID: u32 = u32::MAX - 1;
 
 /// What a stream carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -89,7 +92,7 @@ pub(crate) struct State {
     inboxes: FxHashMap<u32, Inbox>,
     windows: FxHashMap<u32, Window>,
     /// The start of an item, by its stream and channel.
-    partial_items: FxHashMap<(u32, bool), Vec<u8>>,
+    partial_items: FxHashMap<(u32, u8), Vec<u8>>,
     partial_bytes: usize,
     next_stream_id: u32,
     /// The tasks in [`Self::poll_backlog`], by stream. The next frame wakes them.
@@ -127,7 +130,7 @@ impl State {
     }
 
     fn is_stream_id_free(&self, stream_id: u32) -> bool {
-        stream_id != FRAME_COUNT_STREAM_ID
+        stream_id < CHANNEL_COUNT_STREAM_ID
             && !self.inboxes.contains_key(&stream_id)
             && !self.windows.contains_key(&stream_id)
     }
@@ -214,7 +217,7 @@ impl State {
         chunk: Chunk<'_>,
         max_bytes: usize,
     ) -> Result<Option<Bytes>, FrameError> {
-        let key = (chunk.stream_id, chunk.is_urgent);
+        let key = (chunk.stream_id, chunk.channel);
         if chunk.is_last && self.partial_items.is_empty() && chunk.bytes.len() <= max_bytes {
             return Ok(Some(Bytes::copy_from_slice(chunk.bytes)));
         }
@@ -242,6 +245,11 @@ impl State {
     ) -> Result<(), FrameError> {
         if (stream_id, kind) == (FRAME_COUNT_STREAM_ID, ItemKind::Message) {
             self.requested_frame_count = bytes.first().copied();
+        } else if (stream_id, kind) == (CHANNEL_COUNT_STREAM_ID, ItemKind::Message) {
+            // An item may have begun on any channel of an earlier count.
+            let channel_count = bytes.first().map(|&count| usize::from(count));
+            self.scheduler.stated_channel_count =
+                self.scheduler.stated_channel_count.max(channel_count);
         } else if matches!(kind, ItemKind::Message | ItemKind::End) {
             let inbox = self.inboxes.get_mut(&stream_id);
             let Some(inbox) = inbox.filter(|inbox| inbox.final_status.is_none()) else {
@@ -276,18 +284,21 @@ impl State {
 /// One end of an attachment, without its socket and clock. Clones share the streams.
 #[derive(Clone, Debug)]
 pub struct Multiplexer {
-    state: Arc<Mutex<State>>,
+    /// A proxy fills its frames on a real-time thread.
+    state: Arc<PriorityMutex<State>>,
     max_message_bytes: usize,
 }
 
 impl Multiplexer {
     /// Creates an end that accepts messages of up to `max_message_bytes`.
     pub fn new(max_message_bytes: usize) -> Self {
-        Self { state: Arc::default(), max_message_bytes }
+        let (mut state, bytes) = (State::default(), vec![MAX_CHANNEL_COUNT as u8].into());
+        state.push_item(CHANNEL_COUNT_STREAM_ID, ItemKind::Message, bytes, Order::Session);
+        Self { state: Arc::new(PriorityMutex::new(state)), max_message_bytes }
     }
 
-    pub(crate) fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no thread panics while it holds the streams")
+    pub(crate) fn lock_state(&self) -> PriorityMutexGuard<'_, State> {
+        self.state.lock()
     }
 
     /// Opens a stream to `service`. The error is the status with which the attachment ended.

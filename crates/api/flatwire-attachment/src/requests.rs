@@ -4,7 +4,7 @@ use bytes::Bytes;
 use flatwire_api::wire::proto::request::Kind;
 use flatwire_api::wire::{proto, read_batch_priority, split_batch};
 use flatwire_flow::api::Priority;
-use flatwire_model::{FlowId, REPLY_DEADLINE_NS};
+use flatwire_model::{FlowId, NS_PER_MS, REPLY_DEADLINE_NS, TokenBucket};
 use prost::Message;
 use rustc_hash::FxHashMap;
 
@@ -19,19 +19,29 @@ struct BatchContracts {
     events: Vec<ContractField>,
 }
 
+/// A stream may send this many requests at once that its later messages wait for, and one more in each interval.
+const BARRIER_BURST_COUNT: u32 = 16;
+const BARRIER_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+
+/// A flow that the client sends or receives.
 #[derive(Debug)]
-struct OutgoingFlow {
+struct PolicedFlow {
     contract: Contract,
     messages: Shaper,
-    reports: Shaper,
+    /// A sender's outcome reports, or a receiver's acknowledgements.
+    replies: Shaper,
 }
 
 /// Polices the requests of one `Attach` stream by the contracts that its events state.
 #[derive(Debug, Default)]
 pub struct RequestClassifier {
-    flows: FxHashMap<u64, OutgoingFlow>,
+    flows: FxHashMap<u64, PolicedFlow>,
     /// Whether the relay states contracts. One of release 0.12.0 does not.
     has_contracts: bool,
+    /// Whether it states those of incoming flows. One of release 0.13.0 does not.
+    has_incoming_contracts: bool,
+    /// Polices the requests of [`Order::Session`].
+    barriers: Option<TokenBucket>,
     /// Whether a batch has been classified.
     is_started: bool,
 }
@@ -42,15 +52,17 @@ impl RequestClassifier {
         let events = BatchContracts::decode(batch).unwrap_or_default().events;
         for contract in events.into_iter().filter_map(|event| event.contract) {
             self.has_contracts = true;
+            self.has_incoming_contracts |= contract.has_incoming_contracts;
             if contract.burst_messages == 0 {
                 self.flows.remove(&contract.flow);
                 continue;
             }
-            self.flows.entry(contract.flow).or_insert_with(|| OutgoingFlow {
+            let flow = self.flows.entry(contract.flow).or_insert_with(|| PolicedFlow {
                 contract: *contract,
                 messages: Shaper::for_messages(&contract),
-                reports: Shaper::for_replies(&contract, contract.leg_count),
+                replies: Shaper::for_replies(&contract, contract.leg_count),
             });
+            flow.messages.update_deadline(&contract);
         }
     }
 
@@ -94,12 +106,12 @@ impl RequestClassifier {
                 return (Order::Outgoing(FlowId(message.flow)), booking);
             }
             Kind::Acknowledge(acknowledge) if acknowledge.other_home_exclusive_ns.is_some() => {
-                Order::Session
+                self.order_barrier(now_ns)
             }
             Kind::Acknowledge(acknowledge) => {
                 return (Order::Independent, self.book_reply(now_ns, &acknowledge));
             }
-            Kind::Attach(_) | Kind::Subscribe(_) => Order::Session,
+            Kind::Attach(_) | Kind::Subscribe(_) => self.order_barrier(now_ns),
             Kind::Ping(_) | Kind::GetEndpointKey(_) => Order::Liveness,
             Kind::Claim(claim) => Order::Outgoing(FlowId(claim.flow)),
             Kind::Release(flow) => {
@@ -109,6 +121,39 @@ impl RequestClassifier {
             _ => Order::Independent,
         };
         (order, Booking::Unbooked)
+    }
+
+    /// A message takes the earlier requests of [`Order::Session`] along, so those beyond their rate hold up none.
+    fn order_barrier(&mut self, now_ns: u64) -> Order {
+        let create_bucket = || TokenBucket::new(BARRIER_BURST_COUNT, BARRIER_INTERVAL_NS, 0);
+        match self.barriers.get_or_insert_with(create_bucket).try_take_token(now_ns) {
+            true => Order::Session,
+            false => Order::Liveness,
+        }
+    }
+
+    /// Takes a token for each of the ranges of `flows`. The request is booked if at least half of them get one,
+    /// since a flow may have been removed meanwhile.
+    fn book_ranges(&mut self, now_ns: u64, flows: impl ExactSizeIterator<Item = u64>) -> Booking {
+        if !self.has_incoming_contracts {
+            return Booking::Booked {
+                deadline_ns: now_ns + REPLY_DEADLINE_NS,
+                expiry_ns: u64::MAX,
+            };
+        }
+        let (range_count, mut booked_count, mut min_deadline_ns) = (flows.len(), 0, u64::MAX);
+        for flow in flows {
+            let booking =
+                self.flows.get_mut(&flow).map(|flow| flow.replies.book_item(now_ns, u64::MAX));
+            if let Some(Booking::Booked { deadline_ns, .. }) = booking {
+                (booked_count, min_deadline_ns) =
+                    (booked_count + 1, min_deadline_ns.min(deadline_ns));
+            }
+        }
+        match 2 * booked_count >= range_count {
+            true => Booking::Booked { deadline_ns: min_deadline_ns, expiry_ns: u64::MAX },
+            false => Booking::Unbooked,
+        }
     }
 
     fn book_message(
@@ -137,16 +182,13 @@ impl RequestClassifier {
 
     fn book_reply(&mut self, now_ns: u64, acknowledge: &proto::request::Acknowledge) -> Booking {
         if !acknowledge.ranges.is_empty() {
-            return Booking::Booked {
-                deadline_ns: now_ns + REPLY_DEADLINE_NS,
-                expiry_ns: u64::MAX,
-            };
+            return self.book_ranges(now_ns, acknowledge.ranges.iter().map(|range| range.flow));
         }
         let report = acknowledge.outcome_report.as_ref();
         let Some(flow) = report.and_then(|report| self.flows.get_mut(&report.flow)) else {
             return Booking::Unbooked;
         };
-        match flow.reports.book_item(now_ns, u64::MAX) {
+        match flow.replies.book_item(now_ns, u64::MAX) {
             // The other home can confirm a trip that still waits here.
             Booking::Booked { deadline_ns, expiry_ns } => {
                 let message_deadline_ns = flow.messages.get_last_deadline_ns();

@@ -10,7 +10,7 @@ use flatwire_api::wire::MAX_BATCH_ITEM_COUNT;
 use flatwire_model::{FRAME_SHARE_DIVISOR, NS_PER_MS};
 use rustc_hash::FxHashMap;
 
-use crate::frame::{CHUNK_HEADER_BYTES, ItemKind};
+use crate::frame::{CHUNK_HEADER_BYTES, DEFAULT_CHANNEL_COUNT, ItemKind, MAX_CHANNEL_COUNT};
 use crate::item::{Booking, Item, Order};
 use crate::stream_queue::{StreamQueue, UnbookedItem};
 use crate::window::compute_window_bytes;
@@ -85,11 +85,17 @@ pub(crate) struct Scheduler {
     /// By how much the earlier frames have overdrawn their guaranteed share.
     share_debt_bytes: usize,
     next_index: u64,
+    /// The channels of a stream that the peer reassembles, once it has stated them.
+    pub stated_channel_count: Option<usize>,
     /// The streams with the bytes of their windows that dropped and concatenated messages have freed.
     pub refunds: Vec<(u32, usize)>,
 }
 
 impl Scheduler {
+    fn get_channel_count(&self) -> usize {
+        self.stated_channel_count.unwrap_or(0).clamp(DEFAULT_CHANNEL_COUNT, MAX_CHANNEL_COUNT)
+    }
+
     pub(crate) fn count_streams(&self) -> usize {
         self.streams.len()
     }
@@ -202,16 +208,18 @@ impl Scheduler {
         frame: &mut Vec<u8>,
         max_length: usize,
     ) -> bool {
+        let channel_count = self.get_channel_count();
         let stream_id = self.rings[ring as usize].pop_front().expect("the ring has a stream");
         let stream = self.streams.get_mut(&stream_id).expect("a stream with a turn has a queue");
         let (start_length, is_session) = (frame.len(), ring == Ring::Session);
         let max_length = max_length.min(start_length + MAX_TURN_BYTES);
         let is_eligible = is_session || stream.booked_count == 0;
         let channel = if is_session {
-            start_session_item(stream)
+            start_session_item(stream, channel_count)
         } else if is_eligible {
             let free_bytes = max_length - start_length - CHUNK_HEADER_BYTES;
-            let (channel, refund_bytes) = start_unbooked_item(stream, now_ns, free_bytes);
+            let (channel, refund_bytes) =
+                start_unbooked_item(stream, channel_count, now_ns, free_bytes);
             self.refunds.extend((refund_bytes > 0).then_some((stream_id, refund_bytes)));
             channel
         } else {
@@ -242,14 +250,15 @@ impl Scheduler {
     fn serve_booked_item(&mut self, now_ns: u64, frame: &mut Vec<u8>, max_length: usize) -> bool {
         let Some(Reverse(mut entry)) = self.booked.pop() else { return false };
         let BookedEntry { index, stream_id, .. } = entry;
+        let channel_count = self.get_channel_count();
         if let Some(item) = entry.item.take_if(|item| is_expired(item, now_ns)) {
             self.insert_unbooked_item(now_ns, stream_id, Ring::Ordinary, index, item);
         }
         let stream = self.streams.get_mut(&stream_id).expect("a booked item's stream has a queue");
         let channel = match entry.item.as_ref().map(|item| item.order) {
             None => stream.find_channel(|partial| partial.index == index),
-            Some(_) if stream.has_barrier() => start_session_item(stream),
-            Some(order) => stream.find_blocking_channel(order).or_else(|| {
+            Some(_) if stream.has_barrier() => start_session_item(stream, channel_count),
+            Some(order) => stream.find_blocking_channel(order, channel_count).or_else(|| {
                 let free_bytes = max_length - frame.len() - CHUNK_HEADER_BYTES;
                 let is_alone = stream.find_channel(|_| true).is_none();
                 let take_next = |max_bytes| {
@@ -280,11 +289,11 @@ impl Scheduler {
 }
 
 /// Returns the channel that advances the session items of `stream`, if it has any.
-fn start_session_item(stream: &mut StreamQueue) -> Option<usize> {
+fn start_session_item(stream: &mut StreamQueue, channel_count: usize) -> Option<usize> {
     if !stream.has_session_items() {
         return stream.find_channel(|partial| partial.item.order.is_session());
     }
-    stream.find_blocking_channel(Order::Session).or_else(|| {
+    stream.find_blocking_channel(Order::Session, channel_count).or_else(|| {
         let item = stream.pop_session_item()?;
         // No booked entry has this index.
         Some(stream.start_item(u64::MAX, item))
@@ -294,10 +303,13 @@ fn start_session_item(stream: &mut StreamQueue) -> Option<usize> {
 /// Returns the channel that advances the unbooked items of `stream`, and the bytes that its window regains.
 fn start_unbooked_item(
     stream: &mut StreamQueue,
+    channel_count: usize,
     now_ns: u64,
     free_bytes: usize,
 ) -> (Option<usize>, usize) {
-    if let Some(channel) = stream.find_channel(|_| true).or_else(|| start_session_item(stream)) {
+    if let Some(channel) =
+        stream.find_channel(|_| true).or_else(|| start_session_item(stream, channel_count))
+    {
         return (Some(channel), 0);
     }
     let mut dropped_bytes = 0;

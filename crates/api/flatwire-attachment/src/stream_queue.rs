@@ -9,6 +9,10 @@ use crate::frame::{CHUNK_HEADER_BYTES, Chunk};
 use crate::item::{Booking, Item, Order};
 use crate::scheduler::Ring;
 
+/// An item of [`Order::Session`] holds up no booked one while this many of [`Order::Liveness`] precede it, since
+/// the booked one would take them all along. A client's pings of the longest stall are a quarter of this.
+const MAX_LIVENESS_BACKLOG_COUNT: usize = 64;
+
 /// An item without a deadline.
 #[derive(Debug)]
 pub(crate) struct UnbookedItem {
@@ -44,8 +48,8 @@ pub(crate) struct StreamQueue {
     unbooked_items: BTreeMap<u64, UnbookedItem>,
     unbooked_bytes: usize,
     flow_backlogs: FxHashMap<Order, FlowBacklog>,
-    /// The peer reassembles one item on each of a stream's two channels.
-    pub partial_items: [Option<PartialItem>; 2],
+    /// The peer reassembles one item on each of a stream's channels.
+    partial_items: Vec<Option<PartialItem>>,
     /// The latest deadline of each flow's items since the stream had no booked item.
     last_deadlines_ns: FxHashMap<Order, u64>,
     /// The stream's entries in the scheduler's deadline queue.
@@ -71,7 +75,10 @@ impl StreamQueue {
         !self.session_items.is_empty()
     }
 
-    pub(crate) fn push_session_item(&mut self, item: Item) {
+    pub(crate) fn push_session_item(&mut self, mut item: Item) {
+        if self.session_items.len() - self.barrier_count >= MAX_LIVENESS_BACKLOG_COUNT {
+            item.order = Order::Liveness;
+        }
         self.barrier_count += usize::from(item.order == Order::Session);
         self.session_items.push_back(item);
     }
@@ -143,23 +150,30 @@ impl StreamQueue {
         self.partial_items.iter().position(|partial| partial.as_ref().is_some_and(&is_match))
     }
 
-    /// Returns the channel whose item must end before an item of `order` starts.
-    pub(crate) fn find_blocking_channel(&self, order: Order) -> Option<usize> {
+    /// Returns the channel whose item must end before an item of `order` starts on one of `channel_count` channels.
+    pub(crate) fn find_blocking_channel(
+        &self,
+        order: Order,
+        channel_count: usize,
+    ) -> Option<usize> {
         let is_predecessor = |PartialItem { item, .. }: &PartialItem| {
             item.order.is_session() || (item.order == order && order != Order::Independent)
         };
-        self.find_channel(is_predecessor).or_else(|| match &self.partial_items {
-            [Some(first), Some(second)] => {
-                Some(usize::from(second.item.bytes.len() < first.item.bytes.len()))
-            }
-            _ => None,
+        self.find_channel(is_predecessor).or_else(|| {
+            let lengths =
+                self.partial_items.iter().flatten().map(|partial| partial.item.bytes.len());
+            (lengths.clone().count() >= channel_count).then_some(())?;
+            lengths.enumerate().min_by_key(|&(_, length)| length).map(|(channel, _)| channel)
         })
     }
 
     /// Puts `item` on a free channel, and returns that channel.
     pub(crate) fn start_item(&mut self, index: u64, item: Item) -> usize {
         let channel = self.partial_items.iter().position(Option::is_none);
-        let channel = channel.expect("an item starts only while no channel blocks it");
+        let channel = channel.unwrap_or_else(|| {
+            self.partial_items.push(None);
+            self.partial_items.len() - 1
+        });
         self.partial_items[channel] = Some(PartialItem { item, index });
         channel
     }
@@ -176,7 +190,7 @@ impl StreamQueue {
         let PartialItem { item, .. } = slot.as_mut().expect("the channel has an item");
         let length = item.bytes.len().min(max_length - frame.len() - CHUNK_HEADER_BYTES);
         let (bytes, is_last) = (&item.bytes[..length], length == item.bytes.len());
-        Chunk { kind: item.kind, is_urgent: channel == 1, is_last, stream_id, bytes }.encode(frame);
+        Chunk { kind: item.kind, channel: channel as u8, is_last, stream_id, bytes }.encode(frame);
         item.bytes.advance(length);
         slot.take_if(|_| is_last);
     }

@@ -40,7 +40,8 @@ pub use cluster_version::{ClusterVersion, Release, since_2, since_3, since_4, si
 pub use datagram::*;
 pub use flow::*;
 pub use frame_load::{
-    FRAME_SHARE_DIVISOR, FrameDeadline, FrameDirections, FrameLoad, REPLY_DEADLINE_NS,
+    FRAME_RESERVE_FACTOR, FRAME_SHARE_DIVISOR, FrameDeadline, FrameDirections, FrameLoad,
+    REPLY_DEADLINE_NS, compute_frame_message_bytes, compute_max_window_ns,
 };
 pub use grant::*;
 pub use health::*;

@@ -13,6 +13,7 @@ pub mod memory;
 pub mod netlink;
 pub mod precise_timer;
 pub mod priority;
+pub mod priority_mutex;
 pub mod qdisc;
 pub mod supervision;
 pub mod tcp;

@@ -8,8 +8,8 @@ use flatwire_attachment::{
     ClassifiedBatch, Contract, EventClassifier, MessageStream, Multiplexer, RequestClassifier,
     Service,
 };
-use flatwire_flow::api::{ClientRequest, IngressStatus, Priority, RelayEvent};
-use flatwire_model::{FRAME_SHARE_DIVISOR, FlowId, Grant, NS_PER_MS, NS_PER_S};
+use flatwire_flow::api::{ClientRequest, IncomingFlow, IngressStatus, Priority, RelayEvent};
+use flatwire_model::{FRAME_SHARE_DIVISOR, FlowId, FrameDeadline, Grant, NS_PER_MS, NS_PER_S};
 use futures_util::{FutureExt, StreamExt};
 use prost::Message;
 
@@ -49,6 +49,8 @@ pub(crate) struct Arrivals {
 pub(crate) struct Attachment {
     pub now_ns: u64,
     pub grants: BTreeMap<FlowId, Grant>,
+    /// The deadlines of the `grants` that do not have the latest one.
+    pub deadlines: BTreeMap<FlowId, FrameDeadline>,
     /// The `Attach` streams.
     pub streams: Vec<Stream>,
     proxy: Multiplexer,
@@ -60,8 +62,8 @@ pub(crate) struct Attachment {
 impl Attachment {
     pub(crate) fn new() -> Self {
         let [proxy, relay] = [(); 2].map(|()| Multiplexer::new(8 << 20));
-        let (grants, streams, saturated) = Default::default();
-        Self { now_ns: 100 * NS_PER_S, grants, streams, proxy, relay, saturated }
+        let (grants, deadlines, streams, saturated) = Default::default();
+        Self { now_ns: 100 * NS_PER_S, grants, deadlines, streams, proxy, relay, saturated }
     }
 
     fn open_ends(&mut self, service: Service) -> [MessageStream; 2] {
@@ -98,6 +100,16 @@ impl Attachment {
         let status = RelayEvent::Status { flow: grant.flow, status: IngressStatus::Starting };
         self.grants.insert(grant.flow, grant);
         self.send_event(stream_index, status, Priority::Normal);
+        self.run_tick();
+    }
+
+    /// Installs `grant`, and has the relay announce it to the receiver on `stream_index`.
+    pub(crate) fn announce_flow(&mut self, stream_index: usize, grant: Grant) {
+        let Grant { flow, ref name, bound_ns, ref spec, .. } = grant;
+        let (name, source, class) = (name.clone(), "source".to_owned(), spec.class);
+        let incoming = IncomingFlow { flow, name, source, class, bound_ns };
+        self.grants.insert(flow, grant);
+        self.send_event(stream_index, RelayEvent::IncomingFlow(incoming), Priority::Normal);
         self.run_tick();
     }
 
@@ -138,7 +150,10 @@ impl Attachment {
 
     /// Exchanges one frame in each direction, and advances the time by 1 ms.
     pub(crate) fn run_tick(&mut self) -> Arrivals {
-        let find_contract = |flow| self.grants.get(&flow).map(Contract::from);
+        let find_contract = |flow| {
+            let (grant, deadline) = (self.grants.get(&flow)?, self.deadlines.get(&flow).copied());
+            Some(Contract::new(grant, deadline.unwrap_or((&grant.spec).into())))
+        };
         for Stream { ends: [_, relay_end], events, unsent_events, .. } in &mut self.streams {
             while let Some(batch) = unsent_events.front()
                 && try_send(

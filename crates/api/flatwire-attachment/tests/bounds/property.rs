@@ -17,15 +17,13 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::harness::{Attachment, BOOKABLE_BYTES_PER_MS};
+use crate::harness::{Attachment, BOOKABLE_BYTES_PER_MS, create_attach};
 
 const SEED_COUNT: u64 = 12;
 const STREAM_COUNT: usize = 6;
 const SEND_TICK_COUNT: u64 = 1_500;
 /// Exceeds the longest window and the replies that follow it.
 const DRAIN_TICK_COUNT: u64 = 1_600;
-/// The tick in which a message crosses, and the rest of one message that its own stream has begun.
-const TOLERANCE_NS: u64 = 2 * NS_PER_MS;
 const MAX_PING_WAIT_NS: u64 = 10 * NS_PER_MS;
 /// The endpoint behind the attachment.
 const LOCAL_ENDPOINT: EndpointId = EndpointId(0);
@@ -41,6 +39,8 @@ enum Interference {
     Bulk,
     Operations,
     Pings,
+    Acknowledgements,
+    Subscriptions,
     SenderOverContract,
     ExpiredMessages,
     SpareCopies,
@@ -48,12 +48,19 @@ enum Interference {
 
 struct Flow {
     grant: Grant,
+    deadline: FrameDeadline,
     stream_index: usize,
     bucket: TokenBucket,
     /// The flow sends nothing before this time, so that bursts meet at random.
     resume_ns: u64,
     sent_count: u64,
     received_count: u64,
+}
+
+impl Flow {
+    fn compute_max_wait_ns(&self) -> u64 {
+        self.deadline.get_window_ns() + self.deadline.compute_spacing_delay_ns(&self.grant.spec)
+    }
 }
 
 fn draw_grant(flow: FlowId, is_outgoing: bool, random: &mut ChaCha8Rng) -> Grant {
@@ -89,18 +96,33 @@ fn admit_flows(attachment: &mut Attachment, random: &mut ChaCha8Rng) -> BTreeMap
             spec.message_interval_ns = NS_PER_S / 10;
         }
         let mut candidate = load.clone();
-        candidate.add_flow(&grant.name, &grant.spec, |id| *id == LOCAL_ENDPOINT);
+        let deadline = match random.random_bool(0.5) || is_offending {
+            true => (&grant.spec).into(),
+            false => FrameDeadline::from_slack(&grant.spec, random.random_range(0..grant.bound_ns)),
+        };
+        candidate.add_flow(&grant.name, &grant.spec, deadline, |id| *id == LOCAL_ENDPOINT);
         if candidate.compute_bytes_per_ms().exceeds_limit(limit) {
             continue;
         }
         load = candidate;
         let stream_index =
             if is_offending { STREAM_COUNT } else { random.random_range(0..STREAM_COUNT) };
-        attachment.install_flow(stream_index, grant.clone());
+        attachment.deadlines.insert(grant.flow, deadline);
+        match grant.spec.source == LOCAL_ENDPOINT {
+            true => attachment.install_flow(stream_index, grant.clone()),
+            false => attachment.announce_flow(stream_index, grant.clone()),
+        }
         let bucket = TokenBucket::new(grant.spec.burst_messages, grant.spec.message_interval_ns, 0);
         let resume_ns = random.random_range(0..2) * random.random_range(0..NS_PER_S);
-        let flow =
-            Flow { grant, stream_index, bucket, resume_ns, sent_count: 0, received_count: 0 };
+        let flow = Flow {
+            grant,
+            deadline,
+            stream_index,
+            bucket,
+            resume_ns,
+            sent_count: 0,
+            received_count: 0,
+        };
         flows.extend((!is_offending).then_some((flow.grant.flow, flow)));
     }
     flows
@@ -133,6 +155,28 @@ fn add_interference(attachment: &mut Attachment, interference: Interference, tic
                 let ping = ClientRequest::Ping { client_ns: now_ns };
                 attachment.send_request(STREAM_COUNT, ping, Priority::Urgent);
             }),
+            Interference::Acknowledgements => {
+                let range = Acknowledgement {
+                    flow: incoming.flow,
+                    first_sequence: sequence,
+                    count: 1,
+                    is_delivered: true,
+                };
+                attachment.send_request(
+                    STREAM_COUNT,
+                    ClientRequest::Acknowledge(vec![range; 40]),
+                    Priority::Normal,
+                );
+            }
+            Interference::Subscriptions => {
+                for _ in 0..40 {
+                    attachment.send_request(STREAM_COUNT, create_attach(), Priority::Urgent);
+                }
+                if sequence % 600 == 0 {
+                    let request = ClientRequest::Send(create_message(&outgoing, sequence, now_ns));
+                    attachment.send_request(STREAM_COUNT, request, Priority::Urgent);
+                }
+            }
             Interference::SenderOverContract | Interference::ExpiredMessages => {
                 let is_expired = interference == Interference::ExpiredMessages;
                 let origin_ns = now_ns - u64::from(is_expired) * 5 * NS_PER_S;
@@ -220,8 +264,7 @@ fn check_bounds(seed: u64, interference: Interference) {
         for key in answered {
             let wait_ns = now_ns - pending.remove(&key).unwrap();
             // Replies come as bunched as their messages, and a report follows all messages of its flow.
-            let window_ns = FrameDeadline::from(&flows[&key.0].grant.spec).get_window_ns();
-            let max_wait_ns = REPLY_DEADLINE_NS + window_ns + TOLERANCE_NS;
+            let max_wait_ns = REPLY_DEADLINE_NS + flows[&key.0].compute_max_wait_ns();
             assert!(wait_ns <= max_wait_ns, "{context}: {key:?} waited {wait_ns} ns");
         }
         for message in messages {
@@ -231,7 +274,7 @@ fn check_bounds(seed: u64, interference: Interference) {
                 continue;
             }
             let (wait_ns, spec) = (now_ns - message.origin_ns, &flow.grant.spec);
-            let max_wait_ns = FrameDeadline::from(spec).get_window_ns() + TOLERANCE_NS;
+            let max_wait_ns = flow.compute_max_wait_ns();
             assert!(wait_ns <= max_wait_ns, "{context}: a message of {spec:?} waited {wait_ns} ns");
             assert_eq!(sequence, flow.received_count, "{context}: {spec:?}");
             flow.received_count += 1;
@@ -325,6 +368,8 @@ define_tests! {
     bounds_hold_beside_bulk_packets: Bulk,
     bounds_hold_beside_a_flood_of_operations: Operations,
     bounds_hold_beside_a_flood_of_pings: Pings,
+    bounds_hold_beside_a_flood_of_acknowledgements: Acknowledgements,
+    bounds_hold_beside_a_flood_of_session_requests: Subscriptions,
     bounds_hold_beside_a_flow_over_its_contract: SenderOverContract,
     bounds_hold_beside_a_backlog_of_expired_messages: ExpiredMessages,
     bounds_hold_with_a_spare_copy_of_each_delivery: SpareCopies,

@@ -53,7 +53,7 @@ impl FrameAdmission {
     pub(crate) fn set_limits(&mut self, mut limits: Vec<FrameLimit>) {
         for FrameLimit { endpoints, load, .. } in &mut limits {
             for ((_, name), (_, spec)) in &self.bookings {
-                load.add_flow(name, spec, |id| endpoints.contains(id));
+                load.add_flow(name, spec, spec.into(), |id| endpoints.contains(id));
             }
         }
         self.limits = limits;
@@ -163,15 +163,15 @@ fn replace_load(
     for FrameLimit { endpoints, load, bytes_per_ms } in limits {
         let is_served = |id: &EndpointId| endpoints.contains(id);
         let mut added = FrameLoad::default();
-        new.into_iter().for_each(|spec| added.add_flow(name, spec, is_served));
+        new.into_iter().for_each(|spec| added.add_flow(name, spec, spec.into(), is_served));
         let mut limit = bytes_per_ms.map_values(|rate| rate * percent / 100);
         if let Some(spec) = old {
             if new.is_some_and(|new| spec.covers(new)) {
                 limit = limit.select_maxima(load.compute_affected_bytes_per_ms(&added));
             }
-            load.subtract_flow(name, spec, is_served);
+            load.subtract_flow(name, spec, spec.into(), is_served);
         }
-        new.into_iter().for_each(|spec| load.add_flow(name, spec, is_served));
+        new.into_iter().for_each(|spec| load.add_flow(name, spec, spec.into(), is_served));
         is_admitted &= !load.compute_affected_bytes_per_ms(&added).exceeds_limit(limit);
     }
     is_admitted

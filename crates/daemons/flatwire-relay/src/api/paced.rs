@@ -83,7 +83,7 @@ fn sum_circuit_load(network: &Network, relay: RelayId, principal: &Principal) ->
     for entry in network.circuits.get_entries() {
         if is_served(&entry.source) || entry.get_destinations().iter().any(is_served) {
             let circuit = entry.to_circuit();
-            load.add_flow(&circuit.name, &circuit.spec, is_served);
+            load.add_flow(&circuit.name, &circuit.spec, (&circuit.spec).into(), is_served);
         }
     }
     load
@@ -341,7 +341,12 @@ async fn serve_client(
             let mut classifier = EventClassifier::default();
             let batches = events.with_priority().map_ok(|batch| {
                 let driver = driver.lock();
-                let find_contract = |flow| driver.recorder.find_grant(flow).map(Contract::from);
+                let find_contract = |flow| {
+                    driver
+                        .recorder
+                        .find_grant(flow)
+                        .map(|grant| Contract::new(grant, (&grant.spec).into()))
+                };
                 classifier.classify_batch(driver.clock.now_ns(), batch, find_contract)
             });
             tokio::join!(biased; requests, sender.forward_batches(batches));

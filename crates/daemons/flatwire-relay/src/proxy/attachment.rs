@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flatwire_api::{MAX_REPLY_BYTES, PacedConnector};
@@ -12,6 +12,7 @@ use flatwire_attachment::{
 };
 use flatwire_model::NS_PER_US;
 use flatwire_sys::clock::{read_unslewed_time_ns, sleep_for};
+use flatwire_sys::priority_mutex::PriorityMutex;
 use flatwire_sys::thread::{disable_timer_slack, set_realtime_priority};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -52,10 +53,6 @@ impl ScheduledConnection {
     }
 }
 
-fn lock_connection(connection: &Mutex<ScheduledConnection>) -> MutexGuard<'_, ScheduledConnection> {
-    connection.lock().expect("no thread panics while it holds the connection")
-}
-
 /// A relay at its limit closes the connection after the handshake, without a frame.
 fn explain_early_close(error: io::Error) -> io::Error {
     if error.get_ref().is_some_and(|source| source.is::<tokio_rustls::rustls::Error>()) {
@@ -77,7 +74,7 @@ impl ProxyAttachment {
             multiplexer.clone(),
             Some(frame_bytes),
         )?;
-        let connection = Arc::new(Mutex::new(ScheduledConnection {
+        let connection = Arc::new(PriorityMutex::new(ScheduledConnection {
             frames: connection,
             send_ns: read_unslewed_time_ns(),
         }));
@@ -116,13 +113,13 @@ impl ProxyAttachment {
 /// duplicate of the connection's socket, for its readiness.
 async fn read_frames(
     socket: &TcpStream,
-    connection: &Mutex<ScheduledConnection>,
+    connection: &PriorityMutex<ScheduledConnection>,
     start_sender: oneshot::Sender<()>,
 ) -> io::Result<Infallible> {
     let mut start_sender = Some(start_sender);
     loop {
         let read_once = || {
-            let mut connection = lock_connection(connection);
+            let mut connection = connection.lock();
             // The relay opens no stream.
             if connection.frames.read_frames(read_unslewed_time_ns, |_, _| {})? > 0 {
                 start_sender.take().map(|sender| sender.send(()));
@@ -143,7 +140,7 @@ async fn read_frames(
 }
 
 /// Writes a frame in every tick, until `connection` is dropped or fails.
-fn write_frames(connection: &Weak<Mutex<ScheduledConnection>>) -> io::Result<()> {
+fn write_frames(connection: &Weak<PriorityMutex<ScheduledConnection>>) -> io::Result<()> {
     if let Err(error) = set_realtime_priority(WRITER_PRIORITY) {
         tracing::warn!(%error, "frames have normal priority, so the load can delay them; raise RLIMIT_RTPRIO");
         disable_timer_slack()?;
@@ -152,7 +149,7 @@ fn write_frames(connection: &Weak<Mutex<ScheduledConnection>>) -> io::Result<()>
     loop {
         sleep_for(send_ns.saturating_sub(read_unslewed_time_ns()));
         let Some(connection) = connection.upgrade() else { return Ok(()) };
-        let mut connection = lock_connection(&connection);
+        let mut connection = connection.lock();
         // Otherwise the reader has written that frame.
         if connection.send_ns == send_ns {
             connection.write_frames(read_unslewed_time_ns())?;
