@@ -18,6 +18,8 @@ use crate::{ConnectionId, EdgeOutput};
 /// Most receipts of one claim that wait for their messages. The oldest is dropped first.
 const MAX_EARLY_RECEIPT_COUNT: usize = 64;
 
+const MAX_REPLACED_SESSION_COUNT: usize = 16;
+
 struct SentMessage {
     sequence: u64,
     /// No earlier than the end of the message's bound.
@@ -105,6 +107,8 @@ pub(super) struct Claim {
     early_receipts: VecDeque<(RelayId, Receipt)>,
     /// The last earlier session that has sent messages, while those may still get receipts.
     predecessor: Option<Box<Self>>,
+    /// The earlier sessions that had sent messages when they were replaced. Any session may be one once the list is full.
+    replaced_sessions: Vec<u64>,
 }
 
 impl Claim {
@@ -126,6 +130,7 @@ impl Claim {
             messages: VecDeque::with_capacity(1),
             early_receipts: VecDeque::new(),
             predecessor: None,
+            replaced_sessions: Vec::new(),
         }
     }
 
@@ -135,9 +140,21 @@ impl Claim {
         let mut replaced = std::mem::replace(self, successor);
         self.name = replaced.name.take();
         self.predecessor = replaced.predecessor.take();
+        self.replaced_sessions = std::mem::take(&mut replaced.replaced_sessions);
+        if replaced.last_sequence.is_some()
+            && self.replaced_sessions.len() < MAX_REPLACED_SESSION_COUNT
+        {
+            self.replaced_sessions.push(replaced.rank.session);
+        }
         if replaced.has_messages() {
             self.predecessor = Some(Box::new(replaced));
         }
+    }
+
+    /// Returns whether the session may have sent messages before another one held the claim.
+    pub(crate) fn may_have_returned(&self) -> bool {
+        self.replaced_sessions.len() == MAX_REPLACED_SESSION_COUNT
+            || self.replaced_sessions.contains(&self.rank.session)
     }
 
     /// Returns whether the session is connected, and has not released the claim.

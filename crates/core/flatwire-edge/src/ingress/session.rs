@@ -176,10 +176,9 @@ impl Ingress {
         let has_record = || {
             origin_ns >= context.boot_ns
                 && self.get_owned_flow(key).is_some()
-                && self
-                    .claims
-                    .get(&key)
-                    .is_some_and(|claim| claim.connection == Some(client.connection))
+                && self.claims.get(&key).is_some_and(|claim| {
+                    claim.connection == Some(client.connection) && !claim.may_have_returned()
+                })
         };
         self.attach_times_ns.get(&client.connection).is_some_and(|&attach_ns| origin_ns < attach_ns)
             && !has_record()

@@ -239,6 +239,29 @@ fn repeated_send_of_a_delivered_message_is_never_rejected() {
 }
 
 #[test]
+fn repeated_send_is_not_rejected_after_another_session_has_held_the_flow() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.crash_client(SENDER);
+    let origin_ns = harness.now_ns + harness.relays[0].offset_ns;
+    let send_message = |harness: &mut Harness, session, kind, origin_ns| {
+        let mut requests = Vec::from_iter(build_requests(session, [origin_ns].into_iter()));
+        if let ClientRequest::Claim { rank, .. } = &mut requests[0] {
+            rank.kind = kind;
+        }
+        let connection = ConnectionId(harness.now_ns);
+        let events = exchange_requests(harness, "source", requests);
+        harness.queue_input(0, 0, RelayInput::Disconnect(connection));
+        harness.run_ms(500);
+        let is_accepted = |event: &RelayEvent| matches!(event, RelayEvent::Accepted { .. });
+        assert!(events.iter().any(is_accepted), "session {session}: {events:?}");
+    };
+    use flatwire_flow::api::SessionKind::{Protected, Yielding};
+    send_message(&mut harness, 1, Protected, origin_ns);
+    send_message(&mut harness, 2, Yielding, origin_ns + 500 * NS_PER_MS);
+    send_message(&mut harness, 1, Protected, origin_ns);
+}
+
+#[test]
 fn repeated_send_of_a_delivered_message_is_never_discarded() {
     let legs = [("sink", [0, 2]), ("dual_sink", [0, 3])];
     let mut grant =

@@ -236,13 +236,14 @@ impl<'a> Constraints<'a> {
 
     fn list_routes(&mut self, flow: &FlowInfo) -> Vec<Redundancy> {
         let (network, name) = (self.network, format!("{}/{}", flow.spec.source, flow.name));
-        let is_degraded =
-            flow.spec.protection != Protection::None && flow.health.state == FlowState::Degraded;
+        // The state is that of the worst destination, so a flow that is down can still deliver to this one.
+        let is_impaired =
+            flow.spec.protection != Protection::None && flow.health.state != FlowState::Protected;
         let add_destination = |destination: &String| {
             let routes = flow.routes.iter().filter(|route| route.destination == *destination);
             let mut routes = Vec::from_iter(routes.map(|route| self.resolve_route(&route.paths)));
             let mut unavoidable = intersect_sets(routes.iter().map(|(relays, _)| relays));
-            if is_degraded {
+            if is_impaired {
                 // A repair may free every relay but an endpoint's only home.
                 let endpoints =
                     [&flow.spec.source, destination].map(|name| network.find_endpoint(name));
@@ -251,7 +252,8 @@ impl<'a> Constraints<'a> {
                 unavoidable =
                     homes.filter(|homes| homes.len() == 1).map(|homes| homes[0]).collect();
                 // A client that lacks a home leaves any of these routes as the only one.
-                if routes.iter().all(|(_, is_live)| *is_live) && lacks_home(flow, destination) {
+                routes.retain(|(_, is_live)| *is_live);
+                if lacks_home(flow, destination) {
                     routes =
                         vec![(routes.into_iter().flat_map(|(relays, _)| relays).collect(), true)];
                 }

@@ -173,3 +173,14 @@ fn batch_is_also_safe_once_a_circuit_has_returned_to_its_own_routes() {
     constraints.add_future_routes(&[create_flow(&[&[3, 7, 6], &[3, 8, 6]], FlowState::Protected)]);
     assert_eq!(constraints.create_batches(vec![RelayId(7), RelayId(8)]).len(), 2);
 }
+
+#[test]
+fn client_at_one_home_blocks_its_routes_also_beside_a_failed_route_or_destination() {
+    let network = create_mesh(10);
+    let outages = Outages { relays: [RelayId(9)].into(), ..Outages::default() };
+    for state in [FlowState::Degraded, FlowState::Down] {
+        let flow = create_flow(&[&[3, 4, 6], &[8, 5, 7], &[3, 9, 7]], state);
+        let blocked = Constraints::new(&network, &[flow], &outages).blocked_relays;
+        assert!(blocked.keys().map(|relay| relay.0).eq(3..=8), "{state:?}: {blocked:?}");
+    }
+}
