@@ -20,6 +20,7 @@ pub mod messages;
 pub mod monitor;
 pub mod operator;
 mod output;
+mod path;
 mod presence;
 #[cfg(test)]
 mod recorded_formats;
@@ -29,6 +30,7 @@ mod transport;
 
 pub use agent::{FrameLimit, OPERATION_TIMEOUT_NS};
 pub use output::{ControlCounters, ControlOutput, ControlStatus, EdgeInput};
+pub use path::{PageBudget, PathEstimate, PathTable};
 pub use relay_control::RelayControl;
 pub use transport::{
     KeyEvent, MAX_MESSAGE_BYTES, ReplyHandle, RequestError, RequestId, SHORT_REPLY_LIFETIME_NS,

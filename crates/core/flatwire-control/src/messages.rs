@@ -10,8 +10,8 @@
 use std::sync::Arc;
 
 use flatwire_model::{
-    CircuitRevision, EndpointId, FlowId, FlowPut, Grant, LinkId, Network, PlannerId, Refusal,
-    RelayId, Route,
+    CircuitRevision, EndpointId, FlowClass, FlowId, FlowPut, Grant, LinkId, Network, PlannerId,
+    Refusal, RelayId, Route,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ pub use crate::presence::{ClientDifferences, ClientKey, Presence, SoleHomes};
 
 /// Most operations in one [`PlannerRequest::Submit`].
 pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
-/// Most committed flows in one [`FlowPage`] or [`OperationResult::Listed`].
+/// Most committed flows in one [`FlowPage`] or [`OperationResult::Listed`], however many its path would carry.
 pub const MAX_PAGE_FLOW_COUNT: usize = 1_024;
 /// The leader refuses the open of a further flow from an endpoint with this many.
 pub const MAX_SOURCE_FLOW_COUNT: usize = 131_072;
@@ -80,6 +80,23 @@ pub enum Operation {
     /// Like `Put`, but the leader refuses a new flow, which the frames of a proxy of the submitting
     /// relay cannot carry. Sent from cluster version 3 on.
     DeclinedPut { source: EndpointId, put: FlowPut },
+}
+
+impl Operation {
+    /// Returns the source and the put, if the operation is one.
+    pub fn get_put(&self) -> Option<(EndpointId, &FlowPut)> {
+        match self {
+            Self::Put { source, put, .. } | Self::DeclinedPut { source, put } => {
+                Some((*source, put))
+            }
+            Self::List { .. } | Self::MoveFlow { .. } => None,
+        }
+    }
+
+    /// Returns the class of the flow that the operation opens or replaces.
+    pub fn get_requested_class(&self) -> Option<FlowClass> {
+        Some(self.get_put()?.1.change.get_spec()?.class)
+    }
 }
 
 /// The outcome of an [`Operation`].

@@ -210,6 +210,13 @@ impl Operations {
             (OperationResult::Refused(Refusal::Conflict), _) if local_refusal.is_some() => {
                 OperationReply::Pending
             }
+            // This relay has not submitted the open, and a planner would have granted it.
+            (OperationResult::Refused(Refusal::Overloaded), Some((name, spec)))
+                if ingress.find_matching_grant(name, spec).is_some() =>
+            {
+                pending.has_expired = true;
+                return self.answer_without_planner(context, ingress, now_ns, token);
+            }
             (OperationResult::Refused(refusal), _) => {
                 OperationReply::Refused(local_refusal.unwrap_or(refusal))
             }

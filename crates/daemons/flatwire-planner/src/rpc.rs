@@ -32,6 +32,12 @@ enum Action {
         timeout: Duration,
         callback: ReplyCallback,
     },
+    UrgentRequest {
+        peer: NodeId,
+        body: Vec<u8>,
+        timeout: Duration,
+        callback: ReplyCallback,
+    },
     Reply(ReplyHandle, Vec<u8>),
     SetNetwork(Arc<Network>, Option<PrivateKey>),
     SetDownLinks(Vec<LinkId>),
@@ -67,6 +73,18 @@ impl RpcClient {
     ) {
         let callback = Box::new(callback);
         let _ = self.actions.send(Action::Request { peer, priority, body, timeout, callback });
+    }
+
+    /// Like [`Self::send_request`], with [`Transport::send_urgent_request`].
+    pub(crate) fn send_urgent_request(
+        &self,
+        peer: NodeId,
+        body: Vec<u8>,
+        timeout: Duration,
+        callback: impl FnOnce(RpcResult) + Send + 'static,
+    ) {
+        let callback = Box::new(callback);
+        let _ = self.actions.send(Action::UrgentRequest { peer, body, timeout, callback });
     }
 
     /// Sends a request and waits for its outcome.
@@ -212,6 +230,11 @@ impl RpcDriver {
             Action::Request { peer, priority, body, timeout, callback } => {
                 let timeout_ns = timeout.as_nanos() as u64;
                 let request = self.transport.send_request(now_ns, peer, priority, body, timeout_ns);
+                self.callbacks.insert(request, callback);
+            }
+            Action::UrgentRequest { peer, body, timeout, callback } => {
+                let timeout_ns = timeout.as_nanos() as u64;
+                let request = self.transport.send_urgent_request(now_ns, peer, body, timeout_ns);
                 self.callbacks.insert(request, callback);
             }
             Action::Reply(handle, body) => self.transport.send_reply(now_ns, handle, body),

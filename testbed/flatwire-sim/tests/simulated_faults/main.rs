@@ -3,6 +3,7 @@
 mod circuit_restarts;
 mod circuits;
 mod clients;
+mod control_limits;
 mod copies;
 mod grid;
 mod links;

@@ -10,10 +10,7 @@ use crate::{RequestError, RequestId, Transport};
 
 /// The interval of the retries, and of the checks that a planner has not lost a report in a restart.
 const CHECK_INTERVAL_NS: u64 = 2 * NS_PER_S;
-/// The timeout of an empty request.
-const MIN_TIMEOUT_NS: u64 = 5 * NS_PER_S;
-/// Adds the time of a request at 1 kB/s.
-const TIMEOUT_NS_PER_BYTE: u64 = NS_PER_MS;
+const REPORT_TIMEOUT_NS: u64 = 5 * NS_PER_S;
 /// Limits a series of reports to one planner to 20 kB/s.
 const INTERVAL_NS_PER_BYTE: u64 = NS_PER_MS / 20;
 
@@ -90,9 +87,8 @@ impl ClientReporter {
             let boot_id = transport.get_boot_id();
             let body = encode(&PlannerRequest::ReportClients { boot_id, sequence, differences });
             state.report_ns = now_ns + body.len() as u64 * INTERVAL_NS_PER_BYTE;
-            let timeout_ns = MIN_TIMEOUT_NS + body.len() as u64 * TIMEOUT_NS_PER_BYTE;
             let (peer, priority) = (NodeId::Planner(planner), ControlPriority::Telemetry);
-            let id = transport.send_request(now_ns, peer, priority, body, timeout_ns);
+            let id = transport.send_request(now_ns, peer, priority, body, REPORT_TIMEOUT_NS);
             state.request = Some((id, sequence));
         }
     }

@@ -33,10 +33,12 @@ use crate::messages::{
     EPOCH_SHIFT, EarlierFlows, Instruction, InstructionBatch, OperationResult, OperationToken,
     PlannerNotification, RelayPosition, RelayReply, encode,
 };
-use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
+use crate::{
+    ControlOutput, ControlStatus, EdgeInput, PathEstimate, ReplyHandle, RequestId, Transport,
+};
 
-/// Exceeds the requests that a leader has in flight to one relay.
-const MAX_EARLY_BATCH_COUNT: usize = 64;
+/// The most requests that a leader has in flight to one relay.
+const MAX_EARLY_BATCH_COUNT: usize = 4 * crate::path::MAX_REQUEST_COUNT as usize;
 
 /// The arguments of [`Agent::handle_batch`] for a batch that needs a later network version.
 struct EarlyBatch {
@@ -54,6 +56,8 @@ pub(crate) struct Agent {
     pub outputs: VecDeque<ControlOutput>,
     fence: Fence,
     leader: LeaderTracker,
+    /// The path that the latest request took.
+    leader_path: PathEstimate,
     registration: Registration,
     operations: Operations,
     outstanding: BTreeMap<RequestId, OutstandingRequest>,
@@ -73,6 +77,7 @@ impl Agent {
             outputs: VecDeque::new(),
             fence: Fence::default(),
             leader: LeaderTracker::default(),
+            leader_path: PathEstimate::LOCAL,
             registration: Registration::default(),
             operations: Operations::default(),
             outstanding: BTreeMap::new(),
@@ -201,7 +206,7 @@ impl Agent {
         if term >> EPOCH_SHIFT > known_term >> EPOCH_SHIFT && known_term > 0 {
             // The restored ledger may lack flows that are installed here, or hold others.
             self.registration = Registration::default();
-            self.outstanding.clear();
+            self.cancel_requests(|_| true);
         }
         if term > known_term {
             self.fence.observe_term(term);
@@ -214,8 +219,7 @@ impl Agent {
 
     /// Resubmits every operation to `planner`. Requests to a failed planner must not fill the window.
     fn restart_requests(&mut self, planner: PlannerId) {
-        self.outstanding
-            .retain(|_, request| request.is_registration() && request.planner == planner);
+        self.cancel_requests(|request| !request.is_registration() || request.planner != planner);
         self.operations.requeue_all();
     }
 
@@ -225,7 +229,7 @@ impl Agent {
         now_ns: u64,
         planner: PlannerId,
         batch: InstructionBatch,
-        results: Vec<(OperationToken, OperationResult)>,
+        mut results: Vec<(OperationToken, OperationResult)>,
         handle: Option<ReplyHandle>,
     ) {
         if !batch.is_defined_in(&self.network) {
@@ -258,12 +262,19 @@ impl Agent {
         if !self.may_decline_flows() {
             self.frames.keep_declined_flows();
         }
+        for index in 0..results.len() {
+            if let (token, OperationResult::StaleRevision(revision)) = results[index] {
+                let tokens = self.operations.list_cancelled_puts(token).into_iter();
+                results
+                    .extend(tokens.map(|token| (token, OperationResult::StaleRevision(revision))));
+            }
+        }
         for (token, result) in results {
             match result {
                 // The submission to the later leader may yet take effect.
                 OperationResult::Refused(_) | OperationResult::Closed { .. } if !is_latest_term => {
                 }
-                _ if !self.operations.remove(token) => {}
+                _ if !self.operations.finish_operation(now_ns, token, &result) => {}
                 OperationResult::Granted(flow) => {
                     self.submit_answer(now_ns, Answer::Granted { token, flow }, vec![flow]);
                 }
@@ -288,7 +299,7 @@ impl Agent {
             PlannerNotification::Leader { term } => {
                 // A planner that starts to lead, even in the same term, has dropped every request.
                 if term >= self.fence.get_minimum().term {
-                    self.outstanding.clear();
+                    self.cancel_requests(|_| true);
                     self.operations.requeue_all();
                     self.client_reporter.handle_new_leader(planner);
                 }
@@ -355,9 +366,7 @@ impl Agent {
         for answer in self.key_gate.release_answers(now_ns, &self.transport) {
             self.send_answer(now_ns, answer);
         }
-        while let Some(token) = self.operations.pop_expired(now_ns) {
-            self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
-        }
+        self.expire_operations(now_ns);
         self.send_requests(now_ns);
         self.client_reporter.send_reports(now_ns, &mut self.transport);
         self.circuits.witnesses.send_queries(now_ns, &mut self.transport);

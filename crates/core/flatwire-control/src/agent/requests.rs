@@ -1,26 +1,24 @@
 //! The agent's requests to the leader: registration and client operations.
 
-use flatwire_model::{ControlPriority, FlowId, NS_PER_S, NodeId, PlannerId};
+use flatwire_model::{ControlPriority, FlowId, NS_PER_S, NodeId, PlannerId, Refusal};
 
 use super::Agent;
+use super::operations::Lane;
 use crate::messages::{
     FlowPage, Instruction, Operation, OperationResult, OperationToken, PlannerReply,
     PlannerRequest, encode,
 };
-use crate::{EdgeInput, RequestError, RequestId};
+use crate::{EdgeInput, PathEstimate, RequestError, RequestId};
 
-/// Operations that arrive while this many requests are unanswered share the next one.
-const MAX_OUTSTANDING_COUNT: usize = 16;
 const SUBMIT_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-/// Doubles with each timeout up to 32 s, so that the timeout exceeds a full page's transfer time on any link.
-const FIRST_REGISTER_TIMEOUT_NS: u64 = 4 * NS_PER_S;
+/// Covers the commit that precedes a page.
+const REGISTER_TIMEOUT_NS: u64 = 4 * NS_PER_S;
 
 #[derive(Default)]
 pub(crate) struct Registration {
     /// Set once the last page has been applied.
     pub incarnation: Option<u64>,
     last_read_flow: Option<FlowId>,
-    timeout_count: u32,
     /// Whether the latest read of the flows has ended.
     is_complete: bool,
     reread_sequence: u64,
@@ -34,13 +32,15 @@ impl Registration {
 
 pub(crate) struct OutstandingRequest {
     pub planner: PlannerId,
-    /// Empty for a registration.
+    /// `None` for a registration.
+    lane: Option<Lane>,
     tokens: Vec<OperationToken>,
+    body_bytes: usize,
 }
 
 impl OutstandingRequest {
     pub(crate) fn is_registration(&self) -> bool {
-        self.tokens.is_empty()
+        self.lane.is_none()
     }
 }
 
@@ -61,8 +61,15 @@ impl Agent {
             }
             operation => operation,
         };
+        let class = match operation {
+            Operation::MoveFlow { flow, .. } => match self.fence.find_installation(flow) {
+                Some(Instruction::Install { grant, .. }) => Some(grant.spec.class),
+                _ => None,
+            },
+            _ => operation.get_requested_class(),
+        };
         // An earlier attempt of the operation may have been booked, so a refusal could be wrong.
-        if !self.operations.insert(now_ns, token, operation) {
+        if !self.operations.insert(now_ns, token, operation, class) {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
         }
     }
@@ -73,7 +80,30 @@ impl Agent {
             self.registration.reread_sequence = sequence;
             self.registration.is_complete = false;
             self.registration.last_read_flow = None;
-            self.outstanding.retain(|_, request| !request.is_registration());
+            self.cancel_requests(OutstandingRequest::is_registration);
+        }
+    }
+
+    /// Forgets the requests for which `is_cancelled` holds, and frees what they have queued.
+    pub(super) fn cancel_requests(&mut self, is_cancelled: impl Fn(&OutstandingRequest) -> bool) {
+        for (id, request) in self.outstanding.extract_if(.., |_, request| is_cancelled(request)) {
+            self.transport.cancel_request(NodeId::Planner(request.planner), id);
+        }
+    }
+
+    /// Reports the operations that have timed out, and refuses the opens that exceed the path to the leader.
+    pub(super) fn expire_operations(&mut self, now_ns: u64) {
+        while let Some(token) = self.operations.pop_expired(now_ns, || {
+            let leader = self.leader.get_leader().map(NodeId::Planner);
+            leader.map_or(0, |leader| {
+                self.transport.get_request_progress_ns(leader, ControlPriority::Telemetry)
+            })
+        }) {
+            self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
+        }
+        while let Some(token) = self.operations.pop_excess_open(self.leader_path) {
+            let result = OperationResult::Refused(Refusal::Overloaded);
+            self.emit_input(EdgeInput::OperationResult { token, result });
         }
     }
 
@@ -82,9 +112,19 @@ impl Agent {
             && !self.outstanding.values().any(OutstandingRequest::is_registration)
     }
 
+    /// Returns the first lane that has operations, and an open window on `path`. Operations that arrive while
+    /// that is closed share the next request.
+    fn find_due_lane(&self, path: PathEstimate) -> Option<Lane> {
+        [Lane::Trip, Lane::Setup].into_iter().find(|&lane| {
+            let requests = self.outstanding.values().filter(|request| request.lane == Some(lane));
+            let sizes = requests.map(|request| request.body_bytes);
+            self.operations.has_due_batch(lane, path)
+                && path.is_window_open(sizes.clone().count(), sizes.sum())
+        })
+    }
+
     pub(super) fn has_unsent_request(&self) -> bool {
-        self.is_registration_due()
-            || self.operations.has_unsent() && self.outstanding.len() < MAX_OUTSTANDING_COUNT
+        self.is_registration_due() || self.find_due_lane(self.leader_path).is_some()
     }
 
     pub(super) fn send_requests(&mut self, now_ns: u64) {
@@ -92,31 +132,37 @@ impl Agent {
             && now_ns >= self.leader.get_retry_ns()
             && let Some(planner) = self.find_target()
         {
-            let (boot_id, network_version) = (self.transport.get_boot_id(), self.network.version);
-            let mut tokens = Vec::new();
-            let (request, priority, timeout_ns) = if self.is_registration_due() {
-                let request = PlannerRequest::Register {
-                    boot_id,
-                    network_version,
-                    after: self.registration.last_read_flow,
-                };
-                let timeout_ns =
-                    FIRST_REGISTER_TIMEOUT_NS << self.registration.timeout_count.min(3);
-                (request, ControlPriority::Restoration, timeout_ns)
-            } else {
-                let operations = self.operations.take_batch();
-                let term = self.fence.get_minimum().term;
-                tokens.extend(operations.iter().map(|&(token, _)| token));
-                (
-                    PlannerRequest::Submit { boot_id, network_version, term, operations },
-                    ControlPriority::Setup,
-                    SUBMIT_TIMEOUT_NS,
-                )
-            };
             let peer = NodeId::Planner(planner);
-            let id =
-                self.transport.send_request(now_ns, peer, priority, encode(&request), timeout_ns);
-            self.outstanding.insert(id, OutstandingRequest { planner, tokens });
+            self.leader_path = self.transport.estimate_path(peer);
+            let (boot_id, network_version) = (self.transport.get_boot_id(), self.network.version);
+            let (request, lane, tokens) = if self.is_registration_due() {
+                let after = self.registration.last_read_flow;
+                (PlannerRequest::Register { boot_id, network_version, after }, None, Vec::new())
+            } else if let Some(lane) = self.find_due_lane(self.leader_path) {
+                let operations = self.operations.take_batch(lane, self.leader_path);
+                let tokens = operations.iter().map(|&(token, _)| token).collect();
+                let term = self.fence.get_minimum().term;
+                let request = PlannerRequest::Submit { boot_id, network_version, term, operations };
+                (request, Some(lane), tokens)
+            } else {
+                return;
+            };
+            let (transport, body) = (&mut self.transport, encode(&request));
+            let body_bytes = body.len();
+            let id = match lane {
+                Some(Lane::Trip) => {
+                    transport.send_urgent_request(now_ns, peer, body, SUBMIT_TIMEOUT_NS)
+                }
+                Some(Lane::Setup) => {
+                    let priority = ControlPriority::Setup;
+                    transport.send_request(now_ns, peer, priority, body, SUBMIT_TIMEOUT_NS)
+                }
+                None => {
+                    let priority = ControlPriority::Restoration;
+                    transport.send_request(now_ns, peer, priority, body, REGISTER_TIMEOUT_NS)
+                }
+            };
+            self.outstanding.insert(id, OutstandingRequest { planner, lane, tokens, body_bytes });
         }
     }
 
@@ -132,6 +178,7 @@ impl Agent {
         let planner = request.planner;
         let redirect = match result {
             Ok(PlannerReply::Accepted) if !request.is_registration() => {
+                self.operations.handle_acceptance(now_ns, &request.tokens, self.leader_path);
                 return self.leader.confirm_leader(planner);
             }
             Ok(PlannerReply::Registered(page))
@@ -144,10 +191,6 @@ impl Agent {
             }
             Ok(PlannerReply::NotLeader { leader }) => leader,
             Ok(PlannerReply::Unavailable) => Some(planner),
-            Err(RequestError::Timeout) if request.is_registration() => {
-                self.registration.timeout_count += 1;
-                None
-            }
             _ => None,
         };
         self.operations.requeue_tokens(request.tokens);

@@ -24,6 +24,8 @@ pub(crate) struct Channel {
     pub received_packets: DuplicateFilter<64>,
     /// The route variant of the latest packet with chunks.
     pub route_variant: u8,
+    /// When the latest chunk of a request with several chunks arrived.
+    pub request_progress_ns: u64,
     next_packet_number: u64,
     unacknowledged_chunk_count: usize,
     ack_deadline_ns: Option<u64>,
@@ -62,6 +64,12 @@ impl Channel {
                     1 => self.ack_deadline_ns = Some(now_ns + ACK_DELAY_NS),
                     MIN_WINDOW_PACKETS.. => self.ack_deadline_ns = None,
                     _ => {}
+                }
+                if chunk.offset > 0 || !chunk.is_last {
+                    self.outbox.record_incoming_chunk(now_ns, chunk);
+                    if chunk.kind == MessageKind::Request {
+                        self.request_progress_ns = now_ns;
+                    }
                 }
                 Some((chunk.message_id, chunk.kind, self.inbox.handle_chunk(now_ns, chunk)?))
             }
@@ -115,7 +123,8 @@ impl Channel {
     /// Expires messages and the acknowledgement delay. Appends the expired requests to `failed`.
     pub(crate) fn handle_timeout(&mut self, now_ns: u64, failed: &mut Vec<RequestId>) {
         self.ack_deadline_ns.take_if(|deadline_ns| *deadline_ns <= now_ns);
-        self.outbox.remove_expired(now_ns, failed);
+        let round_trip_ns = self.recovery.congestion.estimate_round_trip_ns();
+        self.outbox.remove_expired(now_ns, round_trip_ns, failed);
         self.inbox.handle_timeout(now_ns);
     }
 
@@ -136,12 +145,9 @@ impl Channel {
 #[cfg(any(test, fuzzing))]
 pub fn fuzz_frames(data: &[u8]) {
     let mut channel = Channel::default();
-    channel.outbox.push(super::outbox::OutgoingMessage {
-        kind: MessageKind::Notification,
-        body: vec![0; 4_096],
-        deadline_ns: u64::MAX,
-        request: None,
-    });
+    let message =
+        super::outbox::OutgoingMessage::new(MessageKind::Notification, vec![0; 4_096], u64::MAX);
+    channel.outbox.push(0, message, true);
     for (now_ns, packet) in (0..).step_by(ACK_DELAY_NS as usize).zip(data.chunks(32)) {
         while channel.poll_packet(now_ns, 0, 0, 280).is_some() {}
         for frame in super::wire::iter_frames(packet) {

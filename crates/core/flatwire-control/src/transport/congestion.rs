@@ -4,7 +4,10 @@
 //! that it holds, and a smaller window would not help them. Loss alone shrinks the window only past 20%,
 //! because eight links that each lose 1% at random must not throttle it.
 
-use flatwire_model::{ControlPriority, NS_PER_MS, NS_PER_S};
+use flatwire_model::{ControlPriority, MAX_DATAGRAM_BYTES, NS_PER_MS, NS_PER_S, NodeId};
+
+use super::outbox::carries_transfers;
+use crate::PathEstimate;
 
 /// Longest time for which a receiver delays an acknowledgement.
 pub(crate) const ACK_DELAY_NS: u64 = 5 * NS_PER_MS;
@@ -27,28 +30,58 @@ const REORDER_ALLOWANCE_NS: u64 = 5 * NS_PER_MS;
 /// A sample that exceeds the probe timeout by this much may span a pause of either node.
 const OUTLIER_MARGIN_NS: u64 = NS_PER_S / 2;
 
+/// A window whose payload the path sends in this time cannot be the cause of a standing queue.
+const DRAIN_TIME_NS: u64 = 75 * NS_PER_MS;
+
+/// The window of transfers holds at most this much beyond the round trip. On a long and thin path, it would otherwise
+/// reach the 2 s after which a link drops a control record before a standing queue is detected.
+const MAX_QUEUE_TIME_NS: u64 = 750 * NS_PER_MS;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WindowLimits {
     initial_packets: usize,
     /// A standing queue shrinks the window no further, since other traffic or a slow host is then its cause.
     floor_packets: usize,
+    max_packets: usize,
+    /// Stands in for the measured round trip until there is one.
+    path_round_trip_ns: u64,
 }
 
 impl WindowLimits {
-    /// The floor is the channel's share of `capacity_packets`, which its route sends without a standing queue.
-    pub(crate) fn new(
-        is_between_planners: bool,
-        priority: ControlPriority,
-        capacity_packets: usize,
-    ) -> Self {
-        let (initial_packets, floor_packets) = match (is_between_planners, priority) {
+    /// The floor is the channel's share of what `path` sends without a standing queue.
+    pub(crate) fn new(ends: [NodeId; 2], priority: ControlPriority, path: PathEstimate) -> Self {
+        use ControlPriority::{Restoration, Setup};
+        let capacity_packets = path.compute_transfer_bytes(DRAIN_TIME_NS) / MAX_DATAGRAM_BYTES;
+        let (initial_packets, floor_packets) = match (ends, priority) {
+            ([NodeId::Relay(_), NodeId::Relay(_)], _) => (12, 0),
             // A new leader's first entries hold the operations that relays queued during the election.
-            (true, ControlPriority::Restoration) => (256, capacity_packets.min(512)),
+            ([NodeId::Planner(_), NodeId::Planner(_)], Restoration) => {
+                (256, capacity_packets.min(512))
+            }
             // A relay resubmits its operations to a new leader, which answers them all at once.
-            (false, ControlPriority::Setup) => (64, (capacity_packets / 4).min(64)),
+            // On a long path, each doubling would cost a round trip.
+            (_, Restoration | Setup) => {
+                let path_packets =
+                    path.compute_transfer_bytes(path.round_trip_ns) / MAX_DATAGRAM_BYTES;
+                ((path_packets / 2).clamp(64, MAX_WINDOW_PACKETS), (capacity_packets / 4).min(64))
+            }
             _ => (12, (capacity_packets / 8).min(24)),
         };
-        Self { initial_packets: floor_packets.max(initial_packets), floor_packets }
+        let path_packets = path.compute_window_bytes() / MAX_DATAGRAM_BYTES;
+        let max_packets = match carries_transfers(ends, priority) {
+            true => {
+                path.compute_transfer_bytes(path.round_trip_ns + MAX_QUEUE_TIME_NS)
+                    / MAX_DATAGRAM_BYTES
+            }
+            false => MAX_WINDOW_PACKETS,
+        };
+        Self {
+            max_packets: max_packets.clamp(MIN_WINDOW_PACKETS, MAX_WINDOW_PACKETS),
+            initial_packets: (initial_packets.min(path_packets))
+                .max(floor_packets.max(MIN_WINDOW_PACKETS)),
+            floor_packets,
+            path_round_trip_ns: path.round_trip_ns,
+        }
     }
 }
 
@@ -72,7 +105,12 @@ pub(crate) struct Congestion {
 
 impl Default for Congestion {
     fn default() -> Self {
-        Self::new(WindowLimits::new(false, ControlPriority::Telemetry, 0))
+        Self::new(WindowLimits {
+            initial_packets: 12,
+            floor_packets: 0,
+            max_packets: MAX_WINDOW_PACKETS,
+            path_round_trip_ns: 0,
+        })
     }
 }
 
@@ -101,10 +139,17 @@ impl Congestion {
         Some(self.smoothed_rtt_ns? + 4 * self.rtt_variation_ns)
     }
 
+    /// Like [`Self::get_round_trip_limit_ns`], with the path's round trip before the first sample.
+    pub(crate) fn estimate_round_trip_ns(&self) -> u64 {
+        self.get_round_trip_limit_ns().unwrap_or(self.limits.path_round_trip_ns)
+    }
+
     pub(crate) fn get_probe_timeout_ns(&self) -> u64 {
-        self.get_round_trip_limit_ns().map_or(INITIAL_PROBE_TIMEOUT_NS, |limit_ns| {
-            limit_ns + ACK_DELAY_NS + REORDER_ALLOWANCE_NS
-        })
+        let timeout_ns = self.estimate_round_trip_ns() + ACK_DELAY_NS + REORDER_ALLOWANCE_NS;
+        match self.smoothed_rtt_ns {
+            Some(_) => timeout_ns,
+            None => timeout_ns.max(INITIAL_PROBE_TIMEOUT_NS),
+        }
     }
 
     /// Returns the age at which a packet is lost if a later one has been acknowledged.
@@ -170,8 +215,8 @@ impl Congestion {
     }
 
     fn resize_window(&mut self, change_units: isize) {
-        let [min_units, max_units] =
-            [MIN_WINDOW_PACKETS, MAX_WINDOW_PACKETS].map(|count| PACKET_UNITS * count as isize);
+        let [min_units, max_units] = [MIN_WINDOW_PACKETS, self.limits.max_packets]
+            .map(|count| PACKET_UNITS * count as isize);
         self.window_units = (self.window_units + change_units).clamp(min_units, max_units);
     }
 }
@@ -183,8 +228,12 @@ mod tests {
     /// Returns the window after 2 s in which a packet is sent every millisecond, and is acknowledged at
     /// the time that `compute_ack_ms` returns.
     fn compute_final_window(compute_ack_ms: impl Fn(u64) -> u64) -> usize {
-        let mut congestion =
-            Congestion::new(WindowLimits { initial_packets: 100, floor_packets: 50 });
+        let mut congestion = Congestion::new(WindowLimits {
+            initial_packets: 100,
+            floor_packets: 50,
+            max_packets: MAX_WINDOW_PACKETS,
+            path_round_trip_ns: 0,
+        });
         congestion.handle_rtt_sample(NS_PER_S, 20 * NS_PER_MS);
         for sent_ms in 1_000..3_000 {
             let now_ns = compute_ack_ms(sent_ms) * NS_PER_MS;

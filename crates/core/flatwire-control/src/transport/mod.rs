@@ -1,7 +1,6 @@
 //! Reliable, authenticated messages between nodes, over unreliable control datagrams.
 
 mod channel;
-mod cheapest_routes;
 mod congestion;
 mod event;
 mod handshake_timer;
@@ -24,18 +23,17 @@ use std::sync::Arc;
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
     AdminState, ControlDatagram, ControlPriority, LinkId, NS_PER_MS, NS_PER_US, Network, NodeId,
-    PublicKey, TokenBucket,
+    PublicKey, RelayId, TokenBucket,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 #[cfg(any(test, fuzzing))]
 pub use self::channel::fuzz_frames;
-use self::cheapest_routes::CheapestRoutes;
 pub use self::event::*;
 use self::peer::Peer;
 pub use self::send::SHORT_REPLY_LIFETIME_NS;
-use crate::ControlCounters;
+use crate::{ControlCounters, PathEstimate, PathTable};
 
 /// Largest body of a request, reply or notification.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -48,7 +46,7 @@ const MAX_RECONNECT_JITTER_NS: u64 = 30 * NS_PER_MS;
 struct Context {
     local: NodeId,
     network: Arc<Network>,
-    routes: CheapestRoutes,
+    routes: PathTable,
     private_key: PrivateKey,
     /// Earlier or later static keys, for peers that run another network version.
     alternate_keys: Vec<PrivateKey>,
@@ -60,6 +58,11 @@ struct Context {
 }
 
 impl Context {
+    fn estimate_path(&mut self, peer: NodeId) -> PathEstimate {
+        find_hosts(&self.network, [self.local, peer])
+            .map_or(PathEstimate::LOCAL, |ends| self.routes.estimate_path(&self.network, ends))
+    }
+
     fn fail_requests(
         &mut self,
         requests: impl IntoIterator<Item = RequestId>,
@@ -68,6 +71,12 @@ impl Context {
         let build_event = |request| TransportEvent::Reply { request, result: Err(error) };
         self.events.extend(requests.into_iter().map(build_event));
     }
+}
+
+/// Returns the relays at which `nodes` run, unless one is unknown or removed.
+fn find_hosts(network: &Network, nodes: [NodeId; 2]) -> Option<[RelayId; 2]> {
+    let are_listed = nodes.iter().all(|&node| find_public_key(network, node).is_some());
+    are_listed.then(|| nodes.map(|node| network.get_host_relay(node)))
 }
 
 /// Returns the public key of `node`, or `None` if the node is unknown or removed.
@@ -109,7 +118,7 @@ impl Transport {
             context: Context {
                 local,
                 network,
-                routes: CheapestRoutes::default(),
+                routes: PathTable::default(),
                 private_key,
                 alternate_keys: Vec::new(),
                 boot_id: rng.random(),
@@ -144,6 +153,18 @@ impl Transport {
         let channel =
             self.peers.get(&peer).and_then(|peer| peer.channels[priority as usize].as_ref());
         channel.is_some_and(|channel| !channel.outbox.is_empty())
+    }
+
+    /// Returns when the latest part of a long request of `priority` arrived from `peer`, or 0.
+    pub(crate) fn get_request_progress_ns(&self, peer: NodeId, priority: ControlPriority) -> u64 {
+        let channel =
+            self.peers.get(&peer).and_then(|peer| peer.channels[priority as usize].as_ref());
+        channel.map_or(0, |channel| channel.request_progress_ns)
+    }
+
+    /// Describes the cheapest route to `peer`.
+    pub(crate) fn estimate_path(&mut self, peer: NodeId) -> PathEstimate {
+        self.context.estimate_path(peer)
     }
 
     /// Returns the totals since boot.
@@ -222,12 +243,14 @@ impl Transport {
         if routes.down_links == down_links {
             return;
         }
-        let mut previous = std::mem::replace(routes, CheapestRoutes::new(down_links.to_vec()));
+        let mut previous = std::mem::replace(routes, PathTable::new(down_links.to_vec()));
         let is_new = |link: &LinkId| !previous.down_links.contains(link);
         let failed_links = Vec::from_iter(down_links.iter().copied().filter(is_new));
         for (&id, peer) in self.peers.iter_mut().filter(|_| !failed_links.is_empty()) {
             if peer.has_packets_in_flight()
-                && (previous.find_route(network, [*local, id]).iter())
+                && !matches!((*local, id), (NodeId::Relay(_), NodeId::Relay(_)))
+                && let Some(ends) = find_hosts(network, [*local, id])
+                && (previous.find_route(network, ends).iter())
                     .any(|direction| failed_links.contains(&direction.to_link()))
             {
                 peer.handle_route_failure();
@@ -269,7 +292,7 @@ impl Transport {
     /// with a replaced static key serve until a new one is established, and with a peer's for at most 30 s.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         let previous = std::mem::replace(&mut self.context.network, network.clone());
-        self.context.routes = CheapestRoutes::new(self.context.routes.down_links.clone());
+        self.context.routes = PathTable::new(self.context.routes.down_links.clone());
         let is_key_replaced =
             |node| find_public_key(&previous, node) != find_public_key(&network, node);
         for (&id, peer) in &mut self.peers {

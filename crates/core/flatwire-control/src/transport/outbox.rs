@@ -1,7 +1,12 @@
 //! The outgoing messages of one channel, cut into chunks on demand.
+//!
+//! The timeout of a **transfer** measures silence, so it assumes no size, rate or distance. It starts again
+//! whenever the queue in which the message or its reply waits advances, and the round trip is added to it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+
+use flatwire_model::{ControlPriority, NodeId};
 
 use super::range_set::RangeSet;
 use super::wire::{Chunk, Frame, MessageKind, append_encoded, compute_frame_bytes};
@@ -12,25 +17,61 @@ const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
 /// A message is not split to fill less space than this.
 const MIN_CHUNK_BYTES: usize = 16;
+/// This much of a reply overtakes other transfers. A short reply thus waits for no long one, and the
+/// requester of a long one learns that it is queued.
+const REPLY_HEAD_BYTES: u64 = 256;
+
+/// Returns whether the messages of `priority` between `ends` are transfers. Raft measures its own, and a late
+/// receipt, hint or vote is useless.
+pub(crate) fn carries_transfers(ends: [NodeId; 2], priority: ControlPriority) -> bool {
+    priority >= ControlPriority::Restoration
+        && !matches!(ends, [NodeId::Planner(_), NodeId::Planner(_)])
+}
 
 /// A message and its delivery parameters.
 pub(crate) struct OutgoingMessage {
     pub kind: MessageKind,
     pub body: Vec<u8>,
-    pub deadline_ns: u64,
+    pub timeout_ns: u64,
     /// Set for a request, which stays in the outbox until its reply arrives.
     pub request: Option<RequestId>,
+    /// Whether it overtakes the messages that are not urgent.
+    pub is_urgent: bool,
+}
+
+impl OutgoingMessage {
+    pub(crate) fn new(kind: MessageKind, body: Vec<u8>, timeout_ns: u64) -> Self {
+        Self { kind, body, timeout_ns, request: None, is_urgent: false }
+    }
 }
 
 struct Entry {
     message: OutgoingMessage,
     acknowledged: RangeSet,
     is_started: bool,
+    /// The key in [`Outbox::deadlines`]. That of a transfer is moved only when it has passed.
+    deadline_ns: u64,
+    /// For a transfer, the time of its queueing, of its latest acknowledgement or of its reply's progress.
+    progress_ns: Option<u64>,
+    /// The key in [`Outbox::incoming_replies`].
+    reply_message_id: Option<u64>,
 }
 
 impl Entry {
     fn get_full_range(&self) -> Range<u64> {
         0..self.message.body.len() as u64 + 1
+    }
+
+    fn record_progress(&mut self, now_ns: u64) {
+        self.progress_ns = self.progress_ns.and(Some(now_ns));
+    }
+
+    /// Returns the time at which a transfer has been silent for its timeout.
+    fn find_silence_end_ns(&self, outbox_progress_ns: u64) -> Option<u64> {
+        let is_delivered =
+            self.reply_message_id.is_some() || self.acknowledged.contains(&self.get_full_range());
+        let progress_ns = self.progress_ns?.max(if is_delivered { 0 } else { outbox_progress_ns });
+        Some(progress_ns.saturating_add(self.message.timeout_ns))
     }
 }
 
@@ -46,14 +87,24 @@ pub(crate) struct Segment {
 pub(crate) struct Outbox {
     entries: BTreeMap<u64, Entry>,
     deadlines: BTreeSet<(u64, u64)>,
-    unsent: VecDeque<Segment>,
+    /// The retransmissions and urgent segments, and then all others.
+    unsent: [VecDeque<Segment>; 2],
+    /// Maps each incomplete reply to the message of its request.
+    incoming_replies: BTreeMap<u64, u64>,
+    /// When a segment was last acknowledged, or the peer last sent a chunk that may delay acknowledgements.
+    progress_ns: u64,
     next_message_id: u64,
     queued_bytes: usize,
 }
 
 impl Outbox {
     /// Queues `message`. Returns `false` if it exceeds a size limit.
-    pub(crate) fn push(&mut self, message: OutgoingMessage) -> bool {
+    pub(crate) fn push(
+        &mut self,
+        now_ns: u64,
+        message: OutgoingMessage,
+        is_transfer: bool,
+    ) -> bool {
         let queued_bytes = self.queued_bytes + message.body.len() + MESSAGE_OVERHEAD_BYTES;
         if message.body.len() > MAX_MESSAGE_BYTES || queued_bytes > MAX_QUEUED_BYTES {
             return false;
@@ -61,22 +112,68 @@ impl Outbox {
         self.queued_bytes = queued_bytes;
         let message_id = self.next_message_id;
         self.next_message_id += 1;
-        self.deadlines.insert((message.deadline_ns, message_id));
-        let entry = Entry { message, acknowledged: RangeSet::default(), is_started: false };
-        self.unsent.push_back(Segment { message_id, range: entry.get_full_range() });
+        let deadline_ns = now_ns.saturating_add(message.timeout_ns);
+        self.deadlines.insert((deadline_ns, message_id));
+        let end = message.body.len() as u64 + 1;
+        let urgent_end = match message.kind {
+            _ if message.is_urgent => end,
+            MessageKind::Reply { .. } if is_transfer => end.min(REPLY_HEAD_BYTES),
+            _ => 0,
+        };
+        for (queue, range) in self.unsent.iter_mut().zip([0..urgent_end, urgent_end..end]) {
+            queue.extend((!range.is_empty()).then_some(Segment { message_id, range }));
+        }
+        let entry = Entry {
+            message,
+            acknowledged: RangeSet::default(),
+            is_started: false,
+            deadline_ns,
+            progress_ns: is_transfer.then_some(now_ns),
+            reply_message_id: None,
+        };
         self.entries.insert(message_id, entry);
         true
     }
 
     /// Removes a message, and returns its request identifier if it has one.
     pub(crate) fn remove(&mut self, message_id: u64) -> Option<RequestId> {
-        let message = self.entries.remove(&message_id)?.message;
-        self.deadlines.remove(&(message.deadline_ns, message_id));
+        let Entry { message, deadline_ns, reply_message_id, .. } =
+            self.entries.remove(&message_id)?;
+        self.deadlines.remove(&(deadline_ns, message_id));
+        if let Some(reply_message_id) = reply_message_id {
+            self.incoming_replies.remove(&reply_message_id);
+        }
         self.queued_bytes -= message.body.len() + MESSAGE_OVERHEAD_BYTES;
         if self.entries.is_empty() {
-            self.unsent.clear();
+            self.unsent.iter_mut().for_each(VecDeque::clear);
         }
         message.request
+    }
+
+    /// Removes the message of `request`, if it is here.
+    pub(crate) fn remove_request(&mut self, request: RequestId) {
+        let found = self.entries.iter().find(|(_, entry)| entry.message.request == Some(request));
+        if let Some((&message_id, _)) = found {
+            self.remove(message_id);
+        }
+    }
+
+    /// Takes a `chunk` of a long message from the peer, which sends those in the order of their identifiers.
+    pub(crate) fn record_incoming_chunk(&mut self, now_ns: u64, chunk: &Chunk) {
+        self.progress_ns = now_ns;
+        if let MessageKind::Reply { request_message_id } = chunk.kind
+            && let Some(entry) = self.entries.get_mut(&request_message_id)
+            && entry.reply_message_id.is_none()
+        {
+            entry.reply_message_id = Some(chunk.message_id);
+            self.incoming_replies.insert(chunk.message_id, request_message_id);
+        }
+        for (_, message_id) in self.incoming_replies.range(chunk.message_id..) {
+            self.entries
+                .get_mut(message_id)
+                .into_iter()
+                .for_each(|entry| entry.record_progress(now_ns));
+        }
     }
 
     /// Frees the collections if no message is queued.
@@ -95,11 +192,25 @@ impl Outbox {
     }
 
     /// Removes the expired messages, and appends the requests among them to `failed`.
-    pub(crate) fn remove_expired(&mut self, now_ns: u64, failed: &mut Vec<RequestId>) {
+    pub(crate) fn remove_expired(
+        &mut self,
+        now_ns: u64,
+        round_trip_ns: u64,
+        failed: &mut Vec<RequestId>,
+    ) {
         while let Some(&(deadline_ns, message_id)) = self.deadlines.first()
             && deadline_ns <= now_ns
         {
-            failed.extend(self.remove(message_id));
+            if let Some(entry) = self.entries.get_mut(&message_id)
+                && let Some(end_ns) = entry.find_silence_end_ns(self.progress_ns)
+                && end_ns.saturating_add(round_trip_ns) > now_ns
+            {
+                entry.deadline_ns = end_ns.saturating_add(round_trip_ns);
+                self.deadlines.pop_first();
+                self.deadlines.insert((entry.deadline_ns, message_id));
+            } else {
+                failed.extend(self.remove(message_id));
+            }
         }
         self.discard_obsolete_segments();
     }
@@ -125,8 +236,10 @@ impl Outbox {
         entry.is_some_and(|entry| !entry.acknowledged.contains(&segment.range))
     }
 
-    pub(crate) fn acknowledge_segment(&mut self, segment: Segment) {
+    pub(crate) fn acknowledge_segment(&mut self, now_ns: u64, segment: Segment) {
+        self.progress_ns = now_ns;
         let Some(entry) = self.entries.get_mut(&segment.message_id) else { return };
+        entry.record_progress(now_ns);
         entry.acknowledged.insert(segment.range);
         if entry.message.request.is_none() && entry.acknowledged.contains(&entry.get_full_range()) {
             self.remove(segment.message_id);
@@ -135,19 +248,21 @@ impl Outbox {
 
     pub(crate) fn requeue_segment(&mut self, segment: Segment) {
         if self.is_outstanding(&segment) {
-            self.unsent.push_front(segment);
+            self.unsent[0].push_front(segment);
         }
     }
 
     fn discard_obsolete_segments(&mut self) {
-        while self.unsent.front().is_some_and(|segment| !self.is_outstanding(segment)) {
-            self.unsent.pop_front();
+        for index in 0..self.unsent.len() {
+            while self.unsent[index].front().is_some_and(|segment| !self.is_outstanding(segment)) {
+                self.unsent[index].pop_front();
+            }
         }
     }
 
     pub(crate) fn has_unsent_segment(&mut self) -> bool {
         self.discard_obsolete_segments();
-        !self.unsent.is_empty()
+        self.unsent.iter().any(|queue| !queue.is_empty())
     }
 
     /// Appends the next chunk to `packet`, whose size stays within `max_packet_bytes`.
@@ -157,7 +272,8 @@ impl Outbox {
         max_packet_bytes: usize,
     ) -> Option<Segment> {
         self.discard_obsolete_segments();
-        let Segment { message_id, range } = self.unsent.front()?.clone();
+        let queue = self.unsent.iter_mut().find(|queue| !queue.is_empty())?;
+        let Segment { message_id, range } = queue[0].clone();
         let entry = self.entries.get_mut(&message_id)?;
         let (kind, body) = (entry.message.kind, &entry.message.body);
         let offset = range.start as u32;
@@ -168,9 +284,9 @@ impl Outbox {
         let free_bytes = max_packet_bytes.checked_sub(packet.len() + header_bytes)?;
         let end = range.end.min(range.start + free_bytes as u64);
         if end == range.end {
-            self.unsent.pop_front();
+            queue.pop_front();
         } else if free_bytes >= MIN_CHUNK_BYTES {
-            self.unsent[0].range.start = end;
+            queue[0].range.start = end;
         } else {
             return None;
         }

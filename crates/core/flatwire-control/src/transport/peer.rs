@@ -4,23 +4,24 @@ use flatwire_model::{ControlDatagram, ControlPriority, MAX_DATAGRAM_BYTES, NS_PE
 
 use super::channel::Channel;
 use super::congestion::WindowLimits;
-use super::outbox::OutgoingMessage;
+use super::outbox::{OutgoingMessage, carries_transfers};
 use super::route_selector::RouteSelector;
 use super::sessions::Sessions;
 use super::wire::{Header, MessageKind, compute_nonce, iter_frames};
 use super::{Context, ReplyHandle, RequestError, TransportEvent};
+use crate::PathEstimate;
 
 const CONFIRMATION_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
 pub(crate) struct Peer {
     id: NodeId,
-    is_between_planners: bool,
+    local: NodeId,
     pub sessions: Sessions,
     pub boot_id: Option<u64>,
     pub channels: [Option<Box<Channel>>; ControlPriority::ALL.len()],
     route: RouteSelector,
     /// The argument of [`WindowLimits::new`].
-    capacity_packets: usize,
+    path: PathEstimate,
     /// This peer's entry in the transport's timer queue.
     pub timer_ns: Option<u64>,
 }
@@ -29,36 +30,33 @@ impl Peer {
     pub(crate) fn new(id: NodeId, context: &mut Context) -> Self {
         Self {
             id,
-            is_between_planners: matches!(
-                (context.local, id),
-                (NodeId::Planner(_), NodeId::Planner(_))
-            ),
+            local: context.local,
             sessions: Sessions::new(id, context),
             boot_id: None,
             channels: Default::default(),
             route: RouteSelector::default(),
-            capacity_packets: (context.routes)
-                .compute_capacity_packets(&context.network, [context.local, id]),
+            path: context.estimate_path(id),
             timer_ns: None,
         }
     }
 
     fn get_channel(&mut self, priority: ControlPriority) -> &mut Channel {
         self.channels[priority as usize].get_or_insert_with(|| {
-            let limits =
-                WindowLimits::new(self.is_between_planners, priority, self.capacity_packets);
+            let limits = WindowLimits::new([self.local, self.id], priority, self.path);
             Box::new(Channel::new(limits))
         })
     }
 
-    /// Adapts the windows to the schedules of a new network version.
+    /// Adapts the windows to the path, which a network version or the link state may have changed.
     pub(crate) fn update_capacity(&mut self, context: &mut Context) {
-        self.capacity_packets =
-            context.routes.compute_capacity_packets(&context.network, [context.local, self.id]);
+        let path = context.estimate_path(self.id);
+        if std::mem::replace(&mut self.path, path) == path {
+            return;
+        }
         for (priority, channel) in ControlPriority::ALL.into_iter().zip(&mut self.channels) {
             if let Some(channel) = channel {
                 channel.recovery.congestion.limits =
-                    WindowLimits::new(self.is_between_planners, priority, self.capacity_packets);
+                    WindowLimits::new([self.local, self.id], priority, self.path);
             }
         }
     }
@@ -73,8 +71,12 @@ impl Peer {
         self.channels.iter_mut().flatten().for_each(|channel| channel.repeat_packets());
     }
 
+    fn is_between_planners(&self) -> bool {
+        matches!((self.local, self.id), (NodeId::Planner(_), NodeId::Planner(_)))
+    }
+
     fn get_handshake_priority(&self) -> ControlPriority {
-        if self.is_between_planners {
+        if self.is_between_planners() {
             ControlPriority::Consensus
         } else {
             ControlPriority::Restoration
@@ -84,10 +86,12 @@ impl Peer {
     /// Queues `message`. Returns `false` if it exceeds a size limit.
     pub(crate) fn queue_message(
         &mut self,
+        now_ns: u64,
         priority: ControlPriority,
         message: OutgoingMessage,
     ) -> bool {
-        self.get_channel(priority).outbox.push(message)
+        let is_transfer = carries_transfers([self.local, self.id], priority);
+        self.get_channel(priority).outbox.push(now_ns, message, is_transfer)
     }
 
     /// Processes a datagram. Returns `None` if it is malformed, replayed or not authentic.
@@ -105,13 +109,12 @@ impl Peer {
             Header::Response { key_id } => {
                 self.sessions.handle_response(now_ns, key_id, body, context)?;
                 self.update_boot_id(context);
-                let confirmation = OutgoingMessage {
-                    kind: MessageKind::Confirmation,
-                    body: Vec::new(),
-                    deadline_ns: now_ns + CONFIRMATION_TIMEOUT_NS,
-                    request: None,
-                };
-                self.queue_message(self.get_handshake_priority(), confirmation);
+                let confirmation = OutgoingMessage::new(
+                    MessageKind::Confirmation,
+                    Vec::new(),
+                    CONFIRMATION_TIMEOUT_NS,
+                );
+                self.queue_message(now_ns, self.get_handshake_priority(), confirmation);
                 Some(())
             }
             Header::Data { key_id, packet_number } => {

@@ -72,7 +72,9 @@ impl Recovery {
                         .handle_rtt_sample(now_ns, now_ns.saturating_sub(packet.sent_ns));
                 }
                 self.congestion.handle_ack(now_ns, packet_number < self.window_limited_end);
-                packet.segments.into_iter().for_each(|segment| outbox.acknowledge_segment(segment));
+                for segment in packet.segments {
+                    outbox.acknowledge_segment(now_ns, segment);
+                }
                 (self.progress_ns, self.probe_count) = (now_ns, 0);
             }
         }

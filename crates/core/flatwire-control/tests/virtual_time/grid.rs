@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use flatwire_control::{ControlOutput, EdgeInput, RelayControl, Transport, TransportEvent};
+use flatwire_control::{
+    ControlOutput, EdgeInput, RelayControl, ReplyHandle, Transport, TransportEvent,
+};
 use flatwire_crypto::PrivateKey;
 use flatwire_model::*;
 use rand::{RngExt, SeedableRng};
@@ -33,6 +35,8 @@ pub(crate) struct Grid {
     pub planner_events: [Vec<TransportEvent>; 3],
     /// Every record that reached the end of its path.
     pub delivered_packets: Vec<Packet>,
+    /// The management requests that any relay has received.
+    pub management_handles: Vec<ReplyHandle>,
     pub loss_rate: f64,
     packets: BTreeMap<(u64, u64), Packet>,
     packet_count: u64,
@@ -81,6 +85,7 @@ impl Grid {
             edge_inputs: vec![Vec::new(); network.relays.len()],
             planner_events: Default::default(),
             delivered_packets: Vec::new(),
+            management_handles: Vec::new(),
             loss_rate: 0.0,
             packets: BTreeMap::new(),
             packet_count: 0,
@@ -207,6 +212,9 @@ impl Grid {
                         has_planner_input = true;
                     }
                     ControlOutput::Edge(input) => self.edge_inputs[relay].push(input),
+                    ControlOutput::ManagementRequest { handle, .. } => {
+                        self.management_handles.push(handle)
+                    }
                     output => panic!("unexpected output {output:?}"),
                 }
             }

@@ -1,9 +1,10 @@
 //! Delivery, loss recovery and congestion control.
 
+use flatwire_control::messages::{RelayRequest, encode};
 use flatwire_control::{EdgeInput, MAX_MESSAGE_BYTES, RequestError, RequestId, TransportEvent};
 use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId};
 
-use crate::grid::{Grid, PLANNERS};
+use crate::grid::{Grid, PLANNERS, to_node};
 
 fn create_body(byte_count: usize) -> Vec<u8> {
     (0..byte_count).map(|index| (index % 251) as u8).collect()
@@ -177,4 +178,55 @@ fn a_reply_is_retransmitted_for_as_long_as_its_request_waits() {
     grid.loss_rate = 0.0;
     grid.run_for_ms(500);
     assert_eq!(list_replies(&grid, id), [Ok(vec![1])]);
+}
+
+/// Sends a request to relay 4 whose timeout is 1 s.
+fn send_transfer(grid: &mut Grid, byte_count: usize) -> RequestId {
+    let body = encode(&RelayRequest::Management(create_body(byte_count)));
+    let priority = ControlPriority::Telemetry;
+    grid.planners[0].send_request(grid.now_ns, to_node(4), priority, body, NS_PER_S)
+}
+
+/// Answers the requests that have reached relay 4, in order.
+fn send_replies(grid: &mut Grid, byte_counts: &[usize]) {
+    let (now_ns, handles) = (grid.now_ns, std::mem::take(&mut grid.management_handles));
+    assert_eq!(handles.len(), byte_counts.len());
+    for (handle, &byte_count) in handles.into_iter().zip(byte_counts) {
+        grid.get_relay(4).send_management_reply(now_ns, handle, create_body(byte_count));
+    }
+}
+
+#[test]
+fn transfers_outlast_their_timeout_while_they_make_progress_and_delay_no_short_reply() {
+    let mut grid = Grid::new(1, 5, 64_000);
+    grid.run_for_ms(2_000);
+    let ids = [30_000, 0, 0].map(|byte_count| send_transfer(&mut grid, byte_count));
+    while grid.management_handles.len() < ids.len() {
+        assert!(ids.iter().all(|&id| list_replies(&grid, id).is_empty()));
+        grid.run_for_ms(10);
+    }
+    send_replies(&mut grid, &[100_000, 100_000, 10]);
+    let list_successes = |grid: &Grid| {
+        ids.map(|id| Vec::from_iter(list_replies(grid, id).iter().map(Result::is_ok)))
+    };
+    grid.run_for_ms(1_000);
+    assert_eq!(list_successes(&grid), [vec![], vec![], vec![true]]);
+    grid.run_for_ms(40_000);
+    assert_eq!(list_successes(&grid), [[true]; 3]);
+}
+
+#[test]
+fn transfer_times_out_once_it_stops_and_other_transfers_prolong_no_unanswered_request() {
+    let mut grid = Grid::new(1, 5, 64_000);
+    grid.run_for_ms(2_000);
+    let [answered, unanswered] = [0, 0].map(|byte_count| send_transfer(&mut grid, byte_count));
+    grid.run_for_ms(200);
+    grid.management_handles.pop();
+    send_replies(&mut grid, &[100_000]);
+    grid.run_for_ms(3_000);
+    assert_eq!(list_replies(&grid, unanswered), [Err(RequestError::Timeout)]);
+    assert_eq!(list_replies(&grid, answered), []);
+    grid.loss_rate = 1.0;
+    grid.run_for_ms(3_000);
+    assert_eq!(list_replies(&grid, answered), [Err(RequestError::Timeout)]);
 }

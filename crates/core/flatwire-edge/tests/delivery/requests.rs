@@ -618,3 +618,53 @@ fn restored_flow_is_found_while_the_ingress_retains_a_later_generation() {
     assert_eq!(find_open_error(&harness, attacher), None);
     assert!(harness.send(attacher, "trip").is_ok());
 }
+
+#[test]
+fn list_outlasts_the_timeout_of_its_client_while_pages_arrive() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let grants = vec![Arc::new(build_single_homed_grant())];
+    harness.scripted_results = Vec::from_iter((0..4_000).map(|index| OperationResult::Listed {
+        grants: grants.clone(),
+        has_more: index > 0,
+        sole_homes: Default::default(),
+    }));
+    harness.clients[SENDER].core.list_flows(0);
+    harness.run_ms(16_000);
+    assert!(!harness.scripted_results.is_empty());
+    harness.run_ms(16_000);
+    let flow_count = harness.iter_events(SENDER).find_map(|event| match event {
+        EndpointEvent::Listed { result, .. } => Some(result.as_ref().map(Vec::len)),
+        _ => None,
+    });
+    assert_eq!(flow_count, Some(Ok(4_000)));
+}
+
+#[test]
+fn refusal_for_overload_ends_no_repetition_of_a_pending_open() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let spec = describe_grant(&build_network(), &harness.grant, |_| true).spec;
+    harness.is_planner_silent = true;
+    harness.clients[SENDER].core.reserve_flow(0, "repeated".into(), spec.clone());
+    harness.run_ms(16_000);
+    assert_eq!(find_open_error(&harness, SENDER), Some(OperationError::Pending));
+    harness.is_planner_silent = false;
+    harness.scripted_results =
+        [Refusal::Conflict, Refusal::Overloaded].map(OperationResult::Refused).into();
+    let now_ns = harness.now_ns - harness.clients[SENDER].start_ns;
+    harness.clients[SENDER].core.reserve_flow(now_ns, "repeated".into(), spec);
+    harness.run_ms(500);
+    assert_eq!(harness.scripted_results, []);
+}
+
+#[test]
+fn refusal_for_overload_does_not_keep_a_sender_from_its_installed_flow() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let info = describe_grant(&build_network(), &harness.grant, |_| true);
+    harness.scripted_results = vec![OperationResult::Refused(Refusal::Overloaded)];
+    let request = harness.clients[SENDER].core.reserve_flow(0, info.name, info.spec);
+    harness.run_ms(100);
+    assert_eq!(harness.scripted_results, []);
+    assert!(harness.iter_events(SENDER).any(|event| {
+        matches!(event, EndpointEvent::Opened { request: other, result: Ok(_) } if *other == request)
+    }));
+}

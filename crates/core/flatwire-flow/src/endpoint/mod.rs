@@ -301,8 +301,9 @@ impl EndpointCore {
     /// Starts the cancellation of abandoned puts and the check of removed flows, if those are due.
     fn send_due_operations(&mut self, now_ns: u64) {
         self.operations.start_due_cancellation(&mut self.context);
-        let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
-        self.operations.check_flows(&mut self.context, deadline_ns, &mut self.sender.removed_flows);
+        let (timeout_ns, flows) =
+            (self.config.operation_timeout_ns, &mut self.sender.removed_flows);
+        self.operations.check_flows(&mut self.context, now_ns, timeout_ns, flows);
     }
 
     fn submit_operation(
@@ -311,8 +312,8 @@ impl EndpointCore {
         operation: FlowOperation,
         starts_session: bool,
     ) -> RequestId {
-        let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
+        let timeout_ns = self.config.operation_timeout_ns;
         self.context.expect_replies(now_ns);
-        self.operations.submit(&mut self.context, deadline_ns, operation, starts_session)
+        self.operations.submit(&mut self.context, now_ns, timeout_ns, operation, starts_session)
     }
 }

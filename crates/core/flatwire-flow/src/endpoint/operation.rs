@@ -25,6 +25,8 @@ struct Operation {
     operation: FlowOperation,
     starts_session: bool,
     deadline_ns: u64,
+    /// Each page of a list starts it again.
+    timeout_ns: u64,
     /// The home that gets the next attempt if it is attached.
     preferred_home_index: usize,
     /// The home that has the outstanding attempt.
@@ -71,7 +73,7 @@ impl Operation {
     /// without the planners. It refuses no put for its destinations that asks for a cancellation.
     fn may_outlive_refusal(&self, refusal: &Refusal) -> bool {
         self.get_put().is_some_and(|put| match refusal {
-            Refusal::Overloaded => self.has_abandoned_attempt,
+            Refusal::Overloaded => self.has_abandoned_attempt || self.is_repetition,
             Refusal::InvalidRequest(_) => {
                 (self.has_abandoned_attempt || self.is_repetition)
                     && put.expected == ExpectedRevision::default()
@@ -137,13 +139,14 @@ impl Operations {
     pub(crate) fn submit(
         &mut self,
         context: &mut Context,
-        deadline_ns: u64,
+        now_ns: u64,
+        timeout_ns: u64,
         operation: FlowOperation,
         starts_session: bool,
     ) -> RequestId {
         let request = RequestId(self.request_count);
         self.request_count += 1;
-        let verdict = check_names(&operation);
+        let (verdict, deadline_ns) = (check_names(&operation), now_ns.saturating_add(timeout_ns));
         if matches!(&operation, FlowOperation::Put(put) if matches!(put.change, FlowChange::Close(Some(_)) | FlowChange::Replace(_)))
         {
             self.held_closes.insert(request);
@@ -154,6 +157,7 @@ impl Operations {
             operation,
             starts_session,
             deadline_ns,
+            timeout_ns,
             preferred_home_index: self.preferred_home_index,
             home_index: None,
             was_sent: false,
@@ -209,14 +213,15 @@ impl Operations {
     pub(crate) fn check_flows(
         &mut self,
         context: &mut Context,
-        deadline_ns: u64,
+        now_ns: u64,
+        timeout_ns: u64,
         flows: &mut BTreeMap<FlowId, Arc<FlowInfo>>,
     ) {
         if self.flow_check.is_none()
             && let Some(&first) = flows.keys().next()
         {
             let list = FlowOperation::List { after: to_cursor(first), has_other_home: false };
-            let request = self.submit(context, deadline_ns, list, false);
+            let request = self.submit(context, now_ns, timeout_ns, list, false);
             self.flow_check = Some((request, std::mem::take(flows)));
         }
     }
@@ -350,6 +355,9 @@ impl Operations {
                 operation.operation = FlowOperation::List { after, has_other_home: false };
                 operation.listed_flows.extend(flows);
                 if has_more {
+                    self.timeouts.remove(&(operation.deadline_ns, request));
+                    operation.deadline_ns = now_ns.saturating_add(operation.timeout_ns);
+                    self.timeouts.insert((operation.deadline_ns, request));
                     self.send_attempt(context, request);
                 } else {
                     let result = Ok(self.remove(request)?.listed_flows);
@@ -443,12 +451,9 @@ impl Operations {
 
     fn fail(&mut self, context: &mut Context, request: RequestId, error: OperationError) {
         let Some(operation) = self.remove(request) else { return };
-        // A relay gives these results without the planners, so they cancel nothing.
+        // No planner has given this result, so it cancels nothing.
         if let Some(put) = operation.get_put().filter(|_| operation.is_repetition)
-            && matches!(
-                error,
-                OperationError::Disconnected | OperationError::Refused(Refusal::Overloaded)
-            )
+            && error == OperationError::Disconnected
         {
             self.abandoned_puts.insert_put(put);
         }

@@ -5,7 +5,7 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS, NS_PER_S, Refusal};
+use flatwire_model::{AdminState, FlowClass, FlowSpec, NS_PER_MS, NS_PER_S, Refusal};
 
 use super::{Context, Leader, Requester};
 
@@ -65,13 +65,14 @@ pub(super) struct Backlog {
 
 impl Backlog {
     /// Adds the open of `requester`, unless the delay is too long for its `class`. `relay_delay_ns` is the
-    /// age of the oldest request that one of its home relays has not answered.
+    /// longest queueing delay of one of its home relays. The idle round trips of a commit and to those relays are no delay.
     fn add_open(
         &mut self,
         now_ns: u64,
         requester: Requester,
         class: FlowClass,
         relay_delay_ns: u64,
+        [commit_ns, installation_ns]: [u64; 2],
     ) -> Result<(), Refusal> {
         let is_overloaded = now_ns < self.overload_end_ns;
         let (min_observation_ns, max_delay_ns) = match class {
@@ -79,10 +80,19 @@ impl Backlog {
             _ if is_overloaded => (0, MAX_OVERLOAD_DELAY_NS),
             _ => (MIN_OBSERVATION_NS, MAX_BURST_DELAY_NS),
         };
-        // If this open would exceed the limit, one of its two stages would take half of that.
+        let estimate_excess_ns = |stage: &StageQueue, min_observation_ns: u64, idle_ns| {
+            let min_observation_ns = min_observation_ns.saturating_add(idle_ns);
+            Some(stage.estimate_delay_ns(now_ns, min_observation_ns)?.saturating_sub(idle_ns))
+        };
+        let exceeds_limit = |stage, idle_ns| {
+            estimate_excess_ns(stage, min_observation_ns, idle_ns) > Some(max_delay_ns)
+        };
+        // If this open would exceed the limit, one of its two stages would take half of that. The first
+        // stage is also judged alone, since a long path hides it for a round trip.
         if self.unanswered.starts.len() >= MIN_OPEN_COUNT
-            && self.unanswered.estimate_delay_ns(now_ns, min_observation_ns) > Some(max_delay_ns)
-            && self.uncommitted.estimate_delay_ns(now_ns, 0).max(Some(relay_delay_ns))
+            && (exceeds_limit(&self.unanswered, commit_ns + installation_ns)
+                || exceeds_limit(&self.uncommitted, commit_ns))
+            && estimate_excess_ns(&self.uncommitted, 0, commit_ns).max(Some(relay_delay_ns))
                 > Some(max_delay_ns / 2)
         {
             self.overload_end_ns = now_ns + OVERLOAD_HOLD_NS;
@@ -105,6 +115,20 @@ impl Backlog {
     }
 }
 
+impl Context<'_> {
+    /// Returns the round trip to the nearest majority of the planners.
+    fn estimate_commit_ns(&self) -> u64 {
+        let planners = self.state.get_network().planners.iter();
+        let mut round_trips_ns = Vec::from_iter(
+            (planners.filter(|planner| planner.state != AdminState::Removed))
+                .filter(|planner| !self.outages.relays.contains(&planner.relay))
+                .map(|planner| self.estimate_path(planner.relay).round_trip_ns),
+        );
+        round_trips_ns.sort_unstable();
+        round_trips_ns.get(round_trips_ns.len() / 2).copied().unwrap_or(0)
+    }
+}
+
 impl Leader {
     /// Adds an open to the backlog, unless that is too long or the flow would add to the instructions for
     /// a congested relay. A refusal takes a few bytes of that relay's links, so it arrives quickly.
@@ -117,13 +141,22 @@ impl Leader {
         let (network, now_ns) = (context.state.get_network(), context.now_ns);
         let endpoints = spec.destinations.iter().chain([&spec.source]);
         let relays = endpoints.flat_map(|&endpoint| &network.get_endpoint(endpoint).home_relays);
-        let mut relay_delay_ns = 0;
+        let (mut relay_delay_ns, mut round_trip_ns) = (0, 0);
         for &relay in relays.filter(|relay| !context.outages.relays.contains(relay)) {
-            if spec.class > FlowClass::Alarm && self.outbox.is_congested(now_ns, relay) {
+            let path = context.estimate_path(relay);
+            if spec.class > FlowClass::Alarm && self.outbox.is_congested(now_ns, relay, path) {
                 return Err(Refusal::Overloaded);
             }
-            relay_delay_ns = relay_delay_ns.max(self.outbox.get_answer_delay_ns(now_ns, relay));
+            relay_delay_ns =
+                relay_delay_ns.max(self.outbox.get_answer_delay_ns(now_ns, relay, path));
+            round_trip_ns = round_trip_ns.max(path.round_trip_ns);
         }
-        self.outbox.backlog.add_open(now_ns, requester, spec.class, relay_delay_ns)
+        self.outbox.backlog.add_open(
+            now_ns,
+            requester,
+            spec.class,
+            relay_delay_ns,
+            [context.estimate_commit_ns(), round_trip_ns],
+        )
     }
 }

@@ -33,10 +33,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use flatwire_admission::Outages;
-use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{
-    ClientKey, Instruction, InstructionBatch, LedgerVersion, PlannerReply,
+    ClientKey, Instruction, InstructionBatch, LedgerVersion, MAX_PAGE_FLOW_COUNT, PlannerReply,
 };
+use flatwire_control::{PageBudget, PathEstimate, ReplyHandle};
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
 pub(crate) use client_reports::ClientReports;
@@ -48,7 +48,7 @@ pub(crate) use job::{SearchJob, SearchOutput};
 pub(crate) use operations::Submission;
 use operations::{PendingWrite, PutRequest};
 use outbox::Outbox;
-pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
+pub(crate) use outbox::{Delivery, Lane, OutgoingRequest, Requester};
 use predecessors::Predecessors;
 pub(crate) use presence::{CLIENT_QUERY_TIMEOUT_NS, MAX_QUERY_CLIENT_COUNT};
 use proposals::{Continuation, Proposals};
@@ -63,6 +63,7 @@ use crate::ledger::{
     collect_relays, create_flow_key, iter_source_relays,
 };
 use crate::raft::VersionKeys;
+use crate::service::RelayPaths;
 
 /// What the leader may read while it handles an input.
 pub(crate) struct Context<'a> {
@@ -74,6 +75,7 @@ pub(crate) struct Context<'a> {
     pub outages: &'a Arc<Outages>,
     /// The time at which `outages` last changed.
     pub outage_change_ns: u64,
+    pub paths: &'a RelayPaths,
     pub route_cache: &'a RouteCache,
     pub client_reports: &'a ClientReports,
 }
@@ -86,6 +88,15 @@ impl Context<'_> {
     ) -> InstructionBatch {
         let version_proof = self.version_keys.create_proof(self.version);
         InstructionBatch { version: self.version, version_proof, network_version, instructions }
+    }
+
+    fn estimate_path(&self, relay: RelayId) -> PathEstimate {
+        self.paths.estimate_path(self.state.get_network(), relay)
+    }
+
+    /// Returns the budget of one page of flows for `relay`.
+    fn create_page_budget(&self, relay: RelayId) -> PageBudget {
+        PageBudget::new(self.estimate_path(relay).compute_page_bytes(), MAX_PAGE_FLOW_COUNT)
     }
 
     pub(crate) fn get_epoch(&self) -> u32 {

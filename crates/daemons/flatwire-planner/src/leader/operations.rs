@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_admission::SoleHome;
-use flatwire_control::messages::{
-    MAX_PAGE_FLOW_COUNT, MAX_SOURCE_FLOW_COUNT, Operation, OperationResult,
-};
+use flatwire_control::messages::{MAX_SOURCE_FLOW_COUNT, Operation, OperationResult};
 use flatwire_model::{
     EndpointId, FlowChange, FlowId, FlowPut, FlowSpec, Grant, Refusal, RelayId, validate_name,
 };
@@ -377,7 +375,8 @@ impl Leader {
             .filter(|record| record.phase == FlowPhase::Active)
             .filter(|record| !self.outbox.new_flows.contains(&record.grant.flow))
             .map(|record| record.grant.clone());
-        let grants = Vec::from_iter(visible.by_ref().take(MAX_PAGE_FLOW_COUNT));
+        let grants =
+            context.create_page_budget(requester.relay).take_items(&mut visible, |grant| grant);
         let has_more = visible.next().is_some();
         for grant in &grants {
             self.outbox.inherited_flows.remove(&grant.flow);

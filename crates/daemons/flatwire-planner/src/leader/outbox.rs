@@ -1,28 +1,46 @@
 //! Batches instructions and results for each relay. An instruction is derived from the ledger when
 //! it is sent, so a queue holds each flow once however often the flow changes.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use flatwire_control::messages::{
     Instruction, OperationResult, OperationToken, PlannerNotification, RelayRequest,
 };
-use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, Refusal, RelayId};
+use flatwire_control::{PageBudget, PathEstimate};
+use flatwire_model::{FlowClass, FlowId, NS_PER_MS, Refusal, RelayId};
 
 use super::Context;
 use super::backlog::Backlog;
 use super::early_installation::ProposedFlow;
 use crate::ledger::{FIRST_REVISION, FlowPhase, FlowRecord};
 
-/// Most unanswered requests to one relay at one priority.
-const MAX_IN_FLIGHT_COUNT: usize = 16;
-/// Most queued instructions, and most results, in one request.
-const MAX_REQUEST_ITEM_COUNT: usize = 64;
+/// Most instructions and results in one request, however many its path would carry.
+const MAX_REQUEST_ITEM_COUNT: usize = 128;
+/// Fewer refusals wait for the answer to the previous request.
+const MIN_REFUSAL_BATCH_COUNT: usize = 64;
 /// Further results for a relay are dropped, and it reports their operations as pending.
 const MAX_QUEUED_RESULT_COUNT: usize = 65_536;
 const RETRY_DELAY_NS: u64 = 20 * NS_PER_MS;
-/// A relay is congested if it takes this long to answer, and has this many instructions to answer.
+/// A relay is congested if its instructions wait this long beyond the round trip, and for a further round trip.
+/// A shorter queue would run empty before the opens that are admitted after it reach their second stage.
 const CONGESTION_DELAY_NS: u64 = 500 * NS_PER_MS;
+/// It is not while it has fewer to answer than this and than its path sends in that time, so a stall at a
+/// low rate refuses nothing.
 const CONGESTION_INSTRUCTION_COUNT: usize = 128;
+/// The size of a typical instruction with its share of a request, for that count.
+const TYPICAL_INSTRUCTION_BYTES: usize = 200;
+
+/// Each relay has a queue and a window for each of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    /// The opens and repairs of trips.
+    Trip,
+    /// Other repairs, and refusals for overload, which overtake the instructions that may have caused them.
+    Repair,
+    Setup,
+    List,
+}
 
 /// Identifies one submitted operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -30,12 +48,14 @@ pub(crate) struct Requester {
     pub relay: RelayId,
     pub boot_id: u64,
     pub token: OperationToken,
+    /// Whether the operation opens or replaces a trip.
+    pub is_trip: bool,
 }
 
 /// What a request to a relay carried.
 pub(crate) struct Delivery {
     pub relay: RelayId,
-    pub priority: ControlPriority,
+    pub lane: Lane,
     pub(super) revisions: Vec<SentRevision>,
 }
 
@@ -61,15 +81,23 @@ struct QueuedResult {
     flow: Option<FlowId>,
 }
 
-type QueueKey = (RelayId, ControlPriority);
+type QueueKey = (RelayId, Lane);
 
 #[derive(Default)]
 struct Queue {
     flows: BTreeSet<(FlowClass, FlowId)>,
     results: VecDeque<QueuedResult>,
-    /// The send time and instruction count of each unanswered request, as if answers came in order.
-    in_flight: VecDeque<(u64, usize)>,
+    /// The unanswered requests, as if answers came in order.
+    in_flight: VecDeque<SentRequest>,
+    /// The time and `answered_count` at which each of `flows` and each unanswered instruction was queued, in the same sense.
+    starts: VecDeque<(u64, usize)>,
+    answered_count: usize,
     retry_ns: u64,
+}
+
+struct SentRequest {
+    instruction_count: usize,
+    item_bytes: usize,
 }
 
 #[derive(Default)]
@@ -124,19 +152,23 @@ impl Outbox {
     pub(crate) fn queue_instruction(&mut self, relay: RelayId, record: &FlowRecord) {
         let grant = &record.grant;
         let is_rerouted = record.phase == FlowPhase::Active && grant.version > 1;
-        let priority =
-            if is_rerouted { ControlPriority::Restoration } else { ControlPriority::Setup };
-        self.select_queue((relay, priority)).flows.insert((grant.spec.class, grant.flow));
+        let lane = match record.phase {
+            FlowPhase::Active if grant.spec.class == FlowClass::Trip => Lane::Trip,
+            _ if is_rerouted => Lane::Repair,
+            _ => Lane::Setup,
+        };
+        self.select_queue((relay, lane)).flows.insert((grant.spec.class, grant.flow));
     }
 
     /// Like [`Self::queue_instruction`], for a flow that the ledger does not have.
     pub(crate) fn queue_setup(&mut self, relay: RelayId, class: FlowClass, flow: FlowId) {
-        self.select_queue((relay, ControlPriority::Setup)).flows.insert((class, flow));
+        let lane = if class == FlowClass::Trip { Lane::Trip } else { Lane::Setup };
+        self.select_queue((relay, lane)).flows.insert((class, flow));
     }
 
     pub(crate) fn cancel_instruction(&mut self, relay: RelayId, record: &FlowRecord) {
-        for priority in [ControlPriority::Restoration, ControlPriority::Setup] {
-            if let Some(queue) = self.queues.get_mut(&(relay, priority)) {
+        for lane in [Lane::Trip, Lane::Repair, Lane::Setup] {
+            if let Some(queue) = self.queues.get_mut(&(relay, lane)) {
                 queue.flows.remove(&(record.grant.spec.class, record.grant.flow));
             }
         }
@@ -149,14 +181,13 @@ impl Outbox {
         flow: Option<FlowId>,
     ) {
         self.backlog.remove_open(requester);
-        // This refusal overtakes the instructions that may have caused it.
-        let priority = match result {
-            OperationResult::Refused(Refusal::Overloaded) => ControlPriority::Restoration,
-            // A page can occupy a slow link for seconds.
-            OperationResult::Listed { .. } => ControlPriority::Telemetry,
-            _ => ControlPriority::Setup,
+        let lane = match result {
+            _ if requester.is_trip => Lane::Trip,
+            OperationResult::Refused(Refusal::Overloaded) => Lane::Repair,
+            OperationResult::Listed { .. } => Lane::List,
+            _ => Lane::Setup,
         };
-        let results = &mut self.select_queue((requester.relay, priority)).results;
+        let results = &mut self.select_queue((requester.relay, lane)).results;
         if results.len() < MAX_QUEUED_RESULT_COUNT {
             results.push_back(QueuedResult { requester, result, flow });
         }
@@ -168,9 +199,11 @@ impl Outbox {
     }
 
     pub(crate) fn finish_delivery(&mut self, now_ns: u64, delivery: &Delivery, is_applied: bool) {
-        let key = (delivery.relay, delivery.priority);
+        let key = (delivery.relay, delivery.lane);
         let queue = self.select_queue(key);
-        queue.in_flight.pop_front();
+        let count = queue.in_flight.pop_front().map_or(0, |request| request.instruction_count);
+        queue.starts.drain(..count.min(queue.starts.len()));
+        queue.answered_count += count;
         if is_applied {
             self.last_acknowledgement_ns.insert(delivery.relay, now_ns);
         } else {
@@ -184,18 +217,28 @@ impl Outbox {
         self.last_acknowledgement_ns.get(&relay).copied().unwrap_or(0)
     }
 
-    /// Returns the age of the oldest request for setups that `relay` has not answered, or 0.
-    pub(crate) fn get_answer_delay_ns(&self, now_ns: u64, relay: RelayId) -> u64 {
-        let queue = self.queues.get(&(relay, ControlPriority::Setup));
-        queue.and_then(|queue| queue.in_flight.front()).map_or(0, |(sent_ns, _)| now_ns - sent_ns)
+    /// Returns how long the instructions of setups wait for `relay`, beyond the round trip of its `path`. That
+    /// is the age of the oldest, or the time that all of them need at the rate of the answers since then if that is less.
+    pub(crate) fn get_answer_delay_ns(
+        &self,
+        now_ns: u64,
+        relay: RelayId,
+        path: PathEstimate,
+    ) -> u64 {
+        let Some(queue) = self.queues.get(&(relay, Lane::Setup)) else { return 0 };
+        let Some(&(start_ns, earlier_count)) = queue.starts.front() else { return 0 };
+        let (age_ns, answered_count) = (now_ns - start_ns, queue.answered_count - earlier_count);
+        let drain_ns = age_ns * queue.starts.len() as u64 / answered_count.max(1) as u64;
+        age_ns.min(drain_ns).saturating_sub(path.round_trip_ns)
     }
 
     /// Returns whether `relay` answers more slowly than setups add instructions for it.
-    pub(crate) fn is_congested(&self, now_ns: u64, relay: RelayId) -> bool {
-        let Some(queue) = self.queues.get(&(relay, ControlPriority::Setup)) else { return false };
-        let sent_count: usize = queue.in_flight.iter().map(|(_, count)| count).sum();
-        sent_count + queue.flows.len() >= CONGESTION_INSTRUCTION_COUNT
-            && self.get_answer_delay_ns(now_ns, relay) >= CONGESTION_DELAY_NS
+    pub(crate) fn is_congested(&self, now_ns: u64, relay: RelayId, path: PathEstimate) -> bool {
+        let min_count = CONGESTION_INSTRUCTION_COUNT
+            .min(path.compute_transfer_bytes(CONGESTION_DELAY_NS) / TYPICAL_INSTRUCTION_BYTES);
+        self.queues.get(&(relay, Lane::Setup)).is_some_and(|queue| queue.starts.len() >= min_count)
+            && self.get_answer_delay_ns(now_ns, relay, path)
+                >= CONGESTION_DELAY_NS + path.round_trip_ns
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
@@ -216,53 +259,48 @@ impl Outbox {
             if !self.is_verified(key.0) {
                 continue;
             }
-            let queue = self.queues.entry(key).or_default();
-            while queue.in_flight.len() < queue.get_window(key.1)
+            let (queue, path) = (self.queues.entry(key).or_default(), context.estimate_path(key.0));
+            while queue.is_window_open(key.1, path)
                 && queue.retry_ns <= context.now_ns
                 && !(queue.flows.is_empty() && queue.results.is_empty())
             {
-                let request = queue.take_request(context, key, &self.proposed_flows, |record| {
-                    let flow = record.grant.flow;
-                    self.new_flows.contains(&flow)
-                        || self.preparing_flows.contains(&flow) && record.is_ingress(key.0)
-                });
-                queue.in_flight.push_back((context.now_ns, request.delivery.revisions.len()));
+                let request =
+                    queue.take_request(context, key, path, &self.proposed_flows, |record| {
+                        let flow = record.grant.flow;
+                        self.new_flows.contains(&flow)
+                            || self.preparing_flows.contains(&flow) && record.is_ingress(key.0)
+                    });
                 send(request);
             }
+            let sent_count: usize = queue.in_flight.iter().map(|sent| sent.instruction_count).sum();
+            let start = (context.now_ns, queue.answered_count);
+            queue.starts.resize(sent_count + queue.flows.len(), start);
         }
     }
 }
 
 impl Queue {
-    /// Returns the most unanswered requests. Many small requests with refusals would starve the
-    /// setups on a slow link.
-    fn get_window(&self, priority: ControlPriority) -> usize {
-        let is_small = self.flows.is_empty() && self.results.len() < MAX_REQUEST_ITEM_COUNT;
-        if is_small && priority == ControlPriority::Restoration { 1 } else { MAX_IN_FLIGHT_COUNT }
+    /// Many small requests with refusals would starve the setups on a slow link.
+    fn is_window_open(&self, lane: Lane, path: PathEstimate) -> bool {
+        let is_small = self.flows.is_empty() && self.results.len() < MIN_REFUSAL_BATCH_COUNT;
+        if is_small && lane == Lane::Repair {
+            return self.in_flight.is_empty();
+        }
+        let sent_bytes = self.in_flight.iter().map(|sent| sent.item_bytes).sum();
+        path.is_window_open(self.in_flight.len(), sent_bytes)
     }
 
     fn take_request(
         &mut self,
         context: &Context,
-        (relay, priority): QueueKey,
+        (relay, lane): QueueKey,
+        path: PathEstimate,
         proposed_flows: &BTreeMap<FlowId, ProposedFlow>,
         is_preparation: impl Fn(&FlowRecord) -> bool,
     ) -> OutgoingRequest {
-        let queued_flows =
-            std::iter::from_fn(|| self.flows.pop_first()).take(MAX_REQUEST_ITEM_COUNT);
-        let mut flows: BTreeSet<_> = queued_flows.map(|(_, flow)| flow).collect();
-        let boot_id = self.results.front().map(|queued| queued.requester.boot_id);
-        let mut results = Vec::new();
-        while results.len() < MAX_REQUEST_ITEM_COUNT
-            && let Some(queued) =
-                self.results.pop_front_if(|queued| Some(queued.requester.boot_id) == boot_id)
-        {
-            flows.extend(queued.flow);
-            results.push((queued.requester.token, queued.result));
-        }
-        let mut revisions = Vec::with_capacity(flows.len());
+        let mut revisions = Vec::new();
         let mut network_version = context.state.get_required_network_version();
-        let derive_instruction = |flow| match context.state.get_flow(flow) {
+        let mut derive_instruction = |flow| match context.state.get_flow(flow) {
             Some(record) => {
                 network_version = network_version.max(record.standing.network_version);
                 let is_preparation = is_preparation(record);
@@ -281,14 +319,40 @@ impl Queue {
                 None => Instruction::Remove(flow),
             },
         };
-        let instructions = flows.into_iter().map(derive_instruction).collect();
-        let batch = context.create_batch(network_version, instructions);
+        let mut budget = PageBudget::new(path.compute_request_bytes(), MAX_REQUEST_ITEM_COUNT);
+        let (mut instructions, mut results) = (BTreeMap::new(), Vec::new());
+        let boot_id = self.results.front().map(|queued| queued.requester.boot_id);
+        // Results and instructions alternate, so neither starves the other.
+        while budget.has_space() {
+            let queued =
+                self.results.pop_front_if(|queued| Some(queued.requester.boot_id) == boot_id);
+            let queued_flow = self.flows.pop_first().map(|(_, flow)| flow);
+            if queued.is_none() && queued_flow.is_none() {
+                break;
+            }
+            let result_flow = queued.as_ref().and_then(|queued| queued.flow);
+            // The grant of a result is usually queued too, and is sent only once.
+            if let Some(record) = result_flow.and_then(|flow| context.state.get_flow(flow)) {
+                self.flows.remove(&(record.grant.spec.class, record.grant.flow));
+            }
+            for flow in queued_flow.into_iter().chain(result_flow) {
+                if let Entry::Vacant(entry) = instructions.entry(flow) {
+                    budget.charge_item(entry.insert(derive_instruction(flow)));
+                }
+            }
+            if let Some(queued) = queued {
+                budget.charge_item(results.push_mut((queued.requester.token, queued.result)));
+            }
+        }
+        let (instruction_count, item_bytes) = (instructions.len(), budget.used_bytes);
+        self.in_flight.push_back(SentRequest { instruction_count, item_bytes });
+        let batch = context.create_batch(network_version, instructions.into_values().collect());
         let request = match boot_id {
             Some(boot_id) => {
                 RelayRequest::Notify(PlannerNotification::Results { boot_id, batch, results })
             }
             None => RelayRequest::Instruct(batch),
         };
-        OutgoingRequest { request, delivery: Delivery { relay, priority, revisions } }
+        OutgoingRequest { request, delivery: Delivery { relay, lane, revisions } }
     }
 }

@@ -344,10 +344,20 @@ impl Progress {
         if let Some(relay) = egresses.clone().find(|relay| context.outages.relays.contains(relay)) {
             return Some(relay);
         }
-        let contacts = egresses.map(|relay| (outbox.get_last_acknowledgement_ns(relay), relay));
-        let (last_contact_ns, relay) = contacts.min()?;
-        let deadline_ns = last_contact_ns.max(self.stage_start_ns) + SILENCE_TIMEOUT_NS;
+        let contacts = egresses.map(|relay| {
+            // A handshake and the announcement of the term may precede the instruction.
+            let due_ns = self.stage_start_ns + 3 * context.estimate_path(relay).round_trip_ns;
+            (due_ns.max(outbox.get_last_acknowledgement_ns(relay)), relay)
+        });
+        let (silence_start_ns, relay) = contacts.min()?;
+        let deadline_ns = silence_start_ns + SILENCE_TIMEOUT_NS;
         self.check_deadline(context, deadline_ns).then_some(relay)
+    }
+
+    /// Returns the time by which the relays of this stage answer if their paths are idle.
+    fn compute_answer_due_ns(&self, context: &Context) -> u64 {
+        let paths = self.iter_stragglers(context).map(|relay| context.estimate_path(relay));
+        self.stage_start_ns + paths.map(|path| path.round_trip_ns).max().unwrap_or(0)
     }
 
     /// Iterates over the relays that have not answered although they are in service.
@@ -381,7 +391,9 @@ impl Progress {
         }
         while !self.withheld.is_empty() {
             let is_answered = self.iter_stragglers(context).next().is_none();
-            if !is_answered && !self.check_deadline(context, self.stage_start_ns + STAGE_TIMEOUT_NS)
+            if !is_answered
+                && !self
+                    .check_deadline(context, self.compute_answer_due_ns(context) + STAGE_TIMEOUT_NS)
             {
                 return;
             }
@@ -405,7 +417,12 @@ impl Progress {
         let is_usable = self.waiters.is_empty()
             || self.admission == Admission::Installed
             || self.iter_stragglers(context).all(has_waiter);
-        if is_usable || self.check_deadline(context, self.stage_start_ns + SLOW_RELAY_TIMEOUT_NS) {
+        if is_usable
+            || self.check_deadline(
+                context,
+                self.compute_answer_due_ns(context) + SLOW_RELAY_TIMEOUT_NS,
+            )
+        {
             for waiter in self.waiters.drain(..) {
                 let instruction = (!self.acknowledged.contains(&waiter.relay)).then_some(flow);
                 outbox.queue_result(waiter, OperationResult::Granted(flow), instruction);

@@ -1,7 +1,7 @@
 //! A relay's incarnation and its linearizable read of its own flows.
 
 use flatwire_control::ReplyHandle;
-use flatwire_control::messages::{FlowPage, Instruction, MAX_PAGE_FLOW_COUNT, PlannerReply};
+use flatwire_control::messages::{FlowPage, Instruction, PlannerReply};
 use flatwire_model::{FlowId, RelayId};
 
 use super::outbox::Outbox;
@@ -53,7 +53,8 @@ impl Leader {
 fn read_page(context: &Context, request: &PageRequest, outbox: &Outbox) -> Option<FlowPage> {
     let incarnation = context.state.find_incarnation(request.relay, request.boot_id)?;
     let mut records = context.state.iter_relay_flows(request.relay, request.after);
-    let page: Vec<_> = records.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
+    let mut budget = context.create_page_budget(request.relay);
+    let page = budget.take_items(&mut records, |record| &record.grant);
     let mut instructions: Vec<_> = page
         .iter()
         .map(|record| {

@@ -14,8 +14,6 @@ use crate::rpc::RpcClient;
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// Exceeds the transfer time of a relay's flows on a slow link.
-const MAX_REPORT_TIMEOUT: Duration = Duration::from_secs(64);
 
 /// A relay's answer to an announcement.
 pub(super) struct RelayReport {
@@ -26,30 +24,26 @@ pub(super) struct RelayReport {
 
 /// Announces `term` until `relay` answers. A relay that was cut off learns of a new epoch only so.
 pub(super) async fn announce_term(rpc: RpcClient, relay: RelayId, term: u64) -> RelayReport {
-    let call_relay = async |request: RelayRequest, timeout| {
+    let call_relay = async |request: RelayRequest| {
         let reply = rpc.call_node(
             NodeId::Relay(relay),
             ControlPriority::Restoration,
             encode(&request),
-            timeout,
+            ANNOUNCEMENT_TIMEOUT,
         );
         decode(&reply.await.ok()?)
     };
-    let mut report_timeout = ANNOUNCEMENT_TIMEOUT;
     loop {
         let retry = tokio::time::sleep(MIN_RETRY_INTERVAL);
         let announcement = RelayRequest::Notify(PlannerNotification::Leader { term });
-        if let Some(RelayReply::Position(position)) =
-            call_relay(announcement, ANNOUNCEMENT_TIMEOUT).await
-        {
+        if let Some(RelayReply::Position(position)) = call_relay(announcement).await {
             if epoch::from_term(term) == 0 || position.has_read_flows || position.term > term {
                 return RelayReport { position, earlier_flows: None };
             }
-            let reply = call_relay(RelayRequest::ReroutedGrants { term }, report_timeout).await;
+            let reply = call_relay(RelayRequest::ReroutedGrants { term }).await;
             if let Some(RelayReply::ReroutedGrants(flows)) = reply {
                 return RelayReport { position, earlier_flows: Some(flows) };
             }
-            report_timeout = MAX_REPORT_TIMEOUT.min(2 * report_timeout);
         }
         retry.await;
     }
@@ -58,15 +52,15 @@ pub(super) async fn announce_term(rpc: RpcClient, relay: RelayId, term: u64) -> 
 /// Repeats [`RelayRequest::ListDisabledFlows`] until `relay` answers.
 pub(super) async fn list_disabled_flows(rpc: RpcClient, relay: RelayId, term: u64) -> Vec<FlowId> {
     let (relay, body) = (NodeId::Relay(relay), encode(&RelayRequest::ListDisabledFlows { term }));
-    let mut timeout = ANNOUNCEMENT_TIMEOUT;
     loop {
         // The first request leaves the links to the operations that have waited for the election.
         tokio::time::sleep(MIN_RETRY_INTERVAL).await;
-        let reply = rpc.call_node(relay, ControlPriority::Telemetry, body.clone(), timeout).await;
+        let reply = rpc
+            .call_node(relay, ControlPriority::Telemetry, body.clone(), ANNOUNCEMENT_TIMEOUT)
+            .await;
         if let Some(RelayReply::DisabledFlows(flows)) = reply.ok().and_then(|body| decode(&body)) {
             return flows;
         }
-        timeout = MAX_REPORT_TIMEOUT.min(2 * timeout);
     }
 }
 

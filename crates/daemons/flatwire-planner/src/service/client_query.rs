@@ -20,7 +20,8 @@ pub(super) async fn query_clients(
     let retry = tokio::time::sleep(RETRY_INTERVAL);
     let body = encode(&RelayRequest::QueryClients(clients));
     let timeout = Duration::from_nanos(CLIENT_QUERY_TIMEOUT_NS);
-    let reply = rpc.call_node(NodeId::Relay(relay), ControlPriority::Setup, body, timeout);
+    // The opens and repairs of trips wait for the answer too.
+    let reply = rpc.call_node(NodeId::Relay(relay), ControlPriority::Restoration, body, timeout);
     if let Some(RelayReply::Clients(answer)) = reply.await.ok().and_then(|body| decode(&body)) {
         return answer;
     }

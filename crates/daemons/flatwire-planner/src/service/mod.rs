@@ -22,7 +22,7 @@ use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{
     LedgerVersion, PlannerReply, PlannerRequest, PlannerStatus, decode, encode,
 };
-use flatwire_model::{NS_PER_MS, Network, PlannerId, RelayId};
+use flatwire_model::{FlowClass, NS_PER_MS, Network, PlannerId, RelayId};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ use tokio::sync::mpsc;
 
 pub(crate) use network_update::{KnownVersion, SharedKnownVersion};
 use outages::LinkState;
+pub(crate) use outages::RelayPaths;
 use tenure::{Tenure, TenureEvent};
 
 use crate::activity::ActivityRecorder;
@@ -174,7 +175,7 @@ impl Service {
             .filter_map(|request| self.serve_locally(now_ns, request))
             .collect();
         self.link_state.expire_recent_outages(now_ns);
-        let outages = self.link_state.outages.clone();
+        let (outages, paths) = (self.link_state.outages.clone(), self.link_state.paths.clone());
         // The context borrows the cache while `self` changes.
         let mut route_cache = std::mem::take(&mut self.route_cache);
         for (_, applied) in &applied_batches {
@@ -189,6 +190,7 @@ impl Service {
             version: self.status.version,
             version_keys: &version_keys,
             outages: &outages,
+            paths: &paths,
             outage_change_ns: self.link_state.change_ns,
             route_cache: &route_cache,
             client_reports: &client_reports,
@@ -382,7 +384,8 @@ impl Service {
                 if leader.is_verified(relay) && term == context.version.term =>
             {
                 for (token, operation) in operations {
-                    let requester = Requester { relay, boot_id, token };
+                    let is_trip = operation.get_requested_class() == Some(FlowClass::Trip);
+                    let requester = Requester { relay, boot_id, token, is_trip };
                     leader.handle_submission(context, Submission { requester, operation });
                 }
                 Some(PlannerReply::Accepted)

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use flatwire_admission::Outages;
 use flatwire_control::monitor::Connectivity;
+use flatwire_control::{PathEstimate, PathTable};
 use flatwire_model::{DirectedLinkId, LinkId, NS_PER_S, Network, RelayId};
+use parking_lot::Mutex;
 
 /// How long a relay that has left service is in [`Outages::recent_relays`].
 const RECENT_OUTAGE_NS: u64 = 2 * NS_PER_S;
@@ -20,6 +22,22 @@ struct LinkHistory {
     expiry_ns: Option<u64>,
 }
 
+/// The control routes from this planner to the relays.
+#[derive(Default)]
+pub(crate) struct RelayPaths {
+    /// `None` until the first report of the link state.
+    local_relay: Option<RelayId>,
+    table: Mutex<PathTable>,
+}
+
+impl RelayPaths {
+    pub(crate) fn estimate_path(&self, network: &Network, relay: RelayId) -> PathEstimate {
+        self.local_relay.map_or(PathEstimate::LOCAL, |local_relay| {
+            self.table.lock().estimate_path(network, [local_relay, relay])
+        })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct LinkState {
     /// `None` until the first report.
@@ -27,6 +45,7 @@ pub(super) struct LinkState {
     down_links: Vec<LinkId>,
     /// Replaced on each change of the report or of the network, which makes the leader scan its flows.
     pub outages: Arc<Outages>,
+    pub paths: Arc<RelayPaths>,
     pub change_ns: u64,
     /// When each of [`Outages::recent_relays`] left service.
     failure_times_ns: BTreeMap<RelayId, u64>,
@@ -102,6 +121,8 @@ impl LinkState {
         self.failure_times_ns.extend(failed_relays.map(|&relay| (relay, now_ns)));
         outages.recent_relays.extend(self.failure_times_ns.keys());
         self.outages = Arc::new(outages);
+        let table = Mutex::new(PathTable::new(self.down_links.clone()));
+        self.paths = Arc::new(RelayPaths { local_relay: self.local_relay, table });
         self.change_ns = now_ns;
     }
 

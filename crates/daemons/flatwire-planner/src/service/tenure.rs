@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flatwire_control::activity::Activity;
 use flatwire_control::messages::{COMMIT_STALL_NS, Presence, RelayReply, decode, encode};
-use flatwire_model::{AdminState, FlowId, Network, NodeId, RelayId};
+use flatwire_model::{AdminState, ControlPriority, FlowId, Network, NodeId, RelayId};
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -25,11 +25,13 @@ use super::{DecodedRequest, Resources};
 use crate::activity::ActivityRecorder;
 use crate::epoch::{FirstFlow, LeaderStart};
 use crate::executor::Executor;
-use crate::leader::{Context, Delivery, Leader, OutgoingRequest, Output, SearchJob, SearchOutput};
+use crate::leader::{
+    Context, Delivery, Lane, Leader, OutgoingRequest, Output, SearchJob, SearchOutput,
+};
 use crate::ledger::network_update::format_flow;
 use crate::ledger::{AppliedBatch, Batch, Command};
 use crate::raft::{LeaderId, Raft, Types};
-use crate::rpc::RpcClient;
+use crate::rpc::{RpcClient, RpcResult};
 
 const INSTRUCTION_TIMEOUT: Duration =
     Duration::from_nanos(flatwire_control::SHORT_REPLY_LIFETIME_NS);
@@ -455,20 +457,22 @@ impl Tenure {
 
     fn send_request(&self, OutgoingRequest { request, delivery }: OutgoingRequest) {
         let events = self.event_sender.clone();
-        let (relay, priority) = (NodeId::Relay(delivery.relay), delivery.priority);
-        self.rpc.send_request(
-            relay,
-            priority,
-            encode(&request),
-            INSTRUCTION_TIMEOUT,
-            move |reply| {
-                let (is_applied, declined_flows) = match reply.ok().and_then(|body| decode(&body)) {
-                    Some(RelayReply::Declined(flows)) => (true, flows),
-                    reply => (reply == Some(RelayReply::Applied), Vec::new()),
-                };
-                let _ =
-                    events.send(TenureEvent::Delivered { delivery, is_applied, declined_flows });
-            },
-        );
+        let (relay, lane, body) = (NodeId::Relay(delivery.relay), delivery.lane, encode(&request));
+        let callback = move |reply: RpcResult| {
+            let (is_applied, declined_flows) = match reply.ok().and_then(|body| decode(&body)) {
+                Some(RelayReply::Declined(flows)) => (true, flows),
+                reply => (reply == Some(RelayReply::Applied), Vec::new()),
+            };
+            let _ = events.send(TenureEvent::Delivered { delivery, is_applied, declined_flows });
+        };
+        let priority = match lane {
+            Lane::Trip => {
+                return self.rpc.send_urgent_request(relay, body, INSTRUCTION_TIMEOUT, callback);
+            }
+            Lane::Repair => ControlPriority::Restoration,
+            Lane::Setup => ControlPriority::Setup,
+            Lane::List => ControlPriority::Telemetry,
+        };
+        self.rpc.send_request(relay, priority, body, INSTRUCTION_TIMEOUT, callback);
     }
 }

@@ -86,6 +86,7 @@ fn plan_for_report(state: &LedgerState, relay: RelayId, grants: &[Arc<Grant>]) -
     let context = Context {
         client_reports: &Default::default(),
         route_cache: &Default::default(),
+        paths: &Default::default(),
         version_keys,
         now_ns: 0,
         unix_time_ms: 0,
