@@ -15,16 +15,20 @@ pub(crate) struct GroupEntry {
 /// The groups by name. A group or service that has not changed is the same `Arc` in the next catalog,
 /// so the forwarding thread applies a change in a time that depends only on the changed groups.
 #[derive(Default)]
-pub(crate) struct Catalog(pub BTreeMap<String, Arc<GroupEntry>>);
+pub(crate) struct Catalog {
+    pub groups: BTreeMap<String, Arc<GroupEntry>>,
+    /// The network version of its rows, or zero without any.
+    pub version: u64,
+}
 
 impl Catalog {
     /// Returns the catalog of `groups`, whose ports `lan` watches from now on. It can block.
-    pub(crate) fn create_successor(&self, groups: Vec<ServiceGroup>, lan: &LanMonitor) -> Self {
-        let entries = self.0.values();
+    pub(crate) fn create_successor(&self, version: u64, groups: Vec<ServiceGroup>, lan: &LanMonitor) -> Self {
+        let entries = self.groups.values();
         let services = entries.flat_map(|entry| entry.group.services.iter().zip(&entry.statuses));
         let known = HashMap::<_, _>::from_iter(services.map(|pair| (&pair.0.name, pair)));
         let create_entry = |mut group: ServiceGroup| {
-            if let Some(entry) = self.0.get(&group.name).filter(|entry| *entry.group == group) {
+            if let Some(entry) = self.groups.get(&group.name).filter(|entry| *entry.group == group) {
                 return (group.name, entry.clone());
             }
             let statuses =
@@ -38,8 +42,8 @@ impl Catalog {
             let statuses = statuses.collect();
             (group.name.clone(), Arc::new(GroupEntry { group: group.into(), statuses }))
         };
-        let catalog = Self(groups.into_iter().map(create_entry).collect());
-        lan.replace_ports(catalog.0.values().flat_map(|entry| &entry.statuses));
+        let catalog = Self { groups: groups.into_iter().map(create_entry).collect(), version };
+        lan.replace_ports(catalog.groups.values().flat_map(|entry| &entry.statuses));
         catalog
     }
 }

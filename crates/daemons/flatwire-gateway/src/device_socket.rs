@@ -18,6 +18,9 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
 use crate::arrival::ArrivalClock;
+use crate::config::{Device, Service};
+use crate::ip::SharedDevice;
+use crate::udp::UdpAdapter;
 use crate::goose::Subscription;
 use crate::handover::TimeRange;
 use crate::uplink::Uplink;
@@ -131,6 +134,21 @@ pub(crate) enum Listener {
     /// With a description of the arguments with which it was opened.
     Socket(String, Arc<DeviceSocket>),
     Frames(Arc<Subscription>),
+    /// With the service's clients and their sockets.
+    Datagrams(Arc<UdpAdapter>),
+    Packets(Arc<SharedDevice>),
+}
+
+impl Listener {
+    /// Returns false if it holds a port or device that `service` does not use, and another may need.
+    pub(crate) fn may_pass_to(&self, service: &Service) -> bool {
+        match self {
+            Self::Datagrams(adapter) => adapter.has_device(&service.device),
+            Self::Packets(_) => matches!(service.device, Device::Ip(_)),
+            Self::Socket(..) => matches!(service.device, Device::Multicast(_)),
+            Self::Frames(_) => matches!(service.device, Device::Goose { .. }),
+        }
+    }
 }
 
 impl DeviceSocket {
@@ -208,6 +226,10 @@ pub(crate) fn configure_reception(socket: &Socket) -> io::Result<()> {
 /// Lets the packets of `socket` pass the host's other traffic in a queue that has priority bands.
 pub(crate) fn raise_priority(socket: &Socket) -> io::Result<()> {
     Ok(setsockopt(socket, sockopt::Priority, &URGENT_PRIORITY)?)
+}
+
+pub(crate) fn reset_priority(socket: &Socket) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::Priority, &0)?)
 }
 
 /// Returns `None` for an address that is not IPv4 or IPv6.

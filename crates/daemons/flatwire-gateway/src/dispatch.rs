@@ -88,6 +88,10 @@ pub(crate) struct Services {
     /// By the name of their flows.
     groups: HashMap<String, GroupHandle>,
     is_active: bool,
+    /// That of the catalog which runs.
+    table_version: u64,
+    /// Whether a handover has started, whose successor waits only for `table_version`.
+    is_table_fixed: bool,
     /// Whether the partner ran the rows of the next catalog when this gateway took over.
     has_outdated_catalog: bool,
     /// The resumed and the new groups whose tasks have yet to start, and when the next ones do.
@@ -109,6 +113,8 @@ impl Services {
             catalogs,
             groups: HashMap::new(),
             is_active: false,
+            table_version: 0,
+            is_table_fixed: false,
             has_outdated_catalog: false,
             resumed_names: Vec::new(),
             resume_time: Instant::now(),
@@ -122,6 +128,7 @@ impl Services {
     /// Starts, changes and stops the groups that differ from the latest catalog.
     fn apply_catalog(&mut self, client: Option<&Client>) {
         let catalog = self.catalogs.borrow_and_update().clone();
+        self.table_version = catalog.version;
         if std::mem::take(&mut self.has_outdated_catalog) {
             self.report_missed_rows(&catalog);
         }
@@ -130,18 +137,18 @@ impl Services {
             ..Transition::default()
         };
         for (name, handle) in &self.groups {
-            if catalog.0.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
+            if catalog.groups.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
                 handle.running.collect_listeners(&mut transition.listeners);
             }
         }
         let is_obsolete = |name: &String, handle: &mut GroupHandle| {
-            catalog.0.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
+            catalog.groups.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
         };
         for (name, handle) in self.groups.extract_if(is_obsolete) {
             handle.running.retire_services(&transition);
             self.alarms.remove_flow(&name);
         }
-        for (name, entry) in &catalog.0 {
+        for (name, entry) in &catalog.groups {
             if let Some(handle) = self.groups.get_mut(name) {
                 if !Arc::ptr_eq(&std::mem::replace(&mut handle.entry, entry.clone()), entry) {
                     handle.running.apply_entry(entry, &mut transition);
@@ -180,11 +187,11 @@ impl Services {
     fn count_changed_trips(&self, catalog: &Catalog) -> usize {
         let (mut services, mut change_count) = (HashSet::new(), 0);
         for (name, handle) in &self.groups {
-            if catalog.0.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
+            if catalog.groups.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
                 services.extend(handle.running.list_trip_services());
             }
         }
-        for (name, entry) in &catalog.0 {
+        for (name, entry) in &catalog.groups {
             let handle = self.groups.get(name);
             if handle.is_none_or(|handle| !Arc::ptr_eq(entry, &handle.entry)) {
                 let is_kept =
@@ -200,7 +207,7 @@ impl Services {
 
     /// Raises an alarm for each flow whose rows in `catalog` no gateway has run since the takeover.
     fn report_missed_rows(&self, catalog: &Catalog) {
-        for (name, entry) in catalog.0.iter().filter(|(_, entry)| entry.group.flow.is_some()) {
+        for (name, entry) in catalog.groups.iter().filter(|(_, entry)| entry.group.flow.is_some()) {
             if self.groups.get(name).is_none_or(|handle| !Arc::ptr_eq(&handle.entry, entry)) {
                 let detail = "the takeover may have lost messages of rows that were not yet loaded";
                 self.alarms.raise_for_device(name, AlarmKind::MessageFailed, "", detail);
@@ -260,8 +267,16 @@ impl Services {
         self.groups.values().map(|handle| &handle.running)
     }
 
-    pub(crate) fn start_recording(&self) {
+    pub(crate) fn get_table_version(&self) -> u64 {
+        self.table_version
+    }
+
+    /// Returns the version of the table, which no longer changes.
+    pub(crate) fn start_recording(&mut self, client: &Client) -> u64 {
+        self.apply_catalog(Some(client));
+        self.is_table_fixed = true;
         self.iter_running().for_each(|group| group.flow.gate.start_recording());
+        self.table_version
     }
 
     /// Stops reading packets and sending probes. Lists each group's recorded packets.
@@ -338,7 +353,7 @@ impl Services {
                     None | Some(EndpointEvent::FlowEnded { reason: Rejection::Fenced, .. }) => return,
                     Some(event) => self.dispatch_event(event),
                 },
-                Ok(()) = catalogs.changed() => self.apply_catalog(Some(client)),
+                Ok(()) = catalogs.changed(), if !self.is_table_fixed => self.apply_catalog(Some(client)),
                 () = tokio::time::sleep_until(self.resume_time.into()), if !self.resumed_names.is_empty() => {
                     self.start_resumed_batch(client)
                 }

@@ -46,7 +46,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     persist_ports(config.port_file.clone(), alarms.clone());
     let lan =
         LanMonitor::start(&config, alarms.clone()).context("cannot monitor the interfaces")?;
-    let catalog = Catalog::default().create_successor(config.list_groups(), &lan);
+    let catalog = Catalog::default().create_successor(0, config.list_groups(), &lan);
     let catalogs = watch::Sender::new(Arc::new(catalog));
     let (directory, mut first_table) = (GroupDirectory::default(), catalogs.subscribe());
     TableFollower {

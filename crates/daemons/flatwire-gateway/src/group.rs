@@ -204,8 +204,8 @@ impl RunningGroup {
                 }
                 member => transition.retire_members(member.into_iter()),
             }
-            let (service, lan, listener) =
-                (service.clone(), lan.clone(), transition.listeners.remove(&service.id));
+            let listener = transition.listeners.remove(&service.id).filter(|other| other.may_pass_to(service));
+            let (service, lan) = (service.clone(), lan.clone());
             match !transition.is_batched(&service) || !group.is_published {
                 true => self.start_member(state, service, lan, listener),
                 false => state.queue.push_back((service, lan, listener)),
@@ -220,7 +220,7 @@ impl RunningGroup {
 
     /// Adds the listeners of the running and the queued services to `listeners`.
     pub(crate) fn collect_listeners(&self, listeners: &mut HashMap<ServiceId, Listener>) {
-        if matches!(self.flow.get_group().protocol, Protocol::Goose | Protocol::Multicast) {
+        if self.flow.get_group().protocol != Protocol::Tcp {
             let State { members, queue, .. } = &*self.lock_state();
             let queued = queue.iter().map(|(service, _, listener)| (service.id, listener.clone()));
             let running =

@@ -161,6 +161,7 @@ impl RunningService {
                 }
                 // The service that this one replaces may not have closed its socket yet.
                 Err(_) if std::mem::take(&mut is_first_attempt) => {
+                    self.uplink.replace_listener(None);
                     tokio::time::sleep(FIRST_RETRY_INTERVAL).await
                 }
                 Err(error) => {
@@ -198,7 +199,7 @@ async fn open_adapter(
         }
         &Device::Udp { listen, connect } => {
             let adapter =
-                Arc::new(UdpAdapter::open(endpoint, listen, connect, uplink.clone(), lan.clone())?);
+                UdpAdapter::open(endpoint, listen, connect, uplink.clone(), lan.clone())?;
             tasks.spawn(adapter.forward_datagrams());
             adapter
         }

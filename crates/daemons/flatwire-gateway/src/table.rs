@@ -91,7 +91,7 @@ impl TableFollower {
             self.alarms.raise_for_device(&row.name, AlarmKind::DeviceError, "", cause);
         });
         let previous = self.catalogs.borrow().clone();
-        self.catalogs.send_replace(Arc::new(previous.create_successor(groups, &self.lan)));
+        self.catalogs.send_replace(Arc::new(previous.create_successor(version, groups, &self.lan)));
         self.alarms.set_table_version(version, cluster_version);
     }
 }

@@ -118,7 +118,7 @@ impl Uplink {
     pub(crate) async fn admit_packet(
         &self,
         info: &mut PacketInfo,
-        get_source: impl FnOnce() -> Vec<u8>,
+        get_source: impl Fn() -> Vec<u8>,
         packet: &[u8],
     ) -> bool {
         let identify_packet = || PacketIdentity::new(self.service.id, &get_source(), packet);

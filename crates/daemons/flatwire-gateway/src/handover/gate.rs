@@ -16,8 +16,9 @@ use crate::device_socket::PacketInfo;
 pub(super) enum Mode {
     #[default]
     Open,
-    /// The predecessor lists what it forwards, with the times of arrival.
-    Recording(VecDeque<(PacketIdentity, Instant)>),
+    /// The predecessor lists what it reads, with the times of arrival. It may itself have just become active, so its
+    /// previous mode still decides.
+    Recording(VecDeque<(PacketIdentity, Instant)>, Box<Mode>),
     /// The successor continues after the listed packets.
     Continuing(Box<PositionFilter>),
     /// After a takeover, the partner may have forwarded any packet until this gateway's session fenced it.
@@ -30,18 +31,22 @@ impl Mode {
         Self::Continuing(Box::new(PositionFilter::new(packets, timeline)))
     }
 
+    pub(super) fn start_recording(&mut self) {
+        *self = Self::Recording(VecDeque::new(), Box::new(std::mem::take(self)));
+    }
+
     pub(super) fn classify_packet(
         &mut self,
-        identify_packet: impl FnOnce() -> PacketIdentity,
+        identify_packet: &dyn Fn() -> PacketIdentity,
         arrival: TimeRange,
     ) -> Verdict {
         match self {
-            Self::Recording(arrivals) => {
+            Self::Recording(arrivals, previous) => {
                 if arrivals.len() == MAX_RECORD_COUNT {
                     arrivals.pop_front();
                 }
                 arrivals.push_back((identify_packet(), arrival.latest));
-                Verdict::Forward
+                previous.classify_packet(identify_packet, arrival)
             }
             Self::Continuing(filter) => filter.classify_packet(identify_packet, arrival),
             Self::Fencing(Some(time)) if arrival.earliest < *time => Verdict::Uncertain,
@@ -50,13 +55,15 @@ impl Mode {
     }
 
     pub(super) fn record_open_flow(&mut self, now: Instant) {
-        if let Self::Fencing(time) = self {
-            time.get_or_insert(now);
+        match self {
+            Self::Fencing(time @ None) => *time = Some(now),
+            Self::Recording(_, previous) => previous.record_open_flow(now),
+            _ => {}
         }
     }
 
     pub(super) fn list_packets(&self, export_time: Instant) -> PacketList {
-        let Self::Recording(arrivals) = self else { return PacketList::new() };
+        let Self::Recording(arrivals, _) = self else { return PacketList::new() };
         let compute_age_us = |time: Instant| (export_time - time).as_micros() as u32;
         arrivals.iter().map(|&(packet, time)| (packet, compute_age_us(time))).collect()
     }
@@ -88,7 +95,7 @@ impl PacketGate {
     pub(crate) async fn classify_packet(
         &self,
         info: &mut PacketInfo,
-        identify_packet: impl FnOnce() -> PacketIdentity,
+        identify_packet: impl Fn() -> PacketIdentity,
     ) -> Verdict {
         let now = Instant::now();
         let arrival = info.arrival.unwrap_or(TimeRange { earliest: now, latest: now });
@@ -98,11 +105,11 @@ impl PacketGate {
             info.age +=
                 Duration::from_nanos(flatwire_sys::clock::read_unslewed_time_ns() - start_ns);
         }
-        self.lock_mode().classify_packet(identify_packet, arrival)
+        self.lock_mode().classify_packet(&identify_packet, arrival)
     }
 
     pub(crate) fn start_recording(&self) {
-        *self.lock_mode() = Mode::Recording(VecDeque::new());
+        self.lock_mode().start_recording();
     }
 
     pub(crate) fn close(&self) {
@@ -140,5 +147,38 @@ impl PacketGate {
     /// Returns `None` on standby.
     pub(crate) fn get_activation(&self) -> Option<Activation> {
         self.activation.get().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the mode after a predecessor has forwarded packet 1 of service 1, and the time of that packet.
+    fn create_successor(has_later_table: bool) -> (Mode, TimeRange) {
+        let offer = Instant::now();
+        let [arrival, ready] = [80, 100].map(|time_ms| offer + Duration::from_millis(time_ms));
+        let export = TimeRange { earliest: ready, latest: ready };
+        let timeline = Timeline { offer, overlap_start: offer, ready, export, has_later_table };
+        let mode = Mode::continue_after(vec![(PacketIdentity::new(1, &[], &[1]), 20_000)], timeline);
+        (mode, TimeRange { earliest: arrival, latest: arrival })
+    }
+
+    #[test]
+    fn gateway_that_stops_right_after_becoming_active_repeats_no_packet() {
+        let (successor, arrival) = create_successor(false);
+        let after_takeover = Mode::Fencing(Some(arrival.latest + Duration::from_millis(1)));
+        for (mut mode, expected) in [(successor, Verdict::Skip), (after_takeover, Verdict::Uncertain)] {
+            mode.start_recording();
+            assert_eq!(mode.classify_packet(&|| PacketIdentity::new(1, &[], &[1]), arrival), expected);
+        }
+    }
+
+    #[test]
+    fn row_that_a_later_table_has_renamed_repeats_no_packet() {
+        let (mut mode, arrival) = create_successor(true);
+        let verdicts = [(2, 1), (1, 1), (1, 2)]
+            .map(|(id, byte)| mode.classify_packet(&|| PacketIdentity::new(id, &[], &[byte]), arrival));
+        assert_eq!(verdicts, [Verdict::Uncertain, Verdict::Skip, Verdict::Forward]);
     }
 }

@@ -70,6 +70,8 @@ pub(crate) struct Timeline {
     /// The predecessor has emptied its sockets after this time.
     pub ready: Instant,
     pub export: TimeRange,
+    /// Whether the successor runs a later table, whose rows the predecessor may have listed under other names.
+    pub has_later_table: bool,
 }
 
 /// What the successor does with a packet. Of alignments with equal costs, any two that differ give `Uncertain`.
@@ -243,6 +245,9 @@ impl PositionFilter {
         }
         let entry = self.streams.entry(source_hash).or_default();
         let Some(stream) = entry else { return Verdict::Forward };
+        if self.timeline.has_later_table && stream.packets.is_empty() {
+            return Verdict::Uncertain;
+        }
         let verdict = stream.align_packet(content_hash, arrival, self.list_start, self.timeline);
         entry.take_if(|_| verdict == Verdict::Forward);
         verdict
@@ -268,6 +273,7 @@ mod tests {
             (identify(source, content), (200 * MS - time_us) as u32)
         });
         let timeline = Timeline {
+            has_later_table: false,
             offer: to_time(90 * MS),
             overlap_start: to_time(100 * MS),
             ready: to_time(200 * MS - error_us.min(MS)),

@@ -65,6 +65,7 @@ impl Protocol for Successor {
                 overlap_start: start,
                 ready: start + OVERLAP_DURATION,
                 export: TimeRange { earliest, latest: now },
+                has_later_table: false,
             };
             self.state = State::Receiving {
                 timeline,

@@ -79,7 +79,7 @@ impl Host {
             });
             let earliest = stall.map_or(packet.arrival, |stall| stall.start);
             let arrival = TimeRange { earliest, latest: packet.arrival };
-            packets.push((packet, self.mode.classify_packet(|| packet.identify(), arrival)));
+            packets.push((packet, self.mode.classify_packet(&|| packet.identify(), arrival)));
         }
         packets
     }
@@ -164,7 +164,7 @@ fn step_predecessor(
     }
     match step {
         Serving if is_stopping => {
-            host.mode = Mode::Recording(VecDeque::new());
+            host.mode.start_recording();
             Offering(Predecessor::new(now))
         }
         Offering(mut protocol) => match host.exchange_messages(now, &mut protocol) {

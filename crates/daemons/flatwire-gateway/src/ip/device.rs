@@ -48,6 +48,13 @@ impl TunDevice {
         })
     }
 
+    pub(super) fn set_mtu(&mut self, mtu: u16) -> io::Result<()> {
+        if std::mem::replace(&mut self.mtu, mtu) != mtu {
+            self.device.set_mtu(mtu)?;
+        }
+        Ok(())
+    }
+
     /// Returns the length of the next packet, and the earliest time at which it can have arrived.
     pub(super) async fn receive_packet(
         &mut self,

@@ -29,12 +29,14 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use self::device::TunDevice;
 use self::drops::Drops;
 pub(crate) use self::local_subnets::{LanRoute, LocalSubnets, list_lan_routes};
 pub use self::routes::block_stored_prefixes;
 pub(crate) use self::routes::{PeerRoutes, RouteErrors};
 pub(crate) use self::subnets::Subnets;
 use self::tunnel::{Tunnel, TunnelChannels};
+use crate::device_socket::Listener;
 use crate::flow::compute_interval_ns;
 use crate::lan::LanStatus;
 use crate::message::Message;
@@ -69,6 +71,21 @@ struct LocalPacket {
     arrival: Instant,
 }
 
+/// What the versions of one service share. Packets wait in the device between two of them.
+#[derive(Default)]
+pub(crate) struct SharedDevice {
+    /// The tunnel that runs holds the lock.
+    slot: Arc<tokio::sync::Mutex<Option<TunDevice>>>,
+    drops: Arc<Drops>,
+}
+
+impl Drop for SharedDevice {
+    fn drop(&mut self) {
+        let slot = std::mem::take(&mut self.slot);
+        RUNTIME.spawn(async move { drop(slot) });
+    }
+}
+
 pub(crate) struct IpAdapter {
     incoming: mpsc::UnboundedSender<BookedPacket>,
     drops: Arc<Drops>,
@@ -76,7 +93,7 @@ pub(crate) struct IpAdapter {
 }
 
 impl IpAdapter {
-    /// Creates the device, which lasts as long as the tasks that this adds to `tasks`.
+    /// Creates the device, unless it inherits that of the previous version, and adds its tasks to `tasks`.
     pub(crate) async fn start(
         endpoint: &str,
         subnets: &Subnets,
@@ -88,14 +105,19 @@ impl IpAdapter {
             [(); 2].map(|()| mpsc::channel(BOOKED_QUEUE_CAPACITY));
         // The rate of the peer's flow limits their number.
         let (incoming, incoming_packets) = mpsc::unbounded_channel();
-        let (drops, (started, result)) = (Arc::<Drops>::default(), oneshot::channel());
+        let shared = match uplink.get_listener() {
+            Some(Listener::Packets(shared)) => shared,
+            _ => Arc::default(),
+        };
+        let (drops, slot, (started, result)) = (shared.drops.clone(), shared.slot.clone(), oneshot::channel());
+        uplink.replace_listener(Some(Listener::Packets(shared)));
         let channels =
             TunnelChannels { sparse, busy, incoming: incoming_packets, drops: drops.clone() };
         let (endpoint, subnets, tunnel_uplink) =
             (endpoint.to_owned(), subnets.clone(), uplink.clone());
         // Creating a device blocks for milliseconds, and so does deleting it.
         let run_tunnel = async move {
-            match Tunnel::open(&endpoint, subnets, tunnel_uplink, lan, channels) {
+            match Tunnel::open(&endpoint, subnets, tunnel_uplink, lan, channels, slot.lock_owned().await) {
                 Ok(tunnel) => {
                     let _ = started.send(Ok(()));
                     tunnel.forward_packets().await

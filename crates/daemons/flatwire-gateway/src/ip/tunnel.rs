@@ -10,7 +10,7 @@ use flatwire_flow::api::ClientRequest;
 use flatwire_model::TokenBucket;
 use flatwire_sys::clock::read_unslewed_time_ns;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedMappedMutexGuard, OwnedMutexGuard, mpsc};
 use tokio::time::MissedTickBehavior;
 
 use super::classifier::{Classifier, Connection};
@@ -42,7 +42,7 @@ pub(super) struct TunnelChannels {
 }
 
 pub(super) struct Tunnel {
-    device: TunDevice,
+    device: OwnedMappedMutexGuard<Option<TunDevice>, TunDevice>,
     mtu: usize,
     sample_interval: Duration,
     lan: LanStatus,
@@ -71,10 +71,14 @@ impl Tunnel {
         uplink: Arc<Uplink>,
         lan: LanStatus,
         channels: TunnelChannels,
+        mut slot: OwnedMutexGuard<Option<TunDevice>>,
     ) -> anyhow::Result<Self> {
         let (service, alarms) = (&uplink.service, uplink.get_alarms());
         let options = service.flow.as_ref().context("an IP service has a flow")?;
-        let device = TunDevice::create(&subnets.interface, options.max_message_bytes.try_into()?)?;
+        let mtu = options.max_message_bytes.try_into()?;
+        let mut device = slot.take().map_or_else(|| TunDevice::create(&subnets.interface, mtu), Ok)?;
+        device.set_mtu(mtu)?;
+        let device = OwnedMutexGuard::map(slot, |slot| slot.insert(device));
         let connections = BulkConnections::get_shared(endpoint, &subnets.relays, alarms)?;
         Ok(Self {
             device,

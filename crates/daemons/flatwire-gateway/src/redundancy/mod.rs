@@ -93,6 +93,8 @@ pub(crate) struct Partner {
     state: PartnerState,
     /// When the latest datagram came from `address`, also if it was not authentic.
     datagram_time: Option<Instant>,
+    /// The version of the services that this gateway keeps during its handover.
+    fixed_table_version: Option<u64>,
     lan: Arc<LanMonitor>,
     alarms: Arc<Alarms>,
 }
@@ -117,6 +119,7 @@ impl Partner {
             interval,
             state: PartnerState::new(own_address < partner),
             datagram_time: None,
+            fixed_table_version: None,
             lan,
             alarms,
         }
@@ -180,13 +183,17 @@ impl Partner {
         self.get_table_version() > Some(self.alarms.get_table_version())
     }
 
+    pub(crate) fn fix_table_version(&mut self, version: u64) {
+        self.fixed_table_version = Some(version);
+    }
+
     pub(crate) fn get_authenticator(&self) -> &Authenticator {
         &self.authenticator
     }
 
     pub(crate) fn send_heartbeat(&mut self, is_active: bool) {
         let has_version = self.alarms.get_cluster_version() >= Some(ClusterVersion::V4);
-        let table_version = has_version.then(|| self.alarms.get_table_version());
+        let table_version = has_version.then(|| self.fixed_table_version.unwrap_or(self.alarms.get_table_version()));
         let heartbeat =
             Heartbeat { is_active, fault_weight: self.lan.get_fault_weight(), table_version };
         self.send_payload(heartbeat.encode().as_bytes());

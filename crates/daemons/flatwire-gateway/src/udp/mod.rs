@@ -34,8 +34,9 @@ use self::socket::{DatagramSocket, Transmission};
 use self::streams::{Sender, StreamMonitor};
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
+use crate::config::Device;
 use crate::departure::confirm_departure;
-use crate::device_socket::{PACKET_BUFFER_BYTES, PacketInfo};
+use crate::device_socket::{Listener, PACKET_BUFFER_BYTES, PacketInfo, raise_priority, reset_priority};
 use crate::lan::LanStatus;
 use crate::message::{Message, hash_text};
 use crate::neighbor::{Resolution, resolve_neighbor};
@@ -56,7 +57,7 @@ struct Session {
     socket: Arc<DatagramSocket>,
     activity: Activity,
     /// Dropping it ends the socket's reader.
-    _reader: JoinSet<()>,
+    reader: JoinSet<()>,
 }
 
 /// Where a peer's datagram goes.
@@ -133,15 +134,23 @@ impl UdpAdapter {
         connect: Option<SocketAddr>,
         uplink: Arc<Uplink>,
         lan: LanStatus,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<Arc<Self>> {
         let service = &uplink.service;
         let address = listen.unwrap_or(match connect {
             Some(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, 0).into(),
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
         });
         let label = format!("{endpoint}/{}", service.name);
-        let socket = DatagramSocket::bind(address, &label, service.is_urgent())
-            .with_context(|| format!("cannot bind UDP address {address}"))?;
+        let previous = match uplink.replace_listener(None) {
+            Some(Listener::Datagrams(adapter)) => Some(adapter),
+            _ => None,
+        };
+        let socket = match &previous {
+            Some(previous) => previous.socket.clone(),
+            None => DatagramSocket::bind(address, &label, service.is_urgent())
+                .with_context(|| format!("cannot bind UDP address {address}"))?
+                .into(),
+        };
         let is_published =
             matches!(service.profile, Profile::C37118 | Profile::Goose | Profile::GooseCompact);
         let state = State {
@@ -155,8 +164,8 @@ impl UdpAdapter {
                 .then(|| StreamMonitor::new(Instant::now())),
             ..State::default()
         };
-        Ok(Self {
-            socket: Arc::new(socket),
+        let adapter = Arc::new(Self {
+            socket,
             local_address: address.ip(),
             connect,
             endpoint: endpoint.to_owned(),
@@ -165,7 +174,37 @@ impl UdpAdapter {
             state: Mutex::new(state),
             uplink,
             lan,
-        })
+        });
+        previous.inspect(|previous| adapter.inherit_state(previous));
+        adapter.uplink.replace_listener(Some(Listener::Datagrams(adapter.clone())));
+        Ok(adapter)
+    }
+
+    pub(crate) fn has_device(&self, device: &Device) -> bool {
+        self.uplink.service.device == *device
+    }
+
+    /// Takes the clients and the open requests of the service's `previous` version.
+    fn inherit_state(self: &Arc<Self>, previous: &Self) {
+        let (state, mut old) = (&mut *self.lock_state(), std::mem::take(&mut *previous.lock_state()));
+        if self.is_published != previous.is_published {
+            (old.fixed_port_requests, old.restart_end) = (state.fixed_port_requests.take(), state.restart_end);
+        }
+        *state = State { streams: state.streams.take(), last_source: None, ..old };
+        for (&id, session) in &mut state.sessions {
+            session.reader = self.start_reader(&session.socket, id);
+        }
+        let set_priority = if self.uplink.service.is_urgent() { raise_priority } else { reset_priority };
+        for socket in state.sessions.values().map(|session| &session.socket).chain([&self.socket]) {
+            let _ = set_priority(&socket.socket.get_socket());
+        }
+        if let Some(client) = state.clients.get_first() {
+            self.lan.record_device(client.address);
+        }
+    }
+
+    fn start_reader(self: &Arc<Self>, socket: &Arc<DatagramSocket>, id: ClientId) -> JoinSet<()> {
+        JoinSet::from_iter([read_datagrams(Arc::downgrade(self), socket.clone(), Destination::Client(id))])
     }
 
     /// Sends the datagrams that arrive at the service's own socket to the peers. Never returns.
@@ -385,13 +424,9 @@ impl UdpAdapter {
         let label = format!("{}/{}/{}/{}", self.endpoint, service.name, id.endpoint, id.client);
         let socket =
             DatagramSocket::bind((self.local_address, 0).into(), &label, service.is_urgent())?;
-        let (socket, mut reader) = (Arc::new(socket), JoinSet::new());
-        reader.spawn(read_datagrams(Arc::downgrade(self), socket.clone(), Destination::Client(id)));
-        Ok(entry.insert(Session {
-            socket,
-            activity: Activity::new(Instant::now()),
-            _reader: reader,
-        }))
+        let socket = Arc::new(socket);
+        let reader = self.start_reader(&socket, id);
+        Ok(entry.insert(Session { socket, activity: Activity::new(Instant::now()), reader }))
     }
 
     /// Returns whether the address of `device` is resolved within a short time.
