@@ -17,3 +17,6 @@
 Two clients that derive one port still get different ports at the partner if it opens them in another order, as in 0.12.0. With 250 subscribers, 4 lost their reports in a handover, and 2 of those reached another client, with no alarm.
 No order-independent rule exists, since the earlier client must keep its port. The pair would have to share its table, which needs a new heartbeat format; that was not attempted.
 `partner_opens_the_same_ports_in_any_order` is the expected failure.
+
+**Fixed in 0.14.0.** From cluster version 5 on, the active gateway sends its reservations to the standby beside its heartbeats: each change with the next heartbeat, and 36 others every 100 ms, which repairs losses.
+The test above is now a regression test. A client that arrives in the last 20 ms before a crash, or before a new standby has heard the table, can still exchange its port; with 250 clients that takes 0.7 s. The cost is ten datagrams a second at a pair with UDP clients.

@@ -23,12 +23,18 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     /// Returns the catalog of `groups`, whose ports `lan` watches from now on. It can block.
-    pub(crate) fn create_successor(&self, version: u64, groups: Vec<ServiceGroup>, lan: &LanMonitor) -> Self {
+    pub(crate) fn create_successor(
+        &self,
+        version: u64,
+        groups: Vec<ServiceGroup>,
+        lan: &LanMonitor,
+    ) -> Self {
         let entries = self.groups.values();
         let services = entries.flat_map(|entry| entry.group.services.iter().zip(&entry.statuses));
         let known = HashMap::<_, _>::from_iter(services.map(|pair| (&pair.0.name, pair)));
         let create_entry = |mut group: ServiceGroup| {
-            if let Some(entry) = self.groups.get(&group.name).filter(|entry| *entry.group == group) {
+            if let Some(entry) = self.groups.get(&group.name).filter(|entry| *entry.group == group)
+            {
                 return (group.name, entry.clone());
             }
             let statuses =

@@ -19,10 +19,10 @@ use tokio::net::UdpSocket;
 
 use crate::arrival::ArrivalClock;
 use crate::config::{Device, Service};
-use crate::ip::SharedDevice;
-use crate::udp::UdpAdapter;
 use crate::goose::Subscription;
 use crate::handover::TimeRange;
+use crate::ip::SharedDevice;
+use crate::udp::UdpAdapter;
 use crate::uplink::Uplink;
 
 /// Larger than any message, so that a truncated packet is rejected as too large.

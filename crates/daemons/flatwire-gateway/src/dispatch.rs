@@ -142,7 +142,10 @@ impl Services {
             }
         }
         let is_obsolete = |name: &String, handle: &mut GroupHandle| {
-            catalog.groups.get(name).is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
+            catalog
+                .groups
+                .get(name)
+                .is_none_or(|entry| !entry.group.has_same_flows(&handle.entry.group))
         };
         for (name, handle) in self.groups.extract_if(is_obsolete) {
             handle.running.retire_services(&transition);

@@ -204,7 +204,8 @@ impl RunningGroup {
                 }
                 member => transition.retire_members(member.into_iter()),
             }
-            let listener = transition.listeners.remove(&service.id).filter(|other| other.may_pass_to(service));
+            let listener =
+                transition.listeners.remove(&service.id).filter(|other| other.may_pass_to(service));
             let (service, lan) = (service.clone(), lan.clone());
             match !transition.is_batched(&service) || !group.is_published {
                 true => self.start_member(state, service, lan, listener),

@@ -198,8 +198,7 @@ async fn open_adapter(
             adapter
         }
         &Device::Udp { listen, connect } => {
-            let adapter =
-                UdpAdapter::open(endpoint, listen, connect, uplink.clone(), lan.clone())?;
+            let adapter = UdpAdapter::open(endpoint, listen, connect, uplink.clone(), lan.clone())?;
             tasks.spawn(adapter.forward_datagrams());
             adapter
         }

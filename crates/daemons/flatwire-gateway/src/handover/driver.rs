@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use flatwire_client::{Client, ConnectOptions};
 use tokio::time::sleep;
 
-use super::{HandoverError, HandoverMessage, HandoverState, Predecessor, Protocol, Successor, Timeline};
+use super::{
+    HandoverError, HandoverMessage, HandoverState, Predecessor, Protocol, Successor, Timeline,
+};
 use crate::arrival::drain_sockets;
 use crate::dispatch::Services;
 use crate::priority::{boost_priority, end_priority_boost};
@@ -110,7 +112,8 @@ pub(crate) async fn accept_role(
     boost_priority();
     run_protocol(partner, &mut successor, |successor| successor.get_transfer().is_some()).await?;
     let (bytes, timeline) = successor.get_transfer().expect("the protocol has ended");
-    let has_later_table = table_version.is_some_and(|version| services.get_table_version() > version);
+    let has_later_table =
+        table_version.is_some_and(|version| services.get_table_version() > version);
     let timeline = Timeline { has_later_table, ..timeline };
     let plaintext = partner.get_authenticator().decrypt_state(bytes);
     let state = plaintext.and_then(|plaintext| postcard::from_bytes_exact(&plaintext).ok());

@@ -160,7 +160,8 @@ mod tests {
         let [arrival, ready] = [80, 100].map(|time_ms| offer + Duration::from_millis(time_ms));
         let export = TimeRange { earliest: ready, latest: ready };
         let timeline = Timeline { offer, overlap_start: offer, ready, export, has_later_table };
-        let mode = Mode::continue_after(vec![(PacketIdentity::new(1, &[], &[1]), 20_000)], timeline);
+        let mode =
+            Mode::continue_after(vec![(PacketIdentity::new(1, &[], &[1]), 20_000)], timeline);
         (mode, TimeRange { earliest: arrival, latest: arrival })
     }
 
@@ -168,17 +169,23 @@ mod tests {
     fn gateway_that_stops_right_after_becoming_active_repeats_no_packet() {
         let (successor, arrival) = create_successor(false);
         let after_takeover = Mode::Fencing(Some(arrival.latest + Duration::from_millis(1)));
-        for (mut mode, expected) in [(successor, Verdict::Skip), (after_takeover, Verdict::Uncertain)] {
+        for (mut mode, expected) in
+            [(successor, Verdict::Skip), (after_takeover, Verdict::Uncertain)]
+        {
             mode.start_recording();
-            assert_eq!(mode.classify_packet(&|| PacketIdentity::new(1, &[], &[1]), arrival), expected);
+            assert_eq!(
+                mode.classify_packet(&|| PacketIdentity::new(1, &[], &[1]), arrival),
+                expected
+            );
         }
     }
 
     #[test]
     fn row_that_a_later_table_has_renamed_repeats_no_packet() {
         let (mut mode, arrival) = create_successor(true);
-        let verdicts = [(2, 1), (1, 1), (1, 2)]
-            .map(|(id, byte)| mode.classify_packet(&|| PacketIdentity::new(id, &[], &[byte]), arrival));
+        let verdicts = [(2, 1), (1, 1), (1, 2)].map(|(id, byte)| {
+            mode.classify_packet(&|| PacketIdentity::new(id, &[], &[byte]), arrival)
+        });
         assert_eq!(verdicts, [Verdict::Uncertain, Verdict::Skip, Verdict::Forward]);
     }
 }

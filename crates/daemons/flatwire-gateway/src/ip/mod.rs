@@ -109,7 +109,8 @@ impl IpAdapter {
             Some(Listener::Packets(shared)) => shared,
             _ => Arc::default(),
         };
-        let (drops, slot, (started, result)) = (shared.drops.clone(), shared.slot.clone(), oneshot::channel());
+        let (drops, slot, (started, result)) =
+            (shared.drops.clone(), shared.slot.clone(), oneshot::channel());
         uplink.replace_listener(Some(Listener::Packets(shared)));
         let channels =
             TunnelChannels { sparse, busy, incoming: incoming_packets, drops: drops.clone() };
@@ -117,7 +118,14 @@ impl IpAdapter {
             (endpoint.to_owned(), subnets.clone(), uplink.clone());
         // Creating a device blocks for milliseconds, and so does deleting it.
         let run_tunnel = async move {
-            match Tunnel::open(&endpoint, subnets, tunnel_uplink, lan, channels, slot.lock_owned().await) {
+            match Tunnel::open(
+                &endpoint,
+                subnets,
+                tunnel_uplink,
+                lan,
+                channels,
+                slot.lock_owned().await,
+            ) {
                 Ok(tunnel) => {
                     let _ = started.send(Ok(()));
                     tunnel.forward_packets().await

@@ -76,7 +76,8 @@ impl Tunnel {
         let (service, alarms) = (&uplink.service, uplink.get_alarms());
         let options = service.flow.as_ref().context("an IP service has a flow")?;
         let mtu = options.max_message_bytes.try_into()?;
-        let mut device = slot.take().map_or_else(|| TunDevice::create(&subnets.interface, mtu), Ok)?;
+        let mut device =
+            slot.take().map_or_else(|| TunDevice::create(&subnets.interface, mtu), Ok)?;
         device.set_mtu(mtu)?;
         let device = OwnedMutexGuard::map(slot, |slot| slot.insert(device));
         let connections = BulkConnections::get_shared(endpoint, &subnets.relays, alarms)?;

@@ -32,6 +32,7 @@ use crate::config::RedundancyConfig;
 use crate::device_socket::{convert_address, raise_priority};
 use crate::handover::HandoverMessage;
 use crate::lan::{LanMonitor, find_source_address};
+use crate::udp::PORTS;
 
 /// How long a standby waits before it asks the relays for a receiver, so that its own has ended.
 const OBSERVER_DELAY: Duration = Duration::from_millis(500);
@@ -193,7 +194,8 @@ impl Partner {
 
     pub(crate) fn send_heartbeat(&mut self, is_active: bool) {
         let has_version = self.alarms.get_cluster_version() >= Some(ClusterVersion::V4);
-        let table_version = has_version.then(|| self.fixed_table_version.unwrap_or(self.alarms.get_table_version()));
+        let table_version = has_version
+            .then(|| self.fixed_table_version.unwrap_or(self.alarms.get_table_version()));
         let heartbeat =
             Heartbeat { is_active, fault_weight: self.lan.get_fault_weight(), table_version };
         self.send_payload(heartbeat.encode().as_bytes());
@@ -251,6 +253,12 @@ impl Partner {
             self.socket = bind_socket(self.listen).map_err(raise_alarm).ok();
         }
         self.send_heartbeat(is_active);
+        if is_active
+            && self.alarms.get_cluster_version() >= Some(ClusterVersion::V5)
+            && let Some(page) = PORTS.poll_page()
+        {
+            self.send_payload(&page);
+        }
         self.interval.tick().await;
         for key in client.into_iter().flat_map(Client::poll_endpoint_keys) {
             self.authenticator.add_key(Instant::now(), key);
@@ -262,6 +270,7 @@ impl Partner {
             match result {
                 Ok(payload) => {
                     reception.heartbeat = Heartbeat::decode(&payload).or(reception.heartbeat);
+                    PORTS.handle_page(&payload);
                     has_offer |= HandoverMessage::decode(&payload) == Some(HandoverMessage::Offer);
                 }
                 Err(OpenError::NoKey) => self.state.needs_key = true,

@@ -28,7 +28,7 @@ use self::clients::{Activity, ClientTable, MAX_CLIENT_COUNT, REPLY_TIMEOUT};
 pub(crate) use self::envelope::Envelope;
 use self::envelope::{CONFIGURED_DEVICE, ClientId, Destination};
 pub(crate) use self::multicast::{MulticastAdapter, MulticastGroup};
-pub(crate) use self::ports::persist_ports;
+pub(crate) use self::ports::{PORTS, persist_ports};
 use self::requests::{AmbiguousReply, REMEDY, Requests};
 use self::socket::{DatagramSocket, Transmission};
 use self::streams::{Sender, StreamMonitor};
@@ -36,7 +36,9 @@ use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::config::Device;
 use crate::departure::confirm_departure;
-use crate::device_socket::{Listener, PACKET_BUFFER_BYTES, PacketInfo, raise_priority, reset_priority};
+use crate::device_socket::{
+    Listener, PACKET_BUFFER_BYTES, PacketInfo, raise_priority, reset_priority,
+};
 use crate::lan::LanStatus;
 use crate::message::{Message, hash_text};
 use crate::neighbor::{Resolution, resolve_neighbor};
@@ -120,6 +122,8 @@ pub(crate) struct UdpAdapter {
     connect: Option<SocketAddr>,
     endpoint: String,
     endpoint_hash: u32,
+    /// Identifies the service in the table of ports.
+    label_hash: u32,
     /// Whether the device's datagrams are for every peer, whichever has asked for them.
     is_published: bool,
     state: Mutex<State>,
@@ -170,12 +174,21 @@ impl UdpAdapter {
             connect,
             endpoint: endpoint.to_owned(),
             endpoint_hash: hash_text(endpoint),
+            label_hash: hash_text(&label),
             is_published,
             state: Mutex::new(state),
             uplink,
             lan,
         });
-        previous.inspect(|previous| adapter.inherit_state(previous));
+        match previous {
+            Some(previous) => adapter.inherit_state(&previous),
+            None if connect.is_some() => {
+                for [_, endpoint, client] in PORTS.list_subscribers(adapter.label_hash) {
+                    adapter.restore_session(ClientId { endpoint, client });
+                }
+            }
+            None => {}
+        }
         adapter.uplink.replace_listener(Some(Listener::Datagrams(adapter.clone())));
         Ok(adapter)
     }
@@ -186,15 +199,18 @@ impl UdpAdapter {
 
     /// Takes the clients and the open requests of the service's `previous` version.
     fn inherit_state(self: &Arc<Self>, previous: &Self) {
-        let (state, mut old) = (&mut *self.lock_state(), std::mem::take(&mut *previous.lock_state()));
+        let (state, mut old) =
+            (&mut *self.lock_state(), std::mem::take(&mut *previous.lock_state()));
         if self.is_published != previous.is_published {
-            (old.fixed_port_requests, old.restart_end) = (state.fixed_port_requests.take(), state.restart_end);
+            (old.fixed_port_requests, old.restart_end) =
+                (state.fixed_port_requests.take(), state.restart_end);
         }
         *state = State { streams: state.streams.take(), last_source: None, ..old };
         for (&id, session) in &mut state.sessions {
             session.reader = self.start_reader(&session.socket, id);
         }
-        let set_priority = if self.uplink.service.is_urgent() { raise_priority } else { reset_priority };
+        let set_priority =
+            if self.uplink.service.is_urgent() { raise_priority } else { reset_priority };
         for socket in state.sessions.values().map(|session| &session.socket).chain([&self.socket]) {
             let _ = set_priority(&socket.socket.get_socket());
         }
@@ -204,7 +220,11 @@ impl UdpAdapter {
     }
 
     fn start_reader(self: &Arc<Self>, socket: &Arc<DatagramSocket>, id: ClientId) -> JoinSet<()> {
-        JoinSet::from_iter([read_datagrams(Arc::downgrade(self), socket.clone(), Destination::Client(id))])
+        JoinSet::from_iter([read_datagrams(
+            Arc::downgrade(self),
+            socket.clone(),
+            Destination::Client(id),
+        )])
     }
 
     /// Sends the datagrams that arrive at the service's own socket to the peers. Never returns.
@@ -257,6 +277,14 @@ impl UdpAdapter {
                     && let Some(session) = state.sessions.get_mut(&id)
                 {
                     session.activity.record_reply(now);
+                    if let Some(lease) = session
+                        .socket
+                        .lease
+                        .as_ref()
+                        .filter(|_| session.activity.is_subscribed(now))
+                    {
+                        lease.set_subscriber(Some([self.label_hash, id.endpoint, id.client]));
+                    }
                 }
                 if state.may_divert_event(now, destination) {
                     let detail = format_args!(
@@ -407,6 +435,7 @@ impl UdpAdapter {
             if let Some(session) = &session
                 && let Some(lease) = &session.socket.lease
             {
+                lease.set_subscriber(None);
                 lease.set_reservation_end(session.activity.compute_expiry() + REPLY_TIMEOUT);
             }
             if session.is_some_and(|session| session.activity.is_subscribed(Instant::now())) {
@@ -427,6 +456,20 @@ impl UdpAdapter {
         let socket = Arc::new(socket);
         let reader = self.start_reader(&socket, id);
         Ok(entry.insert(Session { socket, activity: Activity::new(Instant::now()), reader }))
+    }
+
+    /// Opens the socket of client `id` without a request.
+    fn restore_session(self: &Arc<Self>, id: ClientId) {
+        let (sessions, service) = (&mut self.lock_state().sessions, &self.uplink.service);
+        if self.connect.is_some()
+            && service.flow.is_some()
+            && sessions.len() < MAX_CLIENT_COUNT
+            && !sessions.contains_key(&id)
+            && service.peers.iter().any(|peer| hash_text(peer) == id.endpoint)
+        {
+            // The client's next datagram reports a failure.
+            let _ = self.open_session(sessions, id);
+        }
     }
 
     /// Returns whether the address of `device` is resolved within a short time.
@@ -551,16 +594,7 @@ impl Adapter for UdpAdapter {
     }
 
     fn restore_client(self: Arc<Self>, peer: &str, client: u32) {
-        let (sessions, id) =
-            (&mut self.lock_state().sessions, ClientId { endpoint: hash_text(peer), client });
-        if self.connect.is_some()
-            && self.uplink.service.flow.is_some()
-            && sessions.len() < MAX_CLIENT_COUNT
-            && !sessions.contains_key(&id)
-        {
-            // The client's next datagram reports a failure.
-            let _ = self.open_session(sessions, id);
-        }
+        self.restore_session(ClientId { endpoint: hash_text(peer), client });
     }
 
     fn find_sender_fault(&self) -> Option<&'static str> {

@@ -2,8 +2,9 @@
 //!
 //! A device may keep sending to a port after its socket has closed, also through a restart of the gateway. A port therefore
 //! stays reserved for its owner, in a file too, and another gets it only if no other port is left, the longest unused first.
-//! Reservations expire, since a client whose derived port is reserved gets one that the partner of a pair does not know.
+//! The active gateway of a pair sends its reservations to its standby, since two clients can derive the same port.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use std::time::Instant;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use flatwire_config::file::replace_file;
+use serde::{Deserialize, Serialize};
 
 use super::clients::SUBSCRIPTION_DURATION;
 use crate::alarm::{AlarmKind, Alarms};
@@ -21,9 +23,15 @@ use crate::message::hash_text;
 /// Above the range from which Linux chooses a port.
 const DERIVED_PORTS: RangeInclusive<u16> = 61_000..=u16::MAX;
 const PORT_CANDIDATE_COUNT: u32 = 8;
+/// A change of the encoding of [`Reservation`] needs another prefix.
+const PAGE_PREFIX: &[u8] = b"flatwire-ports 1 ";
+/// A page fits a datagram of the heartbeats.
+const MAX_PAGE_COUNT: usize = 36;
+/// While no reservation changes, every fifth heartbeat has a page.
+const IDLE_POLLS_PER_PAGE: u32 = 5;
 
 /// The table of this process.
-pub(super) static PORTS: LazyLock<Arc<PortTable>> = LazyLock::new(Arc::default);
+pub(crate) static PORTS: LazyLock<Arc<PortTable>> = LazyLock::new(Arc::default);
 
 /// Iterates over the ports that a socket with `label` prefers, in order.
 pub(super) fn iter_derived_ports(label: &str) -> impl Iterator<Item = u16> {
@@ -33,8 +41,16 @@ pub(super) fn iter_derived_ports(label: &str) -> impl Iterator<Item = u16> {
     })
 }
 
+/// A client to which a device has sent unsolicited datagrams: the hash of its service's label, and its `ClientId`.
+pub(super) type Subscriber = [u32; 3];
+
+/// A port, its owner, and that owner's client if it is a subscriber. The file of release 0.13.0 lacks the last.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Reservation(u16, u64, #[serde(default)] Option<Subscriber>);
+
 #[derive(Clone, Copy, Default)]
 struct Entry {
+    subscriber: Option<Subscriber>,
     /// The hash of a label.
     owner: Option<u64>,
     is_open: bool,
@@ -50,12 +66,18 @@ impl Entry {
     }
 }
 
+#[derive(Default)]
 struct State {
     /// One for each of `DERIVED_PORTS`.
     entries: Vec<Entry>,
     use_count: u64,
     /// Wakes the thread that writes the file.
     changes: Option<SyncSender<()>>,
+    /// The ports that the next pages have first.
+    unsent_ports: BTreeSet<u16>,
+    /// The index in `entries` at which the repetition of the others continues.
+    page_index: usize,
+    idle_poll_count: u32,
 }
 
 impl State {
@@ -67,17 +89,29 @@ impl State {
         self.use_count += 1;
         let reservation_end =
             (owner.is_some() && !is_open).then(|| Instant::now() + SUBSCRIPTION_DURATION);
-        *self.get_entry(port) =
-            Entry { owner, is_open, use_number: self.use_count, reservation_end };
+        let (use_number, entry) = (self.use_count, self.get_entry(port));
+        let subscriber = entry.subscriber.filter(|_| entry.owner == owner);
+        *entry = Entry { subscriber, owner, is_open, use_number, reservation_end };
+    }
+
+    /// Has the entry of `port` stored, and sent to the partner.
+    fn record_change(&mut self, port: u16) {
+        self.unsent_ports.insert(port);
+        self.changes.as_ref().inspect(|changes| _ = changes.try_send(()));
+    }
+
+    fn get_reservation(&mut self, port: u16, now: Instant) -> Option<Reservation> {
+        let entry = Some(self.get_entry(port)).filter(|entry| entry.is_reserved(now))?;
+        Some(Reservation(port, entry.owner?, entry.subscriber))
     }
 }
 
-pub(super) struct PortTable(Mutex<State>);
+pub(crate) struct PortTable(Mutex<State>);
 
 impl Default for PortTable {
     fn default() -> Self {
         let entries = vec![Entry::default(); DERIVED_PORTS.len()];
-        Self(Mutex::new(State { entries, use_count: 0, changes: None }))
+        Self(Mutex::new(State { entries, ..State::default() }))
     }
 }
 
@@ -91,6 +125,14 @@ impl PortLease {
     /// Reserves the port until `end` after the drop, instead of for [`SUBSCRIPTION_DURATION`].
     pub(super) fn set_reservation_end(&self, end: Instant) {
         self.table.lock_state().get_entry(self.port).reservation_end = Some(end);
+    }
+
+    /// The next gateway opens the port of a `subscriber` without a request.
+    pub(super) fn set_subscriber(&self, subscriber: Option<Subscriber>) {
+        let mut state = self.table.lock_state();
+        if std::mem::replace(&mut state.get_entry(self.port).subscriber, subscriber) != subscriber {
+            state.record_change(self.port);
+        }
     }
 }
 
@@ -143,8 +185,8 @@ impl PortTable {
                     let is_stored =
                         own_port == Some(port) && state.get_entry(port).is_reserved(now);
                     state.record_use(port, owner, true);
-                    if let Some(changes) = state.changes.as_ref().filter(|_| !is_stored) {
-                        let _ = changes.try_send(());
+                    if !is_stored {
+                        state.record_change(port);
                     }
                     return Ok((socket, Some(PortLease { table: self.clone(), port })));
                 }
@@ -159,23 +201,84 @@ impl PortTable {
     }
 
     /// Lists the reserved ports and their owners, the longest unused first.
-    fn list_owners(&self) -> Vec<(u16, u64)> {
+    fn list_owners(&self) -> Vec<Reservation> {
         let (entries, now) = (self.lock_state().entries.clone(), Instant::now());
         let mut entries = Vec::from_iter(std::iter::zip(entries, DERIVED_PORTS));
         entries.retain(|(entry, _)| entry.is_reserved(now));
         entries.sort_by_key(|(entry, _)| (entry.is_open, entry.use_number));
-        entries.into_iter().filter_map(|(entry, port)| Some((port, entry.owner?))).collect()
+        entries
+            .into_iter()
+            .filter_map(|(entry, port)| Some(Reservation(port, entry.owner?, entry.subscriber)))
+            .collect()
     }
 
-    fn restore_owners(&self, owners: Vec<(u16, u64)>) {
-        let mut state = self.lock_state();
-        for (port, owner) in owners.into_iter().filter(|(port, _)| DERIVED_PORTS.contains(port)) {
+    /// Reserves the ports of `owners`, unless that concerns an open socket.
+    fn restore_owners(&self, owners: Vec<Reservation>) {
+        let (state, now) = (&mut *self.lock_state(), Instant::now());
+        for reservation @ Reservation(port, owner, subscriber) in owners {
+            if !DERIVED_PORTS.contains(&port) || state.get_entry(port).is_open {
+                continue;
+            }
+            if state.get_reservation(port, now) != Some(reservation) {
+                match state.entries.iter_mut().find(|entry| entry.owner == Some(owner)) {
+                    Some(entry) if entry.is_open => continue,
+                    Some(entry) => *entry = Entry::default(),
+                    None => {}
+                }
+                state.record_change(port);
+            }
             state.record_use(port, Some(owner), false);
+            state.get_entry(port).subscriber = subscriber;
         }
+    }
+
+    /// Lists the subscribers of the service whose label has `label_hash`.
+    pub(super) fn list_subscribers(&self, label_hash: u32) -> Vec<Subscriber> {
+        let (state, now) = (self.lock_state(), Instant::now());
+        let entries = state
+            .entries
+            .iter()
+            .filter(|entry| entry.subscriber.is_some_and(|[hash, ..]| hash == label_hash));
+        entries
+            .filter(|entry| entry.is_reserved(now))
+            .filter_map(|entry| entry.subscriber)
+            .collect()
+    }
+
+    /// Returns the next reservations for the standby, if any are due with this heartbeat.
+    pub(crate) fn poll_page(&self) -> Option<Vec<u8>> {
+        let (state, now) = (&mut *self.lock_state(), Instant::now());
+        state.idle_poll_count += 1;
+        if state.use_count == 0
+            || state.unsent_ports.is_empty() && state.idle_poll_count < IDLE_POLLS_PER_PAGE
+        {
+            return None;
+        }
+        let mut page = Vec::new();
+        for _ in 0..DERIVED_PORTS.len() {
+            let port = state.unsent_ports.pop_first().unwrap_or_else(|| {
+                state.page_index = (state.page_index + 1) % DERIVED_PORTS.len();
+                DERIVED_PORTS.start() + state.page_index as u16
+            });
+            page.extend(state.get_reservation(port, now));
+            if page.len() == MAX_PAGE_COUNT {
+                break;
+            }
+        }
+        state.idle_poll_count = 0;
+        Some([PAGE_PREFIX, &postcard::to_vec(&page).expect("numbers are serializable")].concat())
+    }
+
+    /// Ignores a `payload` of the partner that is not a page.
+    pub(crate) fn handle_page(&self, payload: &[u8]) {
+        let page = payload
+            .strip_prefix(PAGE_PREFIX)
+            .and_then(|bytes| postcard::from_bytes_exact(bytes).ok());
+        page.into_iter().for_each(|owners| self.restore_owners(owners));
     }
 }
 
-fn read_owners(path: &Path) -> io::Result<Vec<(u16, u64)>> {
+fn read_owners(path: &Path) -> io::Result<Vec<Reservation>> {
     match std::fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         result => Ok(serde_json::from_slice(&result?)?),
@@ -241,13 +344,43 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 20.3")]
     fn partner_opens_the_same_ports_in_any_order() {
         let [table, partner] = [(); 2].map(|()| Arc::<PortTable>::default());
         let ports = Vec::from_iter((0..256).map(|client| bind_client(&table, client).0));
-        for (client, port) in ports.into_iter().enumerate().rev() {
-            assert_eq!(bind_client(&partner, client).0, port, "known issue 20.3");
+        // The pages that follow the changes are lost.
+        for index in 0..100 {
+            if let Some(page) = table.poll_page().filter(|_| index >= 10) {
+                partner.handle_page(&page);
+            }
         }
+        for (client, port) in ports.into_iter().enumerate().rev() {
+            assert_eq!(bind_client(&partner, client).0, port);
+        }
+    }
+
+    #[test]
+    fn subscribers_reach_the_file_and_the_partner() {
+        let [table, restarted, partner] = [(); 3].map(|()| Arc::<PortTable>::default());
+        table.restore_owners(serde_json::from_str("[[61000, 7]]").unwrap());
+        let leases = [0, 1].map(|client| bind_client(&table, client).1.unwrap());
+        leases[1].set_subscriber(Some([1, 2, 3]));
+        let file = serde_json::to_vec(&table.list_owners()).unwrap();
+        restarted.restore_owners(serde_json::from_slice(&file).unwrap());
+        partner.handle_page(&table.poll_page().unwrap());
+        for other in [restarted, partner] {
+            assert_eq!([1, 2].map(|hash| other.list_subscribers(hash)), [vec![[1, 2, 3]], vec![]]);
+            assert_eq!(other.list_owners().len(), 3);
+        }
+    }
+
+    #[test]
+    fn page_keeps_its_encoding_and_fits_a_heartbeat() {
+        flatwire_formats::assert_recorded_since::<Vec<Reservation>>(
+            flatwire_model::ClusterVersion::V5,
+            "port-page",
+        );
+        let page = [Reservation(u16::MAX, u64::MAX, Some([u32::MAX; 3])); MAX_PAGE_COUNT];
+        assert!(PAGE_PREFIX.len() + postcard::to_vec(&page[..]).unwrap().len() <= 1_100);
     }
 
     #[test]

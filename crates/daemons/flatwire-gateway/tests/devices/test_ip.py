@@ -237,6 +237,15 @@ def test_rows_of_services_csv_join_subnets_and_carry_a_group_without_a_further_p
         subscriber = east.join_group("239.1.1.1", 4713)
         west.device.open_socket(west.device_ip).sendto(b"phasor", ("239.1.1.1", 4713))
         assert subscriber.recv(100) == b"phasor"
+        # The packets that wait in the TUN device outlast a change of its row.
+        list_devices = ["sh", "-c", "ip -o link show type tun | cut -d: -f1"]
+        device_index = west.router.run_command(*list_devices)
+        rows[1] = rows[1].replace(",4000", ",3000")
+        (directory / "inventory/services.csv").write_text("\n".join(rows))
+        cluster.publish_inventory()
+        wait_until(lambda: gateway.read_metric("network_version") == 3)
+        wait_for_padding(west, east, gateway)
+        assert device_index and west.router.run_command(*list_devices) == device_index
 
 
 def test_standby_takes_no_packet_until_it_has_taken_over(sites: Sites) -> None:

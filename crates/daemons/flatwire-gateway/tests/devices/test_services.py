@@ -344,3 +344,36 @@ def test_equal_frames_of_two_lans_reach_the_lans_of_their_rows(grid: Grid) -> No
         open_raw_socket(west[1]).send(frame)
     wait_until(lambda: sum(map(len, subscribers)) == len(frames))
     assert subscribers == [[frame] for frame in frames]
+
+
+def test_changed_udp_row_keeps_its_ports_and_clients(grid: Grid) -> None:
+    """A restart of both gateways then loses the client, which raises an alarm for each report."""
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    row = f"meter,dnp3,udp,west,east,4000,{listen[0]}:{listen[1]},{connect},,,"
+    grid.publish_rows([row + "100"])
+    grid.wait_for_health(1)
+    client = open_device()[0]
+    source = exchange_datagram(client, listen, device, b"subscribe")
+    grid.publish_rows([row + "90"])
+    # An earlier datagram counts as a reply.
+    time.sleep(1)
+    exchange_datagram(device, source, client, b"report")
+    port_file = grid.gateways[1].config_file.with_suffix(".ports")
+    wait_until(
+        lambda: (
+            port_file.exists()
+            and any(subscriber for *_, subscriber in json.loads(port_file.read_text()))
+        )
+    )
+    for gateway in grid.gateways:
+        gateway.process.kill()
+        gateway.process.wait()
+    for gateway in grid.gateways:
+        gateway.process = subprocess.Popen(gateway.process.args)
+    wait_until(
+        lambda: (
+            device.sendto(b"report", source)
+            and grid.gateways[0].count_alarms("device_error")
+        )
+    )
+    grid.gateways[0].read_alarm("device_error", "has sent no datagram")
