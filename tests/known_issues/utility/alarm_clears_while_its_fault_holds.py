@@ -7,11 +7,6 @@ Trigger: a publisher dies and stays dead, so its gateway raises `device_silent`.
 (SIGSTOP). The console sends `cleared`, and after SIGCONT a second `raised`. Other triggers:
   --kill           the gateway is killed, and stays down
   --restart-relay  the gateway keeps running, and its only home relay is restarted (up to five times; it is a race)
-
-Cause: crates/daemons/flatwire-console/src/alarms/conditions.rs:178 takes any fresh report of a home relay as evidence that
-an unlisted alarm has ended. The relay drops a gateway's list after 15 s without a repetition
-(flatwire-relay/src/management/alarms.rs:11), and has none after its start until the gateway repeats it, up to 5 s later
-(flatwire-gateway/src/alarm_list.rs, `store_alarms`).
 """
 
 import signal

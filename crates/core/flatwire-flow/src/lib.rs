@@ -1,5 +1,6 @@
 //! The endpoint protocol: policing, resequencing and outcomes, without I/O.
 
+pub mod alarm;
 pub mod api;
 mod clock;
 mod endpoint;

@@ -1,6 +1,6 @@
 //! Alarms for the control room, since a device cannot be notified that its message failed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fmt::Display;
 use std::io::Write;
 use std::os::unix::net::UnixDatagram;
@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
-use flatwire_management::GatewayAlarm;
+use flatwire_management::GatewayAlarms;
 use flatwire_model::ClusterVersion;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tokio::sync::broadcast;
 
-use crate::alarm_list::AlarmList;
+use crate::alarm_list::{AlarmList, AlarmSubject, GatewayRun};
 
 /// Alarms that a new reader of the event stream gets first.
 const HISTORY_CAPACITY: usize = 1_024;
@@ -26,10 +26,23 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Most devices with an event of one kind and service in a `REPEAT_INTERVAL`.
 const MAX_DEVICE_COUNT: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+/// The kinds of `docs/gateway.md`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    strum::Display,
+    strum::IntoStaticStr,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-pub(crate) enum AlarmKind {
+#[expect(missing_docs, reason = "the manual describes each kind")]
+pub enum AlarmKind {
     MessageRejected,
     MessageThrottled,
     MessageFailed,
@@ -203,14 +216,23 @@ impl Alarms {
         let _ = self.channel.send(alarm);
     }
 
-    pub(crate) fn list_alarms(&self) -> Vec<GatewayAlarm> {
-        self.history.lock().expect("no holder of the lock panics").list.list_alarms(Instant::now())
+    pub(crate) fn list_alarms(&self, run: &GatewayRun) -> GatewayAlarms {
+        let mut history = self.history.lock().expect("no holder of the lock panics");
+        history.list.list_alarms(Instant::now(), run)
     }
 
-    /// Ends the alarms of `kind` for `service`, whose state the gateway no longer watches.
+    pub(crate) fn set_subjects(&self, subjects: HashMap<String, AlarmSubject>) {
+        let mut history = self.history.lock().expect("no holder of the lock panics");
+        let previous = history.list.replace_subjects(Instant::now(), subjects);
+        // The forwarding thread must not wait while thousands of names are freed.
+        drop(history);
+        drop(previous);
+    }
+
+    /// See [`AlarmList::stop_watching`].
     pub(crate) fn clear_alarms(&self, service: &str, kind: AlarmKind) {
         let mut history = self.history.lock().expect("no holder of the lock panics");
-        history.list.clear_alarms(Instant::now(), service, kind, None);
+        history.list.stop_watching(Instant::now(), service, kind);
     }
 
     /// Returns the recent alarms and a receiver for the later ones.

@@ -9,6 +9,7 @@ pub mod rules {}
 
 mod alarm;
 mod alarm_list;
+mod alarm_upload;
 mod arrival;
 mod authentication;
 mod booking;
@@ -44,6 +45,8 @@ mod tcp;
 mod udp;
 mod uplink;
 
+pub use alarm::AlarmKind;
+pub use alarm_list::{AlarmList, AlarmSubject, GatewayRun};
 pub use config::GatewayConfig;
 pub use device_socket::wait_for_closing_sockets;
 pub use gateway::run_gateway;

@@ -12,7 +12,8 @@ use flatwire_model::NetworkIdentity;
 use tokio::sync::watch;
 
 use crate::alarm::{AlarmKind, Alarms};
-use crate::alarm_list::store_alarms;
+use crate::alarm_list::GatewayRun;
+use crate::alarm_upload::{collect_subjects, store_alarms};
 use crate::catalog::Catalog;
 use crate::config::GatewayConfig;
 use crate::lan::LanMonitor;
@@ -43,15 +44,16 @@ impl TableFollower {
         let connect = |address| Ok(ManagementClient::new(RelayChannel::new(address)?));
         let homes: Vec<_> =
             self.config.relays.iter().cloned().map(connect).collect::<Result<_, ConnectError>>()?;
-        let (mut applied_version, run_id) = (None, rand::random());
+        let mut applied_version = None;
+        let run = GatewayRun {
+            endpoint: self.config.endpoint.clone(),
+            id: rand::random(),
+            partner: self.config.redundancy.as_ref().map(|redundancy| redundancy.partner),
+            start: std::time::Instant::now(),
+        };
         for home in &homes {
             let home = home.clone().with_timeout(REQUEST_TIMEOUT);
-            tokio::spawn(store_alarms(
-                home,
-                self.config.endpoint.clone(),
-                run_id,
-                self.alarms.clone(),
-            ));
+            tokio::spawn(store_alarms(home, run.clone(), self.alarms.clone()));
         }
         loop {
             let mut answers = Vec::new();
@@ -90,6 +92,7 @@ impl TableFollower {
         let groups = self.config.list_groups_with(&rows, |row, cause| {
             self.alarms.raise_for_device(&row.name, AlarmKind::DeviceError, "", cause);
         });
+        self.alarms.set_subjects(collect_subjects(&groups));
         let previous = self.catalogs.borrow().clone();
         self.catalogs.send_replace(Arc::new(previous.create_successor(version, groups, &self.lan)));
         self.alarms.set_table_version(version, cluster_version);

@@ -46,5 +46,6 @@ pub use flatwire_management::{
 };
 pub use host_speed::{measure_core_speed, measure_sustained_speed};
 pub use logging::start_logging;
+pub use management::alarms::AlarmTable;
 pub use proxy::{ProxyOptions, run_proxy};
 pub use scheduling::compute_core_share;

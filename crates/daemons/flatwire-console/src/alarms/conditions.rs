@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use flatwire_flow::alarm::OVERFLOW_ALARM_KIND;
 use flatwire_management::{CircuitHealth, CircuitState, RelayReport};
 use flatwire_model::{EndpointId, FlowClass, LinkId, PlannerId, RelayId};
 
 use super::Severity;
-use super::gateways::OccurrenceId;
+use super::gateways::{OccurrenceId, RunId};
 use crate::health::Health;
 use crate::store::Store;
 
@@ -29,6 +30,8 @@ pub(super) enum Key {
     Planner(PlannerId),
     Admission,
     Gateway(OccurrenceId),
+    /// The alarms of a gateway that its relays have no room for.
+    Overflow(RunId),
 }
 
 pub(super) struct Condition {
@@ -196,7 +199,7 @@ impl<'a> Assessment<'a> {
                 ),
                 Key::Admission => store.get_planner_group().diagnose_stop().is_none(),
                 // Their lists decide.
-                Key::Gateway(_) => false,
+                Key::Gateway(_) | Key::Overflow(_) => false,
             }
     }
 }
@@ -268,6 +271,9 @@ impl Key {
             ),
             Self::Admission => ("admission_stopped", "planners".into(), String::new()),
             Self::Gateway(((endpoint, _), _)) => ("", get_endpoint(endpoint), String::new()),
+            Self::Overflow((endpoint, _)) => {
+                (OVERFLOW_ALARM_KIND, get_endpoint(endpoint), String::new())
+            }
         }
     }
 
@@ -279,7 +285,8 @@ impl Key {
             Self::Circuit(id, _)
             | Self::FlowFault(id, _)
             | Self::FailedTrips(id, _)
-            | Self::Gateway(((id, _), _)) => id.to_index() < network.endpoints.len(),
+            | Self::Gateway(((id, _), _))
+            | Self::Overflow((id, _)) => id.to_index() < network.endpoints.len(),
             Self::Relay(id) | Self::HostFault(id, _) | Self::OmittedFailures(id) => {
                 id.to_index() < network.relays.len()
             }

@@ -1,6 +1,7 @@
 //! The notifications in virtual time, against a mock overlay.
 
 mod faults;
+mod gateways;
 
 use flatwire_management::{CircuitState, CircuitStatus, GatewayAlarm, GatewayAlarms};
 use flatwire_model::EndpointId;
@@ -44,16 +45,25 @@ impl Harness {
             .collect()
     }
 
-    /// Gives both homes these alarms: each its kind, its age and whether it holds.
+    /// Gives both homes a list without a summary: for each alarm its kind, its age and whether it holds.
     fn set_alarms(&self, alarms: &[(&str, u64, bool)]) {
         let alarms = (0..).zip(alarms).map(|(id, &(kind, age_s, is_active))| {
             let (kind, service, (device, detail)) =
                 (kind.into(), "trip".into(), Default::default());
-            GatewayAlarm { id, kind, service, device, detail, age_ms: 1_000 * age_s, is_active }
+            GatewayAlarm {
+                id,
+                kind,
+                service,
+                device,
+                detail,
+                age_ms: 1_000 * age_s,
+                is_active,
+                is_failed_trip: false,
+            }
         });
         let endpoint = self.context.overlay.network.get_endpoint(self.endpoint).name.clone();
-        let lists = vec![GatewayAlarms { endpoint, run_id: 1, alarms: alarms.collect() }];
-        let lists = (1 + lists[0].alarms.len() as u64, lists);
+        let list = GatewayAlarms { endpoint, run_id: 1, alarms: alarms.collect(), summary: None };
+        let lists = (list.compute_digest(), vec![list]);
         self.context.overlay.state.lock().gateway_alarms =
             self.list_homes().into_iter().map(|home| (home, lists.clone())).collect();
     }

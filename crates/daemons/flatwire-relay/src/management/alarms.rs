@@ -1,31 +1,32 @@
 //! The alarms that gateways have left at this relay.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
 use flatwire_management::{GatewayAlarms, MAX_ALARM_TEXT_BYTES, MAX_GATEWAY_ALARM_COUNT};
 use flatwire_model::{EndpointId, NS_PER_MS, NS_PER_S};
-use rustc_hash::FxBuildHasher;
 
-/// A gateway repeats its list every 5 s.
-const RETENTION_NS: u64 = 15 * NS_PER_S;
+/// The last list of a gateway that has stopped stays for longer than a console takes to poll the largest grid.
+const RETENTION_NS: u64 = 300 * NS_PER_S;
+/// For a list without a summary, whose alarms end only with it. A gateway repeats its list every 5 s.
+const SHORT_RETENTION_NS: u64 = 15 * NS_PER_S;
 /// A pair, and the runs before their restarts.
 const MAX_RUN_COUNT: usize = 4;
-/// A reply must cross a line of 64 kbit/s within the timeout of its query.
-const MAX_REPLY_ALARM_COUNT: usize = 4 * MAX_GATEWAY_ALARM_COUNT;
 
-/// The lists of each endpoint with their arrival times, the latest last.
+struct StoredList {
+    list: GatewayAlarms,
+    digest: u64,
+    arrival_ns: u64,
+}
+
+/// The lists of each endpoint, the latest last.
 #[derive(Default)]
-pub(crate) struct AlarmTable(BTreeMap<EndpointId, Vec<(u64, GatewayAlarms)>>);
+pub struct AlarmTable(BTreeMap<EndpointId, Vec<StoredList>>);
 
 impl AlarmTable {
-    pub(crate) fn store_list(
-        &mut self,
-        now_ns: u64,
-        endpoint: EndpointId,
-        mut list: GatewayAlarms,
-    ) {
+    /// Replaces the list of the same run.
+    pub fn store_list(&mut self, now_ns: u64, endpoint: EndpointId, mut list: GatewayAlarms) {
         list.alarms.truncate(MAX_GATEWAY_ALARM_COUNT);
+        list.summary.take_if(|summary| summary.active_ids.len() > MAX_GATEWAY_ALARM_COUNT);
         for alarm in &mut list.alarms {
             for text in [&mut alarm.kind, &mut alarm.service, &mut alarm.device, &mut alarm.detail]
             {
@@ -33,37 +34,50 @@ impl AlarmTable {
             }
         }
         let runs = self.0.entry(endpoint).or_default();
-        runs.retain(|(_, other)| other.run_id != list.run_id);
-        runs.push((now_ns, list));
+        runs.retain(|stored| stored.list.run_id != list.run_id);
+        runs.push(StoredList { digest: list.compute_digest(), list, arrival_ns: now_ns });
         runs.drain(..runs.len().saturating_sub(MAX_RUN_COUNT));
     }
 
-    fn iter_lists(&self, now_ns: u64) -> impl Iterator<Item = &(u64, GatewayAlarms)> {
-        self.0.values().flatten().filter(move |(arrival_ns, _)| now_ns < arrival_ns + RETENTION_NS)
+    fn iter_lists(&self, now_ns: u64) -> impl Iterator<Item = &StoredList> {
+        self.0.values().flatten().filter(move |stored| {
+            let has_summary = stored.list.summary.is_some();
+            now_ns < stored.arrival_ns + if has_summary { RETENTION_NS } else { SHORT_RETENTION_NS }
+        })
     }
 
     /// See [`flatwire_management::RelayReport::alarm_digest`].
-    pub(crate) fn compute_digest(&self, now_ns: u64) -> u64 {
-        let hashes = self.iter_lists(now_ns).flat_map(|(_, list)| {
-            list.alarms
-                .iter()
-                .map(|alarm| FxBuildHasher.hash_one((list.run_id, alarm.id, alarm.is_active)))
-        });
-        hashes.fold(0, u64::wrapping_add)
+    pub fn compute_digest(&self, now_ns: u64) -> u64 {
+        self.iter_lists(now_ns).map(|stored| stored.digest).fold(0, u64::wrapping_add)
     }
 
-    /// Each list starts with its active alarms, and gets an equal share of the reply.
-    pub(crate) fn list_alarms(&self, now_ns: u64) -> Vec<GatewayAlarms> {
-        let lists =
-            Vec::from_iter(self.iter_lists(now_ns).filter(|(_, list)| !list.alarms.is_empty()));
-        let describe_list = |(arrival_ns, list): &&(u64, GatewayAlarms)| {
-            let mut list = list.clone();
-            list.alarms.truncate((MAX_REPLY_ALARM_COUNT / lists.len()).max(1));
-            for alarm in &mut list.alarms {
-                alarm.age_ms = alarm.age_ms.saturating_add((now_ns - arrival_ns) / NS_PER_MS);
+    /// Returns every list, with [`MAX_GATEWAY_ALARM_COUNT`] alarms in all. They are selected by
+    /// priority, and within a priority from each list in turn.
+    pub fn list_alarms(&self, now_ns: u64) -> Vec<GatewayAlarms> {
+        let (mut lists, mut entries) = (Vec::new(), Vec::new());
+        for (list_index, StoredList { list, arrival_ns, .. }) in self.iter_lists(now_ns).enumerate()
+        {
+            let stored_ms = (now_ns - arrival_ns) / NS_PER_MS;
+            let mut summary = list.summary.clone();
+            if let Some(summary) = &mut summary {
+                summary.age_ms = summary.age_ms.saturating_add(stored_ms);
             }
-            list
-        };
-        lists.iter().map(describe_list).collect()
+            let (endpoint, run_id) = (list.endpoint.clone(), list.run_id);
+            lists.push(GatewayAlarms { endpoint, run_id, alarms: Vec::new(), summary });
+            let mut priority_counts = BTreeMap::<_, usize>::new();
+            entries.extend(list.alarms.iter().map(|alarm| {
+                let priority = alarm.get_priority();
+                let count = priority_counts.entry(priority).or_default();
+                *count += 1;
+                ((priority, *count), list_index, stored_ms, alarm)
+            }));
+        }
+        entries.sort_by_key(|&(rank, ..)| rank);
+        for &(_, list_index, stored_ms, alarm) in entries.iter().take(MAX_GATEWAY_ALARM_COUNT) {
+            let mut alarm = alarm.clone();
+            alarm.age_ms = alarm.age_ms.saturating_add(stored_ms);
+            lists[list_index].alarms.push(alarm);
+        }
+        lists
     }
 }

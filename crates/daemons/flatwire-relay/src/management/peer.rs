@@ -136,7 +136,10 @@ pub(crate) async fn send_peer_request(
     };
     let version = driver.lock().core.get_network().cluster_version;
     // These replies lack fields in an earlier encoding. A relay without the requested one sends no bytes.
-    if matches!(request, PeerRequest::Status | PeerRequest::Report | PeerRequest::Events(_)) {
+    if matches!(
+        request,
+        PeerRequest::Status | PeerRequest::Report | PeerRequest::Events(_) | PeerRequest::Alarms
+    ) {
         for later_version in version.iter_to_latest().rev().filter(|&later| later > version) {
             let reply = exchange_in(later_version).await?;
             if !reply.0.is_empty() {
