@@ -23,6 +23,9 @@ pub(super) struct BlockList {
     pub table: u32,
     pub prefixes: BTreeSet<IpNet>,
     pub exemptions: BTreeSet<Exemption>,
+    /// Whether the host may go back to release 0.12.0, whose routes the blocks must not outrank.
+    #[serde(default)]
+    pub is_revertible: bool,
 }
 
 impl BlockList {

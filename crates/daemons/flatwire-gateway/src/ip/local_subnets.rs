@@ -29,7 +29,11 @@ pub(crate) fn list_lan_routes(
 ) -> io::Result<Vec<LanRoute>> {
     let routes = list_routes()?.into_iter().filter_map(|(route, message)| {
         let interface = match (route.kind, route.interface_index) {
-            (RouteType::Unreachable, _) if route.table == peer_table => None,
+            (RouteType::Unreachable, _)
+                if route.table == peer_table || super::routes::is_revertible_block(&route) =>
+            {
+                None
+            }
             (RouteType::Unicast, None) => None,
             (RouteType::Unicast, Some(index)) => {
                 Some(interfaces.find_by_index(index)?.name.clone())

@@ -3,6 +3,8 @@
 //! A policy rule puts a table of the gateway before all others, so no route of another program outranks it. The
 //! table has an `unreachable` route for each prefix, which outlasts the process, and a better one through the TUN
 //! device while that exists. The main table gets a copy of the latter, from which a routing daemon can announce it.
+//!
+//! Below cluster version 4, the `unreachable` routes are in the main table instead, where release 0.12.0 outranks them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
@@ -11,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use flatwire_client::RelayAddress;
+use flatwire_model::ClusterVersion;
 use flatwire_sys::interface_stack::InterfaceTable;
 use flatwire_sys::netlink::send_request;
 use ipnet::IpNet;
@@ -30,6 +33,8 @@ use crate::route::{MAIN_TABLE, Route, list_routes};
 const TABLE_FLAG: u32 = 1 << 30;
 const TUNNEL_METRIC: u32 = 1;
 const UNREACHABLE_METRIC: u32 = 2;
+/// That of a block in the main table.
+const REVERTIBLE_METRIC: u32 = 0x7fff_88b8;
 
 /// The cause for each prefix whose routes or rules the kernel has refused.
 pub(crate) type RouteErrors = BTreeMap<IpNet, String>;
@@ -102,7 +107,9 @@ impl PeerRoutes {
             return Ok(RouteErrors::new());
         }
         let exemptions = self.list_exemptions(&prefixes, services, interfaces);
-        let list = BlockList { table: self.table, prefixes, exemptions };
+        let is_revertible = (alarms.get_cluster_version())
+            .map_or(self.applied_list.is_revertible, |version| version < ClusterVersion::V4);
+        let list = BlockList { table: self.table, prefixes, exemptions, is_revertible };
         let mut errors = apply_list(&list, &self.applied_list, services)?;
         if !errors.is_empty() {
             // A device or an address may have gone during the first attempt.
@@ -142,6 +149,10 @@ fn is_block(route: &Route) -> bool {
     route.kind == RouteType::Unreachable
 }
 
+pub(super) fn is_revertible_block(route: &Route) -> bool {
+    is_block(route) && (route.table, route.metric) == (MAIN_TABLE, REVERTIBLE_METRIC)
+}
+
 /// Lists the routes through the TUN devices that are up.
 fn list_tunnel_routes(table: u32, services: &[&Subnets]) -> io::Result<Vec<Route>> {
     let (interfaces, mut routes) = (InterfaceTable::read()?, Vec::new());
@@ -175,10 +186,10 @@ fn apply_list(
     services: &[&Subnets],
 ) -> io::Result<RouteErrors> {
     let blocks = list.prefixes.iter().map(|&destination| Route {
-        table: list.table,
+        table: if list.is_revertible { MAIN_TABLE } else { list.table },
         destination,
         kind: RouteType::Unreachable,
-        metric: UNREACHABLE_METRIC,
+        metric: if list.is_revertible { REVERTIBLE_METRIC } else { UNREACHABLE_METRIC },
         interface_index: None,
         source: None,
     });
@@ -192,7 +203,10 @@ fn apply_list(
         let is_copy = route.table == MAIN_TABLE
             && route.metric == TUNNEL_METRIC
             && route.interface_index.is_some_and(|index| devices.contains(&index));
-        let is_owned = is_copy || [list.table, previous.table].contains(&route.table);
+        let is_owned = is_copy
+            || [list.table, previous.table].contains(&route.table)
+            || is_revertible_block(&route)
+                && [list, previous].iter().any(|list| list.prefixes.contains(&route.destination));
         if is_owned && !missing.remove(&route) {
             // A changed prefix may overlap its predecessor, which must cover it until it has a route.
             if is_block(&route) { obsolete_blocks.push(message) } else { delete_route(message) }
@@ -203,7 +217,7 @@ fn apply_list(
         let request = RouteNetlinkMessage::NewRoute(route.to_message());
         // Another program's route may have the place of the copy, which forwards nothing.
         if let Err(error) = send_request(request, NLM_F_CREATE | NLM_F_EXCL)
-            && route.table != MAIN_TABLE
+            && (route.table != MAIN_TABLE || is_block(route))
         {
             let prefix = route.destination;
             let cause = format!("cannot add a route to {prefix}, which requires CAP_NET_ADMIN");

@@ -1,6 +1,7 @@
 """A peer's prefixes go into the tunnel or nowhere, and an IP service repairs its routes and reports its losses."""
 
 import contextlib
+import json
 import signal
 import subprocess
 import tempfile
@@ -93,6 +94,32 @@ def test_standby_blocks_the_prefixes(sites: Sites) -> None:  # noqa: F811
         gateway.read_alarm(kind)
     # A stall of the host can cause a takeover.
     assert find_exits(other) <= {"none", "fwip"}
+
+
+def test_blocks_below_cluster_version_4_yield_only_to_the_routes_of_the_earlier_release(
+    tmp_path: Path,
+) -> None:
+    prefixes = ["10.2.0.0/24", "fd00:2::/64"]
+    blocks = {
+        "table": 1 << 30,
+        "prefixes": prefixes,
+        "exemptions": [],
+        "is_revertible": True,
+    }
+    (tmp_path / "gateway.prefixes").write_text(json.dumps(blocks))
+    with contextlib.ExitStack() as stack:
+        router = Site(stack, "west", 1).router
+        add_default_routes(router)
+        router.run_command(
+            FLATWIRE,
+            "gateway",
+            "--config",
+            tmp_path / "gateway.toml",
+            "--block-prefixes",
+        )
+        assert find_exits(router) == {"none"}
+        router.run_ip(*(f"route add {prefix} dev line" for prefix in prefixes))
+        assert find_exits(router) == {"line"}
 
 
 def test_prefixes_of_a_row_stay_blocked_across_a_boot_until_the_row_is_removed() -> (
