@@ -14,7 +14,7 @@ use flatwire_model::{
     ServiceContract, Transport,
 };
 
-use crate::services::{count_service_circuits, derive_flow_name};
+use crate::services::{count_service_circuits, has_derived_flow};
 
 /// An optional column, and whether an element has a value from it that the next version lacks.
 type ColumnChange = (&'static str, bool);
@@ -159,7 +159,7 @@ fn compare_links(old: &Link, new: &Link, relay_names: [&str; 2]) -> Vec<ColumnCh
 
 fn compare_services(old: &Service, new: &Service) -> Vec<ColumnChange> {
     // The name, the endpoints and the profile have required columns.
-    let Service { flow, contract, transport, name: _, source, destinations, profile } = old;
+    let Service { flow, contract, transport, name: _, source: _, destinations: _, profile } = old;
     let ServiceContract {
         class,
         deadline_ms,
@@ -194,8 +194,7 @@ fn compare_services(old: &Service, new: &Service) -> Vec<ColumnChange> {
     let mut changes = Vec::from_iter(
         changes.map(|((column, is_changed), (_, is_explicit))| (column, is_changed && is_explicit)),
     );
-    let is_flow_explicit = *flow != derive_flow_name(protocol, contract, source, destinations);
-    changes.push(("flow", is_flow_explicit && *flow != new.flow));
+    changes.push(("flow", *flow != new.flow && !has_derived_flow(old)));
     changes.extend(compare_transports(transport, &new.transport));
     changes
 }

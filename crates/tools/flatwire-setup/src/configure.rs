@@ -1,12 +1,13 @@
 //! `flatwire configure`: signs the next network version and writes the files of each host.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use flatwire_admission::{PlanOptions, list_host_excesses};
 use flatwire_config::{SecretKey, SignedNetwork, Signer};
-use flatwire_model::{Network, PublicKey, RelayId};
+use flatwire_model::{Network, PublicKey, RelayId, Service};
 
 use crate::DeploymentInventory;
 use crate::columns::{check_optional_columns, check_optional_tables};
@@ -16,6 +17,7 @@ use crate::planning::{list_refused_trips, plan_version};
 use crate::reachability::check_planner_paths;
 use crate::refusal::{clear_refusal, read_accepted_version};
 use crate::schedules::keep_schedules;
+use crate::services::list_stranded_rows;
 
 /// The parameters of [`configure_network`].
 pub struct ConfigureOptions<K = SecretKey> {
@@ -56,15 +58,24 @@ pub fn configure_network(
         network_file.exists().then(|| read_accepted_version(&network_file)).transpose()?;
     let previous = derive_previous_version(accepted.as_ref(), &options.authority_key);
     check_optional_tables(inventory_directory, &previous)?;
-    inventory.add_service_flows(&previous)?;
-    let mut warnings = inventory.list_warnings();
-    keep_schedules(&mut inventory, &previous)?;
-    inventory.keep_drains(&previous);
-    inventory.keep_group_spellings(&previous);
-    let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
-    check_optional_columns(inventory_directory, &previous, &network)?;
-    warnings.extend(plan_version(&mut network, &previous, &inventory, &options.plan)?);
-    let refused_trips = list_refused_trips(&network, &inventory);
+    let (mut kept_rows, mut warnings, mut refused_trips) = (Vec::new(), Vec::new(), Vec::new());
+    let mut network = loop {
+        inventory.keep_running_services(&previous, &kept_rows)?;
+        let (network, plan_warnings) =
+            plan_inventory(&mut inventory, inventory_directory, &previous, &options.plan)?;
+        append_new_items(&mut warnings, plan_warnings);
+        append_new_items(&mut refused_trips, list_refused_trips(&network, &inventory));
+        let mut stranded_rows = list_stranded_rows(&network, &previous);
+        stranded_rows.retain(|row| !kept_rows.contains(row));
+        if stranded_rows.is_empty() {
+            break network;
+        }
+        warnings.extend(stranded_rows.iter().map(|Service { name, .. }| {
+            format!("services.csv: service {name:?} keeps its previous row and circuit, since its new flow gets no circuit")
+        }));
+        kept_rows.extend(stranded_rows);
+        inventory = DeploymentInventory::read(inventory_directory)?;
+    };
     // This is no error here, because revoking one relay may have to cut off another.
     warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
     let excesses = list_host_excesses(&previous, &network);
@@ -96,6 +107,31 @@ pub fn configure_network(
         )?;
     }
     Ok(Configuration { network, network_file, is_changed, warnings, refused_trips })
+}
+
+/// Returns `previous` merged with `inventory` and planned, and the warnings about it.
+fn plan_inventory(
+    inventory: &mut DeploymentInventory,
+    inventory_directory: &Path,
+    previous: &Network,
+    options: &PlanOptions,
+) -> anyhow::Result<(Network, Vec<String>)> {
+    inventory.add_service_flows(previous)?;
+    let mut warnings = inventory.list_warnings();
+    keep_schedules(inventory, previous)?;
+    inventory.keep_drains(previous);
+    inventory.keep_group_spellings(previous);
+    let mut network = merge_network(previous, &inventory.network, &inventory.planners)?;
+    check_optional_columns(inventory_directory, previous, &network)?;
+    warnings.extend(plan_version(&mut network, previous, inventory, options)?);
+    Ok((network, warnings))
+}
+
+/// Appends those of `items` that `list` does not have yet.
+fn append_new_items(list: &mut Vec<String>, mut items: Vec<String>) {
+    let known = HashSet::<_>::from_iter(&*list);
+    items.retain(|item| !known.contains(item));
+    list.extend(items);
 }
 
 /// Uses a hard link, since a copy for each host grows with the square of the grid's size.

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::Context;
 use flatwire_admission::{
-    PlanOptions, ScheduleOrigin, check_joint_supply, choose_schedules, keeps_circuit_bound,
+    PlanOptions, ScheduleOrigin, check_changed_bound, check_joint_supply, choose_schedules,
+    keeps_circuit_bound,
 };
 use flatwire_inventory::{Flow, create_forecast, resolve_protection};
 use flatwire_model::{
@@ -41,8 +42,7 @@ pub(crate) fn list_refused_trips(
             let protection =
                 if flow.has_explicit_protection { flow.spec.protection } else { spec.protection };
             *spec != FlowSpec { protection, ..flow.spec.clone() }
-                || !has_protection(network, circuit)
-                || !keeps_circuit_bound(network, circuit)
+                || !keeps_guarantees(network, circuit)
         }
         None => true,
     };
@@ -88,12 +88,16 @@ fn list_transition_warnings(network: &Network, previous: &Network) -> Vec<String
     for entry in previous.circuits.get_entries() {
         let (mut circuit, next) = (entry.to_circuit(), network.circuits.find_entry(entry.flow));
         if !keeps_circuit_bound(network, &circuit) {
-            let effect = match next == Some(entry) {
-                true => "refuses it; raise that deadline or delete the row",
-                false => "requires --force",
+            let grant = circuit.clone().into_grant(entry.flow);
+            let is_accepted = check_changed_bound((previous, &grant), (network, &grant)).is_ok();
+            let effect = match (next == Some(entry), is_accepted) {
+                (true, true) => Some("its messages can be late; raise that deadline"),
+                (true, false) => Some("publish refuses it; raise that deadline or delete the row"),
+                (false, true) => None,
+                (false, false) => Some("publish requires --force"),
             };
             let table = get_table_name(network, &circuit.name);
-            warnings.push(format!("{table}: the running routes of flow {:?} exceed its bound on this version's links, so publish {effect}", circuit.name));
+            warnings.extend(effect.map(|effect| format!("{table}: the running routes of flow {:?} exceed its bound on this version's links, so {effect}", circuit.name)));
         }
         for (leg, next_leg) in
             circuit.legs.iter_mut().zip(next.map_or(Vec::new(), |next| next.to_circuit().legs))
@@ -134,7 +138,7 @@ fn plan_network(
         // Removing circuits needs no plan, so the others stay as they are.
         let kept = flows.iter().filter(|flow| flow.is_standing).map(|flow| {
             let circuit = find_circuit(&circuits, flow).filter(|circuit| circuit.spec == flow.spec);
-            circuit.filter(|circuit| has_protection(network, circuit)).cloned()
+            circuit.filter(|circuit| keeps_guarantees(network, circuit)).cloned()
         });
         let kept: Option<Vec<_>> = kept.collect();
         if let Some(kept) =
@@ -161,7 +165,7 @@ fn plan_network(
     let unchanged = planned.iter().map(|circuit| {
         let old = circuits.get(&(circuit.spec.source, circuit.name.clone()));
         old.filter(|old| {
-            old.spec == circuit.spec && (*old == circuit || has_protection(network, old))
+            old.spec == circuit.spec && (*old == circuit || keeps_guarantees(network, old))
         })
         .cloned()
     });
@@ -173,10 +177,12 @@ fn plan_network(
     Ok(warnings)
 }
 
-/// A later version can remove a link of a route, or give the routes a shared risk.
-fn has_protection(network: &Network, Circuit { spec, legs, .. }: &Circuit) -> bool {
+/// Returns whether `circuit` has its protection and its bound. A later version can remove a link of a
+/// route or give the routes a shared risk, and releases before 0.13.0 planned with a smaller bound.
+fn keeps_guarantees(network: &Network, circuit @ Circuit { spec, legs, .. }: &Circuit) -> bool {
     let assess = |leg| assess_leg(network, spec.source, spec.protection, leg, |_| true).state;
     legs.iter().all(|leg| assess(leg) == FlowState::Protected)
+        && keeps_circuit_bound(network, circuit)
 }
 
 /// Returns the forecast with the identifiers of `network`.

@@ -6,8 +6,8 @@ use std::fs;
 use std::path::Path;
 
 use flatwire_admission::{Ledger, Purpose, keeps_circuit_bound};
-use flatwire_config::{KeyKind, RelayConfig, SecretKey};
-use flatwire_model::{AdminState, Protection};
+use flatwire_config::{KeyKind, RelayConfig, SecretKey, SignedNetwork};
+use flatwire_model::{AdminState, Network, Protection};
 use flatwire_setup::{
     Configuration, ConfigureOptions, check_path, configure_network, create_certificate,
 };
@@ -576,4 +576,23 @@ fn absent_column_changes_no_value_of_the_previous_version() {
         workspace.edit_table(table, |_| original.clone());
         assert!(!workspace.configure_network().unwrap().is_changed, "{column}");
     }
+}
+
+/// Release 0.12.0 gave the budgets the time that the reverse cells now take.
+#[test]
+fn circuit_that_exceeds_its_bound_on_unchanged_links_is_planned_again() {
+    let workspace = Workspace::create();
+    workspace.set_quotas(9, 9);
+    let first = workspace.configure_trip(100, 1).network;
+    let mut network = Network::clone(first.get_network());
+    let mut circuit = network.circuits.iter_circuits().next().unwrap();
+    while keeps_circuit_bound(&network, &circuit) {
+        circuit.legs[0].routes[0].paths[0].hops[0].budget.0 += 1;
+    }
+    network.circuits.set_circuits(vec![circuit]);
+    let outdated = SignedNetwork::sign(&network, &workspace.options.authority_key).unwrap();
+    outdated.write(&workspace.directory.path().join("network.toml")).unwrap();
+    let next = workspace.configure_trip(100, 1);
+    assert!(next.is_changed && next.refused_trips.is_empty(), "{:?}", next.warnings);
+    assert!(!workspace.configure_trip(100, 1).is_changed);
 }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, derive_claimed_routes};
-use flatwire_model::{FlowId, Grant, Leg, Refusal, Route};
+use flatwire_admission::{Ledger, check_bound, check_changed_bound, derive_claimed_routes};
+use flatwire_model::{FlowId, Grant, Leg, Network, Refusal, Route, is_route_intact};
 
 use super::LedgerState;
 
@@ -39,6 +39,24 @@ impl LedgerState {
         for grant in Vec::from_iter(records.map(|record| record.grant.clone())) {
             self.update_claim(&grant, &grant.legs);
         }
+    }
+
+    /// Returns a flow whose claimed routes keep its bound now, and would exceed it in `next`. Routes that
+    /// `next` removes do not count.
+    pub(crate) fn find_delayed_claim(&self, next: &Network) -> Option<&Grant> {
+        let current = self.get_network();
+        let records = self.iter_claiming_flows().filter_map(|flow| self.get_flow(flow));
+        records.map(|record| &*record.grant).find(|grant| {
+            grant.legs.iter().zip(self.get_claimed_routes(grant.flow)).any(|(leg, claimed)| {
+                let (destination, mut routes) = (leg.destination, claimed.clone());
+                routes
+                    .retain(|route| is_route_intact(next, [grant.spec.source, destination], route));
+                let restored =
+                    Grant { legs: vec![Leg { destination, routes }], ..Grant::clone(grant) };
+                check_bound(current, &restored).is_ok()
+                    && check_changed_bound((current, &restored), (next, &restored)).is_err()
+            })
+        })
     }
 
     /// Names a link on which claimed routes fit now, and do not in `staged`, the links of a new version.

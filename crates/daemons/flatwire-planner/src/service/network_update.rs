@@ -157,6 +157,12 @@ pub(super) fn check_archive(
             ))
         })?;
         let current = state.get_network();
+        if let Some(grant) = state.find_delayed_claim(&next) {
+            let flow = format_flow(current, grant);
+            return Err(OperatorReply::Refused(format!(
+                "flow {flow} would exceed its bound on the routes that it has lost to a fault; close it, or use --force"
+            )));
+        }
         let is_live = |route: &Route| outages.is_route_live(current, route);
         if let Some(record) = state.iter_flows().find(|record| {
             record.phase != FlowPhase::Stopping

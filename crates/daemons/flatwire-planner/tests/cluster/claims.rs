@@ -269,7 +269,7 @@ async fn flows_without_claims_leave_new_flows_the_links_that_are_not_full() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn version_that_takes_claimed_capacity_needs_force() {
+async fn version_that_takes_claimed_routes_needs_force() {
     let (mut cluster, key) = start_full_grid(&create_telemetry_spec()).await;
     cluster.crash_relay(TRANSIT);
     let link = cluster.network.find_direction(JUNCTION, TRANSIT).unwrap().to_link();
@@ -282,15 +282,22 @@ async fn version_that_takes_claimed_capacity_needs_force() {
     cluster.wait_until(5_000, has_left_link).await;
     cluster.crash_relay(DETOUR);
     cluster.advance_time(3_000).await;
-    let next = create_next_version(&cluster, &key, |network| {
-        let schedule = Schedule { cell_bytes: 192, period_us: 4_000, cells_per_slot: 1 };
-        network.links[link.to_index()].schedules = [schedule; 2];
-    });
-    let reply = call_leader(&mut cluster, create_stage(&next, false)).await;
-    assert!(
-        matches!(&reply, OperatorReply::Refused(cause) if cause.contains("lost to a fault")),
-        "{reply:?}"
-    );
+    let changes: [fn(&mut Link); 2] = [
+        |link| {
+            link.schedules = [Schedule { cell_bytes: 192, period_us: 4_000, cells_per_slot: 1 }; 2]
+        },
+        |link| link.latency_ns = 200 * NS_PER_MS,
+    ];
+    for change_link in changes {
+        let next = create_next_version(&cluster, &key, |network| {
+            change_link(&mut network.links[link.to_index()])
+        });
+        let reply = call_leader(&mut cluster, create_stage(&next, false)).await;
+        assert!(
+            matches!(&reply, OperatorReply::Refused(cause) if cause.contains("lost to a fault")),
+            "{reply:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

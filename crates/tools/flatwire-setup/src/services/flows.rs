@@ -9,6 +9,7 @@ use flatwire_model::{
     Network, Protocol, Service, combine_contracts,
 };
 
+use super::changed_rows::{keep_flow_names, restore_rows};
 use super::previous_version::check_rows;
 use crate::DeploymentInventory;
 
@@ -74,8 +75,23 @@ pub(crate) fn sort_rows(services: &mut [Service], previous: &[Service]) {
 }
 
 impl DeploymentInventory {
+    /// Uses `kept_rows` in place of their changed rows, and keeps the flow names of `previous` where possible.
+    pub(crate) fn keep_running_services(
+        &mut self,
+        previous: &Network,
+        kept_rows: &[Service],
+    ) -> anyhow::Result<()> {
+        if !kept_rows.is_empty() {
+            restore_rows(&mut self.network.services, kept_rows)
+                .map_err(|cause| anyhow!("services.csv: {cause}"))?;
+        }
+        keep_flow_names(&mut self.network.services, &previous.services);
+        Ok(())
+    }
+
     /// Adds the flows of the services to the forecast, and the rules that permit them to the policy. A flow
-    /// covers its circuit in `previous`, since a smaller one would interrupt the services that remain.
+    /// covers its circuit in `previous`, since a smaller one would interrupt the services that remain. Only a
+    /// row whose deadline has grown gives it a longer one.
     pub(crate) fn add_service_flows(&mut self, previous: &Network) -> anyhow::Result<()> {
         let (network, mut flows) = (&self.network, Vec::new());
         if network.services.is_empty() {
@@ -92,6 +108,12 @@ impl DeploymentInventory {
                     circuit.spec,
                 )
             }));
+        let previous_deadlines_ms = HashMap::<_, _>::from_iter(
+            previous.services.iter().map(|row| (&row.name, row.contract.deadline_ms)),
+        );
+        let has_longer_deadline = |row: &&Service| {
+            previous_deadlines_ms.get(&row.name).is_some_and(|&old| row.contract.deadline_ms > old)
+        };
         let rows = self.flows.iter().flatten();
         let row_names = HashSet::<_>::from_iter(rows.map(|flow| (flow.spec.source, &flow.name)));
         for ((source, name), services) in group_services(&network.services) {
@@ -106,7 +128,9 @@ impl DeploymentInventory {
                 spec.max_message_bytes = spec.max_message_bytes.max(old.max_message_bytes);
                 spec.burst_messages = spec.burst_messages.max(old.burst_messages);
                 spec.message_interval_ns = spec.message_interval_ns.min(old.message_interval_ns);
-                spec.deadline_ns = spec.deadline_ns.min(old.deadline_ns);
+                if !services.iter().any(has_longer_deadline) {
+                    spec.deadline_ns = spec.deadline_ns.min(old.deadline_ns);
+                }
             }
             flows.push(flow);
         }

@@ -1,5 +1,6 @@
 //! `services.csv`, and the circuits and policy rules that follow from it.
 
+mod changed_rows;
 mod conflicts;
 mod flows;
 mod previous_version;
@@ -11,9 +12,9 @@ use flatwire_inventory::FileError;
 use flatwire_inventory::table::read_table;
 use flatwire_model::{MAX_SERVICE_COUNT, Network, Service};
 
+pub(crate) use self::changed_rows::{has_derived_flow, list_stranded_rows};
 use self::conflicts::ServiceIndex;
 pub(crate) use self::flows::{count_service_circuits, get_table_name, sort_rows};
-pub(crate) use self::row::derive_flow_name;
 
 pub(crate) const REQUIRED_COLUMNS: [&str; 4] = ["name", "profile", "source", "destinations"];
 

@@ -56,7 +56,7 @@ pub(super) fn parse_service(row: &Row<'_>, network: &Network) -> Result<Service,
 }
 
 /// UDP, TCP and IP services have a flow in each direction, so either gateway may be their source.
-pub(crate) fn derive_flow_name(
+pub(super) fn derive_flow_name(
     protocol: Protocol,
     contract: &ServiceContract,
     source: &str,
@@ -67,12 +67,17 @@ pub(crate) fn derive_flow_name(
     if !protocol.is_one_way() {
         endpoints.sort_unstable();
     }
-    let protection = contract.protection.map(|protection| format!("-{protection}"));
-    let prefix = format!("{}-{protocol}{}", contract.class, protection.unwrap_or_default());
+    let prefix = format_flow_prefix(protocol, contract);
     match format!("{prefix}-{}", endpoints.join("+")) {
         name if name.len() <= MAX_NAME_BYTES => name,
         name => format!("{prefix}-{:08x}", hash_text(&name)),
     }
+}
+
+/// Returns the part of a derived flow name that precedes the endpoints.
+pub(super) fn format_flow_prefix(protocol: Protocol, contract: &ServiceContract) -> String {
+    let protection = contract.protection.map(|protection| format!("-{protection}"));
+    format!("{}-{protocol}{}", contract.class, protection.unwrap_or_default())
 }
 
 /// Parses the field of `column`, in any letter case and spacing, as one of `expected`.

@@ -4,6 +4,7 @@ mod routed;
 mod scl;
 
 use flatwire_model::{Circuit, Network};
+use flatwire_setup::Configuration;
 
 use super::Workspace;
 
@@ -197,4 +198,82 @@ fn publisher_column_may_name_the_device_of_a_goose_row() {
         workspace.edit_table("services", |_| table);
         assert_eq!(workspace.configure_network().is_ok(), is_accepted, "{column} {value}");
     }
+}
+
+/// Configures GOOSE rows from north, each with its name, destinations and further fields.
+fn configure_publishers(workspace: &Workspace, rows: &[(u8, &str, &str)]) -> Configuration {
+    let header = "name,profile,source,destinations,group,deadline_ms,class";
+    let rows = rows.iter().map(|(id, destinations, fields)| {
+        format!("{id},goose,north-gateway,{destinations},01:0c:cd:01:00:0{id},{fields}\n")
+    });
+    workspace.edit_table("services", |_| format!("{header}\n{}", String::from_iter(rows)));
+    workspace.configure_network().unwrap()
+}
+
+fn create_workspace_with_subscriber() -> Workspace {
+    let workspace = create_workspace();
+    workspace.edit_table("endpoints", |text| format!("{text}east-gateway,east-1\n"));
+    workspace
+}
+
+fn list_flow_names(configuration: &Configuration) -> Vec<String> {
+    let mut rows = configuration.network.get_network().services.clone();
+    rows.sort_by_key(|row| row.name.clone());
+    rows.into_iter().map(|row| row.flow).collect()
+}
+
+#[test]
+fn row_that_gains_a_subscriber_keeps_its_flow_name() {
+    let (workspace, both) = (create_workspace_with_subscriber(), "center-gateway;east-gateway");
+    let first =
+        list_flow_names(&configure_publishers(&workspace, &[(1, "center-gateway", "500,")]));
+    let grown = configure_publishers(&workspace, &[(1, both, "500,")]);
+    assert_eq!(list_flow_names(&grown), first);
+    assert_eq!(list_circuits(grown.network.get_network())[0].legs.len(), 2, "{:?}", grown.warnings);
+    // A new row shares the flow of its destinations, or gets another name than that.
+    let rows = [(1, both, "500,"), (2, both, "500,"), (3, "center-gateway", "500,")];
+    let third = configure_publishers(&workspace, &rows);
+    let names = list_flow_names(&third);
+    assert_eq!([0, 1, 2].map(|index| names[index] == first[0]), [true, true, false]);
+    assert_eq!(list_flow_names(&workspace.configure_network().unwrap()), names);
+}
+
+#[test]
+fn changed_row_without_a_circuit_keeps_its_previous_one() {
+    let (center, both) = ("center-gateway", "center-gateway;east-gateway");
+    // No route keeps a deadline of 1 ms.
+    for changed_row in [(2, both, "1,"), (2, center, "1,alarm")] {
+        let workspace = create_workspace_with_subscriber();
+        configure_publishers(&workspace, &[(1, center, ","), (2, center, ",")]);
+        let next = configure_publishers(&workspace, &[(1, center, ","), changed_row]);
+        assert!(!next.is_changed);
+        assert!(next.warnings.iter().any(|text| text.contains("\"2\" keeps its previous row")));
+        assert_eq!(next.refused_trips.len(), usize::from(changed_row.1 == both));
+    }
+}
+
+#[test]
+fn circuit_gets_a_longer_deadline_only_from_a_changed_row() {
+    let (workspace, center) = (create_workspace(), "center-gateway");
+    for (rows, expected_ms) in [
+        (&[(1, center, "100,"), (2, center, "300,")][..], 100),
+        (&[(1, center, "200,"), (2, center, "300,")], 200),
+        (&[(2, center, "300,")], 200),
+        (&[(2, center, "400,")], 400),
+    ] {
+        let configuration = configure_publishers(&workspace, rows);
+        let circuits = list_circuits(configuration.network.get_network());
+        assert_eq!(circuits[0].spec.deadline_ns, expected_ms * flatwire_model::NS_PER_MS);
+    }
+}
+
+/// A gateway leaves a flow as soon as its row does, so the row's new flow must already run.
+#[test]
+#[should_panic(expected = "known issue 21.77")]
+fn row_of_a_shared_flow_that_gains_a_subscriber_stays_on_a_running_flow() {
+    let (workspace, center) = (create_workspace_with_subscriber(), "center-gateway");
+    let first = configure_publishers(&workspace, &[(1, center, "500,"), (2, center, "500,")]);
+    let rows = [(1, center, "500,"), (2, "center-gateway;east-gateway", "900,")];
+    let next = configure_publishers(&workspace, &rows);
+    assert_eq!(list_flow_names(&next), list_flow_names(&first), "known issue 21.77");
 }
