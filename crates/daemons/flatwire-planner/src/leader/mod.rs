@@ -2,6 +2,7 @@
 //! done from the ledger.
 
 mod backlog;
+mod cancellations;
 mod circuits;
 mod claims;
 mod client_reports;
@@ -39,6 +40,7 @@ use flatwire_control::messages::{
 use flatwire_control::{PageBudget, PathEstimate, ReplyHandle};
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
+use cancellations::Cancellations;
 pub(crate) use client_reports::ClientReports;
 use client_reports::UnservedFlowCounter;
 use contention::Contention;
@@ -152,6 +154,7 @@ pub(crate) struct Leader {
     /// The opens that wait until a new flow with their name is granted or aborted.
     conflicting_opens: BTreeMap<FlowId, Vec<PutRequest>>,
     contention: Contention,
+    cancellations: Cancellations,
     unplaced_opens: UnplacedOpens,
     home_reports: HomeReports,
     unserved_flows: UnservedFlowCounter,
@@ -181,6 +184,7 @@ impl Leader {
             pending_writes: HashMap::new(),
             conflicting_opens: BTreeMap::new(),
             contention: Contention::default(),
+            cancellations: Cancellations::default(),
             unplaced_opens: UnplacedOpens::default(),
             home_reports: HomeReports::default(),
             unserved_flows: UnservedFlowCounter::default(),
@@ -413,6 +417,9 @@ impl Leader {
         self.resume_conflicting_opens(context);
         let deferred = self.contention.remove_expired(context.now_ns);
         self.dispatch_deferred(context, deferred);
+        for request in self.cancellations.remove_expired(context.now_ns) {
+            self.start_put(context, request);
+        }
         let flows = self.outbox.due_grant_checks.drain(..);
         for FlowRecord { grant, .. } in flows.filter_map(|flow| context.state.get_flow(flow)) {
             let relays = collect_relays(iter_source_relays(context.state.get_network(), grant));
@@ -441,6 +448,7 @@ impl Leader {
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let deadlines_ns = [
             self.contention.poll_timeout(),
+            self.cancellations.poll_timeout(),
             self.installer.poll_timeout(),
             self.outbox.poll_timeout(),
             self.proposals.poll_timeout(),

@@ -86,13 +86,19 @@ impl Leader {
     }
 
     /// Cancels the abandoned puts of the client of `request`, if it asks for that, and then dispatches it.
-    fn start_put(&mut self, context: &Context, request: PutRequest) {
+    pub(super) fn start_put(&mut self, context: &Context, request: PutRequest) {
         let (source, expected) = (request.key.0, request.put.expected);
         if !self.sequencer.skip_revision(expected.revision) {
             self.send_stale_revision(context, request.requester);
         } else if expected.cancels_puts
             && context.state.get_revision_floor(source, context.get_epoch()) <= expected.revision
         {
+            let round_trip_ns = context.estimate_path(request.requester.relay).round_trip_ns;
+            let Some(request) =
+                self.cancellations.hold_if_early(context.now_ns, request, round_trip_ns)
+            else {
+                return;
+            };
             let revision = self.sequencer.allocate_revision(context);
             let expected_revision = expected.revision;
             self.proposals.push_command(Command::CancelPuts {
@@ -131,6 +137,9 @@ impl Leader {
         match decision {
             Decision::Stale => {
                 self.contention.record_stale_attempt(context, &request);
+                if !request.put.expected.cancels_puts {
+                    self.cancellations.record_interruption(request.key.0);
+                }
                 self.send_stale_revision(context, request.requester)
             }
             Decision::Write { closed_flow } => self
@@ -276,6 +285,7 @@ impl Leader {
             (Err(Rejection::Obsolete), ..) => {
                 let request = &self.pending_writes[&write.key].request;
                 self.contention.reserve_name(context, request);
+                self.cancellations.record_interruption(write.key.0);
                 self.send_stale_revision(context, requester)
             }
             (Ok(()), closed_flow, None) => {
@@ -336,6 +346,9 @@ impl Leader {
             context.outages.relays.contains(&relay) || self.installer.is_cancelled(flow);
         for requester in self.installer.take_waiters(flow) {
             if is_repeated {
+                if let Some(record) = context.state.get_flow(flow) {
+                    self.cancellations.record_interruption(record.grant.spec.source);
+                }
                 self.send_stale_revision(context, requester);
             } else if self.installer.is_declined(flow) {
                 self.send_refusal(requester, create_frame_refusal(context.state, relay));

@@ -255,6 +255,38 @@ async fn cancellations_of_abandoned_opens_starve_no_other() {
     open_through_outage(false).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn client_that_cancels_without_a_pause_starves_none_of_its_opens() {
+    let mut cluster = start_cluster(5).await;
+    let revision = learn_revision(&mut cluster).await;
+    let planners = cluster.list_planners();
+    cluster.planner_delays_ms.extend(planners.into_iter().map(|planner| (planner, 20)));
+    let create_cancellation = |revision| {
+        let expected = ExpectedRevision { revision, cancels_puts: true };
+        edit_put(create_close("abandoned"), |put| put.expected = expected)
+    };
+    let mut cancellation = cluster.submit_attempt(INGRESS, create_cancellation(revision));
+    let opens = Vec::from_iter(
+        (0..20).map(|index| cluster.submit_operation(INGRESS, create_open(&index.to_string()))),
+    );
+    let mut cancellation_count = 0;
+    for _ in 0..3_000 {
+        cluster.advance_time(1).await;
+        match cluster.results.remove(&cancellation) {
+            Some(OperationResult::StaleRevision(revision)) => {
+                cancellation = cluster.submit_attempt(INGRESS, create_cancellation(revision));
+                cancellation_count += 1;
+            }
+            result => assert_eq!(result, None),
+        }
+    }
+    assert!(cancellation_count > 2, "cancellation_count = {cancellation_count}");
+    let results =
+        opens.iter().map(|token| cluster.results.get(token).expect("an open still waits"));
+    let flows = Vec::from_iter(results.cloned().map(expect_grant));
+    cluster.assert_converged(flows).await;
+}
+
 /// Runs `operation` for a client whose attempts take `delay_ms` to reach its relay, while another process
 /// repeats `create_competitor` without a pause. It makes at most `attempt_count` attempts.
 async fn run_with_competitor(
