@@ -29,7 +29,7 @@ mod router;
 mod transport;
 
 pub use agent::{FrameLimit, OPERATION_TIMEOUT_NS};
-pub use output::{ControlCounters, ControlOutput, ControlStatus, EdgeInput};
+pub use output::{ControlCounters, ControlOutput, ControlStatus, EdgeInput, PeerBody};
 pub use path::{PageBudget, PathEstimate, PathTable};
 pub use relay_control::RelayControl;
 pub use transport::{

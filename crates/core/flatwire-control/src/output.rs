@@ -87,3 +87,26 @@ pub struct ControlCounters {
     /// The handshakes of control sessions.
     pub handshake_count: u64,
 }
+
+/// What one relay sends to another. The receiver gets an [`EdgeInput::PeerMessage`] for each message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PeerBody {
+    /// A receipt or another short message, at `Receipt` priority.
+    Message(Vec<u8>),
+    /// The parts of a list that grows with the number of flows, at `Restoration` priority, since no
+    /// capacity is booked for them.
+    List(Vec<Vec<u8>>),
+    /// A list that is sent again and again, at `Telemetry` priority. It is dropped while an earlier one is queued.
+    RepeatedList(Vec<Vec<u8>>),
+}
+
+impl PeerBody {
+    /// Iterates over the messages.
+    pub fn into_messages(self) -> impl Iterator<Item = Vec<u8>> {
+        let (message, list) = match self {
+            Self::Message(message) => (Some(message), Vec::new()),
+            Self::List(list) | Self::RepeatedList(list) => (None, list),
+        };
+        message.into_iter().chain(list)
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use flatwire_control::messages::Instruction;
-use flatwire_control::{EdgeInput, KeyEvent};
+use flatwire_control::{EdgeInput, KeyEvent, PeerBody};
 use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
 use flatwire_flow::{Bytes, EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput, Outcome};
 use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS, NS_PER_S, OutboundRecord, RelayId};
@@ -64,7 +64,7 @@ impl Side {
                     flatwire_model::AgeExcess::NONE,
                     &body,
                 ),
-                EdgeOutput::PeerMessage { body, .. } => self
+                EdgeOutput::PeerMessage { body: PeerBody::Message(body), .. } => self
                     .edge
                     .handle_control(now_ns, EdgeInput::PeerMessage { peer: RELAYS[1], body }),
                 output => panic!("unexpected output {output:?}"),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use flatwire_control::PeerBody;
 use flatwire_control::messages::encode;
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{
@@ -95,7 +96,8 @@ impl Context {
     }
 
     pub(crate) fn send_peer_message(&mut self, peer: RelayId, message: &PeerMessage) {
-        self.outputs.push_back(EdgeOutput::PeerMessage { peer, body: encode(message) });
+        self.outputs
+            .push_back(EdgeOutput::PeerMessage { peer, body: PeerBody::Message(encode(message)) });
     }
 
     /// Sends each relay its list, in as many messages as that needs.
@@ -108,6 +110,23 @@ impl Context {
             for chunk in list.chunks(MAX_MESSAGE_SESSION_COUNT) {
                 self.send_peer_message(peer, &create_message(chunk.to_vec()));
             }
+        }
+    }
+
+    /// Like [`Self::send_lists`] for lists of legs, which can be too long to share the receipts' channel.
+    /// The caller sends a repetition again and again, so one may be dropped.
+    pub(crate) fn send_leg_lists<T: Clone>(
+        &mut self,
+        lists: impl IntoIterator<Item = (RelayId, Vec<T>)>,
+        create_message: impl Fn(Vec<T>) -> PeerMessage,
+        is_repetition: bool,
+    ) {
+        for (peer, list) in lists.into_iter().filter(|(_, list)| !list.is_empty()) {
+            let chunks = list.chunks(MAX_MESSAGE_SESSION_COUNT);
+            let bodies = chunks.map(|chunk| encode(&create_message(chunk.to_vec()))).collect();
+            let body =
+                if is_repetition { PeerBody::RepeatedList(bodies) } else { PeerBody::List(bodies) };
+            self.outputs.push_back(EdgeOutput::PeerMessage { peer, body });
         }
     }
 

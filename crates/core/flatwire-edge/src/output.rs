@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use flatwire_control::PeerBody;
 use flatwire_control::messages::{ClientDifferences, Operation, OperationToken};
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{FlowId, FlowState, OutboundRecord, RelayId};
@@ -28,7 +29,7 @@ pub enum EdgeOutput {
     /// For `RelayControl::submit_operation`. Tokens count up from 0.
     Operation { token: OperationToken, operation: Operation },
     /// For `RelayControl::send_to_relay`.
-    PeerMessage { peer: RelayId, body: Vec<u8> },
+    PeerMessage { peer: RelayId, body: PeerBody },
     /// For `RelayControl::report_client_differences`, after each change.
     ClientDifferences(Arc<ClientDifferences>),
     /// For `RelayControl::handle_missing_key`.

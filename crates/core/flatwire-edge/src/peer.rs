@@ -48,7 +48,7 @@ pub(crate) enum PeerMessage {
     PresenceReport(Vec<EndpointId>),
     /// Asks an egress which of these legs it accepts from the sending ingress.
     LegQuery(Vec<FlowLeg>),
-    /// Answers `LegQuery` for each of its legs.
+    /// Answers `LegQuery` for each of its legs, except those that `UnservedLegs` names to the same ingress.
     LegReport(Vec<(FlowLeg, bool)>),
     /// Asks the other home of these endpoints which of them have a live sender there.
     SenderQuery(Vec<EndpointId>),

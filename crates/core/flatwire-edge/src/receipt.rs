@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use flatwire_control::PeerBody;
 use flatwire_control::messages::encode;
 use flatwire_flow::api::Verdict;
 use flatwire_model::{FlowId, NS_PER_MS, RelayId};
@@ -152,7 +153,9 @@ impl ReceiptBatcher {
         for receipts in receipts.chunks(MAX_BATCH_RECEIPT_COUNT) {
             let body = encode(&PeerMessage::Receipts(encode_batch(receipts)));
             context.counters.sent_receipt_bytes += body.len() as u64;
-            context.outputs.push_back(EdgeOutput::PeerMessage { peer, body });
+            context
+                .outputs
+                .push_back(EdgeOutput::PeerMessage { peer, body: PeerBody::Message(body) });
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::messages::{
 use crate::router::{ControlBody, Router, decode_body, to_boot_tag};
 use crate::transport::find_public_key;
 use crate::{
-    ControlOutput, ControlStatus, EdgeInput, KeyEvent, ReplyHandle, RequestId, Transport,
+    ControlOutput, ControlStatus, EdgeInput, KeyEvent, PeerBody, ReplyHandle, RequestId, Transport,
     TransportEvent,
 };
 
@@ -199,19 +199,32 @@ impl RelayControl {
         self.agent.frames.set_limits(limits);
     }
 
-    /// Sends `body` reliably, unordered, at receipt priority, for up to 2 s. `peer` may be this relay.
-    pub fn send_to_relay(&mut self, now_ns: u64, peer: RelayId, body: Vec<u8>) {
-        if has_queued_receipts(&self.agent.transport, peer) && self.backlog_peers.insert(peer) {
-            self.agent.emit_input(EdgeInput::PeerBacklog { peer, has_backlog: true });
+    /// Sends `body` reliably and unordered, with a timeout of 2 s. `peer` may be this relay.
+    pub fn send_to_relay(&mut self, now_ns: u64, peer: RelayId, body: PeerBody) {
+        let (transport, node) = (&self.agent.transport, NodeId::Relay(peer));
+        let priority = match body {
+            PeerBody::Message(_) => ControlPriority::Receipt,
+            PeerBody::List(_) => ControlPriority::Restoration,
+            PeerBody::RepeatedList(_) => ControlPriority::Telemetry,
+        };
+        if transport.has_queued_message(node, priority) {
+            match body {
+                PeerBody::RepeatedList(_) => return,
+                PeerBody::Message(_) if self.backlog_peers.insert(peer) => {
+                    self.agent.emit_input(EdgeInput::PeerBacklog { peer, has_backlog: true })
+                }
+                _ => {}
+            }
         }
-        let (peer, priority) = (NodeId::Relay(peer), ControlPriority::Receipt);
-        self.agent.transport.send_notification(
-            now_ns,
-            peer,
-            priority,
-            body,
-            PEER_MESSAGE_TIMEOUT_NS,
-        );
+        for body in body.into_messages() {
+            self.agent.transport.send_notification(
+                now_ns,
+                node,
+                priority,
+                body,
+                PEER_MESSAGE_TIMEOUT_NS,
+            );
+        }
     }
 
     /// Returns whether the routes that start here still come from the stored network version.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_control::{
-    ControlOutput, EdgeInput, RelayControl, ReplyHandle, Transport, TransportEvent,
+    ControlOutput, EdgeInput, PeerBody, RelayControl, ReplyHandle, Transport, TransportEvent,
 };
 use flatwire_crypto::PrivateKey;
 use flatwire_model::*;
@@ -144,7 +144,7 @@ impl Grid {
         self.get_relay(source).send_to_relay(
             now_ns,
             RelayId::from_index(destination),
-            body.to_vec(),
+            PeerBody::Message(body.to_vec()),
         );
     }
 

@@ -1,8 +1,10 @@
 //! Delivery, loss recovery and congestion control.
 
 use flatwire_control::messages::{RelayRequest, encode};
-use flatwire_control::{EdgeInput, MAX_MESSAGE_BYTES, RequestError, RequestId, TransportEvent};
-use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId};
+use flatwire_control::{
+    EdgeInput, MAX_MESSAGE_BYTES, PeerBody, RequestError, RequestId, TransportEvent,
+};
+use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId, RelayId};
 
 use crate::grid::{Grid, PLANNERS, to_node};
 
@@ -229,4 +231,22 @@ fn transfer_times_out_once_it_stops_and_other_transfers_prolong_no_unanswered_re
     grid.loss_rate = 1.0;
     grid.run_for_ms(3_000);
     assert_eq!(list_replies(&grid, answered), [Err(RequestError::Timeout)]);
+}
+
+#[test]
+fn repeated_lists_above_the_rate_of_a_link_delay_no_receipt_and_arrive_whole() {
+    let mut grid = Grid::new(1, 5, 200_000);
+    let list = Vec::from_iter((0..10).map(|index| vec![index; 2_000]));
+    for index in 0..20 {
+        let now_ns = grid.now_ns;
+        grid.get_relay(3).send_to_relay(now_ns, RelayId(4), PeerBody::RepeatedList(list.clone()));
+        grid.send_to_relay(3, 4, &[index]);
+        grid.run_for_ms(300);
+        assert!(grid.list_peer_messages(4).contains(&&[index][..]), "index = {index}");
+    }
+    grid.run_for_ms(1_500);
+    let messages = grid.list_peer_messages(4);
+    let counts = list.iter().map(|part| messages.iter().filter(|message| *message == part).count());
+    let counts = Vec::from_iter(counts);
+    assert!(counts.iter().all(|count| *count == counts[0] && *count >= 3), "counts = {counts:?}");
 }

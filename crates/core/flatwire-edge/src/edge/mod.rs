@@ -221,12 +221,13 @@ impl Edge {
                     egress.handle_presence_query(context, now_ns, peer, endpoints)
                 }
                 Some(PeerMessage::PresenceReport(endpoints)) => {
-                    let (moves, legs) =
+                    let (moves, [new_legs, repeated_legs]) =
                         egress.handle_presence_report(context, now_ns, peer, endpoints);
                     for operation in moves {
                         self.operations.submit_unawaited(context, operation);
                     }
-                    self.notify_ingresses(now_ns, legs, PeerMessage::UnservedLegs);
+                    self.notify_ingresses(now_ns, new_legs, PeerMessage::UnservedLegs, false);
+                    self.notify_ingresses(now_ns, repeated_legs, PeerMessage::UnservedLegs, true);
                 }
                 Some(PeerMessage::UnservedLegs(legs)) => {
                     ingress.handle_unserved_legs(context, now_ns, peer, legs)
@@ -277,21 +278,23 @@ impl Edge {
         now_ns: u64,
         mut legs: IngressLegs,
         create_message: fn(Vec<FlowLeg>) -> PeerMessage,
+        is_repetition: bool,
     ) {
         let peer = self.context.relay;
         if let Some(message) = legs.remove(&peer).map(create_message) {
             self.handle_control(now_ns, EdgeInput::PeerMessage { peer, body: encode(&message) });
         }
-        self.context.send_lists(legs, create_message);
+        self.context.send_leg_lists(legs, create_message, is_repetition);
     }
 
     /// Returns the routes to `endpoint` to service if its receiver has returned to this home.
     fn report_served_legs(&mut self, now_ns: u64, endpoint: EndpointId) {
         self.home_comparison.check_receiver(&self.egress, now_ns, endpoint);
         let legs = self.egress.take_served_legs(now_ns, endpoint);
-        self.notify_ingresses(now_ns, legs, |legs| {
+        let create_report = |legs: Vec<FlowLeg>| {
             PeerMessage::LegReport(legs.into_iter().map(|leg| (leg, true)).collect())
-        });
+        };
+        self.notify_ingresses(now_ns, legs, create_report, false);
     }
 
     /// Takes the sorted list of the restarted relays that cannot deliver yet. Routes that end at one

@@ -111,14 +111,19 @@ impl Egress {
         ingress: RelayId,
         legs: Vec<FlowLeg>,
     ) {
-        let report = legs.into_iter().map(|leg @ (id, leg_index)| {
-            let is_match = |source: &Source| {
-                (source.leg_index, source.ingress) == (leg_index, ingress)
-                    && !self.unprotected_flows.is_unserved(source.destination, leg)
-            };
-            (leg, self.flows.get_flow_mut(id).is_some_and(|flow| flow.sources.iter().any(is_match)))
+        let report = legs.into_iter().filter_map(|leg @ (id, leg_index)| {
+            let is_match =
+                |source: &&Source| (source.leg_index, source.ingress) == (leg_index, ingress);
+            let source =
+                self.flows.get_flow_mut(id).and_then(|flow| flow.sources.iter().find(is_match));
+            let Some(source) = source else { return Some((leg, false)) };
+            match self.unprotected_flows.find_notified_ingress(source.destination, leg) {
+                // The repetitions of `UnservedLegs` are the answer.
+                Some(notified_ingress) if notified_ingress == ingress => None,
+                notified_ingress => Some((leg, notified_ingress.is_none())),
+            }
         });
-        context.send_peer_message(ingress, &PeerMessage::LegReport(report.collect()));
+        context.send_leg_lists([(ingress, report.collect())], PeerMessage::LegReport, false);
     }
 
     pub(crate) fn handle_network(&mut self, context: &Context, now_ns: u64) {

@@ -48,8 +48,13 @@ impl UnprotectedFlows {
         }
     }
 
-    pub(super) fn is_unserved(&self, destination: EndpointId, leg: FlowLeg) -> bool {
-        self.unserved_legs.contains_key(&(destination, leg))
+    /// Returns the ingress that was told that the receiver of `leg` reaches only the other home, if that holds.
+    pub(super) fn find_notified_ingress(
+        &self,
+        destination: EndpointId,
+        leg: FlowLeg,
+    ) -> Option<RelayId> {
+        self.unserved_legs.get(&(destination, leg)).copied()
     }
 
     fn remove_candidate(&mut self, grant: &Grant) {
@@ -113,20 +118,20 @@ impl Egress {
     }
 
     /// Schedules the next query, and returns the operations that move flows to `home`, which has the receivers of `endpoints`.
-    /// Also returns the legs that cannot deliver until then.
+    /// Also returns the legs that cannot deliver until then: the new ones, and those whose ingresses have been told.
     pub(crate) fn handle_presence_report(
         &mut self,
         context: &Context,
         now_ns: u64,
         home: RelayId,
         mut endpoints: Vec<EndpointId>,
-    ) -> (Vec<Operation>, IngressLegs) {
+    ) -> (Vec<Operation>, [IngressLegs; 2]) {
         endpoints.retain(|&id| context.is_home(id, home) && !self.has_receiver(now_ns, id));
         let UnprotectedFlows { candidates, retry_delay_ns, unserved_legs } =
             &mut self.unprotected_flows;
         candidates.query_ns = (now_ns + *retry_delay_ns).min(candidates.query_ns);
         *retry_delay_ns = QUERY_INTERVAL_NS.min(2 * *retry_delay_ns);
-        let (mut operations, mut legs) = (Vec::new(), IngressLegs::new());
+        let (mut operations, mut legs) = (Vec::new(), <[IngressLegs; 2]>::default());
         for (endpoint, flow) in candidates.select_flows(&endpoints) {
             operations.push(Operation::MoveFlow { flow, endpoint, home });
             let Some(grant) = self.flows.get_flow_mut(flow).map(|flow| &flow.grant) else {
@@ -135,8 +140,10 @@ impl Egress {
             if let Some(leg_index) = grant.legs.iter().position(|leg| leg.destination == endpoint)
                 && let [route] = &grant.legs[leg_index].routes[..]
             {
-                unserved_legs.insert((endpoint, (flow, leg_index as u8)), route.ingress);
-                legs.entry(route.ingress).or_default().push((flow, leg_index as u8));
+                let leg = (flow, leg_index as u8);
+                let is_repeated =
+                    unserved_legs.insert((endpoint, leg), route.ingress) == Some(route.ingress);
+                legs[usize::from(is_repeated)].entry(route.ingress).or_default().push(leg);
             }
         }
         (operations, legs)

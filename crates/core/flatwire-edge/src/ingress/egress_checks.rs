@@ -14,24 +14,37 @@ use crate::peer::{FlowLeg, PeerMessage};
 
 /// The interval of the queries. The first is this late too, so that it does not compete with the repairs.
 const QUERY_INTERVAL_NS: u64 = 300 * NS_PER_MS;
+/// The same for a leg without its receiver. The egress reports its return, so the queries only cover the loss of that report.
+const UNSERVED_QUERY_INTERVAL_NS: u64 = 10 * QUERY_INTERVAL_NS;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Check {
+    New,
+    Queried,
+    /// The egress has the leg, but not its receiver. The next query is due at this time.
+    Unserved(u64),
+}
 
 #[derive(Default)]
 pub(super) struct EgressChecks {
     /// The legs that an egress has yet to confirm.
-    unverified_legs: BTreeSet<(FlowLeg, RelayId)>,
+    unverified_legs: BTreeMap<(FlowLeg, RelayId), Check>,
     query_ns: Option<u64>,
 }
 
 impl EgressChecks {
-    pub(super) fn schedule_check(&mut self, now_ns: u64, leg: FlowLeg, egress: RelayId) {
-        self.unverified_legs.insert((leg, egress));
+    fn schedule_check(&mut self, now_ns: u64, key: (FlowLeg, RelayId), check: Check) {
+        let current = self.unverified_legs.entry(key).or_insert(check);
+        if !matches!((*current, check), (Check::Unserved(_), Check::Unserved(_))) {
+            *current = check;
+        }
         self.query_ns.get_or_insert(now_ns + QUERY_INTERVAL_NS);
     }
 
     /// Keeps each unverified route of `flow` whose egress is cut off out of service until the answer.
     pub(super) fn mark_unreachable_egresses(&self, context: &mut Context, flow: &IngressFlow) {
         for key @ (_, egress) in flow.iter_egress_legs() {
-            if self.unverified_legs.contains(&key) && !context.can_reach_relay(egress) {
+            if self.unverified_legs.contains_key(&key) && !context.can_reach_relay(egress) {
                 context.missing_legs.insert(key);
             }
         }
@@ -48,6 +61,11 @@ impl Ingress {
         let egresses = BTreeSet::from_iter(context.missing_legs.iter().map(|&(_, egress)| egress));
         if egresses.into_iter().any(|egress| context.can_reach_relay(egress)) {
             self.egress_checks.query_ns = Some(now_ns);
+            for check in self.egress_checks.unverified_legs.values_mut() {
+                if let Check::Unserved(due_ns) = check {
+                    *due_ns = now_ns;
+                }
+            }
         }
     }
 
@@ -56,13 +74,24 @@ impl Ingress {
         if query_ns.take_if(|query_ns| *query_ns <= now_ns).is_none() {
             return;
         }
-        let mut queries = BTreeMap::<_, Vec<_>>::new();
-        for &(leg, egress) in unverified_legs.iter() {
-            if egress != context.relay && context.can_reach_relay(egress) {
-                queries.entry(egress).or_default().push(leg);
+        let [mut first_queries, mut repeated_queries] = <[BTreeMap<_, Vec<_>>; 2]>::default();
+        for (&(leg, egress), check) in unverified_legs.iter_mut() {
+            if egress == context.relay || !context.can_reach_relay(egress) {
+                continue;
             }
+            let queries;
+            (queries, *check) = match *check {
+                Check::New => (&mut first_queries, Check::Queried),
+                Check::Queried => (&mut repeated_queries, Check::Queried),
+                Check::Unserved(due_ns) if due_ns > now_ns => continue,
+                Check::Unserved(_) => {
+                    (&mut repeated_queries, Check::Unserved(now_ns + UNSERVED_QUERY_INTERVAL_NS))
+                }
+            };
+            queries.entry(egress).or_default().push(leg);
         }
-        context.send_lists(queries, PeerMessage::LegQuery);
+        context.send_leg_lists(first_queries, PeerMessage::LegQuery, false);
+        context.send_leg_lists(repeated_queries, PeerMessage::LegQuery, true);
         *query_ns = (!unverified_legs.is_empty()).then_some(now_ns + QUERY_INTERVAL_NS);
     }
 
@@ -86,7 +115,8 @@ impl Ingress {
     ) {
         for leg in legs {
             if self.list_egress_legs(leg.0).contains(&(leg, egress)) {
-                self.egress_checks.schedule_check(now_ns, leg, egress);
+                // The report of the receiver's return may have overtaken this one, so the first query is not delayed.
+                self.egress_checks.schedule_check(now_ns, (leg, egress), Check::Unserved(now_ns));
                 self.handle_leg_report(context, now_ns, egress, vec![(leg, false)]);
             }
         }
@@ -95,7 +125,7 @@ impl Ingress {
     /// Ends the checks of flow `id`, including those of routes from which a circuit has fallen back.
     pub(super) fn finish_egress_checks(&mut self, context: &mut Context, id: FlowId) {
         let keys = ((id, 0), RelayId(0))..=((id, u8::MAX), RelayId(u16::MAX));
-        for key in self.egress_checks.unverified_legs.extract_if(keys, |_| true) {
+        for (key, _) in self.egress_checks.unverified_legs.extract_if(keys, |_, _| true) {
             context.missing_legs.remove(&key);
         }
     }
@@ -112,7 +142,7 @@ impl Ingress {
             let has_changed = match is_installed {
                 true => self.finish_egress_check(context, key),
                 false => {
-                    self.egress_checks.unverified_legs.contains(&key)
+                    self.egress_checks.unverified_legs.contains_key(&key)
                         && context.missing_legs.insert(key)
                 }
             };
@@ -148,7 +178,7 @@ impl Ingress {
             let is_uncertain =
                 if is_listed { !context.can_reach_relay(egress) } else { is_rerouted };
             if is_uncertain && egress != context.relay {
-                self.egress_checks.schedule_check(now_ns, leg, egress);
+                self.egress_checks.schedule_check(now_ns, (leg, egress), Check::New);
             }
         }
     }

@@ -421,6 +421,29 @@ fn unprotected_flow_is_down_while_its_receiver_reaches_only_the_other_home() {
 }
 
 #[test]
+fn flows_without_their_receiver_repeat_nothing_beside_the_receipts() {
+    let mut grant = build_grant("dual_source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);
+    grant.spec.protection = Protection::None;
+    let mut harness = Harness::start(grant.clone());
+    for index in 0..2_000 {
+        (grant.flow, grant.name) = (FlowId(100 + index), index.to_string());
+        let install =
+            Instruction::Install { grant: grant.clone().into(), is_ingress_enabled: true };
+        harness.broadcast_control(EdgeInput::Instruction(install));
+    }
+    harness.disconnect(RECEIVER, 0);
+    harness.run_ms(3_000);
+    harness.peer_bytes = [0; 2];
+    harness.run_ms(3_000);
+    let [prompt_bytes, repeated_bytes] = harness.peer_bytes;
+    assert!(prompt_bytes < 1_000 && repeated_bytes < 20_000, "{:?}", harness.peer_bytes);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Down]);
+    harness.reconnect(RECEIVER, 0);
+    harness.run_ms(100);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Down, FlowState::Protected]);
+}
+
+#[test]
 #[should_panic(expected = "known issue M9")]
 fn unprotected_flow_loses_no_message_while_it_moves_to_the_home_of_its_receiver() {
     let mut grant = build_grant("dual_source", vec![("dual_sink", vec![build_route(&[&[0, 2]])])]);

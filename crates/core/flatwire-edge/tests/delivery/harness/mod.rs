@@ -107,6 +107,8 @@ pub(crate) struct Harness {
     pub listed_grants: Option<Vec<Arc<Grant>>>,
     /// Whether operations get no result at all.
     pub is_planner_silent: bool,
+    /// What the relays have sent to each other: all but repeated lists, and those.
+    pub peer_bytes: [usize; 2],
     /// Events for connections that belong to no client.
     pub unrouted_events: Vec<RelayEvent>,
     /// Whether the clients that start from now on have a correct wall clock.
@@ -146,6 +148,7 @@ impl Harness {
             scripted_results: Vec::new(),
             listed_grants: None,
             is_planner_silent: false,
+            peer_bytes: [0; 2],
             unrouted_events: Vec::new(),
             has_wall_clock: false,
             session_kind: SessionKind::Ordinary,

@@ -1,7 +1,7 @@
 //! One tick of virtual time. Every process has its own clock offset.
 
-use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_control::{EdgeInput, PeerBody};
 use flatwire_edge::{ConnectionId, EdgeOutput};
 use flatwire_flow::EndpointOutput;
 use flatwire_flow::api::{ClientRequest, Priority};
@@ -165,9 +165,13 @@ impl Harness {
                 );
             }
             EdgeOutput::PeerMessage { peer, body } => {
-                let input = EdgeInput::PeerMessage { peer: RelayId::from_index(index), body };
-                if let Some(delay_ms) = self.peer_delays_ms[index][peer.to_index()] {
-                    self.queue_input(peer.to_index(), delay_ms, RelayInput::Control(input));
+                let is_repeated = matches!(body, PeerBody::RepeatedList(_));
+                for body in body.into_messages() {
+                    self.peer_bytes[usize::from(is_repeated)] += body.len();
+                    let input = EdgeInput::PeerMessage { peer: RelayId::from_index(index), body };
+                    if let Some(delay_ms) = self.peer_delays_ms[index][peer.to_index()] {
+                        self.queue_input(peer.to_index(), delay_ms, RelayInput::Control(input));
+                    }
                 }
             }
             EdgeOutput::ClientDifferences(differences) => {
