@@ -82,8 +82,9 @@ Virtual time. The leader searches 250 routes a second, unless it reuses them. A 
 | 3 Mbit/s, 1 s | 248, 248, 248 | 2,031 ms | 2,043 ms | 2.4 s | 2,000 in 3.7 s |
 | 1 Gbit/s, 1 ms | 247, 247, 247 | 20 ms | 26 ms | 26 ms | 2,000 in 2.0 s, which the client needs to detect the power loss |
 
+A trip's repair after a cut takes 360 and 237 ms on the idle near lines of 64 and 512 kbit/s, and 424 and 249 ms at ten times the load.
+
 ## What remains
 
 - The tests overload with telemetry. Alarms and trips are never refused, so past 15 s of backlog they end as `pending`.
-- A repair has no test of its own under overload; it shares the trips' queue.
 - A stall of a home with 100,000 flows is not tested here.

@@ -189,6 +189,32 @@ fn overload_of_a_near_leader_keeps_the_grant_rate_and_delays_no_trip() {
     check_overloads(NEAR_1_GBIT);
 }
 
+/// Cuts the line that a trip uses while `rate` opens a second are offered. Returns the time until it has another route.
+fn measure_repair_ms(line: Line, rate: u64) -> u64 {
+    let cut_ms = 3_000 + 5 * line.get_round_trip_ms();
+    let mut grid = line.create_grid(cut_ms + 5_000 + 10 * line.get_round_trip_ms());
+    add_opens(&mut grid, FlowClass::Telemetry, rate, 0..cut_ms + 2_000);
+    grid.add_fault(cut_ms, CutGroup("c0".into()));
+    let result = grid.start_simulation().finish_replay();
+    let repair = result.observations.iter().find(|observation| {
+        matches!(observation.kind, ObservationKind::Rerouted { flow_index: 0, .. })
+    });
+    (repair.expect("the trip has no new route").time_ns - result.history.replay_start_ns) / MS
+        - cut_ms
+}
+
+#[test]
+fn repair_of_a_trip_waits_for_no_setup() {
+    for line in [NEAR_64_KBIT, MIDDLE_512_KBIT] {
+        let [idle_ms, loaded_ms] =
+            [1, 10 * line.capacity].map(|rate| measure_repair_ms(line, rate));
+        println!(
+            "{line:?}: a repair takes {idle_ms} ms when idle, and {loaded_ms} ms under overload"
+        );
+        assert!(loaded_ms <= 2 * idle_ms + 100, "loaded_ms = {loaded_ms}, idle_ms = {idle_ms}");
+    }
+}
+
 #[test]
 fn idle_leader_refuses_no_setup_of_a_distant_home() {
     let mut grid = FAR_3_MBIT.create_grid(12_000);

@@ -263,7 +263,7 @@ async fn client_that_cancels_without_a_pause_starves_none_of_its_opens() {
     cluster.planner_delays_ms.extend(planners.into_iter().map(|planner| (planner, 20)));
     let create_cancellation = |revision| {
         let expected = ExpectedRevision { revision, cancels_puts: true };
-        edit_put(create_close("abandoned"), |put| put.expected = expected)
+        edit_put(create_open("abandoned"), |put| put.expected = expected)
     };
     let mut cancellation = cluster.submit_attempt(INGRESS, create_cancellation(revision));
     let opens = Vec::from_iter(
