@@ -33,3 +33,18 @@ The cost on planned grids, with the short-lived flows of seeds 71 and 72:
 **Wrong guesses.** That links left service during the count, or that a repair's hold outlived its flow. My first version ended an entry at its search, so all opens of a busy pair searched until that result committed.
 
 **Remains.** Admission is greedy, so the count on a loaded grid still depends on the order of the flows.
+
+## The remainder: concurrent opens
+
+- **Cause.** On idle links only the first open searched. The others took the entry of the closed flows until that search had committed, where a new grid has no entry and searches for each.
+- **Fix.** Once an open has found an entry's links idle, every open searches until the next grant replaces the entry.
+- **Test.** `emptied_grid_admits_as_many_concurrent_opens_as_a_new_one` fills and empties the grid three times for each size of a burst.
+- **Cost.** The searches of one commit's time, for a pair of homes whose links carry nothing.
+
+| Opens in a burst | 1 | 2 | 4 | 8 | 16 | 30 | 70 |
+|---|---|---|---|---|---|---|---|
+| Before: the new grid, and the least of two refills | 66, 66 | 65, 65 | 66, **61** | 66, 66 | 66, **65** | 66, 66 | 65, **49** |
+| Search after idle links (chosen): all three fills | 66 | 65 | 66 | 66 | 66 | 66 | 65 |
+| Also after each change of 0.1: all three fills | 66 | 65 | 62 | 63 | 65 | 64 | 65 |
+
+So more searches are no gain in themselves, and "always search" was not taken. The independent check's probes are sequential, and its one new grid with 44 flows is not reproduced. That is the count with one transit relay out of service, and that host stalled for 69 ms.

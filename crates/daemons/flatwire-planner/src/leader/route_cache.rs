@@ -53,6 +53,7 @@ pub(super) struct CachedRoutes {
     usage: Mutex<Usage>,
 }
 
+#[derive(Default)]
 struct Usage {
     /// The utilization of the routes' fullest link at the last search.
     utilization: f64,
@@ -60,6 +61,8 @@ struct Usage {
     use_count: u32,
     /// Whether an open has been sent to a search. The next grant then replaces the entry.
     is_outdated: bool,
+    /// Whether an open has found the links idle. Every open then searches, as on a new grid.
+    was_idle: bool,
 }
 
 impl CachedRoutes {
@@ -69,8 +72,8 @@ impl CachedRoutes {
             || self.outages.directions.is_subset(&outages.directions)
     }
 
-    /// Returns the routes for one open, or `None` if it must search. The opens that follow it do not wait
-    /// for that result to commit, and take the routes again.
+    /// Returns the routes for one open, or `None` if it must search. Unless the links were idle, the opens
+    /// that follow a search take the routes again until its result commits.
     pub(super) fn take_routes(&self, links: &Ledger) -> Option<&[Route]> {
         let routes = &self.grant.legs[0].routes;
         let Some(utilization) = compute_max_utilization(links, &self.grant) else {
@@ -78,11 +81,12 @@ impl CachedRoutes {
         };
         let mut usage = self.usage.lock();
         usage.use_count += 1;
+        usage.was_idle |= utilization == 0.0;
         if usage.use_count > MAX_REUSE_COUNT
-            || utilization == 0.0
+            || usage.was_idle
             || (utilization - usage.utilization).abs() >= MAX_UTILIZATION_CHANGE
         {
-            *usage = Usage { utilization, use_count: 0, is_outdated: true };
+            (usage.utilization, usage.use_count, usage.is_outdated) = (utilization, 0, true);
             return None;
         }
         Some(routes)
@@ -154,7 +158,7 @@ impl RouteCache {
                 self.0.clear();
             }
             let utilization = compute_max_utilization(links, grant).unwrap_or(0.0);
-            let usage = Mutex::new(Usage { utilization, use_count: 0, is_outdated: false });
+            let usage = Mutex::new(Usage { utilization, ..Usage::default() });
             let entry = CachedRoutes { grant: grant.clone(), outages: outages.clone(), usage };
             self.0.insert(key, Arc::new(entry));
         }

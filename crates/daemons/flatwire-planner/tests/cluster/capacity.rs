@@ -38,18 +38,21 @@ fn create_transit_network() -> Network {
     network
 }
 
-/// Opens up to `max_count` flows between the endpoints `ends`, and returns how many are granted.
-async fn open_flows(cluster: &mut Cluster, ends: [u32; 2], max_count: usize) -> usize {
-    let spec = FlowSpec {
+fn create_probe_spec(ends: [u32; 2]) -> FlowSpec {
+    FlowSpec {
         source: EndpointId(ends[0]),
         destinations: vec![EndpointId(ends[1])],
         max_message_bytes: 250,
         burst_messages: 3,
         message_interval_ns: 20 * NS_PER_MS,
         ..create_spec(FlowClass::Control)
-    };
+    }
+}
+
+/// Opens up to `max_count` flows between the endpoints `ends`, and returns how many are granted.
+async fn open_flows(cluster: &mut Cluster, ends: [u32; 2], max_count: usize) -> usize {
     for index in 0..max_count {
-        let open = create_open_with_spec(&index.to_string(), spec.clone());
+        let open = create_open_with_spec(&index.to_string(), create_probe_spec(ends));
         if !matches!(cluster.run_operation(RelayId(0), open).await, OperationResult::Granted(_)) {
             return index;
         }
@@ -94,5 +97,36 @@ async fn detour_that_is_still_in_use_is_not_reused_until_it_is_full() {
         let flow_count = open_flows(&mut cluster, [0, 1], usize::MAX).await;
         assert!(flow_count >= MAX_FLOW_COUNT * 9 / 10, "{flow_count} after {other_count} flows");
         close_flows(&mut cluster, SOURCE, 0..flow_count).await;
+    }
+}
+
+/// Opens flows from `SOURCE` in bursts of `burst_count`, closes them, and returns how many were granted.
+async fn count_burst_grants(cluster: &mut Cluster, burst_count: usize) -> usize {
+    let (mut open_count, mut grant_count) = (0, 0);
+    while grant_count == open_count {
+        let tokens = Vec::from_iter((open_count..open_count + burst_count).map(|index| {
+            let open = create_open_with_spec(&index.to_string(), create_probe_spec([0, 1]));
+            cluster.submit_operation(RelayId(0), open)
+        }));
+        open_count += burst_count;
+        for token in tokens {
+            let result = cluster.wait_for_result(token).await;
+            grant_count += usize::from(matches!(result, OperationResult::Granted(_)));
+        }
+    }
+    close_flows(cluster, SOURCE, 0..open_count).await;
+    grant_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptied_grid_admits_as_many_concurrent_opens_as_a_new_one() {
+    for burst_count in [1, 2, 4, 8, 16, 30, 70] {
+        let mut cluster = Cluster::start(create_transit_network(), 1).await;
+        let mut counts = Vec::new();
+        for _ in 0..3 {
+            counts.push(count_burst_grants(&mut cluster, burst_count).await);
+        }
+        assert_eq!(counts, [counts[0]; 3], "burst_count {burst_count}");
+        assert!(counts[0] + 2 >= MAX_FLOW_COUNT, "{counts:?} with burst_count {burst_count}");
     }
 }
