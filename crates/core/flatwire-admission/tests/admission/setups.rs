@@ -22,11 +22,14 @@ fn count_refusals(mut ledger: Ledger, outages: &Outages, flows: &[ForecastFlow])
 }
 
 /// Counts the setups that are refused after each transit relay's failure and the repairs that follow.
-fn count_refused_setups(failure_headroom: FailureHeadroom) -> Vec<usize> {
+/// `alarm_count` circuits of a class without setups share their links.
+fn count_refused_setups(failure_headroom: FailureHeadroom, alarm_count: usize) -> Vec<usize> {
     let mut forecast = create_flows(FlowClass::Control, [0, 1], 1_200);
     for flow in &mut forecast[1_000..] {
         (flow.is_standing, flow.open_ns, flow.close_ns) = (false, NS_PER_S, Some(2 * NS_PER_S));
     }
+    let alarms = create_flows(FlowClass::Alarm, [0, 1], alarm_count);
+    forecast.extend(alarms);
     let options = PlanOptions { failure_headroom, ..PlanOptions::default() };
     let plan = choose_schedules(&create_parallel_paths(3), &forecast, &options).unwrap();
     assert_eq!(count_admitted(&plan), forecast.len());
@@ -43,14 +46,14 @@ fn count_refused_setups(failure_headroom: FailureHeadroom) -> Vec<usize> {
                 ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration).unwrap();
             }
         }
-        count_refusals(ledger, &outages, &forecast[1_000..])
+        count_refusals(ledger, &outages, &forecast[1_000..1_200])
     }))
 }
 
 #[test]
 fn forecast_setups_are_admitted_after_any_relay_failure_and_its_repairs() {
-    assert_eq!(count_refused_setups(FailureHeadroom::default()), [0; 3]);
-    assert!(count_refused_setups(FailureHeadroom::None).iter().all(|&count| count > 100));
+    assert_eq!(count_refused_setups(FailureHeadroom::default(), 0), [0; 3]);
+    assert!(count_refused_setups(FailureHeadroom::None, 0).iter().all(|&count| count > 100));
 }
 
 /// Plans `flow_count` setups from relay 1, and later as many from relay 0 of the same site. Counts the
@@ -84,4 +87,15 @@ fn setups_of_one_relay_outside_the_peak_of_its_site_outlast_a_relay_failure() {
 #[test]
 fn setups_of_one_relay_beyond_the_margin_of_its_links_outlast_a_relay_failure() {
     assert_eq!(count_refusals_before_site_peak(100), 0);
+}
+
+#[test]
+fn full_failure_headroom_admits_forecast_setups_beside_the_repairs_of_another_class() {
+    assert_eq!(count_refused_setups(FailureHeadroom::All, 100), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue PL1")]
+fn forecast_setups_are_admitted_beside_the_repairs_of_another_class() {
+    assert_eq!(count_refused_setups(FailureHeadroom::default(), 100), [0; 3], "known issue PL1");
 }
