@@ -1,7 +1,7 @@
 //! Finds the clients that reach only one of their endpoint's two homes.
 //!
 //! A home queries the other when an endpoint's live clients change at either, and while the two differ.
-//! One flow stands for all senders of a connection, so the traffic does not grow with the number of flows.
+//! One flow stands for all circuits of a connection, and one for its online flows, so the traffic does not grow with the number of flows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -50,9 +50,22 @@ impl Difference {
     }
 }
 
+/// The circuits or the online flows of one connection. A home that restarts without a planner has only the former.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SenderKey {
+    pub connection: ConnectionId,
+    pub has_circuits: bool,
+}
+
+impl SenderKey {
+    fn list_keys(connection: ConnectionId) -> [Self; 2] {
+        [false, true].map(|has_circuits| Self { connection, has_circuits })
+    }
+}
+
 #[derive(Default)]
 struct Sender {
-    /// The flow that stands for the connection, while that is live and has one.
+    /// The flow that stands for the others, while the connection is live and has one.
     flow: Option<FlowId>,
     /// Whether the other home lacks the sender.
     difference: Difference,
@@ -60,8 +73,8 @@ struct Sender {
 
 #[derive(Default)]
 struct EndpointClients {
-    /// Has an entry for each connection.
-    senders: BTreeMap<ConnectionId, Sender>,
+    /// Has both entries of each connection.
+    senders: BTreeMap<SenderKey, Sender>,
     has_receiver: bool,
     /// Whether this home lacks the receiver.
     receiver_difference: Difference,
@@ -103,8 +116,8 @@ impl EndpointClients {
             .then(|| (other_home, context.is_starting(other_home)));
         let mut has_changed = (self.peer, self.has_receiver) != (peer, receiver.is_live());
         (self.peer, self.has_receiver) = (peer, receiver.is_live());
-        for (&connection, sender) in &mut self.senders {
-            let flow = ingress.find_live_sender_flow(now_ns, connection);
+        for (&key, sender) in &mut self.senders {
+            let flow = ingress.find_live_sender_flow(now_ns, key);
             has_changed |= flow.is_some() != sender.flow.is_some();
             *sender =
                 Sender { flow, difference: flow.map_or(Difference::None, |_| sender.difference) };
@@ -160,7 +173,7 @@ pub(crate) struct HomeComparison {
     /// What the pass in progress has found: whether an endpoint has two homes, and the confirmed differences.
     has_dual_homed_endpoint: bool,
     missing_receivers: Vec<EndpointId>,
-    sole_connections: Vec<ConnectionId>,
+    sole_senders: Vec<SenderKey>,
     /// The latest [`EdgeOutput::ClientDifferences`].
     differences: Arc<ClientDifferences>,
     next_listing_ns: u64,
@@ -169,18 +182,18 @@ pub(crate) struct HomeComparison {
 impl HomeComparison {
     pub(crate) fn add_connection(&mut self, now_ns: u64, client: Client) {
         let clients = self.endpoints.entry(client.endpoint).or_default();
-        clients.senders.insert(client.connection, Sender::default());
+        clients
+            .senders
+            .extend(SenderKey::list_keys(client.connection).map(|key| (key, Sender::default())));
         self.pass_ns.get_or_insert(now_ns + COMPARISON_INTERVAL_NS);
     }
 
     pub(crate) fn remove_connection(&mut self, now_ns: u64, client: Client) {
-        if let Some(clients) = self.endpoints.get_mut(&client.endpoint)
-            && clients
-                .senders
-                .remove(&client.connection)
-                .is_some_and(|sender| sender.flow.is_some())
-        {
-            clients.record_change(now_ns);
+        let Some(clients) = self.endpoints.get_mut(&client.endpoint) else { return };
+        for key in SenderKey::list_keys(client.connection) {
+            if clients.senders.remove(&key).is_some_and(|sender| sender.flow.is_some()) {
+                clients.record_change(now_ns);
+            }
         }
     }
 
@@ -285,7 +298,7 @@ impl HomeComparison {
         if self.next_endpoint.is_none() {
             self.has_dual_homed_endpoint = false;
             self.missing_receivers.clear();
-            self.sole_connections.clear();
+            self.sole_senders.clear();
         }
         let mut endpoints = self.endpoints.range_mut(self.next_endpoint.unwrap_or(EndpointId(0))..);
         let mut queries = BTreeMap::<_, Vec<_>>::new();
@@ -299,7 +312,7 @@ impl HomeComparison {
             }
             let sole =
                 clients.senders.iter().filter(|entry| entry.1.difference == Difference::Confirmed);
-            self.sole_connections.extend(sole.map(|(&connection, _)| connection));
+            self.sole_senders.extend(sole.map(|(&key, _)| key));
         }
         self.next_endpoint = endpoints.next().map(|(&endpoint, _)| endpoint);
         context
@@ -319,10 +332,11 @@ impl HomeComparison {
         &self.missing_receivers
     }
 
-    /// Returns whether `client` has senders, and reaches only this home.
-    pub(crate) fn is_sole_sender(&self, client: Client) -> bool {
+    /// Returns whether `client` can send on `flow` only through this home.
+    pub(crate) fn is_sole_sender(&self, client: Client, flow: FlowId) -> bool {
+        let key = SenderKey { connection: client.connection, has_circuits: flow.is_circuit() };
         let clients = self.endpoints.get(&client.endpoint);
-        let sender = clients.and_then(|clients| clients.senders.get(&client.connection));
+        let sender = clients.and_then(|clients| clients.senders.get(&key));
         sender.is_some_and(|sender| sender.difference == Difference::Confirmed)
     }
 
@@ -330,8 +344,8 @@ impl HomeComparison {
         if now_ns < self.next_listing_ns {
             return;
         }
-        let connections = self.sole_connections.iter();
-        let flows = Vec::from_iter(connections.flat_map(|&id| ingress.iter_claimed_flows(id)));
+        let senders = self.sole_senders.iter();
+        let flows = Vec::from_iter(senders.flat_map(|&key| ingress.iter_claimed_flows(key)));
         self.next_listing_ns = now_ns + flows.len() as u64 * LISTING_INTERVAL_NS_PER_FLOW;
         let differences = ClientDifferences::new(self.missing_receivers.clone(), flows);
         if differences != *self.differences {

@@ -20,6 +20,9 @@ pub const MAX_CIRCUIT_COUNT: usize = 100_000;
 const FIRST_CIRCUIT_FLOW: FlowId = FlowId(1 << 52 | 1 << 19);
 
 impl FlowId {
+    /// The least identifier of a circuit.
+    pub const FIRST_CIRCUIT: Self = FIRST_CIRCUIT_FLOW;
+
     /// Returns whether a network version assigned this identifier, as opposed to the ledger.
     pub fn is_circuit(self) -> bool {
         self >= FIRST_CIRCUIT_FLOW

@@ -70,7 +70,7 @@ impl Ingress {
             let (grant, endpoint) = (&*flow.grant, flow.claim_key.1);
             let connection = self.claims.get(&flow.claim_key).and_then(|claim| claim.connection);
             let state = match connection.map(|connection| Client { connection, endpoint }) {
-                Some(client) if homes.is_sole_sender(client) => {
+                Some(client) if homes.is_sole_sender(client, grant.flow) => {
                     let is_up = |route: &Route| {
                         route.ingress == context.relay && context.is_route_in_service(grant, route)
                     };

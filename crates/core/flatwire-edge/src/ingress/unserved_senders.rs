@@ -11,6 +11,7 @@ use super::Ingress;
 use super::flow::IngressFlow;
 use crate::ConnectionId;
 use crate::context::{Client, Context, MAX_STEP_ITEM_COUNT};
+use crate::home_comparison::SenderKey;
 use crate::move_candidates::MoveCandidates;
 use crate::peer::PeerMessage;
 
@@ -81,21 +82,21 @@ impl Ingress {
         presences.find(|presence| *presence != Presence::Absent).unwrap_or(Presence::Absent)
     }
 
-    /// Returns an open flow that `connection` has claimed, if its pings arrive.
-    pub(crate) fn find_live_sender_flow(
-        &self,
-        now_ns: u64,
-        connection: ConnectionId,
-    ) -> Option<FlowId> {
-        let mut flows = self.iter_claimed_flows(connection).take(MAX_STEP_ITEM_COUNT);
-        flows.find(|&flow| self.is_open(flow)).filter(|_| self.is_live_sender(now_ns, connection))
+    /// Returns an open flow of `sender`, if the pings of its connection arrive.
+    pub(crate) fn find_live_sender_flow(&self, now_ns: u64, sender: SenderKey) -> Option<FlowId> {
+        let mut flows = self.iter_claimed_flows(sender).take(MAX_STEP_ITEM_COUNT);
+        flows
+            .find(|&flow| self.is_open(flow))
+            .filter(|_| self.is_live_sender(now_ns, sender.connection))
     }
 
-    pub(crate) fn iter_claimed_flows(
-        &self,
-        connection: ConnectionId,
-    ) -> impl Iterator<Item = FlowId> {
-        self.connection_claims.get(&connection).into_iter().flatten().copied()
+    pub(crate) fn iter_claimed_flows(&self, sender: SenderKey) -> impl Iterator<Item = FlowId> {
+        let flows =
+            self.connection_claims.get(&sender.connection).map(|flows| match sender.has_circuits {
+                true => flows.range(FlowId::FIRST_CIRCUIT..),
+                false => flows.range(..FlowId::FIRST_CIRCUIT),
+            });
+        flows.into_iter().flatten().copied()
     }
 
     pub(crate) fn is_open(&self, flow: FlowId) -> bool {

@@ -1,7 +1,8 @@
 //! A flow's state shows a sender or receiver that reaches only one of its two homes.
 
 use flatwire_control::EdgeInput;
-use flatwire_model::{FlowState, HealthLabel, Protection, RelayId};
+use flatwire_control::messages::Instruction;
+use flatwire_model::{FlowId, FlowState, HealthLabel, Protection, RelayId};
 
 use crate::harness::*;
 
@@ -123,4 +124,25 @@ fn client_that_stalls_or_exits_at_both_homes_changes_no_state() {
             assert!(harness.relays.iter().all(|relay| relay.differences.is_empty()));
         }
     }
+}
+
+#[test]
+fn online_flow_that_the_other_home_lacks_does_not_degrade_a_circuit_of_its_client() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let mut circuit = build_dual_homed_grant();
+    (circuit.flow, circuit.name) = (FlowId::FIRST_CIRCUIT, "circuit".into());
+    let install = Instruction::Install { grant: circuit.clone().into(), is_ingress_enabled: true };
+    harness.broadcast_control(EdgeInput::Instruction(install));
+    harness.clients[SENDER].core.attach_flow(0, "circuit".into());
+    harness.run_ms(1_000);
+    // The restarted home gets only `harness.grant`.
+    (harness.grant, harness.is_planner_silent) = (circuit.into(), true);
+    harness.broadcast_control(EdgeInput::StartingRelays([RelayId(1)].into()));
+    harness.restart_relay(1);
+    harness.run_ms(500);
+    harness.broadcast_control(EdgeInput::StartingRelays([].into()));
+    harness.run_ms(3_000);
+    let sole_flows = harness.relays[0].differences.iter_sole_sender_flows().flatten();
+    assert_eq!(Vec::from_iter(sole_flows), [FLOW.0]);
+    assert_eq!(harness.relays[0].edge.get_status().degraded_flow_count, 1);
 }

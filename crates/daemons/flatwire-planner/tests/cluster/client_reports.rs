@@ -85,3 +85,25 @@ async fn report_of_a_home_outlasts_leaders_and_restarts_of_planners_but_not_its_
         assert_degraded(&mut cluster, &[]).await;
     }
 }
+
+/// The leader cannot tell whether the sender has since reached the other home, which reports only differences.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue 20.21")]
+async fn flow_is_down_while_the_only_home_of_its_sender_is_out_of_service() {
+    let mut network = create_network(3, 64);
+    network.endpoints[INGRESS.to_index()].home_relays.push(SECOND_INGRESS);
+    let mut cluster = Cluster::start(network, 1).await;
+    let flow = cluster.open_flow("a").await;
+    let control = &mut cluster.relays.get_mut(&SECOND_INGRESS).unwrap().control;
+    control.report_client_differences(ClientDifferences::new(Vec::new(), vec![flow]).into());
+    cluster.advance_time(50).await;
+    assert_degraded(&mut cluster, &[flow]).await;
+    cluster.crash_relay(SECOND_INGRESS);
+    cluster.advance_time(5_000).await;
+    let scan = OperatorRequest::Monitor(MonitorRequest::ScanFlows(Default::default()));
+    let OperatorReply::Monitor(MonitorReply::Flows(scan)) = call_leader(&mut cluster, scan).await
+    else {
+        panic!("the leader scans no flows");
+    };
+    assert_eq!(scan.rows[0].rank.state, HealthLabel::Down, "known issue 20.21");
+}
