@@ -8,6 +8,8 @@ pub const UNSUPERVISED_CAUSE: &str = "by its routes; no gateway probes it";
 pub const NOT_OPEN_CAUSE: &str = "the flow is not open";
 /// Another such cause.
 pub const NO_HOME_CAUSE: &str = "the gateway reaches no home relay";
+/// The cause in the first report of a gateway that continues its partner's sessions without a loss.
+pub const HANDOVER_CAUSE: &str = "the partner has handed over";
 /// Starts the part of a cause that names a service with a fault at the source's gateway. It is the last part.
 pub const SERVICE_CAUSE_PREFIX: &str = "service ";
 /// Joins the parts of a cause.

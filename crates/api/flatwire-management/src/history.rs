@@ -10,14 +10,21 @@ use flatwire_model::NS_PER_S;
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 
-use crate::{CircuitHealth, EventKind, EventPage, EventQuery, EventRow, EventStream};
+use crate::{
+    CircuitHealth, EventKind, EventPage, EventQuery, EventRow, EventStream, NOT_OPEN_CAUSE,
+};
 
 /// A relay repeats the row of each circuit at this interval, so no reader goes back further.
 pub const CHECKPOINT_INTERVAL_NS: u64 = 86_400 * NS_PER_S;
 /// Exceeds that interval by what a wall clock may differ from the relay's monotonic one.
-const LOOKBACK_DURATION: SignedDuration = SignedDuration::from_hours(25);
+pub const LOOKBACK_DURATION: SignedDuration = SignedDuration::from_hours(25);
 /// Exceeds the time in which any fault is detected.
 const LOOKAHEAD_DURATION: SignedDuration = SignedDuration::from_mins(1);
+/// A smaller step back of a wall clock only misdates a row by that much.
+const MAX_CLOCK_STEP: SignedDuration = SignedDuration::from_secs(3);
+/// Two rows that state one start differ in it by less, since each reads the wall clock anew.
+const MAX_DATING_ERROR: SignedDuration = SignedDuration::from_millis(50);
+const CLOCK_BEHIND_CAUSE: &str = "the relay's wall clock was behind its earlier rows";
 const NO_RECORD_CAUSE: &str = "no home relay has a record";
 
 /// The source and the name of a circuit.
@@ -34,6 +41,13 @@ pub struct StateInterval {
     pub state: CircuitState,
     /// Empty, or the reason for it.
     pub cause: String,
+}
+
+impl StateInterval {
+    /// Returns the state with its cause.
+    pub fn get_health(&self) -> CircuitHealth<'_> {
+        CircuitHealth { state: self.state, cause: &self.cause }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +68,16 @@ impl Timeline {
         if self.0.last().is_none_or(|last| (last.state, &*last.cause) != (state, cause)) {
             self.0.push(Change { time, state, cause: cause.to_owned() });
         }
+    }
+
+    /// Like [`Self::set_state`]. A state that decides a pending one leaves no instant of that.
+    fn add_report(&mut self, time: Timestamp, state: CircuitState, cause: &str) {
+        let pending = self.0.last().filter(|last| {
+            last.state == CircuitState::Unknown
+                && !last.cause.starts_with(NOT_OPEN_CAUSE)
+                && time.duration_since(last.time) < MAX_DATING_ERROR
+        });
+        self.set_state(pending.map_or(time, |last| time.min(last.time)), state, cause);
     }
 
     fn add_gap(&mut self, time: Timestamp, cause: &str) {
@@ -115,6 +139,8 @@ pub struct RelayHistory {
     pub timelines: BTreeMap<CircuitName, Timeline>,
     /// The time up to which the record was read.
     pub end: Option<Timestamp>,
+    /// The record before this time is final, since the wall clock has then gone back.
+    final_until: Option<Timestamp>,
 }
 
 impl RelayHistory {
@@ -150,14 +176,23 @@ impl RelayHistory {
 
     fn add_row(&mut self, row: EventRow) {
         let age = row.age_us.map(|age_us| SignedDuration::from_micros(age_us as i64));
-        let start = age.and_then(|age| row.time.checked_sub(age).ok());
+        if self.end.is_some_and(|end| end.duration_since(row.time) > MAX_CLOCK_STEP) {
+            self.final_until = self.end;
+        }
+        let start = age.and_then(|age| row.time.checked_sub(age).ok().max(self.final_until));
         match (row.event, row.source.zip(row.flow), row.state, start) {
             (EventKind::CircuitState, Some(name), Some(state), Some(start)) => {
-                self.timelines.entry(name).or_default().set_state(start, state, &row.detail);
+                // An outage is kept although its time is not known, since it may still hold.
+                let (state, cause) = match Some(row.time) < self.final_until && state.is_available()
+                {
+                    true => (CircuitState::Unknown, CLOCK_BEHIND_CAUSE),
+                    false => (state, &*row.detail),
+                };
+                self.timelines.entry(name).or_default().add_report(start, state, cause);
             }
             _ => self.add_gap(start.or(self.end).unwrap_or(row.time), &row.detail),
         }
-        self.end = Some(row.time);
+        self.end = self.final_until.max(Some(row.time));
     }
 
     fn add_gap(&mut self, time: Timestamp, cause: &str) {
@@ -251,5 +286,21 @@ mod tests {
             [(5, Some(0), Some(Healthy)), (10, Some(0), Some(Degraded)), (40, Some(0), Some(Down))];
         let merged = read_timeline(&first, 0).await.merge(&read_timeline(&second, 70).await);
         assert_eq!(list_starts(&merged), [(0, Healthy), (10, Degraded), (40, Down), (70, Unknown)]);
+    }
+
+    #[tokio::test]
+    async fn boot_with_a_clock_that_is_behind_overwrites_no_outage() {
+        let rows = [
+            (0, Some(0), Some(Healthy)),
+            (30, Some(0), Some(Down)),
+            (40, Some(0), Some(Healthy)),
+            (50, Some(0), None),
+            (20, Some(0), Some(Healthy)),
+            (70, Some(0), Some(Faulted)),
+        ];
+        assert_eq!(
+            list_starts(&read_timeline(&rows, 100).await),
+            [(0, Healthy), (30, Down), (40, Healthy), (50, Unknown), (70, Faulted)]
+        );
     }
 }

@@ -400,13 +400,13 @@ impl Services {
             EndpointEvent::FlowState { flow, state } => {
                 for group in self.iter_groups(flow) {
                     group.flow.report_state(state);
-                    group.supervision.change.notify_one();
+                    group.flow.change.notify_one();
                 }
             }
             EndpointEvent::FlowEnded { flow, .. } => {
                 for group in self.iter_groups(flow) {
                     group.flow.handle_flow_closed();
-                    group.supervision.change.notify_one();
+                    group.flow.change.notify_one();
                 }
             }
             EndpointEvent::Detached { reason, .. } => {

@@ -35,6 +35,8 @@ pub(crate) struct OutgoingFlow {
     alarms: Arc<Alarms>,
     sender: watch::Sender<Option<Arc<FlowSender>>>,
     flow_closed: Notify,
+    /// Notified when the state of the circuit may have changed.
+    pub change: Notify,
     /// Gives the flow's tokens to those who wait for them, in their order. Its clock starts at `start`.
     turns: Mutex<TokenBucket>,
     start: Instant,
@@ -51,6 +53,7 @@ impl OutgoingFlow {
             alarms,
             sender: watch::Sender::new(None),
             flow_closed: Notify::new(),
+            change: Notify::new(),
             turns: Mutex::default(),
             start: Instant::now(),
             booking: Mutex::default(),
@@ -162,6 +165,7 @@ impl OutgoingFlow {
         self.gate.record_open_flow();
         self.sender.send_replace(Some(Arc::new(sender)));
         if is_new {
+            self.change.notify_one();
             self.report_state(state);
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use flatwire_client::Delivery;
+use flatwire_management::SERVICE_CAUSE_PREFIX;
 use flatwire_model::Protocol;
 use tokio::task::JoinSet;
 
@@ -352,20 +353,28 @@ impl RunningGroup {
         self.lock_state().digests
     }
 
-    /// Returns whether each service with trips, or else some service, can put a message on its LAN.
-    pub(crate) fn has_lan(&self) -> bool {
-        let state = self.lock_state();
-        let mut services = state.members.values().map(|member| &member.service).peekable();
-        match services.peek().is_some_and(|service| service.uplink.service.carries_trips) {
-            true => services.all(|service| service.has_lan()),
-            false => services.any(|service| service.has_lan()),
-        }
+    /// Returns whether each service can put a message on its LAN.
+    pub(crate) fn can_deliver(&self) -> bool {
+        self.lock_state().members.values().all(|member| member.service.can_deliver())
     }
 
     /// Names a service whose LAN is down, or whose publisher or stream is silent.
     pub(crate) fn find_service_fault(&self) -> Option<String> {
+        self.find_service_cause(RunningService::find_fault)
+    }
+
+    /// Names a service that has yet to open its socket, or to hear its publisher or stream.
+    pub(crate) fn find_pending_service(&self) -> Option<String> {
+        self.find_service_cause(|service| service.find_missing_evidence().map(str::to_owned))
+    }
+
+    fn find_service_cause(
+        &self,
+        find_cause: fn(&RunningService) -> Option<String>,
+    ) -> Option<String> {
         self.lock_state().members.values().find_map(|Member { service, .. }| {
-            Some(format!("service {}: {}", service.uplink.service.name, service.find_fault()?))
+            let cause = find_cause(service)?;
+            Some(format!("{SERVICE_CAUSE_PREFIX}{}: {cause}", service.uplink.service.name))
         })
     }
 

@@ -17,6 +17,10 @@ pub(crate) const PROBE_BYTES: usize = PROBE_PREFIX.len() + 8;
 pub(crate) const CLIENT_BYTES: usize = 8;
 /// Precedes the version in a probe. No service has this identifier.
 const VERSION_ID: ServiceId = 0;
+/// Precedes a [`SenderStatus`]. Earlier releases take the pair for a client of a service that they lack.
+const STATUS_ID: ServiceId = u32::MAX;
+/// Precedes the interval of the probes in the same way.
+const INTERVAL_ID: ServiceId = u32::MAX - 1;
 const SEGMENT_TYPE: u8 = 2;
 const DATAGRAM_TYPE: u8 = 4;
 const MULTICAST_TYPE: u8 = 6;
@@ -26,6 +30,15 @@ const ROW_FRAME_TYPE: u8 = 10;
 /// The [`hash_text`] of a service's name, or a [`crate::config::Service::row_id`].
 pub(crate) type ServiceId = u32;
 
+/// Why the services of a probe's sender may put nothing on the flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u32)]
+pub(crate) enum SenderStatus {
+    /// A publisher has not been heard since the start, and is not overdue yet.
+    Pending = 1,
+    Faulted = 2,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Probe {
     /// One more than in the previous probe of the flow.
@@ -34,6 +47,10 @@ pub(crate) struct Probe {
     pub digest: u32,
     /// The low bits of the network version of those services, if they are published and the probe has room.
     pub table_version: Option<u32>,
+    /// `None` if they work, or the probe has no room.
+    pub status: Option<SenderStatus>,
+    /// The time until the next probe, if that is longer than usual and the probe has room.
+    pub interval_ms: Option<u32>,
     /// Some of the sender's UDP clients, whose sockets a restarted gateway must open again.
     pub clients: Vec<(ServiceId, u32)>,
 }
@@ -64,11 +81,20 @@ impl Message {
             Self::Datagram(service, body) => add_header(DATAGRAM_TYPE, service, body),
             Self::Multicast(service, body) => add_header(MULTICAST_TYPE, service, body),
             Self::Packet(service, body) => add_header(PACKET_TYPE, service, body),
-            Self::Probe(Probe { sequence, digest, table_version, clients }) => {
+            Self::Probe(Probe {
+                sequence,
+                digest,
+                table_version,
+                status,
+                interval_ms,
+                clients,
+            }) => {
                 let version = table_version.map(|version| (VERSION_ID, version));
                 let words = [(sequence, digest)]
                     .into_iter()
                     .chain(version)
+                    .chain(status.map(|status| (STATUS_ID, status as u32)))
+                    .chain(interval_ms.map(|interval_ms| (INTERVAL_ID, interval_ms)))
                     .chain(clients)
                     .flat_map(<[u32; 2]>::from);
                 PROBE_PREFIX.into_iter().chain(words.flat_map(u32::to_be_bytes)).collect()
@@ -85,8 +111,19 @@ impl Message {
             let mut pairs = pairs.map(split_pair).peekable();
             let table_version =
                 pairs.next_if(|&(id, _)| id == VERSION_ID).map(|(_, version)| version);
+            let status = pairs.next_if_map(|pair @ (id, value)| {
+                SenderStatus::from_repr(value).filter(|_| id == STATUS_ID).ok_or(pair)
+            });
+            let interval_ms = pairs.next_if(|&(id, _)| id == INTERVAL_ID).map(|(_, value)| value);
             let clients = pairs.collect();
-            return Some(Self::Probe(Probe { sequence, digest, table_version, clients }));
+            return Some(Self::Probe(Probe {
+                sequence,
+                digest,
+                table_version,
+                status,
+                interval_ms,
+                clients,
+            }));
         }
         let (&message_type, rest) = message.split_first()?;
         if message_type & 1 == 1 {
@@ -130,7 +167,14 @@ mod tests {
     #[test]
     fn each_message_has_its_documented_bytes() {
         let (service, body) = (hash_text("rtu"), Bytes::from_static(b"\x01body"));
-        let probe = Probe { sequence: 1, digest: 2, table_version: None, clients: vec![(3, 4)] };
+        let probe = Probe {
+            sequence: 1,
+            digest: 2,
+            table_version: None,
+            status: None,
+            interval_ms: None,
+            clients: vec![(3, 4)],
+        };
         for (message, expected) in [
             (Message::Frame(body.clone()), &b"\x01body"[..]),
             (Message::RowFrame(service, body.clone()), b"\x0a\x3b\x52\x6b\x8e\x01body"),
@@ -141,6 +185,14 @@ mod tests {
             (
                 Message::Probe(Probe { table_version: Some(5), clients: Vec::new(), ..probe }),
                 b"\0fwprobe\0\0\0\x01\0\0\0\x02\0\0\0\0\0\0\0\x05",
+            ),
+            (
+                Message::Probe(Probe {
+                    status: Some(SenderStatus::Faulted), interval_ms: Some(6),
+                    clients: Vec::new(),
+                    ..probe
+                }),
+                b"\0fwprobe\0\0\0\x01\0\0\0\x02\xff\xff\xff\xff\0\0\0\x02\xff\xff\xff\xfe\0\0\0\x06",
             ),
             (Message::Probe(probe), b"\0fwprobe\0\0\0\x01\0\0\0\x02\0\0\0\x03\0\0\0\x04"),
         ] {

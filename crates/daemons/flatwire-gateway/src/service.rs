@@ -1,5 +1,6 @@
 //! The device side of a service, which is opened again until it works.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -47,6 +48,10 @@ pub(crate) trait Adapter: Send + Sync {
     fn find_sender_fault(&self) -> Option<&'static str> {
         None
     }
+    /// Returns whether a publisher or stream has not been heard since the start, and is not overdue yet.
+    fn has_unheard_sender(&self) -> bool {
+        false
+    }
     /// Lists the UDP clients for which the peers must have a socket.
     fn list_clients(&self) -> Vec<u32> {
         Vec::new()
@@ -60,6 +65,8 @@ pub(crate) struct RunningService {
     lan: LanStatus,
     /// `None` while the socket cannot be opened.
     adapter: watch::Sender<Option<Arc<dyn Adapter>>>,
+    /// Whether the latest attempt to open it has failed, and was not the first.
+    has_open_failed: AtomicBool,
     received_count: Counter,
     /// The frames or datagrams that were sent last. A TCP connection detects its own losses.
     injected_messages: Mutex<RecentMessages>,
@@ -78,6 +85,7 @@ impl RunningService {
             uplink,
             lan,
             adapter: watch::Sender::new(None),
+            has_open_failed: AtomicBool::new(false),
             received_count,
             injected_messages: Mutex::default(),
         })
@@ -87,16 +95,30 @@ impl RunningService {
         self.adapter.borrow().clone()
     }
 
-    pub(crate) fn has_lan(&self) -> bool {
-        self.lan.is_wildcard || self.lan.get_fault().is_none()
+    pub(crate) fn can_deliver(&self) -> bool {
+        (self.lan.is_wildcard || self.lan.get_fault().is_none())
+            && !self.has_open_failed.load(Ordering::Relaxed)
     }
 
     /// Returns why the service's traffic may not pass between this gateway and its devices.
     pub(crate) fn find_fault(&self) -> Option<String> {
         self.lan.get_fault().or_else(|| match self.get_adapter() {
             Some(adapter) => adapter.find_sender_fault().map(str::to_owned),
-            None => Some("its socket is not open".into()),
+            None => self
+                .has_open_failed
+                .load(Ordering::Relaxed)
+                .then(|| "its socket is not open".into()),
         })
+    }
+
+    /// Returns what has yet to show that it does pass.
+    pub(crate) fn find_missing_evidence(&self) -> Option<&'static str> {
+        match self.get_adapter() {
+            Some(adapter) => {
+                adapter.has_unheard_sender().then_some("a sender has not been heard yet")
+            }
+            None => Some("its socket is not open yet"),
+        }
     }
 
     /// Passes `message`, which is the body of `delivery`, to the LAN.
@@ -131,6 +153,8 @@ impl RunningService {
             while lan.get_fault_count() == fault_count {
                 lan.wait_for_change(Duration::MAX).await;
             }
+            // The fault may end before the next regular check of the circuit.
+            self.uplink.flow.change.notify_one();
             let ranges =
                 self.lock_injected_messages().take_ranges(Instant::now(), HISTORY_DURATION);
             self.uplink.report_ranges(ranges, "the LAN fault");
@@ -149,6 +173,7 @@ impl RunningService {
             match open_adapter(&endpoint, &self.uplink, &self.lan, &mut tasks).await {
                 Ok(adapter) => {
                     self.adapter.send_replace(Some(adapter.clone()));
+                    self.has_open_failed.store(false, Ordering::Relaxed);
                     while adapter.check_socket(&lan) && !lan.has_lost_group(open_time) {
                         lan.wait_for_change(adapter.get_check_interval()).await;
                     }
@@ -165,6 +190,7 @@ impl RunningService {
                     tokio::time::sleep(FIRST_RETRY_INTERVAL).await
                 }
                 Err(error) => {
+                    self.has_open_failed.store(true, Ordering::Relaxed);
                     self.uplink.replace_listener(None);
                     // The monitor may not have recorded the fault yet.
                     if lan.get_fault().is_none() && lan.check_carrier().is_ok() {

@@ -4,6 +4,7 @@
 //! books its probes, so they take no token of a frame or datagram.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -13,14 +14,15 @@ use flatwire_client::{
 use flatwire_flow::probe::CircuitReport;
 use flatwire_model::{PROBES_PER_SECOND, Protocol, TRIP_PROBES_PER_SECOND};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, broadcast};
+use tokio::sync::broadcast;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::alarm::AlarmKind;
-use crate::circuit_state::{CircuitTracker, Observation};
+use crate::circuit_state::{CircuitTracker, DatedState, Observation};
+use crate::flow::compute_interval_ns;
 use crate::group::RunningGroup;
-use crate::message::{CLIENT_BYTES, Message, PROBE_BYTES, Probe};
+use crate::message::{CLIENT_BYTES, Message, PROBE_BYTES, Probe, SenderStatus};
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(1_000 / PROBES_PER_SECOND as u64);
 /// The interval on a trip flow while someone reads the samples, or until a probe passes again.
@@ -30,9 +32,10 @@ const MAX_FAILURE_COUNT: u32 = 3;
 /// Intervals without a probe after which its sender is lost. They are counted, not timed, so that a
 /// stall of this gateway is not taken for one of the peer.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
-/// The probes of a TCP flow take turns with its segments, so a flow has none if they would take over
-/// a tenth of its rate.
-const MAX_TCP_INTERVAL_NS: u64 = PROBE_INTERVAL.as_nanos() as u64 / 10;
+/// The probes of a TCP flow take turns with its segments, and at most one of this many turns.
+const TCP_TURNS_PER_PROBE: u32 = 10;
+/// A slower TCP flow has no probes, since one could delay a segment by more.
+const MAX_TCP_INTERVAL_NS: u64 = flatwire_model::NS_PER_S;
 /// How long the published services of two gateways may differ while they have different versions.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
 const SAMPLE_QUEUE_CAPACITY: usize = 256;
@@ -54,6 +57,29 @@ pub struct ProbeSample {
     pub bound_us: u64,
     /// Why this gateway does not count the flow as healthy.
     pub fault: Option<String>,
+    /// The evidence that is missing for that, although there is no fault.
+    pub pending: Option<String>,
+    /// The longest time between two probes of that flow. Earlier releases do not state it.
+    #[serde(default = "get_usual_interval_us")]
+    pub interval_us: u64,
+}
+
+impl ProbeSample {
+    /// A gateway numbers its probes from 0, or from above this if it continues its partner's session.
+    pub const MIN_RESUMED_SEQUENCE: u32 = 1 << 31;
+}
+
+fn get_usual_interval_us() -> u64 {
+    PROBE_INTERVAL.as_micros() as u64
+}
+
+/// Returns the longest time between two probes of a flow that gets a token every `message_interval_ns`.
+fn compute_probe_interval(protocol: Protocol, message_interval_ns: u64) -> Duration {
+    let turn = Duration::from_nanos(message_interval_ns.min(MAX_TCP_INTERVAL_NS));
+    match protocol {
+        Protocol::Tcp => PROBE_INTERVAL.max(turn * TCP_TURNS_PER_PROBE),
+        _ => PROBE_INTERVAL,
+    }
 }
 
 /// What the probes to one peer show.
@@ -61,8 +87,8 @@ pub struct ProbeSample {
 pub(crate) struct ProbeOutcomes {
     /// When the latest confirmed probe was sent.
     pub success_time: Option<Instant>,
-    /// The time of the first of the probes that have failed since, and their number.
-    pub failures: Option<(Instant, u32)>,
+    /// The times of the first and the last of the probes that have failed since, and their number.
+    pub failures: Option<(Range<Instant>, u32)>,
     /// Why they fail, once they have for too long.
     pub fault: Option<&'static str>,
 }
@@ -77,9 +103,10 @@ impl ProbeOutcomes {
         if Some(time) <= self.success_time {
             return;
         }
-        let (start, count) = self.failures.get_or_insert((time, 0));
-        *count = count.saturating_add(1);
-        if *count >= MAX_FAILURE_COUNT && time >= *start + PROBE_INTERVAL * (MAX_FAILURE_COUNT - 1)
+        let (times, count) = self.failures.get_or_insert((time..time, 0));
+        (times.end, *count) = (time, count.saturating_add(1));
+        if *count >= MAX_FAILURE_COUNT
+            && time >= times.start + PROBE_INTERVAL * (MAX_FAILURE_COUNT - 1)
         {
             self.fault = Some(match outcome {
                 Outcome::NotDelivered => {
@@ -101,6 +128,10 @@ struct Peer {
     silent_count: Option<u32>,
     /// The time since which its probes have shown other services.
     mismatch_time: Option<Instant>,
+    /// The longest time between two of its probes.
+    probe_interval: Duration,
+    /// That of its latest probe.
+    status: Option<SenderStatus>,
     is_confirmed: bool,
     is_reported: bool,
 }
@@ -122,7 +153,8 @@ impl Peer {
     }
 
     fn get_fault(&self) -> Option<&'static str> {
-        let is_silent = self.silent_count.is_some_and(|count| count >= MAX_SILENT_INTERVAL_COUNT);
+        let timeout = PROBE_INTERVAL.max(self.probe_interval) * MAX_SILENT_INTERVAL_COUNT;
+        let is_silent = self.silent_count.is_some_and(|count| PROBE_INTERVAL * count >= timeout);
         self.outgoing.fault.or(is_silent.then_some(
             "no matching probe arrives: the peer gateway has stopped, has other services, or has no route",
         ))
@@ -132,8 +164,6 @@ impl Peer {
 pub(crate) struct Supervision {
     peers: Mutex<BTreeMap<String, Peer>>,
     circuit: Mutex<CircuitTracker>,
-    /// Notified when the state of the circuit may have changed.
-    pub change: Notify,
     samples: broadcast::Sender<ProbeSample>,
 }
 
@@ -143,8 +173,7 @@ impl Supervision {
         let create_peer = || Peer { silent_count: expects_probes.then_some(0), ..Peer::default() };
         Self {
             peers: Mutex::new(peers.iter().map(|name| (name.clone(), create_peer())).collect()),
-            circuit: Mutex::new(CircuitTracker::new(Instant::now(), peers)),
-            change: Notify::new(),
+            circuit: Mutex::new(CircuitTracker::new(Instant::now(), peers, false)),
             samples: broadcast::Sender::new(SAMPLE_QUEUE_CAPACITY),
         }
     }
@@ -176,11 +205,16 @@ impl RunningGroup {
         let is_rollout = self.flow.get_group().is_published
             && probe.table_version != Some(self.alarms.get_table_version() as u32);
         let tolerance = if is_rollout { ROLLOUT_TIMEOUT } else { Duration::ZERO };
+        let interval =
+            probe.interval_ms.map(|interval_ms| Duration::from_millis(interval_ms.into()));
+        let interval = interval.unwrap_or_else(|| self.compute_own_interval());
         let is_match = self.supervision.lock_peers().get_mut(peer).is_some_and(|state| {
+            (state.status, state.probe_interval) = (probe.status, interval);
             state.record_probe(Instant::now(), probe.digest == expected_digest, tolerance)
         });
         let failure = match is_match {
-            true => (!self.has_lan()).then_some("the LAN of the flow's services is down"),
+            true => (!self.can_deliver())
+                .then_some("the LAN of a service is down, or its socket cannot be opened"),
             false => Some("the peer gateway has other services on this flow"),
         };
         for (service, client) in probe.clients {
@@ -193,47 +227,64 @@ impl RunningGroup {
             failure: failure.map(str::to_owned),
             latency_us: delivery.age_ns / 1_000,
             bound_us: delivery.flow.bound_ns / 1_000,
-            fault: self.find_flow_fault().or_else(|| self.find_service_fault()),
+            fault: self.find_fault(),
+            pending: self.find_missing_evidence(),
+            interval_us: interval.as_micros() as u64,
         });
         failure.is_none()
     }
 
     /// Raises `peer_lost` and `peer_found`, and reports the flow's health in the metric and to the relays. Never returns.
     pub(crate) async fn check_peers(self: Arc<Self>, client: Client) {
+        let (group, is_resumed) = (self.flow.get_group(), self.flow.get_sender().is_some());
         *self.supervision.lock_circuit() =
-            CircuitTracker::new(Instant::now(), &self.flow.get_group().peers);
+            CircuitTracker::new(Instant::now(), &group.peers, is_resumed);
+        // Until a peer's first probe, its flow is taken to have the rate of this one.
+        let interval = compute_probe_interval(
+            group.protocol,
+            group.flow.as_ref().map_or(0, compute_interval_ns),
+        );
+        self.supervision.lock_peers().values_mut().for_each(|peer| peer.probe_interval = interval);
+        drop(group);
         let mut check_time = Instant::now() + PROBE_INTERVAL;
         loop {
-            if timeout_at(check_time, self.supervision.change.notified()).await.is_err() {
-                check_time = Instant::now() + PROBE_INTERVAL;
-                for peer in self.supervision.lock_peers().values_mut() {
-                    peer.silent_count = peer.silent_count.map(|count| count.saturating_add(1));
-                }
-            }
             self.report_peers();
-            let (group, service_fault) = (self.flow.get_group(), self.find_service_fault());
-            self.alarms.set_health(
-                &group.name,
-                service_fault.is_none() && self.find_flow_fault().is_none(),
-            );
+            let group = self.flow.get_group();
+            self.alarms
+                .set_health(&group.name, self.find_fault().is_none() && self.has_passed_probes());
             if group.flow.is_some() {
-                client.report_circuit(&self.describe_circuit(service_fault));
+                self.report_circuit(&client);
+            }
+            tokio::select! {
+                () = self.flow.change.notified() => {}
+                () = sleep_until(check_time) => {
+                    check_time = Instant::now() + PROBE_INTERVAL;
+                    for peer in self.supervision.lock_peers().values_mut() {
+                        peer.silent_count = peer.silent_count.map(|count| count.saturating_add(1));
+                    }
+                }
             }
         }
     }
 
-    fn describe_circuit(&self, service_fault: Option<String>) -> CircuitReport {
+    fn report_circuit(&self, client: &Client) {
         let (sender, now) = (self.flow.get_sender(), Instant::now());
-        let routes = sender.as_ref().and_then(|sender| sender.get_state());
-        let has_probes = self.find_probe_sender().is_some();
-        let mut circuit = self.supervision.lock_circuit();
-        circuit.update_state(now, Observation { routes, has_probes, service_fault });
-        CircuitReport {
-            name: self.flow.get_group().name.clone(),
-            flow: sender.map(|sender| sender.get_info().flow),
-            state: circuit.state,
-            cause: circuit.cause.clone(),
-            age_ns: (now - circuit.start).as_nanos() as u64,
+        let observation = Observation {
+            routes: sender.as_ref().and_then(|sender| sender.get_state()),
+            has_home: client.is_responsive(),
+            has_probes: self.find_probe_sender().is_some(),
+            service_fault: self.find_service_fault(),
+            pending_service: self.find_pending_service(),
+        };
+        let states = self.supervision.lock_circuit().update_state(now, observation);
+        for DatedState { state, cause, start } in states {
+            client.report_circuit(&CircuitReport {
+                name: self.flow.get_group().name.clone(),
+                flow: sender.as_ref().map(|sender| sender.get_info().flow),
+                state,
+                cause,
+                age_ns: start.elapsed().as_nanos() as u64,
+            });
         }
     }
 
@@ -253,29 +304,54 @@ impl RunningGroup {
         }
     }
 
-    /// Returns why messages may not pass between this gateway and a peer.
-    fn find_flow_fault(&self) -> Option<String> {
+    /// Returns why messages may not pass between the devices of this gateway and those of a peer.
+    fn find_fault(&self) -> Option<String> {
         let sends = self.flow.get_group().flow.is_some();
         let state = self.flow.get_sender().and_then(|sender| sender.get_state());
         if sends && state.is_none_or(|state| state == FlowState::Down) {
             return Some("the flow is down or not open".into());
         }
-        let peers = self.supervision.lock_peers();
-        let mut faults = peers.iter().filter_map(|(name, peer)| Some((name, peer.get_fault()?)));
-        if let Some((name, fault)) = faults.next() {
-            return Some(format!("peer {name}: {fault}"));
+        self.find_peer_cause(Peer::get_fault).or_else(|| self.find_service_fault()).or_else(|| {
+            self.find_peer_cause(|peer| {
+                (peer.status == Some(SenderStatus::Faulted))
+                    .then_some("a service is faulted there; see that gateway's alarms")
+            })
+        })
+    }
+
+    /// Returns what has yet to show that they do pass.
+    fn find_missing_evidence(&self) -> Option<String> {
+        if !self.has_passed_probes() {
+            return Some("no probe has passed yet".into());
         }
-        // Only a peer that sends is known to a service that only receives.
-        let confirmed_count = peers.values().filter(|peer| peer.is_confirmed).count();
-        (confirmed_count < if sends { peers.len() } else { 1 })
-            .then(|| "no probe has passed yet".into())
+        self.find_pending_service().or_else(|| {
+            self.find_peer_cause(|peer| {
+                (peer.status == Some(SenderStatus::Pending))
+                    .then_some("a sender has not been heard there since the start")
+            })
+        })
+    }
+
+    fn find_peer_cause(&self, get_cause: impl Fn(&Peer) -> Option<&'static str>) -> Option<String> {
+        let peers = self.supervision.lock_peers();
+        peers.iter().find_map(|(name, peer)| Some(format!("peer {name}: {}", get_cause(peer)?)))
+    }
+
+    /// Only a peer that sends is known to a service that only receives.
+    fn has_passed_probes(&self) -> bool {
+        let (sends, peers) = (self.flow.get_group().flow.is_some(), self.supervision.lock_peers());
+        peers.values().filter(|peer| peer.is_confirmed).count()
+            >= if sends { peers.len() } else { 1 }
     }
 
     /// Sends the probes, and records their outcomes. Never returns.
     pub(crate) async fn send_probes(self: Arc<Self>) {
         let mut pending = VecDeque::<(SentProbe, JoinHandle<(MessageResult, Instant)>)>::new();
-        let mut turn = std::pin::pin!(self.wait_for_probe(Instant::now()));
-        let mut sequence: u32 = rand::random();
+        let mut turn = std::pin::pin!(self.wait_for_probe(Instant::now(), PROBE_INTERVAL));
+        let mut sequence = match self.supervision.lock_circuit().is_resumed {
+            true => ProbeSample::MIN_RESUMED_SEQUENCE + rand::random::<u32>() / 4,
+            false => 0,
+        };
         loop {
             let wait_for_outcomes = async {
                 let Some((_, outcomes)) = pending.front_mut() else {
@@ -301,18 +377,25 @@ impl RunningGroup {
                         }
                         sequence = sequence.wrapping_add(1);
                     }
-                    turn.set(self.wait_for_probe(Instant::now()));
+                    turn.set(self.wait_for_probe(Instant::now(), self.compute_own_interval()));
                 }
             }
         }
     }
 
-    async fn wait_for_probe(&self, previous_time: Instant) {
+    fn compute_own_interval(&self) -> Duration {
+        let interval_ns =
+            self.find_probe_sender().map_or(0, |sender| sender.get_info().spec.message_interval_ns);
+        compute_probe_interval(self.flow.get_group().protocol, interval_ns)
+    }
+
+    async fn wait_for_probe(&self, previous_time: Instant, interval: Duration) {
         let group = self.flow.get_group();
-        let is_tested = (self.supervision.samples.receiver_count() > 0
-            || self.supervision.lock_circuit().awaits_success())
+        let is_tested = interval == PROBE_INTERVAL
+            && (self.supervision.samples.receiver_count() > 0
+                || self.supervision.lock_circuit().awaits_success())
             && group.flow.as_ref().is_some_and(|flow| flow.class == FlowClass::Trip);
-        sleep_until(previous_time + if is_tested { TEST_INTERVAL } else { PROBE_INTERVAL }).await;
+        sleep_until(previous_time + if is_tested { TEST_INTERVAL } else { interval }).await;
         if group.protocol == Protocol::Tcp && self.find_probe_sender().is_some() {
             self.flow.wait_for_capacity().await;
         }
@@ -331,17 +414,31 @@ impl RunningGroup {
         SentProbe { sequence, sender, .. }: &SentProbe,
     ) -> flatwire_client::Bytes {
         let message_bytes = sender.get_info().spec.max_message_bytes as usize;
-        let capacity = message_bytes.saturating_sub(PROBE_BYTES) / CLIENT_BYTES;
+        let mut capacity = message_bytes.saturating_sub(PROBE_BYTES) / CLIENT_BYTES;
         let clients = self.list_clients();
-        let has_version = self.flow.get_group().is_published && capacity > clients.len().min(1);
+        let mut take_room = || {
+            let has_room = capacity > clients.len().min(1);
+            capacity -= usize::from(has_room);
+            has_room
+        };
+        let status = match self.find_service_fault() {
+            Some(_) => Some(SenderStatus::Faulted),
+            None => self.find_pending_service().map(|_| SenderStatus::Pending),
+        };
+        let has_version = self.flow.get_group().is_published && take_room();
         let table_version = has_version.then(|| self.alarms.get_table_version() as u32);
-        let capacity = capacity - usize::from(has_version);
+        let status = status.filter(|_| take_room());
+        let interval = self.compute_own_interval();
+        let interval_ms =
+            (interval > PROBE_INTERVAL && take_room()).then_some(interval.as_millis() as u32);
         let chunk_index = *sequence as usize % clients.len().div_ceil(capacity.max(1)).max(1);
         let clients = clients.into_iter().skip(chunk_index * capacity).take(capacity).collect();
         Message::Probe(Probe {
             sequence: *sequence,
             digest: self.get_digests()[0],
             table_version,
+            status,
+            interval_ms,
             clients,
         })
         .encode()
@@ -360,7 +457,7 @@ impl RunningGroup {
             let circuit_outcome = outcome.unwrap_or(Outcome::Unconfirmed);
             if self.supervision.lock_circuit().record_outcome(endpoint, probe.time, circuit_outcome)
             {
-                self.supervision.change.notify_one();
+                self.flow.change.notify_one();
             }
             self.publish_sample(|| ProbeSample {
                 peer: endpoint.clone(),
@@ -373,7 +470,9 @@ impl RunningGroup {
                 },
                 latency_us: (end - probe.time).as_micros() as u64,
                 bound_us: info.bound_ns / 1_000,
-                fault: self.find_flow_fault().or_else(|| self.find_service_fault()),
+                fault: self.find_fault(),
+                pending: self.find_missing_evidence(),
+                interval_us: self.compute_own_interval().as_micros() as u64,
             });
         }
         if result
@@ -430,5 +529,20 @@ mod tests {
             assert_eq!(peer.get_fault(), None);
         }
         assert!(PROBE_INTERVAL * MAX_SILENT_INTERVAL_COUNT < Duration::from_secs(3));
+    }
+
+    #[test]
+    fn slow_tcp_flow_is_probed_with_a_tenth_of_its_rate_and_its_peer_waits_for_five_probes() {
+        for (messages_per_second, interval_ms) in [(200, 500), (10, 1_000), (1, 10_000)] {
+            let probe_interval =
+                compute_probe_interval(Protocol::Tcp, 1_000_000_000 / messages_per_second);
+            assert_eq!(probe_interval, Duration::from_millis(interval_ms));
+            let is_lost = |count| {
+                Peer { probe_interval, silent_count: Some(count), ..Peer::default() }
+                    .get_fault()
+                    .is_some()
+            };
+            assert_eq!((1..).find(|&count| is_lost(count)), Some(interval_ms as u32 / 100));
+        }
     }
 }

@@ -401,6 +401,10 @@ impl Adapter for GooseAdapter {
         self.lock_publishers().compute_check_interval()
     }
 
+    fn has_unheard_sender(&self) -> bool {
+        self.lock_publishers().has_unheard_sender()
+    }
+
     fn find_sender_fault(&self) -> Option<&'static str> {
         self.lock_publishers().find_fault(Instant::now())
     }

@@ -1,6 +1,6 @@
 //! Notices a configured group or publisher that is never heard, and a control block that falls silent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -8,7 +8,7 @@ use super::frame::{ControlBlock, format_address};
 use super::{DEFAULT_TIME_TO_LIVE, FrameFilter};
 use crate::lan::{MAX_TIME_TO_LIVE, TIME_TO_LIVE_MARGIN};
 use crate::service::{CHECK_INTERVAL, SILENT_SENDER_CAUSE};
-use crate::silence::{FIRST_MESSAGE_TIMEOUT, SilenceMonitor};
+use crate::silence::{FIRST_MESSAGE_TIMEOUT, MAX_SENDER_COUNT, SilenceMonitor};
 use crate::uplink::Uplink;
 
 /// The usual longest repeat interval. It replaces an unknown one in the search for a spare device.
@@ -44,7 +44,8 @@ pub(super) struct PublisherMonitor {
     has_max_time: bool,
     /// Whether the service selects one `gocbRef`, so that a frame from another address is a spare device's.
     has_one_block: bool,
-    latest_sender: Option<Sender>,
+    /// The latest sender of each control block, which is keyed as `find_identity` returns it.
+    latest_senders: HashMap<Option<Sender>, Sender>,
     /// Until when a frame that was too large is the latest of its control block.
     oversize_end: Option<Instant>,
 }
@@ -59,7 +60,7 @@ impl PublisherMonitor {
         let mut senders = SilenceMonitor::default();
         let groups = filter.groups.iter().copied().map(Sender::Group);
         for sender in groups.chain(filter.publishers.iter().copied().map(Sender::Publisher)) {
-            senders.expect_message(sender, first_deadline);
+            senders.expect_first_message(sender, first_deadline);
         }
         Self {
             senders,
@@ -68,13 +69,34 @@ impl PublisherMonitor {
             first_deadline,
             has_max_time: filter.max_time.is_some(),
             has_one_block: incoming.unwrap_or(filter).control_block.is_some(),
-            latest_sender: None,
+            latest_senders: HashMap::new(),
             oversize_end: None,
         }
     }
 
+    /// Returns what `sender` has in common with its spare device. Without a readable PDU, and among
+    /// listed publishers, only the address tells two devices apart.
+    fn find_identity(&self, mut sender: Sender, is_readable: bool) -> Option<Sender> {
+        match &mut sender {
+            _ if self.has_one_block => return None,
+            Sender::Local(block) | Sender::Remote(block)
+                if is_readable && !self.deadlines.contains_key(&block.publisher) =>
+            {
+                block.publisher = [0; 6];
+            }
+            _ => {}
+        }
+        Some(sender)
+    }
+
     fn expect_frame(&mut self, now: Instant, sender: Sender, time_to_live: Option<Duration>) {
-        if let Some(previous) = self.latest_sender.replace(sender).filter(|_| self.has_one_block) {
+        if self.latest_senders.len() > MAX_SENDER_COUNT {
+            self.latest_senders.clear();
+        }
+        let identity = self.find_identity(sender, time_to_live.is_some());
+        if let Some(previous) =
+            self.latest_senders.insert(identity, sender).filter(|&previous| previous != sender)
+        {
             self.senders.end_expectation(&previous);
         }
         let deadline = compute_deadline(now, time_to_live.unwrap_or(DEFAULT_TIME_TO_LIVE));
@@ -83,6 +105,10 @@ impl PublisherMonitor {
 
     pub(super) fn compute_check_interval(&self) -> Duration {
         self.senders.compute_check_interval(CHECK_INTERVAL)
+    }
+
+    pub(super) fn has_unheard_sender(&self) -> bool {
+        self.senders.has_unheard_sender()
     }
 
     pub(super) fn find_fault(&self, now: Instant) -> Option<&'static str> {
@@ -225,6 +251,26 @@ mod tests {
             monitor.record_local_frame(time, block, Some(time_to_live));
         }
         assert_eq!(monitor.senders.take_silent(start + 2 * time_to_live), []);
+    }
+
+    #[test]
+    fn spare_device_replaces_only_the_publisher_of_an_equal_control_block() {
+        let (start, time_to_live) = (Instant::now(), Duration::from_secs(2));
+        let block = parse_frame(&build_frame(1, 1, 1, 0)).unwrap().control_block;
+        for (reference, is_replaced) in [(1, true), (2, false)] {
+            let filter = FrameFilter { groups: vec![block.group], ..FrameFilter::default() };
+            let mut monitor = PublisherMonitor::new(start, &filter, None);
+            assert!(monitor.has_unheard_sender());
+            monitor.record_local_frame(start, block, Some(time_to_live));
+            assert!(!monitor.has_unheard_sender());
+            monitor.record_remote_frame(start, block, Some(time_to_live));
+            let time = start + 2 * time_to_live;
+            assert_eq!(monitor.senders.take_silent(time).len(), 2);
+            let spare = parse_frame(&build_frame(2, reference, 1, 0)).unwrap().control_block;
+            monitor.record_local_frame(time, spare, Some(time_to_live));
+            monitor.record_remote_frame(time, spare, Some(time_to_live));
+            assert_eq!(monitor.find_fault(time).is_none(), is_replaced);
+        }
     }
 
     /// Nothing on the LAN tells a publisher with a long MaxTime from one that is absent.

@@ -597,6 +597,10 @@ impl Adapter for UdpAdapter {
         self.restore_session(ClientId { endpoint: hash_text(peer), client });
     }
 
+    fn has_unheard_sender(&self) -> bool {
+        self.lock_state().streams.as_ref().is_some_and(StreamMonitor::has_unheard_sender)
+    }
+
     fn find_sender_fault(&self) -> Option<&'static str> {
         self.lock_state().streams.as_ref()?.has_silent_sender().then_some(SILENT_SENDER_CAUSE)
     }

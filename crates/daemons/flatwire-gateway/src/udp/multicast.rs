@@ -142,13 +142,11 @@ impl MulticastAdapter {
     async fn forward_datagrams(self: Arc<Self>) {
         let Some(listener) = &self.listener else { return };
         let (service, group) = (&self.uplink.service, &self.group);
-        let expect_datagram = |min_timeout: Duration| {
-            if let Some(timeout) = group.compute_timeout(service.profile) {
-                self.lock_silence()
-                    .expect_message(group.address, Instant::now() + timeout.max(min_timeout));
-            }
-        };
-        expect_datagram(FIRST_MESSAGE_TIMEOUT);
+        let timeout = group.compute_timeout(service.profile);
+        if let Some(timeout) = timeout {
+            let deadline = Instant::now() + timeout.max(FIRST_MESSAGE_TIMEOUT);
+            self.lock_silence().expect_first_message(group.address, deadline);
+        }
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let gateway_ports = Vec::from_iter(iter_derived_ports(&group.address.to_string()));
         loop {
@@ -169,7 +167,9 @@ impl MulticastAdapter {
                 );
                 self.uplink.send_datagram(message.encode(), info.age, source);
             }
-            expect_datagram(Duration::ZERO);
+            if let Some(timeout) = timeout {
+                self.lock_silence().expect_message(group.address, Instant::now() + timeout);
+            }
         }
     }
 
@@ -235,6 +235,10 @@ impl Adapter for MulticastAdapter {
                 .report_changes(&self.uplink, |_| "no datagram to the group arrives");
         }
         if_nametoindex(self.group.interface.as_str()) == Ok(self.interface_index)
+    }
+
+    fn has_unheard_sender(&self) -> bool {
+        self.lock_silence().has_unheard_sender()
     }
 
     fn find_sender_fault(&self) -> Option<&'static str> {

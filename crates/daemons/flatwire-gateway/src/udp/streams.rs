@@ -30,7 +30,7 @@ pub(super) struct StreamMonitor {
 impl StreamMonitor {
     pub(super) fn new(now: Instant) -> Self {
         let mut senders = SilenceMonitor::default();
-        senders.expect_message(Sender::Any, now + FIRST_MESSAGE_TIMEOUT);
+        senders.expect_first_message(Sender::Any, now + FIRST_MESSAGE_TIMEOUT);
         Self { senders, runs: [(0, now); 2] }
     }
 
@@ -44,6 +44,10 @@ impl StreamMonitor {
         } else if *count >= MIN_STREAM_COUNT {
             self.senders.expect_message(sender, now + STREAM_TIMEOUT);
         }
+    }
+
+    pub(super) fn has_unheard_sender(&self) -> bool {
+        self.senders.has_unheard_sender()
     }
 
     pub(super) fn has_silent_sender(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! | Flow | Its state |
 //! |---|---|
-//! | One for which a gateway reports, or which `services.csv` defines | The gateway's, which sees both homes, the probes and the LAN; `no_gateway` without a report |
+//! | One for which a gateway reports or has reported, also to an earlier run, or which `services.csv` defines | The gateway's, which sees both homes, the probes and the LAN; `no_gateway` without a report |
 //! | Any other circuit of trips | That of its routes, as this relay sees them |
 //! | Any other | None. A flapping link under thousands of alarm flows would evict the history of the trips |
 
@@ -10,18 +10,23 @@ use std::collections::BTreeMap;
 
 use flatwire_flow::probe::{CircuitReport, CircuitState};
 use flatwire_management::{
-    CHECKPOINT_INTERVAL_NS, CircuitStatus, RouteSummary, UNSUPERVISED_CAUSE,
+    CHECKPOINT_INTERVAL_NS, CircuitHealth, CircuitStatus, HANDOVER_CAUSE, RECENT_FAILURE_WINDOW_NS,
+    RouteSummary, SERVICE_CAUSE_PREFIX, UNSUPERVISED_CAUSE,
 };
 use flatwire_model::{
     ClusterVersion, EndpointId, FlowClass, FlowId, FlowState, Grant, NS_PER_MS, Network,
     Protection, RelayId,
 };
+use flatwire_node::ConnectionId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::entry::{EventKind, Fields};
+use super::stored_circuits::CircuitNames;
 
 /// The interval at which a gateway repeats its reports.
 const REPORT_INTERVAL_NS: u64 = 500 * NS_PER_MS;
+/// A gateway that has sent no report for longer has stalled.
+const MAX_REPORT_INTERVAL_NS: u64 = 2 * REPORT_INTERVAL_NS;
 /// How long a gateway may take for its first report, as after a restart of the relay or a new version.
 const FIRST_REPORT_TIMEOUT_NS: u64 = 5_000 * NS_PER_MS;
 /// A longer time without a call is a stall of the relay, in which it has seen no change.
@@ -41,8 +46,10 @@ enum Supervision {
     Expected {
         start_ns: u64,
     },
-    /// The time at which the gateway's latest report arrived.
+    /// The gateway's latest report.
     Reported {
+        connection: ConnectionId,
+        sent_ns: u64,
         arrival_ns: u64,
     },
     Lost,
@@ -58,6 +65,8 @@ struct Circuit {
     /// `None` before the first row.
     start_ns: Option<SignedNs>,
     change_count: u32,
+    /// Whether it has been available, or has lacked only a device. Until then, no device relies on it.
+    has_worked: bool,
 }
 
 impl Circuit {
@@ -70,6 +79,7 @@ impl Circuit {
             cause: String::new(),
             start_ns: None,
             change_count: 0,
+            has_worked: false,
         }
     }
 
@@ -79,8 +89,29 @@ impl Circuit {
         if is_change {
             (self.state, self.start_ns) = (state, self.start_ns.max(Some(start_ns)));
             cause.clone_into(&mut self.cause);
+            self.has_worked |= state.is_available() || cause.starts_with(SERVICE_CAUSE_PREFIX);
         }
         is_change
+    }
+
+    /// Makes the state unknown from `start_ns` on.
+    fn reset_state(&mut self, start_ns: u64) {
+        (self.state, self.cause) = (CircuitState::Unknown, String::new());
+        self.start_ns = Some(start_ns as SignedNs);
+    }
+
+    /// Records that the gateway stopped at `loss_ns`. Returns whether that is a change.
+    fn lose_gateway(&mut self, loss_ns: u64) -> bool {
+        self.supervision = Supervision::Lost;
+        self.set_state(loss_ns as SignedNs, CircuitState::NoGateway, NO_GATEWAY_CAUSE)
+    }
+
+    /// Returns whether a device's trips may now be lost without a row.
+    fn hides_failed_trips(&self) -> bool {
+        self.has_worked
+            && self.state.is_outage()
+            && CircuitHealth { state: self.state, cause: &self.cause }.hides_failures()
+            && self.flows.values().all(|routes| routes.class == FlowClass::Trip)
     }
 
     /// Applies the flows and their routes, unless a gateway decides. Returns whether the state has changed.
@@ -124,6 +155,10 @@ pub(super) struct CircuitStates {
     /// The time of the latest call.
     last_call_ns: Option<u64>,
     checkpoint_ns: u64,
+    /// The circuits that a gateway supervised in an earlier run, until they have a grant in this one.
+    restored_names: CircuitNames,
+    /// Until this time, the window of recent failures includes trips that nothing could count.
+    pub failure_gap_expiry_ns: u64,
     /// The rows that the caller has yet to store.
     pub rows: Vec<(EventKind, Fields)>,
 }
@@ -139,8 +174,7 @@ impl CircuitStates {
         let (age_ns, detail) = (Some(now_ns - previous_ns), "the relay stalled".into());
         self.rows.push((EventKind::Gap, Fields { age_ns, detail, ..Fields::default() }));
         self.update_circuits(now_ns, |circuit| {
-            (circuit.state, circuit.cause) = (CircuitState::Unknown, String::new());
-            circuit.start_ns = Some(previous_ns as SignedNs);
+            circuit.reset_state(previous_ns);
             if !matches!(circuit.supervision, Supervision::None) {
                 circuit.supervision = Supervision::Expected { start_ns: now_ns };
             }
@@ -209,17 +243,80 @@ impl CircuitStates {
         }
     }
 
-    /// Takes what the gateway `source` sent at `sent_ns`. `grant` is that of `report.flow`.
+    /// Takes the circuits that a gateway supervised in an earlier run, and the installed `grants`.
+    pub(super) fn restore_names<'a>(
+        &mut self,
+        now_ns: u64,
+        names: CircuitNames,
+        grants: impl Iterator<Item = &'a Grant>,
+    ) {
+        self.restored_names = names;
+        grants.for_each(|grant| self.handle_grant(now_ns, grant));
+    }
+
+    /// Takes an installed grant. If a gateway supervised it in an earlier run, its routes are no evidence.
+    pub(super) fn handle_grant(&mut self, now_ns: u64, grant: &Grant) {
+        let names = self.restored_names.get_mut(&grant.spec.source);
+        if !names.is_some_and(|names| names.remove(&grant.name)) {
+            return;
+        }
+        self.update_circuit(now_ns, grant.spec.source, &grant.name, |circuit| {
+            circuit.has_worked = true;
+            circuit
+                .flows
+                .entry(grant.flow)
+                .or_insert(summarize_routes(grant, FlowState::Protected));
+            let is_change = matches!(circuit.supervision, Supervision::None);
+            if is_change {
+                circuit.supervision = Supervision::Expected { start_ns: now_ns };
+                circuit.reset_state(circuit.start_ns.map_or(now_ns, |start_ns| start_ns as u64));
+            }
+            is_change
+        });
+    }
+
+    /// Takes the claim of a sender that is no gateway. It ends the wait for one, unless `services.csv` names that.
+    pub(super) fn handle_application(&mut self, now_ns: u64, grant: &Grant) {
+        if self.contains_circuit(grant.spec.source, &grant.name) {
+            self.update_circuit(now_ns, grant.spec.source, &grant.name, |circuit| {
+                if !circuit.is_published {
+                    circuit.supervision = Supervision::None;
+                }
+                circuit.derive_state(now_ns)
+            });
+        }
+    }
+
+    /// Takes what the gateway `source` sent on `connection` at `sent_ns`. `grant` is that of `report.flow`.
     pub(super) fn handle_report(
         &mut self,
         now_ns: u64,
-        source: EndpointId,
+        (connection, source): (ConnectionId, EndpointId),
         sent_ns: u64,
         report: &CircuitReport,
         grant: Option<&Grant>,
     ) {
         let grant = grant.filter(|grant| grant.spec.source == source && grant.name == report.name);
         if grant.is_none() && !self.contains_circuit(source, &report.name) {
+            return;
+        }
+        let (sent_ns, mut is_obsolete) = (sent_ns.min(now_ns), false);
+        self.update_circuit(now_ns, source, &report.name, |circuit| {
+            let Supervision::Reported { connection: previous, sent_ns: previous_ns, .. } =
+                circuit.supervision
+            else {
+                return false;
+            };
+            // A restart or a takeover loses messages, however short it is.
+            let is_restart = connection != previous && report.cause != HANDOVER_CAUSE;
+            let interval_ns = sent_ns.saturating_sub(previous_ns);
+            is_obsolete = connection != previous && sent_ns < previous_ns;
+            (is_restart || interval_ns > MAX_REPORT_INTERVAL_NS)
+                && !is_obsolete
+                && circuit.change_count < MAX_CHANGE_COUNT
+                && circuit.lose_gateway(previous_ns + interval_ns.min(REPORT_INTERVAL_NS) / 2)
+        });
+        if is_obsolete {
             return;
         }
         self.update_circuit(now_ns, source, &report.name, |circuit| {
@@ -236,9 +333,9 @@ impl CircuitStates {
                 Supervision::None | Supervision::Expected { .. } => !report.state.is_available(),
                 Supervision::Lost => false,
             };
-            circuit.supervision = Supervision::Reported { arrival_ns: now_ns };
+            circuit.supervision = Supervision::Reported { connection, sent_ns, arrival_ns: now_ns };
             let start_ns = if is_age_credible {
-                (sent_ns.min(now_ns) as SignedNs).saturating_sub_unsigned(report.age_ns)
+                (sent_ns as SignedNs).saturating_sub_unsigned(report.age_ns)
             } else {
                 now_ns as SignedNs
             };
@@ -265,28 +362,33 @@ impl CircuitStates {
                 {
                     start_ns
                 }
-                Supervision::Reported { arrival_ns }
+                Supervision::Reported { arrival_ns, .. }
                     if arrival_ns + REPORT_INTERVAL_NS < cutoff_ns =>
                 {
                     arrival_ns + REPORT_INTERVAL_NS / 2
                 }
                 _ => return is_checkpoint && circuit.start_ns.is_some(),
             };
-            circuit.supervision = Supervision::Lost;
-            circuit.set_state(loss_ns as SignedNs, CircuitState::NoGateway, NO_GATEWAY_CAUSE)
-                || is_checkpoint
+            circuit.lose_gateway(loss_ns) || is_checkpoint
         });
     }
 
-    /// Returns the circuits that are not known to be available, trips first.
-    pub(super) fn list_unavailable(&self, now_ns: u64) -> Vec<CircuitStatus> {
+    /// Returns the circuits that are not known to be available, trips first. Until `is_restored`, any may
+    /// have had a gateway.
+    pub(super) fn list_unavailable(&self, now_ns: u64, is_restored: bool) -> Vec<CircuitStatus> {
         let mut statuses = Vec::new();
         for (&source, circuits) in &self.circuits {
-            let circuits = circuits.iter().filter(|(_, circuit)| !circuit.state.is_available());
+            let circuits = circuits.iter().filter(|(_, circuit)| {
+                !circuit.state.is_available()
+                    || (!is_restored && circuit.cause == UNSUPERVISED_CAUSE)
+            });
             statuses.extend(circuits.map(|(name, circuit)| CircuitStatus {
                 source,
                 name: name.clone(),
-                state: circuit.state,
+                state: match circuit.state.is_available() {
+                    true => CircuitState::Unknown,
+                    false => circuit.state,
+                },
                 cause: circuit.cause.clone(),
                 age_ns: circuit.compute_age_ns(now_ns),
                 routes: circuit.flows.values().next_back().copied(),
@@ -319,6 +421,9 @@ impl CircuitStates {
         if change(circuit) {
             self.rows.push(circuit.describe_state(now_ns, source, name));
         }
+        if circuit.hides_failed_trips() {
+            self.failure_gap_expiry_ns = now_ns + RECENT_FAILURE_WINDOW_NS;
+        }
         if matches!(circuit.supervision, Supervision::None)
             && matches!(circuit.state, CircuitState::Closed | CircuitState::Unknown)
         {
@@ -331,6 +436,9 @@ impl CircuitStates {
             for (name, circuit) in circuits {
                 if change(circuit) {
                     self.rows.push(circuit.describe_state(now_ns, source, name));
+                }
+                if circuit.hides_failed_trips() {
+                    self.failure_gap_expiry_ns = now_ns + RECENT_FAILURE_WINDOW_NS;
                 }
             }
         }

@@ -12,6 +12,7 @@ mod recorder;
 mod repeats;
 mod run_marker;
 mod segments;
+mod stored_circuits;
 mod stored_failures;
 mod trip;
 mod writer;

@@ -135,8 +135,9 @@ impl Recorder {
     }
 
     pub(crate) fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
-        self.network = network;
+        let previous = std::mem::replace(&mut self.network, network);
         self.record_change(EventKind::NetworkApplied, "");
+        self.record_service_moves(&previous);
         self.circuits.handle_network(now_ns, &self.network, self.relay);
         self.store_circuit_rows();
     }
@@ -172,6 +173,8 @@ impl Recorder {
         let (event, grant) = match instruction {
             Instruction::Install { grant, .. } => {
                 self.trip_flows.extend((grant.spec.class == FlowClass::Trip).then_some(grant.flow));
+                self.circuits.handle_grant(now_ns, &grant);
+                self.store_circuit_rows();
                 let previous = self.grants.insert(grant.flow, grant.clone());
                 let is_new = previous.is_none_or(|previous| previous.version != grant.version);
                 (EventKind::Installed, is_new.then_some(grant))
@@ -257,8 +260,25 @@ impl Recorder {
                 Some(&mut Client { endpoint, .. }),
             ) => {
                 let grant = report.flow.and_then(|flow| self.grants.get(&flow)).map(Arc::as_ref);
-                self.circuits.handle_report(now_ns, endpoint, *sent_ns, report, grant);
+                self.circuits.handle_report(
+                    now_ns,
+                    (connection, endpoint),
+                    *sent_ns,
+                    report,
+                    grant,
+                );
                 self.store_circuit_rows();
+            }
+            (
+                ClientRequest::Claim { flow, .. },
+                Some(&mut Client { endpoint, is_gateway: false, .. }),
+            ) => {
+                if let Some(grant) =
+                    self.grants.get(flow).filter(|grant| grant.spec.source == endpoint)
+                {
+                    self.circuits.handle_application(now_ns, grant);
+                    self.store_circuit_rows();
+                }
             }
             (ClientRequest::Acknowledge(ranges), Some(&mut Client { endpoint, .. })) => {
                 for range in ranges {
@@ -336,11 +356,12 @@ impl Recorder {
         }
         self.tick_times_ns.push_back(now_ns);
         self.circuits.advance_time(now_ns);
-        self.store_circuit_rows();
-        if let Some(failures) = self.queue.take_stored_failures() {
+        if let Some((failures, names)) = self.queue.take_earlier_runs() {
             self.recent_failures.prepend(failures);
+            self.circuits.restore_names(now_ns, names, self.grants.values().map(Arc::as_ref));
             self.has_stored_failures = true;
         }
+        self.store_circuit_rows();
     }
 
     /// Records the trips whose outcome is overdue, and the rejections that were only counted.
@@ -417,7 +438,9 @@ impl Recorder {
 
     /// Returns whether [`Self::list_failed_flows`] may lack failures. Only a home relay has any.
     pub(crate) fn has_failure_gap(&self, now_ns: u64) -> bool {
-        (!self.has_stored_failures || self.recent_failures.has_gap(now_ns))
+        (!self.has_stored_failures
+            || self.recent_failures.has_gap(now_ns)
+            || now_ns < self.circuits.failure_gap_expiry_ns)
             && self.network.endpoints.iter().any(|entry| entry.home_relays.contains(&self.relay))
     }
 

@@ -19,6 +19,7 @@ use super::padding::WritePadding;
 use super::recent_failures::RecentFailures;
 use super::run_marker::RunMarker;
 use super::segments::SegmentWriter;
+use super::stored_circuits::{CircuitNames, read_supervised_circuits};
 use super::stored_failures::{StartTime, read_stored_failures};
 use crate::faults::set_fault;
 
@@ -82,8 +83,8 @@ pub(crate) struct EntryQueue {
     unanswered_check_count: Arc<AtomicU32>,
     /// The size to which each round of writes is padded.
     pub(super) padded_bytes: Arc<AtomicU32>,
-    /// The failed trips of earlier runs, once the writer has read them.
-    stored_failures: Arc<Mutex<Option<RecentFailures>>>,
+    /// The failed trips and the supervised circuits of earlier runs, once the writer has read them.
+    earlier_runs: Arc<Mutex<Option<(RecentFailures, CircuitNames)>>>,
 }
 
 impl EntryQueue {
@@ -97,8 +98,8 @@ impl EntryQueue {
         }
     }
 
-    pub(super) fn take_stored_failures(&self) -> Option<RecentFailures> {
-        self.stored_failures.lock().expect("no thread panics while it holds the failures").take()
+    pub(super) fn take_earlier_runs(&self) -> Option<(RecentFailures, CircuitNames)> {
+        self.earlier_runs.lock().expect("no thread panics while it holds the lock").take()
     }
 
     pub(super) fn push_entry(&self, stream: EventStream, entry: Entry) {
@@ -140,7 +141,7 @@ impl Drop for WriterGuard {
 }
 
 /// Starts the thread that moves entries from the returned queue to `state_directory`. It first reads
-/// the failed trips that are stored there. `now_ns` is on the clock of the [`super::Recorder`].
+/// the failed trips and the circuits that are stored there. `now_ns` is on the clock of the [`super::Recorder`].
 pub(crate) fn start_writer(
     now_ns: u64,
     state_directory: &Path,
@@ -171,8 +172,7 @@ pub(crate) fn start_writer(
     let directory = state_directory.display().to_string();
     let start = StartTime { wall_time: Timestamp::now(), monotonic_ns: now_ns };
     let (state_directory, network) = (state_directory.to_owned(), network.clone());
-    let (stored_failures, padded_bytes) =
-        (queue.stored_failures.clone(), queue.padded_bytes.clone());
+    let (earlier_runs, padded_bytes) = (queue.earlier_runs.clone(), queue.padded_bytes.clone());
     let (stop, stop_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("event-log".to_owned()).spawn(move || {
         let (mut is_running, mut marker_result) = (true, marker.set());
@@ -181,8 +181,10 @@ pub(crate) fn start_writer(
         if has_lost_events {
             failures.add_gap(now_ns + RECENT_FAILURE_WINDOW_NS);
         }
-        *stored_failures.lock().expect("no thread panics while it holds the failures") =
-            Some(failures);
+        let circuits = read_supervised_circuits(&state_directory, &network, report_progress)
+            .inspect_err(|error| tracing::warn!("cannot read the circuits' states: {error:#}"));
+        *earlier_runs.lock().expect("no thread panics while it holds the lock") =
+            Some((failures, circuits.unwrap_or_default()));
         let mut padding = WritePadding::new(&state_directory);
         while is_running {
             is_running =

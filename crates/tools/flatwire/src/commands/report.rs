@@ -4,12 +4,13 @@ mod circuit;
 mod failures;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use flatwire_daemon::{RelayArguments, run_async};
 use flatwire_management::{
-    CircuitName, EventQuery, EventStream, ManagementClient, RelayHistory, Timeline,
+    CircuitName, CircuitState, FlowPeriod, ManagementClient, RelayHistory, ServiceHistory, Timeline,
 };
 use flatwire_model::{AdminState, ClusterVersion, FlowClass, Network};
 use futures_util::{StreamExt, stream};
@@ -18,8 +19,8 @@ use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 
 use self::circuit::{CircuitRecord, OUTAGE_COLUMNS, SUMMARY_COLUMNS};
-use self::failures::RelayFailures;
-use crate::output::{escape_formula, print_table};
+use self::failures::{HomeRecord, RelayFailures};
+use crate::output::{escape_cell, print_table};
 
 const DEFAULT_PERIOD: SignedDuration = SignedDuration::from_hours(24);
 /// Within this time, a fault is detected and its row is stored.
@@ -54,7 +55,7 @@ pub(crate) struct Arguments {
     connection: RelayArguments,
 }
 
-fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+pub(super) fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     match Date::strptime("%Y-%m-%d", text) {
         Ok(date) => Ok(date.to_zoned_datetime(TimeZone::UTC)?.timestamp()),
         Err(_) => text
@@ -65,8 +66,7 @@ fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
 
 /// What is asked of each relay.
 struct Selection {
-    since: Timestamp,
-    until: Timestamp,
+    period: Range<Timestamp>,
     flow: Option<String>,
 }
 
@@ -82,11 +82,13 @@ pub(crate) fn run_command(Command::Availability(arguments): Command) -> anyhow::
             network.cluster_version >= ClusterVersion::V2,
             "the report requires cluster_version 2; finish the upgrade"
         );
-        let service = network.services.iter().find(|service| Some(&service.name) == name.as_ref());
-        let flow = service.map(|service| service.flow.clone()).or(name.clone());
         let delay = SETTLING_DURATION - Timestamp::now().duration_since(until);
         tokio::time::sleep(delay.try_into().unwrap_or_default()).await;
-        anyhow::Ok(collect_records(&client, &network, &Selection { since, until, flow }).await)
+        let selection = Selection { period: since..until, flow: name.clone() };
+        anyhow::Ok(match &name {
+            Some(name) => collect_named_records(&client, &network, name, &selection).await,
+            None => collect_records(&client, &network, &selection).await,
+        })
     })?;
     if let Some(name) = name.filter(|_| records.is_empty()) {
         anyhow::bail!(
@@ -101,16 +103,66 @@ pub(crate) fn run_command(Command::Availability(arguments): Command) -> anyhow::
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// A relay has the history of an endpoint that it has served, also after the endpoint has moved.
+fn iter_relay_names(network: &Network) -> impl Iterator<Item = &String> {
+    let relays = network.relays.iter().filter(|relay| relay.state != AdminState::Removed);
+    relays.map(|relay| &relay.name)
+}
+
+/// Like [`collect_records`]. If `name` is a service, it has a record for each flow that it used in the period.
+async fn collect_named_records(
+    client: &ManagementClient,
+    network: &Network,
+    name: &str,
+    selection: &Selection,
+) -> (Vec<CircuitRecord>, bool) {
+    let replies = stream::iter(iter_relay_names(network)).map(async |relay| {
+        let fetch_page = |query| client.get_event_page(Some(relay.clone()), query);
+        (relay, ServiceHistory::fetch(name, Some(selection.period.start), fetch_page).await)
+    });
+    let (mut history, mut is_complete) = (ServiceHistory::default(), true);
+    for (relay, reply) in replies.buffered(MAX_CONCURRENT_RELAY_COUNT).collect::<Vec<_>>().await {
+        match reply {
+            Ok(part) => history.merge(part),
+            Err(error) => {
+                eprintln!("warning: no changes of services from relay {relay}: {error:#}");
+                is_complete = false;
+            }
+        }
+    }
+    let periods =
+        history.list_periods(network.services.iter().find(|service| service.name == name));
+    if periods.is_empty() {
+        return collect_records(client, network, selection).await;
+    }
+    let mut records = Vec::new();
+    for FlowPeriod { since, until, flow, sources } in periods {
+        let period = since.max(selection.period.start)..until.min(selection.period.end);
+        if period.is_empty() {
+            continue;
+        }
+        let selection = Selection { period, flow: Some(flow) };
+        let (mut flow_records, has_all_replies) =
+            collect_records(client, network, &selection).await;
+        flow_records.retain(|record| sources.contains(&record.name.0));
+        if until != Timestamp::MAX {
+            flow_records.iter_mut().for_each(|record| record.services = vec![name.to_owned()]);
+        }
+        records.append(&mut flow_records);
+        is_complete &= has_all_replies;
+    }
+    (records, is_complete)
+}
+
 /// Returns the record of each circuit, and whether every relay has answered.
 async fn collect_records(
     client: &ManagementClient,
     network: &Network,
     selection: &Selection,
 ) -> (Vec<CircuitRecord>, bool) {
-    // A relay has the history of an endpoint that it has served, also after the endpoint has moved.
-    let relays = network.relays.iter().filter(|relay| relay.state != AdminState::Removed);
-    let replies = stream::iter(relays)
-        .map(async |relay| (&relay.name, read_relay(client, &relay.name, selection).await));
+    let period = &selection.period;
+    let replies = stream::iter(iter_relay_names(network))
+        .map(async |relay| (relay, read_relay(client, relay, selection).await));
     let replies: Vec<_> = replies.buffered(MAX_CONCURRENT_RELAY_COUNT).collect().await;
     let is_selected =
         |(_, name): &CircuitName| selection.flow.as_ref().is_none_or(|flow| flow == name);
@@ -124,7 +176,11 @@ async fn collect_records(
                 for (name, timeline) in &history.timelines {
                     let (merged, homes) = circuits.entry(name.clone()).or_default();
                     *merged = merged.merge(timeline);
-                    homes.push(failures);
+                    let intervals = timeline.list_intervals(period.start, period.end);
+                    let is_continuous = !intervals.iter().any(|interval| {
+                        matches!(interval.state, CircuitState::Unknown | CircuitState::NoGateway)
+                    });
+                    homes.push(HomeRecord { failures, is_continuous });
                 }
             }
         }
@@ -139,8 +195,8 @@ async fn collect_records(
         }
     }
     let records = circuits.into_iter().map(|(name, (timeline, homes))| CircuitRecord {
-        intervals: timeline.list_intervals(selection.since, selection.until),
-        failures: failures::merge_failures(&name, &homes),
+        intervals: timeline.list_intervals(period.start, period.end),
+        failures: failures::merge_failures(&name, &homes, period),
         services: services.remove(&name).unwrap_or_default(),
         name,
     });
@@ -166,9 +222,9 @@ async fn read_relay(
     relay: &str,
     selection: &Selection,
 ) -> anyhow::Result<(RelayHistory, RelayFailures)> {
-    let Selection { since, until, flow } = selection;
+    let Selection { period, flow } = selection;
     let fetch_page = |query| client.get_event_page(Some(relay.to_owned()), query);
-    let history = RelayHistory::fetch(*since, *until, flow.clone(), fetch_page).await?;
+    let history = RelayHistory::fetch(period.start, period.end, flow.clone(), fetch_page).await?;
     if let Some(lead) = history
         .end
         .map(|end| end.duration_since(Timestamp::now()))
@@ -179,22 +235,10 @@ async fn read_relay(
             lead.as_secs()
         );
     }
-    let (mut failures, mut next) =
-        (RelayFailures::default(), (!history.timelines.is_empty()).then(Default::default));
-    while let Some(cursor) = next {
-        let (since, until, flow) = (Some(*since), Some(*until), flow.clone());
-        let query = EventQuery {
-            stream: EventStream::Trips,
-            since,
-            until,
-            flow,
-            is_failure_only: true,
-            cursor,
-        };
-        let page = fetch_page(query).await?;
-        page.rows.into_iter().for_each(|row| failures.add_row(row));
-        next = page.next;
-    }
+    let failures = match history.timelines.is_empty() {
+        true => RelayFailures::default(),
+        false => RelayFailures::fetch(period, flow, fetch_page).await?,
+    };
     Ok((history, failures))
 }
 
@@ -211,7 +255,7 @@ fn print_rows<const N: usize>(
     let mut writer = csv::Writer::from_writer(std::io::stdout());
     writer.write_record(columns)?;
     for mut row in rows {
-        row.iter_mut().for_each(escape_formula);
+        row.iter_mut().for_each(escape_cell);
         writer.write_record(row)?;
     }
     Ok(writer.flush()?)

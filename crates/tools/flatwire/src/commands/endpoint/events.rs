@@ -4,11 +4,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
+use flatwire_management::ServiceHistory;
 use flatwire_relay::event_log::{EventCursor, EventQuery, EventRow, EventStream, read_event_page};
 use jiff::Timestamp;
 
 use super::connection::RelayArguments;
-use crate::output::{escape_formula, print_json};
+use crate::commands::report::parse_time;
+use crate::output::{escape_cell, print_json};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -19,13 +21,13 @@ pub(crate) struct Arguments {
     /// Read a relay's state directory, or a copy of it, instead of a running relay
     #[arg(long, value_name = "DIR", conflicts_with = "name")]
     state_directory: Option<PathBuf>,
-    /// Only events from this time on, such as 2027-01-08T04:30Z
-    #[arg(long, value_name = "TIME")]
+    /// Only events from this time on, such as 2027-01-08T04:30Z, or a date in UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<Timestamp>,
     /// Only events before this time
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Timestamp>,
-    /// Only events of flows with this name
+    /// Only events of flows with this name, or of those that this service has used
     #[arg(long, value_name = "NAME")]
     flow: Option<String>,
     /// Print one JSON object for each event, instead of CSV
@@ -46,29 +48,59 @@ pub(crate) async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCo
         );
     }
     let client = connection.to_management_client()?;
-    let mut writer = csv::Writer::from_writer(std::io::stdout());
-    let mut next = Some(EventCursor::default());
-    while let Some(cursor) = next {
-        let query =
-            EventQuery { stream, since, until, flow: flow.clone(), is_failure_only: false, cursor };
-        let page = match &state_directory {
-            Some(directory) => read_event_page(directory, &query, usize::MAX)?,
-            None => client.get_event_page(name.clone(), query).await?,
-        };
-        for row in page.rows {
-            if json { print_json(&row)? } else { writer.serialize(escape_formulas(row))? }
+    let fetch_page = |query: EventQuery| {
+        let (client, state_directory, name) = (&client, &state_directory, name.clone());
+        async move {
+            anyhow::Ok(match state_directory {
+                Some(directory) => read_event_page(directory, &query, usize::MAX)?,
+                None => client.get_event_page(name, query).await?,
+            })
         }
-        next = page.next;
+    };
+    let query = EventQuery { since, until, flow: flow.clone(), ..EventQuery::new(stream) };
+    let mut queries = Vec::new();
+    if let Some(flow) =
+        flow.as_ref().filter(|_| stream != EventStream::Changes && state_directory.is_none())
+    {
+        let network = client.get_network().await?;
+        let service = network.services.iter().find(|service| service.name == *flow);
+        let periods = ServiceHistory::fetch(flow, since, fetch_page).await?.list_periods(service);
+        let is_circuit = service.is_none_or(|service| service.flow != *flow)
+            && network.circuits.iter_circuits().any(|circuit| circuit.name == *flow);
+        for period in periods.into_iter().filter(|_| !is_circuit) {
+            let since = since.max((period.since != Timestamp::MIN).then_some(period.since));
+            let until = Some(until.unwrap_or(Timestamp::MAX).min(period.until));
+            queries.push(EventQuery { since, until, flow: Some(period.flow), ..query.clone() });
+        }
+    }
+    if queries.is_empty() {
+        queries.push(query);
+    }
+    let mut writer = csv::Writer::from_writer(std::io::stdout());
+    let mut has_flow_row = false;
+    for query in queries {
+        let mut next = Some(EventCursor::default());
+        while let Some(cursor) = next {
+            let page = fetch_page(EventQuery { cursor, ..query.clone() }).await?;
+            for row in page.rows {
+                has_flow_row |= row.flow.is_some();
+                if json { print_json(&row)? } else { writer.serialize(escape_cells(row))? }
+            }
+            next = page.next;
+        }
+    }
+    if let Some(flow) = flow.filter(|_| state_directory.is_some() && !has_flow_row) {
+        eprintln!("no event of flow {flow:?}; only a running relay finds the flow of a service");
     }
     writer.flush()?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn escape_formulas(mut row: EventRow) -> EventRow {
+fn escape_cells(mut row: EventRow) -> EventRow {
     let EventRow { source, flow, destination, route, control_block, detail, .. } = &mut row;
     let names =
         [source, flow, destination, route, control_block].into_iter().flatten().chain([detail]);
-    names.for_each(escape_formula);
+    names.for_each(escape_cell);
     row
 }
 
@@ -81,6 +113,13 @@ mod tests {
         let row = serde_json::json!({
             "time": "2027-01-08T04:30:00Z", "event": "forced_close", "network_version": 2, "detail": "=E1+Q1/trip",
         });
-        assert_eq!(escape_formulas(serde_json::from_value(row).unwrap()).detail, "'=E1+Q1/trip");
+        assert_eq!(escape_cells(serde_json::from_value(row).unwrap()).detail, "'=E1+Q1/trip");
+    }
+
+    #[test]
+    fn control_characters_of_a_device_are_escaped() {
+        let control_block = Some("IED\u{1b}[2J\u{9b}2J\r\nü".into());
+        let row = escape_cells(EventRow { control_block, ..EventRow::default() });
+        assert_eq!(row.control_block.unwrap(), "IED\\u{1b}[2J\\u{9b}2J\\r\nü");
     }
 }

@@ -61,8 +61,8 @@ impl CircuitRecord {
         let outage_s = self.sum_durations_s(CircuitState::is_outage);
         let available_s = self.sum_durations_s(CircuitState::is_available);
         let gap_s = self.sum_durations_s(|state| state == CircuitState::Unknown);
-        // Without a gateway, nothing counts the trips that the devices send.
-        let uncounted_s = gap_s + self.sum_durations_s(|state| state == CircuitState::NoGateway);
+        let hides_failures =
+            self.intervals.iter().any(|interval| interval.get_health().hides_failures());
         // Rounded down, so that no outage reads as 100%.
         let percent = (1e6 * (available_s / (available_s + outage_s))).floor() / 1e4;
         let format_seconds = |duration_s: f64| format!("{duration_s:.2}");
@@ -78,7 +78,7 @@ impl CircuitRecord {
             self.failures.trip_count.to_string(),
             self.failures.simulated_count.to_string(),
             self.failures.repeat_count.to_string(),
-            (uncounted_s == 0.0 && !self.failures.is_lower_limit).to_string(),
+            (!hides_failures && !self.failures.is_lower_limit).to_string(),
             summarize_names(&self.services),
         ]
     }
@@ -115,14 +115,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn failures_are_incomplete_if_the_gateway_was_absent() {
+    fn failures_are_incomplete_if_the_gateway_or_its_lan_was_absent() {
         let column = SUMMARY_COLUMNS.iter().position(|&name| name == "complete").unwrap();
-        for (state, expected) in [(Down, "true"), (NoGateway, "false")] {
+        for (state, cause, expected) in [
+            (Down, "", "true"),
+            (NoGateway, "", "false"),
+            (Faulted, "service a: no carrier", "false"),
+        ] {
             let [start, end] = [0, 10].map(|second| Timestamp::from_second(second).unwrap());
             let record = CircuitRecord {
                 name: ("west".into(), "trip".into()),
                 services: Vec::new(),
-                intervals: vec![StateInterval { start, end, state, cause: String::new() }],
+                intervals: vec![StateInterval { start, end, state, cause: cause.into() }],
                 failures: FailureCounts::default(),
             };
             assert_eq!(record.format_summary()[column], expected);
