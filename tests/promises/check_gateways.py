@@ -1,4 +1,4 @@
-"""Checks of what devices get through gateways, and of the availability report."""
+"""Checks of what devices get through gateways, and of what the status commands say about it."""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -11,6 +11,8 @@ from record import Event, select_events
 # docs/services.md: every fault is detected within the first, and its two ends are exact to the second.
 DETECTION_TIME_S = 3
 MAX_EDGE_ERROR_S = 0.4
+# A shorter loss can fall between two probes, and within their permitted delay.
+MIN_TESTED_OUTAGE_S = 1.7
 
 
 def check_udp_replies(events: list[Event]) -> Iterator[str]:
@@ -24,15 +26,29 @@ def check_udp_replies(events: list[Event]) -> Iterator[str]:
             yield f"reply {reply!r} arrived {count} times"
 
 
-def iterate_reports(
-    events: list[Event],
-) -> Iterator[tuple[Event, list[tuple[float, bool]]]]:
-    """Yield each report, with (send time, is_delivered) for the device's trips in its period."""
+def list_trips(events: list[Event]) -> list[tuple[float, bool]]:
+    """Return (send time, is_delivered) for each of the device's trips."""
     arrived = {event["index"] for event in select_events(events, "device_arrival")}
-    trips = [
+    return [
         (event["time"], event["index"] in arrived)
         for event in select_events(events, "device_trip")
     ]
+
+
+def iterate_runs(
+    trips: list[tuple[float, bool]],
+) -> Iterator[tuple[float, float, bool]]:
+    """Yield (start, end, is_delivered) for each run of trips with one result."""
+    for is_delivered, run in groupby(trips, key=lambda trip: trip[1]):
+        times = [time for time, _ in run]
+        yield times[0], times[-1], is_delivered
+
+
+def iterate_reports(
+    events: list[Event],
+) -> Iterator[tuple[Event, list[tuple[float, bool]]]]:
+    """Yield each report, with the device's trips in its period."""
+    trips = list_trips(events)
     for report in select_events(events, "availability"):
         yield (
             report,
@@ -57,9 +73,7 @@ def check_reported_outages(events: list[Event]) -> Iterator[str]:
             for row in report["outages"]
             if row["state"] != "gap" and not (is_one_way and row["state"] == "down")
         ]
-        for is_delivered, run in groupby(trips, key=lambda trip: trip[1]):
-            times = [time for time, _ in run]
-            start, end = times[0], times[-1]
+        for start, end, is_delivered in iterate_runs(trips):
             if is_delivered:
                 error_s = sum_overlap(outages, start, end)
             else:
@@ -77,3 +91,44 @@ def check_reported_failures(events: list[Event]) -> Iterator[str]:
         is_complete = report["summary"]["complete"] == "true"
         if failed_count > len(trips) or is_complete and failed_count < lost_count:
             yield f"{report['name']}: {lost_count} of {len(trips)} trips were lost, and the report has {report['summary']}"
+
+
+def check_circuit_tests(events: list[Event]) -> Iterator[str]:
+    """A test fails over a run of lost trips, and passes if there is neither a fault nor a loss."""
+    trips = list_trips(events)
+    for test in select_events(events, "circuit_test"):
+        runs = iterate_runs(
+            [trip for trip in trips if test["start"] <= trip[0] < test["end"]]
+        )
+        losses_s = [
+            end - start for start, end, is_delivered in runs if not is_delivered
+        ]
+        if test["exit_code"] == 0 and max(losses_s, default=0) > MIN_TESTED_OUTAGE_S:
+            yield f"trips were lost for {max(losses_s):.2f} s during {test}"
+        if test["exit_code"] != 0 and not losses_s and not test["nodes"]:
+            yield f"no trip was lost during {test}"
+
+
+def check_listed_outages(events: list[Event]) -> Iterator[str]:
+    """`flow list` shows the routes: as `down` while failed homes lose the trips, and not while those arrive."""
+    states = [
+        (ledger["start"], ledger["time"], flow["health"]["state"])
+        for ledger in select_events(events, "ledger")
+        for flow in ledger["flows"]
+        if flow["name"] == "gateway-trip" and "health" in flow
+    ]
+    for report, trips in iterate_reports(events):
+        if report["name"].startswith("drop-input"):
+            continue
+        has_no_route = report["nodes"] in GATEWAY_HOMES.values()
+        for start, end, is_delivered in iterate_runs(trips):
+            for query_start, query_end, state in states:
+                is_settled = start + 1 < query_start and query_end < end - 2 * (
+                    not is_delivered
+                )
+                if (
+                    is_settled
+                    and (is_delivered or has_no_route)
+                    and (state == "down") == is_delivered
+                ):
+                    yield f"{report['name']}: the flow is {state} at {query_start:.2f}, with {is_delivered=}"

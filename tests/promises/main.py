@@ -69,6 +69,8 @@ TIMING_CHECKS = [
     check_captures.check_cell_counts,
     check_devices.check_lan_alarms,
     check_devices.check_lan_losses,
+    check_gateways.check_circuit_tests,
+    check_gateways.check_listed_outages,
     check_gateways.check_reported_outages,
     check_ledger.check_admission_delay,
     check_ledger.check_capacity_excess,

@@ -20,6 +20,7 @@ import rolling_upgrade
 import route_faults
 import site_faults
 import state_faults
+import status_faults
 import upgrades
 from cluster import Cluster
 
@@ -37,6 +38,7 @@ GATEWAY_PLANS = [
     *ROLLING_PLANS,
     "udp-polls",
     "availability",
+    "status",
     "handovers",
     "interrupted-handovers",
     "routed-transfers",
@@ -106,6 +108,7 @@ PLANS: PlanTable = {
     "pre-shared-keys": (key_faults.plan_pre_shared_keys, 3),
     "udp-polls": (gateway_faults.plan_udp_polls, 3),
     "availability": (gateway_faults.plan_availability, 3),
+    "status": (status_faults.plan_status, 3),
     "handovers": (site_faults.plan_handovers, 3),
     "interrupted-handovers": (site_faults.plan_interrupted_handovers, 3),
     "routed-transfers": (site_faults.plan_routed_transfers, 3),

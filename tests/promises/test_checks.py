@@ -119,11 +119,13 @@ def create_record() -> dict[str, Event]:
         },
         "availability": {
             "name": "cut",
+            "nodes": ["g1", "g2"],
             "start": 0,
             "end": 10,
             "summary": {"failed_trips": "5", "complete": "true"},
             "outages": [{"state": "down", "start": 5, "end": 10}],
         },
+        "circuit_test": {"nodes": [], "start": 0, "end": 10, "exit_code": 1},
         "capture": {**link, "sizes": {512}, "counts": CELL_COUNTS},
         "rolling_upgrade": {"start": 4, "time": 5},
         "term:before": {"time": 4.3, "term": 1},
@@ -278,6 +280,24 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("lan_alarms", "gateway_alarm", {"text": 'device_silent service="gateway-goose"'}),
     ("udp_replies", "udp_reply:1", {"client": "b"}),
     ("udp_replies", "udp_reply:1", {"reply": "a 0"}),
+    ("circuit_tests", "circuit_test", {"exit_code": 0}),
+    ("circuit_tests", "circuit_test", {"end": 4}),
+    (
+        "listed_outages",
+        "ledger:gateway",
+        {"start": 6.5, "time": 6.6, "flows": [create_listed_flow(name="gateway-trip")]},
+    ),
+    (
+        "listed_outages",
+        "ledger:gateway",
+        {
+            "start": 2,
+            "time": 2.1,
+            "flows": [
+                create_listed_flow(name="gateway-trip", health={"state": "down"})
+            ],
+        },
+    ),
     ("reported_outages", "availability", {"outages": []}),
     (
         "reported_outages",
