@@ -4,7 +4,7 @@ use flatwire_flow::api::{
     Acknowledgement, IncomingFlow, Message, RelayEvent, SessionRank, Verdict,
 };
 use flatwire_flow::timers::SILENCE_TIMEOUT_NS;
-use flatwire_model::{EndpointId, FlowClass, FlowId};
+use flatwire_model::{EndpointId, FlowClass, FlowId, NS_PER_S};
 
 use super::copies::{has_route_in_service, has_several_paths};
 use super::message::{Content, EgressMessage};
@@ -15,16 +15,49 @@ use crate::context::{Client, Context, RETENTION_NS};
 use crate::describe::get_endpoint_name;
 use crate::receipt::Receipt;
 
+/// A receiver that pings less often counts as out of reach between its pings.
+const MAX_PING_INTERVAL_NS: u64 = 10 * NS_PER_S;
+
 pub(super) struct Subscription {
     pub session: ReceiverSession,
     /// Counts the starts and resumptions of sessions. A timer or announcement holds only for its own count.
     pub start_count: u64,
     pub last_ping_ns: u64,
+    /// The longest recent time between two pings of a plain gRPC client, which may choose its own. It is `None` for a
+    /// client that confirms pauses, and so pings when the relay asks for it.
+    ping_interval: Option<PingInterval>,
     /// The latest `GetEndpointKey` of the endpoint's other connections.
     last_other_key_request_ns: u64,
 }
 
+/// What a session has shown of its ping interval.
+#[derive(Clone, Copy, Default)]
+struct PingInterval {
+    has_pinged: bool,
+    /// `None` before the second ping.
+    length_ns: Option<u64>,
+}
+
+impl PingInterval {
+    /// Records a ping that ends a silence of `silence_ns`. A longer interval is forgotten by an eighth with each ping.
+    fn record_ping(&mut self, silence_ns: u64) {
+        if std::mem::replace(&mut self.has_pinged, true) {
+            let previous_ns = self.length_ns.map_or(0, |length_ns| length_ns - length_ns / 8);
+            self.length_ns = Some(silence_ns.max(previous_ns).min(MAX_PING_INTERVAL_NS));
+        }
+    }
+}
+
 impl Subscription {
+    /// Returns the time since the last ping, less the time by which this receiver may be silent for longer than others.
+    pub(super) fn compute_silence_ns(&self, now_ns: u64) -> u64 {
+        let interval_ns = self
+            .ping_interval
+            .map_or(0, |interval| interval.length_ns.unwrap_or(MAX_PING_INTERVAL_NS));
+        let grace_ns = (2 * interval_ns).saturating_sub(SILENCE_TIMEOUT_NS);
+        now_ns.saturating_sub(self.last_ping_ns + grace_ns)
+    }
+
     /// Returns whether a session has subscribed here, and not only at the other home.
     pub(crate) fn exists(&self) -> bool {
         self.start_count > 0
@@ -68,6 +101,7 @@ impl Egress {
             session: ReceiverSession::new(context.boot_ns),
             start_count: 0,
             last_ping_ns: 0,
+            ping_interval: None,
             last_other_key_request_ns: 0,
         });
         let mut actions = Vec::new();
@@ -109,6 +143,8 @@ impl Egress {
         let Client { connection, endpoint: destination } = client;
         let Some(subscription) = self.subscriptions.get_mut(&destination) else { return };
         subscription.start_count += 1;
+        subscription.ping_interval =
+            (!context.pause_notices.contains_key(&connection)).then(PingInterval::default);
         (subscription.last_ping_ns, subscription.last_other_key_request_ns) = (now_ns, now_ns);
         let (start_count, exclusive_ns) =
             (subscription.start_count, subscription.session.exclusive_ns);
@@ -181,7 +217,10 @@ impl Egress {
     pub(crate) fn handle_ping(&mut self, now_ns: u64, client: Client) -> bool {
         self.subscriptions.get_mut(&client.endpoint).is_some_and(|subscription| {
             if subscription.session.connection == Some(client.connection) {
-                subscription.last_ping_ns = now_ns;
+                let last_ping_ns = std::mem::replace(&mut subscription.last_ping_ns, now_ns);
+                if let Some(interval) = &mut subscription.ping_interval {
+                    interval.record_ping(now_ns.saturating_sub(last_ping_ns));
+                }
             }
             subscription.is_live(now_ns)
         })

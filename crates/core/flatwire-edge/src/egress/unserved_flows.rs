@@ -72,7 +72,7 @@ impl Egress {
     pub(crate) fn get_receiver_presence(&self, now_ns: u64, endpoint: EndpointId) -> Presence {
         match self.subscriptions.get(&endpoint).filter(|found| found.exists()) {
             Some(subscription) if subscription.session.connection.is_some() => {
-                Presence::from_silence_ns(now_ns.saturating_sub(subscription.last_ping_ns))
+                Presence::from_silence_ns(subscription.compute_silence_ns(now_ns))
             }
             Some(subscription)
                 if now_ns < subscription.session.disconnected_ns + RECONNECTION_TIMEOUT_NS =>

@@ -16,6 +16,7 @@ mod priority;
 mod protected_sessions;
 mod protocol;
 mod random_faults;
+mod rare_pings;
 mod replacement;
 mod requests;
 mod rival_receivers;
