@@ -4,7 +4,7 @@
 A model tester showed six ways in which one program then expires another's alarms and trips with no fault ([13.1](bugs/13.1-order-in-the-frames.md)), and six in which the test itself was wrong ([13.2](bugs/13.2-booking-of-the-frames.md)).
 
 **Result.** The frames serve by deadline, and take that deadline from the type that the test uses (`FrameDeadline`). [tick.md](../crates/daemons/flatwire-relay/src/tick.md#the-order-in-the-frames) has the rules.
-The wait for frames is bounded, but **it is not yet a term of the flow's bound**. [What remains](#what-remains) lists that and the rest.
+This entry describes release 0.13.0. [A later one](frames-in-the-bound.md) makes the wait for frames a term of an online flow's bound. [What remains](#what-remains) is current.
 
 ## The queues on a trip's path
 
@@ -63,14 +63,12 @@ A proxy of release 0.12.0 with a new relay, and the reverse, both carry alarms a
 
 In order of importance.
 
-1. **Make the wait a term of the bound** (`admitted_burst_crosses_within_the_allowance_of_its_bound` is an expected failure). Rows 4 and 11 each allow half of the bound, and the route may use all of it, so admitted bursts at both ends can expire a message although every queue keeps its rule. The frames carry twice the circuits' need, which makes that a quarter at each end.
-   State each attachment's frames and endpoints in the signed network (a new cluster version). Book `FrameLoad` in the ledger beside the relays' processing time, choose each end's window as a hop's budget is chosen, and subtract it from the deadline before the route search. Put the window into the grant, from which `Contract` takes it.
-2. **Refuse what does not fit in every case.** The same step refuses circuits that exceed eight frames, which are only a fault today, and ends known issue X15: a replacement, a repair or move to another home, and a flow from before its client attached. `frame_admission.rs` and `raised_bytes_per_ms` then go.
-3. **Book the rest of a begun message.** A stream has two channels. If it has begun two items, a third waits for the shorter rest, at most 16 KiB (6 ms of default frames) if one is a message. A smaller frame makes that longer.
-4. **Police acknowledgements.** They are booked, but one request covers many flows, and the proxy has no contracts of incoming flows. A client that floods them competes from 256 ms on. Add the contract to `incoming_flow`, and take a token for each range. Repeated `subscribe` requests in front of a message are not policed either.
-5. **Book pings.** They have a third of the guaranteed share, 57 bytes a millisecond for each default frame, or about 400 receivers, while booked items, a planner and an export all fill the frames. More receivers could then lose their leases.
-6. **Book the classification.** It takes the relay's event loop about 0.4 µs for each event of a paced client, which `host_cost.rs` does not count. Pass the decoded event to the classifier in place of its bytes, or add the term.
-7. **The library's queue (row 1) and a direct TLS connection** still serve trips first and the rest in order (known issue C3). Only a slow connection without a proxy shows it.
-8. **The proxy's frame writer shares two mutexes with threads of normal priority,** without priority inheritance. Classification runs outside them, but queueing does not. Hand items over in a ring.
-9. **The simulator** models an attachment's ticks but not its bytes. Drive `Multiplexer` from it, so that the property holds from end to end.
-10. Once release 0.12.0 is no longer supported, delete `has_contracts`, and the flags `is_urgent` and `has_alarm`.
+1. **The term for circuits, and their refusal**: [the later entry](frames-in-the-bound.md#what-remains).
+2. **Book pings** ([21.1](bugs/21.1-pings-are-not-booked.md)).
+3. **Book the classification.** It takes the relay's event loop about 0.4 µs for each event of a paced client, a sixth of a record's booked time, which only the relay's reserve covers. Every replica applies that test,
+   so a further term needs a cluster version and a rebuilt load. Passing the decoded event to the classifier in place of its bytes would shorten it.
+4. **The library's queue (row 1) and a direct TLS connection** still serve trips first and the rest in order (known issue C3). Only a slow connection without a proxy shows it.
+5. **The simulator** models an attachment's ticks but not its bytes. Drive `Multiplexer` from it, so that the property holds from end to end.
+6. Once release 0.12.0 is no longer supported, delete `has_contracts`, and the flags `is_urgent` and `has_alarm`. After 0.13.0, delete `has_incoming_contracts` and the two default channels.
+
+Begun messages, acknowledgements, session requests and the proxy's mutexes are [21.2](bugs/21.2-unbooked-items-delay-messages.md).

@@ -13,4 +13,7 @@
 
 **Cost.** Trips can book fifteen sixteenths of the frames instead of all, and replies take more of them. The generated grid of 400 relays keeps every relay's frames.
 
-**Remains.** Circuits that exceed eight frames are a fault and not refused, and known issue X15 stays. Both need [the frames in the signed network](../attachment-as-a-link.md#what-remains).
+**Is the booking too high?** `outcome_reports_overflow_frames` passes by a refusal. Each of its trips is booked with 563 bytes, and each of four reports with 86. By the fields of `relay.proto` they take at least 530 and 70,
+so the script's 3,920 trips a second need 3,175 bytes a millisecond, and the whole frame has 2,763. The refusal is right; the booking is at most 12% high.
+
+**Remains.** See [X15](X15-frames-rise.md).

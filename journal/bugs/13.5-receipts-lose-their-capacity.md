@@ -20,3 +20,6 @@ Sizing a slot by the receipts that exceed its own control share oscillated, and 
 **Cost.** A direction with a fixed, small schedule admits either a long burst or many flows' receipts. The reference grid's plan does not change.
 
 **Open.** A trip is not refused for the bursts of other flows, so the receipts of many trips can still wait behind one.
+
+**Is the booking too high?** `burst_starves_booked_receipts` admits 37 of 600 flows. By calculation, its burst holds the guaranteed bytes for about 2 s, in which receipts have only the control share of about 2 kB/s. Admission gives them half of that, at 32 B/s a flow.
+So the booking is about half of what this scheduler carries with no other control traffic. Some 400 flows would fit if a relay knew the receipts' booked rate and served them by deadline, which needs that rate in the grants of every relay on their path.

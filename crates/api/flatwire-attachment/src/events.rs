@@ -34,6 +34,8 @@ struct EncodedBatch {
 #[derive(Debug)]
 struct ActiveFlow {
     bound_ns: u64,
+    /// What a provisional copy must have left of its bound to take the booking: half, or the wait of a whole burst.
+    min_lifetime_ns: u64,
     shaper: Shaper,
     /// The time from which the next delivery reads the flow's contract again.
     refresh_ns: u64,
@@ -42,7 +44,7 @@ struct ActiveFlow {
 }
 
 impl ActiveFlow {
-    /// Gives each message one booking. A provisional copy takes it if half of the bound is left, so
+    /// Gives each message one booking. A provisional copy takes it if enough of the bound is left, so
     /// that the receiver needs no better copy.
     fn book_delivery(&mut self, now_ns: u64, message: &proto::Message) -> Booking {
         let expiry_ns = message.origin_ns.saturating_add(self.bound_ns);
@@ -52,7 +54,7 @@ impl ActiveFlow {
         }
         if taken.contains_key(&message.sequence) {
             return Booking::Spare { max_backlog_bytes: MAX_COPY_BACKLOG_BYTES };
-        } else if message.is_provisional && expiry_ns < now_ns + self.bound_ns / 2 {
+        } else if message.is_provisional && expiry_ns < now_ns + self.min_lifetime_ns {
             return Booking::Spare { max_backlog_bytes: MAX_LATE_BACKLOG_BYTES };
         }
         let booking = self.shaper.book_item(now_ns, expiry_ns);
@@ -159,6 +161,7 @@ impl EventClassifier {
                     && let Some(contract) = find_contract()
                 {
                     active.shaper.update_deadline(&contract);
+                    active.min_lifetime_ns = compute_min_lifetime_ns(&contract);
                     active.refresh_ns = compute_refresh_ns(now_ns, order, &contract);
                 }
                 return Some(active);
@@ -173,11 +176,17 @@ impl EventClassifier {
         let provisional_expiries_ns = BTreeMap::new();
         Some(entry.insert(ActiveFlow {
             bound_ns: contract.bound_ns,
+            min_lifetime_ns: compute_min_lifetime_ns(&contract),
             shaper,
             refresh_ns: compute_refresh_ns(now_ns, order, &contract),
             provisional_expiries_ns,
         }))
     }
+}
+
+fn compute_min_lifetime_ns(contract: &Contract) -> u64 {
+    let wait_ns = if contract.is_unbooked() { 0 } else { contract.deadline_offset_ns };
+    wait_ns.max(contract.bound_ns / 2)
 }
 
 /// Only the deadline of messages changes, and not that of a booked circuit.

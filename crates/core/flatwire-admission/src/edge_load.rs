@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_model::{
-    AdminState, FlowClass, FlowSpec, NS_PER_MS, NS_PER_S, Network, Protection, Refusal, RelayId,
-    Route,
+    AdminState, FlowClass, FlowSpec, FrameDirections, NS_PER_MS, NS_PER_S, Network, Protection,
+    Refusal, RelayId, Route, compute_frame_message_bytes,
 };
 
 use crate::claim::Change;
@@ -77,6 +77,12 @@ struct RelayLoad {
     trips: BTreeMap<u64, Demand>,
     others: BTreeMap<u64, Demand>,
     endpoint_count: u64,
+    /// The bytes that the bursts of the routes would take in a proxy's frames, by window.
+    frame_bytes: BTreeMap<u64, FrameDirections<u64>>,
+}
+
+fn compute_frame_burst_bytes(spec: &FlowSpec) -> u64 {
+    compute_frame_message_bytes(spec) * u64::from(spec.burst_messages)
 }
 
 fn sum_demands(demands: &BTreeMap<u64, Demand>) -> Demand {
@@ -239,12 +245,12 @@ impl EdgeLoads {
     }
 
     pub(crate) fn add_route(&mut self, spec: &FlowSpec, route: &Route) {
-        self.update_loads(spec, [route.ingress, route.egress], u64::strict_add);
+        self.update_loads(spec, route, u64::strict_add);
     }
 
     /// Subtracts a route that was added before.
     pub(crate) fn subtract_route(&mut self, spec: &FlowSpec, route: &Route) {
-        self.update_loads(spec, [route.ingress, route.egress], u64::strict_sub);
+        self.update_loads(spec, route, u64::strict_sub);
     }
 
     /// Adds or subtracts `end_count` ends of routes of `spec` at `relay`.
@@ -261,10 +267,26 @@ impl EdgeLoads {
         }
     }
 
-    fn update_loads(&mut self, spec: &FlowSpec, ends: [RelayId; 2], combine: fn(u64, u64) -> u64) {
-        for relay in ends {
-            Arc::make_mut(&mut self.0[relay.to_index()]).update_demand(spec, combine);
+    fn update_loads(&mut self, spec: &FlowSpec, route: &Route, combine: fn(u64, u64) -> u64) {
+        let (window_ns, _) = Demand::from_spec(spec);
+        for (relay, is_ingress) in [(route.ingress, true), (route.egress, false)] {
+            let load = Arc::make_mut(&mut self.0[relay.to_index()]);
+            load.update_demand(spec, combine);
+            let bytes = load.frame_bytes.entry(window_ns).or_default();
+            let byte_count = if is_ingress { &mut bytes.to_relay } else { &mut bytes.to_proxy };
+            *byte_count = combine(*byte_count, compute_frame_burst_bytes(spec));
         }
+    }
+
+    /// Returns the bytes in a proxy's frames of the burst of `spec`, and of the bursts at `relay` whose bound is no longer.
+    pub(crate) fn sum_frame_bytes(&self, spec: &FlowSpec, relay: RelayId) -> FrameDirections<u64> {
+        let (window_ns, _) = Demand::from_spec(spec);
+        let own = FrameDirections::<u64>::default().map_values(|_| compute_frame_burst_bytes(spec));
+        let booked = self.0[relay.to_index()].frame_bytes.range(..=window_ns);
+        booked.fold(own, |sum, (_, bytes)| FrameDirections {
+            to_relay: sum.to_relay + bytes.to_relay,
+            to_proxy: sum.to_proxy + bytes.to_proxy,
+        })
     }
 }
 

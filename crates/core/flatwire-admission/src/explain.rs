@@ -51,7 +51,10 @@ impl BoundExplanation<'_> {
         let listed_ns: u64 = terms.iter().map(|(term_ns, _)| term_ns).sum();
         terms.push((delay.total_ns - listed_ns, "clock drift".to_owned()));
         let unallocated_ns = bound_ns.saturating_sub(delay.total_ns);
-        terms.push((unallocated_ns, "kept for a longer replacement route".to_owned()));
+        terms.push((
+            unallocated_ns,
+            "kept for proxies' frames and a longer replacement route".to_owned(),
+        ));
         terms.push((bound_ns, "bound".to_owned()));
         terms
     }

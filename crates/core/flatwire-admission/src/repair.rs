@@ -193,7 +193,7 @@ pub fn find_repair_for_clients(
     may_use_reserve: bool,
 ) -> Option<Repair> {
     let share = if may_use_reserve { Share::Whole } else { Share::Unreserved };
-    search_repair(View::new(ledger, outages, share), grant, clients)
+    search_repair(View::for_repair(ledger, outages, share, grant), grant, clients)
 }
 
 /// Finds a repair of `grant` on idle links. Without one, no release of capacity can help it.

@@ -10,6 +10,7 @@ use flatwire_model::{
 };
 
 use crate::bound::compute_hop_uncertainty_ns;
+use crate::frame_slack::ProxyTable;
 use crate::link::LinkLedger;
 use crate::repair::client_homes::is_route_working;
 use crate::repair::is_route_draining;
@@ -161,6 +162,7 @@ pub(crate) struct Topology {
     pub idle_links: Vec<Arc<LinkLedger>>,
     /// Computed on first use.
     pub reserves: OnceLock<ReplacementReserves>,
+    pub proxies: ProxyTable,
     distances: Vec<OnceLock<Vec<Distance>>>,
 }
 
@@ -197,6 +199,7 @@ impl Topology {
             resource_count: first_group + groups.len(),
             idle_links,
             reserves: OnceLock::new(),
+            proxies: ProxyTable::new(&network),
             distances: vec![OnceLock::new(); network.relays.len()],
             network,
         }

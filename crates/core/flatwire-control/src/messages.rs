@@ -10,8 +10,8 @@
 use std::sync::Arc;
 
 use flatwire_model::{
-    CircuitRevision, EndpointId, FlowClass, FlowId, FlowPut, Grant, LinkId, Network, PlannerId,
-    Refusal, RelayId, Route,
+    CircuitRevision, EndpointId, FlowClass, FlowId, FlowPut, FlowSpec, Grant, LinkId, Network,
+    PlannerId, Refusal, RelayId, Route,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -327,6 +327,16 @@ pub enum RelayRequest {
     },
     /// Queries the relay of this planner, from cluster version 3 on. Answered with [`RelayReply::SocketClosed`].
     CheckPlannerSocket(PlannerId),
+    /// Asks whether the relay's proxies can carry a replacement, from cluster version 5 on. Answered with
+    /// [`RelayReply::Applied`], or with [`RelayReply::Declined`] and no flow.
+    CheckFrames {
+        /// The name of the replaced flow.
+        name: String,
+        /// The contract of the replacement.
+        spec: FlowSpec,
+        /// The time that its routes leave of its bound.
+        slack_ns: u64,
+    },
 }
 
 /// A relay's answer to a [`RelayRequest`].

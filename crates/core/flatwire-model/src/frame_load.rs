@@ -21,7 +21,7 @@ pub const FRAME_SHARE_DIVISOR: u64 = 16;
 /// Most by which a trip's deadline precedes the end of its window. It overtakes the other classes' messages of
 /// its bound that have waited less.
 const MAX_TRIP_LEAD_MS: u64 = 15;
-/// A message waits for frames for at most its bound divided by this.
+/// A window is at most the bound divided by this.
 const BOUND_DIVISOR: u64 = 2;
 /// A window in milliseconds keeps this many significant bits, so that an attachment has few windows.
 const SIGNIFICANT_BIT_COUNT: u32 = 4;
@@ -118,7 +118,7 @@ impl FrameDeadline {
         let total_ns = slack_ns + 2 * MIN_TICK_NS;
         let gap_count = u64::from(spec.burst_messages.saturating_sub(1));
         let burst_ns = total_ns - (total_ns / (gap_count + 2)).max(total_ns / 4);
-        let burst_ms = round_window_ms(burst_ns.min(compute_max_window_ns(spec)));
+        let burst_ms = round_window_ms(burst_ns);
         let window_ms =
             round_window_ms(total_ns.saturating_sub(burst_ms * NS_PER_MS)).min(burst_ms);
         let delay_ns = ((burst_ms - window_ms) * NS_PER_MS)
@@ -174,7 +174,7 @@ impl FrameDeadline {
     }
 }
 
-/// Returns the longest time for which a message of `spec` may wait for the frames of one end.
+/// Returns the longest window of `spec` in the frames of one end.
 pub fn compute_max_window_ns(spec: &FlowSpec) -> u64 {
     spec.deadline_ns.min(MAX_BOUND_NS) / BOUND_DIVISOR
 }
@@ -385,7 +385,7 @@ mod tests {
                 (deadline.get_window_ns(), deadline.compute_spacing_delay_ns(&spec));
             let limit_ns = (slack_ns + 2 * MIN_TICK_NS).max(2 * NS_PER_MS);
             assert!(2 * window_ns + delay_ns <= limit_ns, "{deadline:?}, slack_ns = {slack_ns}");
-            assert!(window_ns + delay_ns <= compute_max_window_ns(&spec));
+            assert!(window_ns <= compute_max_window_ns(&spec));
             assert!(
                 window_ns + delay_ns + NS_PER_MS >= slack_ns / 2 * 8 / 10,
                 "{deadline:?}, {slack_ns}"

@@ -135,6 +135,23 @@ impl RelayCore {
         self.control.take_required_frame_rates()
     }
 
+    /// Adds the online flows of `endpoints` to `load`.
+    pub fn add_frame_load(
+        &self,
+        load: &mut flatwire_model::FrameLoad,
+        endpoints: &std::collections::BTreeSet<flatwire_model::EndpointId>,
+    ) {
+        self.control.add_frame_load(load, endpoints);
+    }
+
+    /// Returns the deadline by which a paced attachment serves the messages of the installed `grant`.
+    pub fn get_frame_deadline(
+        &self,
+        grant: &flatwire_model::Grant,
+    ) -> flatwire_model::FrameDeadline {
+        self.control.get_frame_deadline(grant)
+    }
+
     /// Replaces the capacities of the paced attachments, beyond which online flows are refused.
     pub fn set_frame_limits(&mut self, limits: Vec<flatwire_control::FrameLimit>) {
         self.control.set_frame_limits(limits);

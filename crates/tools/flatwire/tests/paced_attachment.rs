@@ -447,10 +447,59 @@ async fn open_in_the_batch_of_attach_is_tested_against_the_frames() {
 async fn frames_do_not_limit_a_departed_endpoint_that_used_no_flow() {
     let site = Site::start(Role::Endpoint).await;
     let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let _larger_proxy = Process(
+        site.create_proxy_command("scada", site.get_relay_address(), "larger").spawn().unwrap(),
+    );
     let sender = site.ring.connect_sender("breaker").await;
     let open_burst = async || sender.open_flow("burst", create_burst_options("scada")).await;
     drop(site.connect_through_proxy().await);
     retry_until_ok(open_burst).await;
+}
+
+#[tokio::test]
+async fn frames_limit_an_endpoint_that_has_yet_to_attach() {
+    let site = Site::start(Role::Observer).await;
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
+    let management = ManagementClient::new(RelayChannel::new(site.get_socket("scada")).unwrap());
+    // The second answer follows a tick in which the relay knew the frames.
+    for _ in 0..2 {
+        retry_until_ok(async || management.get_status().await).await;
+    }
+    let sender = site.ring.connect_sender("breaker").await;
+    retry_until_ok(async || match sender.open_flow("burst", create_burst_options("scada")).await {
+        Err(OperationError::Refused(refusal)) if refusal.to_string().contains("its proxy") => {
+            Ok(())
+        }
+        // A host's stall can end the attachment.
+        Ok(_) => Err(format!("granted, and closed with {:?}", sender.close_flow("burst").await)),
+        Err(error) => Err(error.to_string()),
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn frames_stay_constant_and_report_a_fault_if_a_receiver_brings_too_large_a_flow() {
+    let site = Site::start(Role::Endpoint).await;
+    let (tap_address, sizes) = start_tap(site.get_relay_address()).await;
+    let _proxy = site.start_proxy("scada", tap_address, &["--frame-bytes=256"]);
+    drop(site.connect_through_proxy().await);
+    let direct = site.ring.connect_receiver("scada").await;
+    let sender = site.ring.connect_sender("breaker").await;
+    let flow = open_flow(&sender, "burst", create_burst_options("scada")).await;
+    direct.close().await;
+    let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
+    let proxied = connect_client(options.enable_receiving()).await;
+    let _deliveries = collect_deliveries(&proxied);
+    let management = site.ring.create_management_client(0);
+    retry_until_ok(async || {
+        let rates = measure_frame_rates(&sizes, tokio::time::sleep(Duration::from_secs(1))).await;
+        let faults = retry_until_ok(async || management.get_status().await).await.faults;
+        let has_fault = faults.iter().any(|fault| fault.cause.contains("--frame-bytes"));
+        (has_fault && rates.iter().all(|&rate| rate < 1.5)).then_some(()).ok_or((rates, faults))
+    })
+    .await;
+    // The flow gets what the booked ones leave.
+    send_until_confirmed(&flow).await;
 }
 
 #[tokio::test]

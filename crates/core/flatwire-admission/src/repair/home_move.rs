@@ -20,7 +20,7 @@ pub fn find_home_move(
     clients: &ClientHomes,
 ) -> Option<Repair> {
     let (network, spec, mut repair) = (ledger.network(), &grant.spec, Repair::default());
-    let mut view = View::new(ledger, outages, Share::Whole);
+    let mut view = View::for_repair(ledger, outages, Share::Whole, grant);
     for leg in &grant.legs {
         let health = LegHealth { kept: Vec::new(), ..LegHealth::new(network, outages, grant, leg) };
         let is_allowed = |ends| clients.allows_ends(spec, leg, ends);

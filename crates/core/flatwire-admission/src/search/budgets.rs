@@ -18,6 +18,8 @@ const REPLACEMENT_MARGIN_DIVISOR: u64 = 32;
 pub(crate) struct FittedPath {
     pub path: Path,
     pub price: f32,
+    /// The part of [`View::frame_slack_ns`] that the path takes.
+    missing_slack_ns: u64,
 }
 
 /// The links of a candidate path, and the traffic that they must carry.
@@ -30,7 +32,7 @@ pub(crate) struct BudgetProblem<'a> {
 }
 
 impl BudgetProblem<'_> {
-    /// Finds the spacing and budgets with the lowest price that keep the bound.
+    /// Finds the spacing and budgets that keep the bound, leave the most for the frames, and have the lowest price.
     pub(crate) fn fit_path(&self) -> Option<FittedPath> {
         let hop_count = self.directions.len();
         if compute_bound_ns(self.sum_fixed_ns(), hop_count) > self.traffic.bound_ns {
@@ -42,7 +44,12 @@ impl BudgetProblem<'_> {
         for spacing_ns in self.list_spacings_ns(available_ns).into_iter().rev() {
             let budgets_ns = available_ns - self.traffic.compute_spacing_delay_ns(spacing_ns);
             match (self.fit_budgets(spacing_ns, budgets_ns), &best) {
-                (Some(fitted), Some(best)) if fitted.price >= best.price => break,
+                (Some(fitted), Some(best))
+                    if (fitted.missing_slack_ns, fitted.price)
+                        >= (best.missing_slack_ns, best.price) =>
+                {
+                    break;
+                }
                 (Some(fitted), _) => best = Some(fitted),
                 (None, _) => {}
             }
@@ -125,8 +132,11 @@ impl BudgetProblem<'_> {
         if self.view.share.may_fill_link() {
             slack_ns = self.keep_links_extensible(spacing_ns, &mut budgets, slack_ns);
         }
+        let missing_slack_ns = self.view.frame_slack_ns.saturating_sub(slack_ns);
+        slack_ns = slack_ns.saturating_sub(self.view.frame_slack_ns);
         self.distribute_slack(&mut budgets, slack_ns - self.compute_margin_ns(slack_ns));
-        let mut fitted = FittedPath { path: Path { hops: Vec::new(), spacing_ns }, price: 0.0 };
+        let path = Path { hops: Vec::new(), spacing_ns };
+        let mut fitted = FittedPath { path, price: 0.0, missing_slack_ns };
         fitted.path.hops.reserve_exact(budgets.len());
         for ((direction, demand), index) in self.iter_demands(spacing_ns).zip(budgets) {
             fitted.price += self.view.get_link(direction).compute_price(&demand, index);

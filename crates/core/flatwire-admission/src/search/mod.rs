@@ -189,14 +189,15 @@ fn check_protection(
     placement.legs.iter().all(is_protected).then_some(()).ok_or(Refusal::NoRoute { protection })
 }
 
-/// Like [`find_placement`], but does not spend time on the cause of a refusal.
+/// Like [`find_placement`], but leaves no time for frames, and spends none on the cause of a refusal.
 pub(crate) fn search_placement(
     ledger: &Ledger,
     outages: &Outages,
     spec: &FlowSpec,
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    let placement = search_legs(ledger, outages, spec, &ClientHomes::UNRESTRICTED, |_, _| ());
+    let view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
+    let placement = search_legs_in_view(ledger, view, spec, &ClientHomes::UNRESTRICTED, |_, _| ());
     placement.ok().filter(|placement| check_edge_loads(ledger, spec, placement).is_ok())
 }
 
@@ -248,7 +249,17 @@ fn search_legs<E>(
     clients: &ClientHomes,
     explain: impl Fn(&RouteRequest, &View) -> E,
 ) -> Result<Placement, E> {
-    let mut view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
+    let view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
+    search_legs_in_view(ledger, view.with_frame_slack(ledger, spec), spec, clients, explain)
+}
+
+fn search_legs_in_view<E>(
+    ledger: &Ledger,
+    mut view: View,
+    spec: &FlowSpec,
+    clients: &ClientHomes,
+    explain: impl Fn(&RouteRequest, &View) -> E,
+) -> Result<Placement, E> {
     let mut legs: Vec<Leg> = Vec::with_capacity(spec.destinations.len());
     for &destination in &spec.destinations {
         if let Some(previous) = legs.last() {

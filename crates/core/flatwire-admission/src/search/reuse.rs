@@ -23,7 +23,8 @@ pub fn reuse_routes(
 ) -> Option<Placement> {
     let (network, &[destination]) = (ledger.network(), &spec.destinations[..]) else { return None };
     validate_spec(network, spec).and_then(|()| check_homes(network, outages, spec)).ok()?;
-    let view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
+    let view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class))
+        .with_frame_slack(ledger, spec);
     let request = RouteRequest::new(&view, spec, destination);
     let is_usable = |route: &Route| {
         request.terminals.sources.contains(&route.ingress)

@@ -175,7 +175,8 @@ impl RouteRequest {
         for (path_index, problem) in self.iter_problems(view, paths).enumerate() {
             let Candidate { ingress, egress, uncertainty_ns, .. } = paths[path_index];
             let is_allowed = uncertainty_ns <= self.max_uncertainty_ns;
-            let Some(FittedPath { path, price }) = problem.fit_path().filter(|_| is_allowed) else {
+            let Some(FittedPath { path, price, .. }) = problem.fit_path().filter(|_| is_allowed)
+            else {
                 return Err(create_rejection(&problem, paths, path_index));
             };
             priced.routes.push(Route { ingress, egress, paths: vec![path] });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_model::{DirectedLinkId, FlowSpec, Path, Route};
+use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Path, Route};
 
 use crate::demand::Traffic;
 use crate::edge_load::EdgeLoads;
@@ -18,6 +18,8 @@ pub(crate) struct View<'a> {
     pub topology: &'a Topology,
     pub outages: &'a Outages,
     pub share: Share,
+    /// The time that a path leaves of its bound for the frames of proxies, as far as its links allow.
+    pub frame_slack_ns: u64,
     links: &'a [Arc<LinkLedger>],
     changed_links: BTreeMap<DirectedLinkId, Arc<LinkLedger>>,
     /// `None` in an idle view.
@@ -31,10 +33,27 @@ impl<'a> View<'a> {
             topology,
             outages,
             share,
+            frame_slack_ns: 0,
             links,
             changed_links: BTreeMap::new(),
             edge_loads: Some(edge_loads),
         }
+    }
+
+    /// Creates the view for new routes of `grant`.
+    pub(crate) fn for_repair(
+        ledger: &'a Ledger,
+        outages: &'a Outages,
+        share: Share,
+        grant: &Grant,
+    ) -> Self {
+        let view = Self::new(ledger, outages, share);
+        if grant.flow.is_circuit() { view } else { view.with_frame_slack(ledger, &grant.spec) }
+    }
+
+    /// Returns the same view for the routes of an online flow of `spec`, which is valid.
+    pub(crate) fn with_frame_slack(self, ledger: &Ledger, spec: &FlowSpec) -> Self {
+        Self { frame_slack_ns: ledger.estimate_frame_slack_ns(spec), ..self }
     }
 
     /// Returns the same view without any demand.

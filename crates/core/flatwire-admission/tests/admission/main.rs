@@ -4,6 +4,7 @@ mod contract_limits;
 mod counterexamples;
 mod edge_load;
 mod exhaustive;
+mod frame_slack;
 mod hold;
 mod home_changes;
 mod hosts;

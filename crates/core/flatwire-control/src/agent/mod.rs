@@ -193,7 +193,9 @@ impl Agent {
 
     pub(crate) fn emit_input(&mut self, input: EdgeInput) {
         match &input {
-            EdgeInput::Instruction(instruction) => self.frames.handle_instruction(instruction),
+            EdgeInput::Instruction(instruction) => {
+                self.frames.handle_instruction(&self.network, instruction)
+            }
             EdgeInput::OperationResult { token, .. } => self.frames.finish_put(*token),
             _ => {}
         }

@@ -395,6 +395,13 @@ impl RelayControl {
                     encode(&RelayReply::FinalWatermark(bytes)),
                 );
             }
+            (Some(RelayRequest::CheckFrames { name, spec, slack_ns }), NodeId::Planner(_)) => {
+                let reply = match self.agent.frames.admit_replacement(name, &spec, slack_ns) {
+                    true => RelayReply::Applied,
+                    false => RelayReply::Declined(Vec::new()),
+                };
+                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
+            }
             (Some(RelayRequest::CheckPlannerSocket(planner)), NodeId::Planner(_)) => {
                 let is_closed = self.local_planners.closed_sockets.contains(&planner);
                 let reply = RelayReply::SocketClosed(is_closed);

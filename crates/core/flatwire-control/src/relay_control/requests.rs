@@ -1,6 +1,10 @@
 //! The status, operator and management requests of a relay, and the dispatch of all replies.
 
-use flatwire_model::{ControlPriority, NodeId, PlannerId, RelayId};
+use std::collections::BTreeSet;
+
+use flatwire_model::{
+    ControlPriority, EndpointId, FrameDeadline, FrameLoad, Grant, NodeId, PlannerId, RelayId,
+};
 
 use super::RelayControl;
 use crate::messages::{
@@ -15,6 +19,16 @@ pub(super) enum OwnerRequest {
 }
 
 impl RelayControl {
+    /// Adds the online flows of `endpoints` to `load`.
+    pub fn add_frame_load(&self, load: &mut FrameLoad, endpoints: &BTreeSet<EndpointId>) {
+        self.agent.frames.add_flows(load, endpoints);
+    }
+
+    /// Returns the deadline by which a paced attachment serves the messages of the installed `grant`.
+    pub fn get_frame_deadline(&self, grant: &Grant) -> FrameDeadline {
+        self.agent.frames.get_deadline(grant)
+    }
+
     /// Sends a status or operator request once, to `planner` or else to the presumed leader.
     pub fn send_planner_request(
         &mut self,

@@ -56,8 +56,11 @@ impl Leader {
             {
                 let requester = self.pending_writes[&write.key].get_requester();
                 let ingresses = grant.iter_routes().map(|route| route.ingress);
-                let other_ingresses = ingresses.filter(|relay| *relay != requester.relay);
-                let relays = collect_relays(iter_egresses(grant).chain(other_ingresses));
+                // Only a relay that has the routes can test them against its proxies.
+                let may_use_proxy = context.state.get_links().may_use_proxy(grant.spec.source);
+                let ingresses =
+                    ingresses.filter(|relay| may_use_proxy || *relay != requester.relay);
+                let relays = collect_relays(iter_egresses(grant).chain(ingresses));
                 for &relay in &relays {
                     self.outbox.queue_setup(relay, grant.spec.class, grant.flow);
                 }

@@ -219,6 +219,7 @@ pub(super) mod tests {
             sole_homes: Vec::new(),
             arrival_ns: 0,
             has_moved_flows: false,
+            is_frame_check_due: false,
         };
         let mut replica = Ledger::new(network);
         let mut output = SearchOutput {

@@ -8,6 +8,7 @@ mod claims;
 mod client_reports;
 mod contention;
 mod early_installation;
+mod frame_check;
 mod home_moves;
 mod installer;
 mod job;
@@ -44,6 +45,7 @@ use cancellations::Cancellations;
 pub(crate) use client_reports::ClientReports;
 use client_reports::UnservedFlowCounter;
 use contention::Contention;
+pub(crate) use frame_check::FrameCheck;
 use home_moves::{HomeReports, UnplacedOpens};
 use installer::Installer;
 pub(crate) use job::{SearchJob, SearchOutput};
@@ -136,6 +138,8 @@ pub(crate) enum Output {
         flow: FlowId,
         relays: Vec<RelayId>,
     },
+    /// See [`Leader::finish_frame_check`].
+    CheckFrames(Box<FrameCheck>),
     /// See [`Leader::handle_client_presence`].
     QueryClients {
         relay: RelayId,
@@ -332,6 +336,9 @@ impl Leader {
         }
         for result in output.results {
             match result {
+                SearchResult::Placed(open, placement) if open.is_frame_check_due => {
+                    self.start_frame_check(context, open, placement)
+                }
                 SearchResult::Placed(open, placement) => {
                     let revision = self.sequencer.allocate_revision(context);
                     let grant = placement.into_grant(FlowId(revision), open.name, open.spec);

@@ -226,10 +226,18 @@ impl Leader {
         }
         let home = SoleHome { endpoint: key.0, relay: requester.relay };
         let sole_homes = Vec::from_iter(is_sole_home.then_some(home));
+        let is_frame_check_due = closed_flow.is_some() && context.may_use_proxy(&spec);
         let (name, arrival_ns) = (key.1, context.now_ns);
         self.queue_open(
             context,
-            QueuedOpen { name, spec, sole_homes, arrival_ns, has_moved_flows: false },
+            QueuedOpen {
+                name,
+                spec,
+                sole_homes,
+                arrival_ns,
+                has_moved_flows: false,
+                is_frame_check_due,
+            },
         );
     }
 
@@ -400,7 +408,7 @@ impl Leader {
     }
 }
 
-fn create_frame_refusal(state: &LedgerState, relay: RelayId) -> Refusal {
+pub(super) fn create_frame_refusal(state: &LedgerState, relay: RelayId) -> Refusal {
     let name = &state.get_network().get_relay(relay).name;
     Refusal::Capacity { link: format!("between relay {name} and its proxy (--frame-bytes)") }
 }

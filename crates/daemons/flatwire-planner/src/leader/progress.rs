@@ -258,7 +258,7 @@ impl Progress {
         let (flow, network) = (record.grant.flow, context.state.get_network());
         if outbox.new_flows.contains(&flow) && !std::mem::replace(&mut self.has_ingress_check, true)
         {
-            self.prepare_other_ingresses(record, outbox);
+            self.prepare_other_ingresses(context, record, outbox);
         }
         if outbox.new_flows.contains(&flow)
             && let Some(relay) =
@@ -326,11 +326,18 @@ impl Progress {
     }
 
     /// Makes a new flow wait for each ingress that has not just submitted its open. The link state
-    /// shows the crash of such a relay only after the flow would have been granted.
-    fn prepare_other_ingresses(&mut self, record: &FlowRecord, outbox: &mut Outbox) {
+    /// shows the crash of such a relay only after the flow would have been granted. If the source
+    /// may be behind a proxy, the submitting ingress tests the routes against that too.
+    fn prepare_other_ingresses(
+        &mut self,
+        context: &Context,
+        record: &FlowRecord,
+        outbox: &mut Outbox,
+    ) {
+        let may_use_proxy = context.state.get_links().may_use_proxy(record.grant.spec.source);
         for relay in record.grant.iter_routes().map(|route| route.ingress) {
             if !self.preparing.contains(&relay)
-                && self.waiters.iter().all(|waiter| waiter.relay != relay)
+                && (may_use_proxy || self.waiters.iter().all(|waiter| waiter.relay != relay))
             {
                 self.preparing.push(relay);
                 outbox.queue_instruction(relay, record);

@@ -31,6 +31,8 @@ pub(super) struct QueuedOpen {
     pub arrival_ns: u64,
     /// Whether other flows were rerouted for it, so that it waits for their old routes' release.
     pub has_moved_flows: bool,
+    /// Whether it is a replacement whose relays have yet to test it against their proxies.
+    pub is_frame_check_due: bool,
 }
 
 pub(super) enum SearchTask {

@@ -5,6 +5,7 @@ mod announcement;
 mod circuit_rows;
 mod client_query;
 mod drain;
+mod frame_check;
 mod grant_check;
 mod monitor;
 mod network_update;

@@ -17,6 +17,7 @@ use super::announcement::{
     request_reread,
 };
 use super::client_query::query_clients;
+use super::frame_check::find_declining_relay;
 use super::grant_check::check_grant;
 use super::network_update::PendingUpdate;
 use super::proposer::propose_batches;
@@ -26,7 +27,7 @@ use crate::activity::ActivityRecorder;
 use crate::epoch::{FirstFlow, LeaderStart};
 use crate::executor::Executor;
 use crate::leader::{
-    Context, Delivery, Lane, Leader, OutgoingRequest, Output, SearchJob, SearchOutput,
+    Context, Delivery, FrameCheck, Lane, Leader, OutgoingRequest, Output, SearchJob, SearchOutput,
 };
 use crate::ledger::network_update::format_flow;
 use crate::ledger::{AppliedBatch, Batch, Command};
@@ -55,6 +56,8 @@ pub(super) enum TenureEvent {
         flow: FlowId,
         may_be_granted: bool,
     },
+    /// The relays of a replacement have answered, and this one has declined it.
+    FramesChecked(Box<FrameCheck>, Option<RelayId>),
     /// The wait for the reports of all relays has ended.
     ReportTimeout,
     /// The wall clock has reached the leader's least flow identifier.
@@ -313,6 +316,9 @@ impl Tenure {
             (TenureEvent::GrantChecked { flow, may_be_granted }, Some(leader)) => {
                 leader.handle_grant_check(flow, may_be_granted)
             }
+            (TenureEvent::FramesChecked(check, declining_relay), Some(leader)) => {
+                leader.finish_frame_check(context, *check, declining_relay)
+            }
             (TenureEvent::ClientsQueried(relay, answer), Some(leader)) => {
                 leader.handle_client_presence(context, relay, answer)
             }
@@ -393,6 +399,13 @@ impl Tenure {
                     self.join_finished_tasks();
                     self.tasks.spawn(async move {
                         let _ = events.send(TenureEvent::ClientsQueried(relay, query.await));
+                    });
+                }
+                Output::CheckFrames(check) => {
+                    let (rpc, events) = (self.rpc.clone(), self.event_sender.clone());
+                    self.tasks.spawn(async move {
+                        let declining_relay = find_declining_relay(rpc, &check).await;
+                        let _ = events.send(TenureEvent::FramesChecked(check, declining_relay));
                     });
                 }
                 Output::CheckGrant { flow, relays } => {

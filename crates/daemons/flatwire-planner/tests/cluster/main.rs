@@ -15,6 +15,7 @@ mod failover;
 mod faults;
 mod flapping;
 mod flows;
+mod frames;
 mod full_links;
 mod harness;
 mod installation;

@@ -3,6 +3,7 @@
 pub(crate) mod access;
 pub(crate) mod accounts;
 mod authority;
+mod circuit_frames;
 pub(crate) mod paced;
 pub(crate) mod read_gate;
 mod revocation;

@@ -1,6 +1,7 @@
 //! The relay's end of the paced attachments, whose sockets only the tick reads and writes.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,7 +16,9 @@ use flatwire_config::PaddingConfig;
 use flatwire_control::FrameLimit;
 use flatwire_flow::api::Priority;
 use flatwire_model::timing::MAX_TICK_FRAME_COUNT;
-use flatwire_model::{EndpointId, FrameDirections, FrameLoad, Network, Principal, RelayId};
+use flatwire_model::{
+    EndpointId, FlowId, FrameDeadline, FrameDirections, FrameLoad, Network, Principal, RelayId,
+};
 use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use futures_util::{TryFutureExt, TryStreamExt, stream};
@@ -25,6 +28,7 @@ use tonic::Status;
 use tonic::transport::server::Connected;
 
 use super::access::{AccessTable, Identity};
+use super::circuit_frames::{CircuitBooking, book_circuits, sum_circuit_load};
 use super::read_gate::{GatedStream, ReadGate};
 use super::stream_tasks::StreamTasks;
 use super::{serve_management_call, serve_requests};
@@ -47,13 +51,18 @@ struct PacedAttachment {
     gate: Arc<ReadGate>,
     /// That of the circuits which the certificate permits. It is `None` until [`PacedAttachments::plan_frames`].
     circuit_load: Option<FrameLoad>,
+    /// The part of those circuits that fits `bytes_per_ms`.
+    circuit_booking: CircuitBooking,
     /// Whether `circuit_load` is that of the current network version.
     is_planned: bool,
     /// What the frames carry, once their size is known.
     bytes_per_ms: Option<FrameDirections<u64>>,
-    /// The most that its flows have needed while that exceeded `bytes_per_ms`. It never falls.
-    raised_bytes_per_ms: FrameDirections<u64>,
-    /// The endpoints whose online flows it must carry.
+    /// What the flows from before its start need, if the frames for its circuits would not carry them. It is `None`
+    /// until the frames' size is known, and never changes after that.
+    initial_bytes_per_ms: Option<FrameDirections<u64>>,
+    /// The endpoints that the relay homes and that the certificate permits.
+    permitted_endpoints: BTreeSet<EndpointId>,
+    /// The endpoints that have attached through it.
     endpoints: BTreeMap<EndpointId, EndpointUse>,
 }
 
@@ -68,55 +77,40 @@ struct EndpointUse {
 #[derive(Default)]
 pub(crate) struct PacedAttachments {
     attachments: Vec<PacedAttachment>,
+    /// For each endpoint that has opened, claimed or subscribed, the identity of the attachment of the latest such
+    /// request, or `None` for another connection.
+    latest_identities: BTreeMap<EndpointId, Option<Identity>>,
     /// Whether an attachment has ended, or its frames or endpoints have changed, since the last tick.
     is_changed: bool,
     faults: FaultGroup,
 }
 
-/// Sums the circuits of the endpoints that `relay` homes and as which `principal` may attach.
-fn sum_circuit_load(network: &Network, relay: RelayId, principal: &Principal) -> FrameLoad {
-    let is_served = |id: &EndpointId| {
-        let endpoint = network.get_endpoint(*id);
+/// Lists the endpoints that `relay` homes and as which `principal` may attach.
+fn list_permitted_endpoints(
+    network: &Network,
+    relay: RelayId,
+    principal: &Principal,
+) -> BTreeSet<EndpointId> {
+    let endpoints = network.endpoints.iter().enumerate().filter(|(_, endpoint)| {
         endpoint.home_relays.contains(&relay) && principal.may_attach(&endpoint.name)
-    };
-    let mut load = FrameLoad::default();
-    for entry in network.circuits.get_entries() {
-        if is_served(&entry.source) || entry.get_destinations().iter().any(is_served) {
-            let circuit = entry.to_circuit();
-            load.add_flow(&circuit.name, &circuit.spec, (&circuit.spec).into(), is_served);
-        }
-    }
-    load
+    });
+    endpoints.map(|(index, _)| EndpointId::from_index(index)).collect()
 }
 
 impl PacedAttachment {
-    fn to_limit(&self) -> Option<FrameLimit> {
-        let (load, bytes_per_ms) = (self.circuit_load.clone()?, self.bytes_per_ms?);
-        Some(FrameLimit { endpoints: self.endpoints.keys().copied().collect(), load, bytes_per_ms })
-    }
-
     fn update_plan(&mut self, padding: PaddingConfig) {
         let circuit_rates = self.circuit_load.as_ref().map(FrameLoad::compute_message_bytes_per_ms);
         self.connection.set_plan(FramePlan {
-            required_bytes_per_ms: self
-                .raised_bytes_per_ms
+            required_bytes_per_ms: (self.initial_bytes_per_ms.unwrap_or_default())
                 .select_maxima(circuit_rates.unwrap_or_default()),
             max_frame_count: padding.max_frame_count.map_or(MAX_TICK_FRAME_COUNT, u8::from),
         });
     }
 
-    /// Adds frames if the admitted flows need more than they carry, since those keep their bounds. Returns the
-    /// resource and the cause of a fault if they still lack some.
-    fn carry_flows(
-        &mut self,
-        required: FrameDirections<u64>,
-        padding: PaddingConfig,
-        tick_ns: u64,
-    ) -> Option<(String, String)> {
-        required.exceeds_limit(self.bytes_per_ms?).then_some(())?;
-        self.raised_bytes_per_ms = self.raised_bytes_per_ms.select_maxima(required);
-        self.update_plan(padding);
-        let available = self.connection.compute_bytes_per_ms(tick_ns)?;
+    /// Returns the resource and the cause of a fault if the frames carry less than `required`, or than all circuits need.
+    fn find_fault(&self, required: FrameDirections<u64>) -> Option<(String, String)> {
+        let available = self.bytes_per_ms?;
+        let required = required.select_maxima(self.circuit_load.as_ref()?.compute_bytes_per_ms());
         let (required, available) =
             [(required.to_relay, available.to_relay), (required.to_proxy, available.to_proxy)]
                 .into_iter()
@@ -161,9 +155,11 @@ impl PacedAttachments {
             identity,
             gate,
             circuit_load: None,
+            circuit_booking: CircuitBooking::default(),
             is_planned: false,
             bytes_per_ms: None,
-            raised_bytes_per_ms: FrameDirections::default(),
+            initial_bytes_per_ms: None,
+            permitted_endpoints: BTreeSet::new(),
             endpoints: BTreeMap::new(),
         });
         Ok(())
@@ -179,6 +175,11 @@ impl PacedAttachments {
 
     /// Records that `endpoint` opens, claims or subscribes on the connection of `gate`, which need not be paced.
     pub(crate) fn record_flow_use(&mut self, gate: &Arc<ReadGate>, endpoint: EndpointId) {
+        let attachment = self.attachments.iter().find(|item| Arc::ptr_eq(&item.gate, gate));
+        let identity = attachment.map(|attachment| attachment.identity);
+        self.is_changed |= self.latest_identities.insert(endpoint, identity) != Some(identity)
+            && identity.is_none()
+            && self.attachments.iter().any(|item| item.permitted_endpoints.contains(&endpoint));
         for attachment in &mut self.attachments {
             if let Some(usage) = attachment.endpoints.get_mut(&endpoint) {
                 usage.has_used_flows |= Arc::ptr_eq(&attachment.gate, gate);
@@ -221,42 +222,112 @@ impl PacedAttachments {
         padding: PaddingConfig,
         tick_ns: u64,
     ) {
-        for attachment in &mut self.attachments {
+        for index in 0..self.attachments.len() {
+            let attachment = &mut self.attachments[index];
             if !attachment.is_planned
                 && let Ok(principal) = access.get_principal(attachment.identity)
             {
-                let load = sum_circuit_load(core.get_network(), core.get_relay_id(), &principal);
-                (attachment.circuit_load, attachment.bytes_per_ms) = (Some(load), None);
-                attachment.is_planned = true;
+                let network = core.get_network();
+                let endpoints = list_permitted_endpoints(network, core.get_relay_id(), &principal);
+                attachment.circuit_load = Some(sum_circuit_load(network, &endpoints));
+                attachment.permitted_endpoints = endpoints;
+                (attachment.is_planned, attachment.bytes_per_ms) = (true, None);
                 attachment.update_plan(padding);
             }
+            if attachment.initial_bytes_per_ms.is_none() {
+                self.plan_initial_frames(index, core, padding, tick_ns);
+            }
+            let attachment = &mut self.attachments[index];
             let bytes_per_ms = attachment.connection.compute_bytes_per_ms(tick_ns);
             if std::mem::replace(&mut attachment.bytes_per_ms, bytes_per_ms) != bytes_per_ms {
                 let peer_address = attachment.peer_address;
                 tracing::info!(%peer_address, ?bytes_per_ms, "paced attachment has its frames");
+                if let (Some(load), Some(limit)) = (&attachment.circuit_load, bytes_per_ms) {
+                    let (network, endpoints) =
+                        (core.get_network(), &attachment.permitted_endpoints);
+                    attachment.circuit_booking = book_circuits(network, endpoints, load, limit);
+                }
                 self.is_changed = true;
             }
         }
         self.update_limits(core);
         if let Some(rates) = core.take_required_frame_rates() {
-            let limited = self
-                .attachments
-                .iter_mut()
-                .filter(|item| item.circuit_load.is_some() && item.bytes_per_ms.is_some());
-            let faults = limited
-                .zip(rates)
-                .filter_map(|(item, rates)| item.carry_flows(rates, padding, tick_ns));
-            self.faults.replace_faults(BTreeMap::from_iter(faults));
+            let faults =
+                self.iter_limited().zip(rates).filter_map(|(item, rates)| item.find_fault(rates));
+            let faults = BTreeMap::from_iter(faults);
+            self.faults.replace_faults(faults);
         }
+    }
+
+    /// Sizes the frames of the new attachment at `index` for the flows from before its start.
+    fn plan_initial_frames(
+        &mut self,
+        index: usize,
+        core: &RelayCore,
+        padding: PaddingConfig,
+        tick_ns: u64,
+    ) {
+        let attachment = &self.attachments[index];
+        let Some(available) = attachment.connection.compute_bytes_per_ms(tick_ns) else { return };
+        let Some(mut load) = attachment.circuit_load.clone() else { return };
+        let endpoints = self.iter_expected_endpoints(attachment).chain(attachment.endpoints.keys());
+        core.add_frame_load(&mut load, &endpoints.copied().collect());
+        let required = load.compute_bytes_per_ms();
+        let is_needed = required.exceeds_limit(available) && attachment.circuit_load != Some(load);
+        let attachment = &mut self.attachments[index];
+        attachment.initial_bytes_per_ms =
+            Some(if is_needed { required } else { FrameDirections::default() });
+        attachment.update_plan(padding);
+    }
+
+    /// Iterates over the endpoints that may yet attach through `attachment`, and are not known to attach elsewhere.
+    fn iter_expected_endpoints<'a>(
+        &'a self,
+        attachment: &'a PacedAttachment,
+    ) -> impl Iterator<Item = &'a EndpointId> {
+        attachment.permitted_endpoints.iter().filter(|endpoint| {
+            self.latest_identities
+                .get(endpoint)
+                .is_none_or(|identity| *identity == Some(attachment.identity))
+                && self.attachments.iter().all(|item| !item.endpoints.contains_key(endpoint))
+        })
+    }
+
+    /// Iterates over the attachments that have a [`FrameLimit`].
+    fn iter_limited(&self) -> impl Iterator<Item = &PacedAttachment> {
+        self.attachments
+            .iter()
+            .filter(|item| item.circuit_load.is_some() && item.bytes_per_ms.is_some())
     }
 
     /// Tells `core` the frames and endpoints of the attachments, if those have changed.
     pub(crate) fn update_limits(&mut self, core: &mut RelayCore) {
-        if std::mem::take(&mut self.is_changed) {
-            core.set_frame_limits(
-                self.attachments.iter().filter_map(PacedAttachment::to_limit).collect(),
-            );
+        if !std::mem::take(&mut self.is_changed) {
+            return;
         }
+        let mut limits = Vec::from_iter(self.iter_limited().map(|item| FrameLimit {
+            endpoints: item.endpoints.keys().copied().collect(),
+            expected_endpoints: self.iter_expected_endpoints(item).copied().collect(),
+            load: item.circuit_booking.load.clone(),
+            bytes_per_ms: item.bytes_per_ms.unwrap_or_default(),
+        }));
+        // An endpoint that several attachments expect counts at the one with the largest frames.
+        let (mut ranked, mut counted) = (Vec::from_iter(&mut limits), BTreeSet::new());
+        ranked.sort_by_key(|limit| {
+            Reverse(limit.bytes_per_ms.to_relay + limit.bytes_per_ms.to_proxy)
+        });
+        for limit in ranked {
+            limit.expected_endpoints.retain(|&endpoint| counted.insert(endpoint));
+            limit.endpoints.extend(&limit.expected_endpoints);
+        }
+        core.set_frame_limits(limits);
+    }
+
+    /// Returns whether `flow` is a circuit that does not fit the frames on the connection of `gate`.
+    fn is_unbooked_circuit(&self, gate: &Arc<ReadGate>, flow: FlowId) -> bool {
+        self.attachments.iter().any(|item| {
+            Arc::ptr_eq(&item.gate, gate) && item.circuit_booking.unbooked_flows.contains(&flow)
+        })
     }
 
     /// Returns the bytes of a tick's frames beyond the first of each attachment and direction.
@@ -333,7 +404,7 @@ async fn serve_client(
     gate: Arc<ReadGate>,
     MessageStream { sender, receiver }: MessageStream,
 ) {
-    let result = driver.lock().open_attachment(identity, gate);
+    let result = driver.lock().open_attachment(identity, gate.clone());
     match result {
         Ok((connection, events)) => {
             // The frames already give the streams their turns.
@@ -342,10 +413,12 @@ async fn serve_client(
             let batches = events.with_priority().map_ok(|batch| {
                 let driver = driver.lock();
                 let find_contract = |flow| {
-                    driver
-                        .recorder
-                        .find_grant(flow)
-                        .map(|grant| Contract::new(grant, (&grant.spec).into()))
+                    let grant = driver.recorder.find_grant(flow)?;
+                    let deadline = match driver.paced_attachments.is_unbooked_circuit(&gate, flow) {
+                        true => FrameDeadline::UNBOOKED,
+                        false => driver.core.get_frame_deadline(grant),
+                    };
+                    Some(Contract::new(grant, deadline))
                 };
                 classifier.classify_batch(driver.clock.now_ns(), batch, find_contract)
             });
