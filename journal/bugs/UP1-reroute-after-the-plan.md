@@ -10,4 +10,4 @@
 | Batches that are safe for any routes | Any two transit relays can carry one flow, so a grid would need about one batch for each relay |
 | Tell the leader of the batch, so that no repair puts a second route into it | The right fix. It needs a new ledger command and a cluster version, and was found after the code was frozen |
 
-Draining the batch's relays has that effect today, for one network version each. There is no expected-failure test.
+Draining the batch's relays has that effect today, for one network version each. `tests/known_issues/operator/repair_moves_both_routes_into_batch.py` is the expected failure. A batch now also allows for the one predictable reroute, a circuit's return to its own routes ([17.1](17.1-upgrade-plan.md)).
