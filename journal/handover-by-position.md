@@ -49,3 +49,6 @@ Opening the sockets also cost the successor its real-time priority for 250 ms, j
 
 **Still open.** With 400 GOOSE flows in each direction, the slowest trips took 100 to 400 ms, and 3 of 7 runs lost some, with alarms. Every GOOSE row has its own raw socket and tap, so the kernel offers each frame to 1,200 sockets of each gateway,
 and the exiting gateway closed its own on the same cores. One socket for each interface would remove both.
+
+**With [shared sockets](shared-goose-sockets.md).** With 400 GOOSE flows each way, at a load average of over 100, six handovers of a development build lost 0, 2, 0, 0, 4 and 2 trips, and their slowest delivered ones took 25 to 41 ms.
+Three of the release build of 0.13.0 lost 9, 0 and 2. That shows no clear gain, so H1 stays open; the remaining time was not profiled.

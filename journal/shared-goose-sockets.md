@@ -17,3 +17,23 @@ Group memberships change on another thread, since they wait for the kernel's loc
 
 **What still grows.** The kernel's filters together compare each frame with every group, in two instructions each. Before cluster version 4, a frame names no row, and the far gateway compares it with each row of its flow.
 
+## Measurements
+
+`measure_goose_rows.py`, one run each, with two relays and two gateways on four cores of a loaded host. 0.13.0 is a release build, and the new code a development build.
+
+| 20 events of 250 simultaneous states, bound 40 ms | States missed | An event's last state: median, worst |
+|---|---|---|
+| 0.13.0, 250 rows of one group | 4,795 of 5,000 | Past the bound |
+| New, 1,000 rows of one group | 0 | 19 ms, 25 ms |
+| New, 1,000 rows of 1,000 groups | 0 | 8 ms, 22 ms |
+
+| A version for 1,000 rows of one flow | Trips of another row missed | Slowest |
+|---|---|---|
+| None | 0 of 385 | 4 ms |
+| Add | 0 of 446 | 8 ms |
+| Change `max_time_ms` | 0 of 475 | 5 ms |
+| Change the group | 0 of 412 | 19 ms |
+| Rename | 0 of 446 | 12 ms |
+| Remove | 0 of 418 | 10 ms |
+
+The second table and the second row of the first were measured with up to 32 sockets. A version that changes hundreds of flows was not measured.
