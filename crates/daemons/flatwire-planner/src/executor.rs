@@ -1,10 +1,14 @@
 //! Where CPU-heavy work runs: on the calling task in the simulator, on threads in the daemon.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+
+const SLOW_TURN_DURATION: Duration = Duration::from_millis(20);
+/// This many turns after a slow one run outside the runtime's workers.
+const DETACHED_TURN_COUNT: u32 = 1_024;
 
 /// Runs work inline, or on threads if it has a pool.
 #[derive(Clone, Default)]
@@ -81,5 +85,56 @@ impl Executor {
             Some(pool) => pool.install(|| items.par_iter().map(map).collect()),
             None => items.iter().map(map).collect(),
         }
+    }
+}
+
+/// Keeps a task's slow turns from delaying Raft's heartbeats. A busy tokio worker holds back the task that
+/// it has woken last, and can hold back all timers and sockets, however idle the other workers are.
+pub(crate) struct TurnRunner {
+    has_threads: bool,
+    remaining_detached_count: u32,
+}
+
+impl TurnRunner {
+    pub(crate) fn new(executor: &Executor) -> Self {
+        Self { has_threads: executor.has_threads(), remaining_detached_count: 0 }
+    }
+
+    /// Runs `turn`. After a slow turn it first hands the worker to another thread, which costs a wake-up.
+    pub(crate) async fn run_turn<T>(&mut self, turn: impl FnOnce() -> T) -> T {
+        if !self.has_threads {
+            return turn();
+        }
+        let (start, is_detached) = (Instant::now(), self.remaining_detached_count > 0);
+        let output = if is_detached { tokio::task::block_in_place(turn) } else { turn() };
+        self.remaining_detached_count = match start.elapsed() >= SLOW_TURN_DURATION {
+            true => DETACHED_TURN_COUNT,
+            false => self.remaining_detached_count.saturating_sub(1),
+        };
+        if is_detached || self.remaining_detached_count > 0 {
+            // Without a worker the task must not poll a timer, since the runtime may have shut down.
+            tokio::task::yield_now().await;
+        }
+        output
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn other_tasks_run_during_the_turn_after_a_slow_one() {
+        let mut runner = TurnRunner::new(&Executor::with_threads(1));
+        let task = tokio::spawn(async move {
+            runner.run_turn(|| std::thread::sleep(SLOW_TURN_DURATION)).await;
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let turn = move || {
+                tokio::spawn(async move { sender.send(()) });
+                receiver.recv_timeout(Duration::from_secs(60))
+            };
+            runner.run_turn(turn).await
+        });
+        assert_eq!(task.await.unwrap(), Ok(()));
     }
 }

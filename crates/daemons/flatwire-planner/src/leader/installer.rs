@@ -1,7 +1,7 @@
 //! Brings relays to the current revision of each flow, and proposes the step that follows:
 //! abort, or confirmation with the release of retired routes.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use flatwire_control::messages::OperationResult;
 use flatwire_model::{FlowId, RelayId};
@@ -11,6 +11,10 @@ use super::progress::Progress;
 use super::proposals::Proposals;
 use super::{Context, Requester};
 
+/// One call of [`Installer::advance_flows`] takes this many flows from the timers, and as many from
+/// `outdated_flows`, since it holds the ledger's lock.
+const MAX_STEP_FLOW_COUNT: usize = 2_048;
+
 #[derive(Default)]
 pub(super) struct Installer {
     /// The map is never iterated.
@@ -18,6 +22,8 @@ pub(super) struct Installer {
     changed: Vec<FlowId>,
     timers: BTreeSet<(u64, FlowId)>,
     outage_change_ns: u64,
+    /// The flows that had a timer at `outage_change_ns`, and have not been advanced for that change.
+    outdated_flows: VecDeque<FlowId>,
 }
 
 impl Installer {
@@ -167,15 +173,15 @@ impl Installer {
         outbox: &mut Outbox,
         proposals: &mut Proposals,
     ) {
-        if std::mem::replace(&mut self.outage_change_ns, context.outage_change_ns)
-            != context.outage_change_ns
-        {
+        if self.outdated_flows.is_empty() && self.outage_change_ns != context.outage_change_ns {
             // A timer may be waiting for a relay that is now known to be out of service.
-            self.changed.extend(self.timers.iter().map(|(_, flow)| flow));
+            self.outdated_flows.extend(self.timers.iter().map(|(_, flow)| flow));
+            self.outage_change_ns = context.outage_change_ns;
         }
-        while self.poll_timeout().is_some_and(|timer_ns| timer_ns <= context.now_ns) {
-            self.changed.extend(self.timers.pop_first().map(|(_, flow)| flow));
-        }
+        let outdated_count = self.outdated_flows.len().min(MAX_STEP_FLOW_COUNT);
+        self.changed.extend(self.outdated_flows.drain(..outdated_count));
+        let due = self.timers.extract_if(..=(context.now_ns, FlowId(u64::MAX)), |_| true);
+        self.changed.extend(due.take(MAX_STEP_FLOW_COUNT).map(|(_, flow)| flow));
         for flow in std::mem::take(&mut self.changed) {
             let progress =
                 self.flows.get_mut(&flow).filter(|_| !outbox.proposed_flows.contains_key(&flow));
@@ -194,6 +200,10 @@ impl Installer {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        self.timers.first().map(|(timer_ns, _)| *timer_ns)
+        let timer_ns = self.timers.first().map(|(timer_ns, _)| *timer_ns);
+        if self.outdated_flows.is_empty() { timer_ns } else { Some(0) }
     }
 }
+
+#[cfg(test)]
+pub(super) mod tests;

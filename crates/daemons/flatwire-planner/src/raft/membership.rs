@@ -22,7 +22,7 @@ pub(crate) async fn reconcile_membership(
 ) -> std::convert::Infallible {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let members = list_members(replica.lock().state.get_network());
+        let members = list_members(replica.wait_for_lock().await.state.get_network());
         if let Some(change) = select_change(&raft, &members) {
             tracing::info!(?change, "changing the planner membership");
             if let Err(error) = raft.change_membership(change, false).await {

@@ -33,6 +33,8 @@ const MIN_SNAPSHOT_WEIGHT: usize = 20_000;
 const TRANSFER_WEIGHT_FACTOR: usize = 32;
 /// A transfer has ended or failed once no chunk was acknowledged for this long.
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longest time for which [`SharedReplica::wait_for_lock`] blocks its thread at once.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(2);
 
 /// The ledger of one planner, and its position in the log.
 pub(crate) struct Replica {
@@ -159,9 +161,26 @@ impl SharedReplica {
         self.replica.lock()
     }
 
+    /// Like [`Self::lock`], but lets the thread's other tasks run during a slow turn of the service.
+    pub(crate) async fn wait_for_lock(&self) -> MutexGuard<'_, Replica> {
+        loop {
+            if let Some(replica) = self.replica.try_lock_for(LOCK_TIMEOUT) {
+                return replica;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// Runs `work` under the lock, and records for how long it held the lock.
     pub(crate) fn run_locked<T>(&self, work: impl FnOnce(&mut Replica) -> T) -> T {
-        let mut replica = self.replica.lock();
+        self.run_with_guard(self.lock(), work)
+    }
+
+    fn run_with_guard<T>(
+        &self,
+        mut replica: MutexGuard<'_, Replica>,
+        work: impl FnOnce(&mut Replica) -> T,
+    ) -> T {
         let start = Instant::now();
         let output = work(&mut replica);
         drop(replica);
@@ -235,12 +254,13 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let raised_version = self.replica.run_locked(|replica| {
-                let earlier_version = replica.state.get_network().cluster_version;
-                replica.apply_entry(entry)?;
-                let version = replica.state.get_network().cluster_version;
-                io::Result::Ok((version > earlier_version).then_some(version))
-            })?;
+            let raised_version =
+                self.replica.run_with_guard(self.replica.wait_for_lock().await, |replica| {
+                    let earlier_version = replica.state.get_network().cluster_version;
+                    replica.apply_entry(entry)?;
+                    let version = replica.state.get_network().cluster_version;
+                    io::Result::Ok((version > earlier_version).then_some(version))
+                })?;
             if let Some(version) = raised_version {
                 let writer = &self.snapshots.writer;
                 writer
@@ -287,6 +307,15 @@ mod tests {
     use crate::storage::format::encode_image;
 
     const LATER_VERSION: ClusterVersion = ClusterVersion(ClusterVersion::LATEST.0 + 1);
+
+    #[tokio::test]
+    async fn wait_for_the_lock_does_not_block_its_thread() {
+        use futures_util::FutureExt;
+
+        let replica = SharedReplica::new(ActivityRecorder::default());
+        replica.run_locked(|_| assert!(replica.wait_for_lock().now_or_never().is_none()));
+        assert!(replica.wait_for_lock().now_or_never().is_some());
+    }
 
     #[test]
     fn later_cluster_version_stops_the_replica_and_is_no_divergence() {

@@ -20,7 +20,7 @@ pub(crate) async fn wait_for_slower_network(
     mut known_version: u64,
 ) -> Arc<Network> {
     loop {
-        let network = replica.lock().state.get_target_network().clone();
+        let network = replica.wait_for_lock().await.state.get_target_network().clone();
         // Lets the leader notify the followers and the operator of the commit.
         tokio::time::sleep(NETWORK_CHECK_INTERVAL).await;
         if network.version > known_version {

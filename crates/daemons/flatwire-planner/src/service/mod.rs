@@ -38,7 +38,7 @@ use crate::activity::ActivityRecorder;
 use crate::boot::{BootGate, Watermark};
 use crate::clock::Clock;
 use crate::epoch::FirstFlow;
-use crate::executor::Executor;
+use crate::executor::{Executor, TurnRunner};
 use crate::leader::{ClientReports, Context, PageRequest, Requester, RouteCache, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
@@ -115,6 +115,7 @@ impl Service {
     pub(crate) async fn run(mut self, mut incoming: mpsc::Receiver<IncomingRequest>) {
         let (clock, replica) = (self.resources.clock, self.resources.replica.clone());
         let mut requests = Vec::new();
+        let mut turn_runner = TurnRunner::new(&self.resources.executor);
         let gate = self.resources.gate.clone();
         let subscribe_to_role = || Some(gate.get_raft()?.server_metrics());
         let mut role = subscribe_to_role();
@@ -145,11 +146,15 @@ impl Service {
                     Some((relay, handle, decode(&body)?))
                 });
             let decoded = Vec::from_iter(decoded);
-            let is_snapshot_due = replica.run_locked(|replica| {
-                self.process_inputs(replica, event, decoded);
-                replica.take_snapshot_request(*self.resources.rpc.last_chunk_time.lock())
-            });
-            self.tenure.iter_mut().for_each(Tenure::send_requests);
+            let turn = || {
+                let is_snapshot_due = replica.run_locked(|replica| {
+                    self.process_inputs(replica, event, decoded);
+                    replica.take_snapshot_request(*self.resources.rpc.last_chunk_time.lock())
+                });
+                self.tenure.iter_mut().for_each(Tenure::send_requests);
+                is_snapshot_due
+            };
+            let is_snapshot_due = turn_runner.run_turn(turn).await;
             if is_snapshot_due && let Some(raft) = self.resources.gate.get_raft() {
                 // A stopped Raft node ends the planner through its own task.
                 let _ = raft.trigger().snapshot().await;
