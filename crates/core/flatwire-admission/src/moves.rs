@@ -1,4 +1,4 @@
-//! Frees capacity for a refused flow by moving admitted flows off its limiting link, make before break.
+//! Frees capacity for a refused flow or a repair by moving admitted flows off its limiting link, make before break.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,6 +32,14 @@ impl MoveCandidates {
         let (sender, receiver) = link.split_once('>')?;
         let direction =
             network.find_direction(network.find_relay(sender)?, network.find_relay(receiver)?)?;
+        Some(Self::select_on_link(direction, grants))
+    }
+
+    /// Like [`Self::select`], for the link of `direction`.
+    pub fn select_on_link<'a>(
+        direction: DirectedLinkId,
+        grants: impl Iterator<Item = &'a Arc<Grant>>,
+    ) -> Self {
         let find_budget = |grant: &'a Arc<Grant>| {
             let mut hops = grant.iter_routes().flat_map(|route| route.iter_hops());
             hops.find(|hop| hop.direction == direction).map(|hop| (hop.budget.0, grant))
@@ -39,7 +47,18 @@ impl MoveCandidates {
         let mut users: Vec<_> = grants.filter_map(find_budget).collect();
         users.sort_by_key(|(budget, _)| *budget);
         let grants = users.into_iter().take(MAX_CANDIDATE_COUNT).map(|(_, grant)| grant.clone());
-        Some(Self { direction, grants: grants.collect() })
+        Self { direction, grants: grants.collect() }
+    }
+
+    /// Like [`find_moves`], for a repair of `grant` that only capacity prevents.
+    pub fn find_moves_for_repair(
+        &self,
+        ledger: &Ledger,
+        outages: &Outages,
+        grant: &Grant,
+    ) -> Option<Vec<(Arc<Grant>, Repair)>> {
+        let has_repair = |ledger: &Ledger| find_repair(ledger, outages, grant).is_some();
+        (!has_repair(ledger)).then(|| search_moves(ledger, outages, self, has_repair))?
     }
 }
 
@@ -50,6 +69,17 @@ pub fn find_moves(
     outages: &Outages,
     spec: &FlowSpec,
     candidates: &MoveCandidates,
+) -> Option<Vec<(Arc<Grant>, Repair)>> {
+    let has_placement = |ledger: &Ledger| search_placement(ledger, outages, spec).is_some();
+    search_moves(ledger, outages, candidates, has_placement)
+}
+
+/// Moves `candidates` until the ledger after their hold time `has_capacity`.
+fn search_moves(
+    ledger: &Ledger,
+    outages: &Outages,
+    candidates: &MoveCandidates,
+    has_capacity: impl Fn(&Ledger) -> bool,
 ) -> Option<Vec<(Arc<Grant>, Repair)>> {
     let mut avoided = outages.clone();
     avoided.directions.insert(candidates.direction);
@@ -65,7 +95,7 @@ pub fn find_moves(
         after_hold.book_routes(&grant.spec, &repair.added, Purpose::Setup).ok()?;
         after_hold.release_routes(&grant.spec, &repair.removed);
         moves.push((grant.clone(), repair));
-        if search_placement(&after_hold, outages, spec).is_some() {
+        if has_capacity(&after_hold) {
             return Some(moves);
         }
     }

@@ -71,6 +71,21 @@ impl ClientHomes {
             && (ends.1 == route.egress || !self.may_be_sole_home(leg.destination, route.egress))
     }
 
+    /// Like [`Self::allows_replacement`], if `new` has only one route. That has no partner at the other
+    /// homes, so each end counts by itself, as for a flow without protection.
+    pub fn allows_reduction(
+        &self,
+        network: &Network,
+        outages: &Outages,
+        spec: &FlowSpec,
+        [old, new]: [&Leg; 2],
+    ) -> bool {
+        let [only] = &new.routes[..] else { return true };
+        let mut working =
+            old.routes.iter().filter(|route| is_route_working(network, outages, spec, old, route));
+        working.all(|route| self.allows_move(spec, old, route, get_ends(only)))
+    }
+
     /// Returns whether `new` serves every client that a working route of `old` serves.
     pub fn allows_replacement(
         &self,

@@ -67,13 +67,14 @@ pub(super) fn search_within_claim(
 
 /// Returns the only leg of `grant` to the `claimed` routes, if those give it a better state. They fit
 /// together, but maybe not beside the present ones. After `wait_ns` of [`LINK_OUTAGE_TIMEOUT_NS`], the
-/// result then drops all present routes but one that works, and defers the others.
+/// result then drops all present routes but one that works and that `allows_reduction`, and defers the others.
 pub(super) fn find_claimed_repair(
     ledger: &Ledger,
     outages: &Outages,
     grant: &Grant,
     claimed: &[Route],
     wait_ns: u64,
+    allows_reduction: impl Fn([&Leg; 2]) -> bool,
 ) -> Option<Repair> {
     let (network, spec, leg) = (ledger.network(), &grant.spec, &grant.legs[0]);
     let is_live = |route: &Route| outages.is_route_live(network, route);
@@ -96,8 +97,11 @@ pub(super) fn find_claimed_repair(
         links.book_routes(spec, added.iter().copied(), Purpose::Restoration).ok()?;
         links.release_routes(spec, removed.iter().copied());
         links.book_routes(spec, deferred.iter().copied(), Purpose::Restoration).ok()?;
-        (deferred.is_empty() || !removed.is_empty()).then(|| Repair {
-            legs: vec![create_leg(routes)],
+        let next = create_leg(routes);
+        let is_allowed =
+            (deferred.is_empty() || !removed.is_empty()) && allows_reduction([leg, &next]);
+        is_allowed.then(|| Repair {
+            legs: vec![next],
             added: added.into_iter().cloned().collect(),
             removed: removed.into_iter().cloned().collect(),
             deferred: deferred.iter().map(|&route| (0, route.clone())).collect(),
@@ -166,7 +170,7 @@ pub(super) fn find_complete_return(
     let repair = grant.legs[0]
         .routes
         .is_empty()
-        .then(|| find_claimed_repair(ledger, outages, grant, claimed, 0))??;
+        .then(|| find_claimed_repair(ledger, outages, grant, claimed, 0, |_| true))??;
     let health =
         assess_leg(ledger.network(), spec.source, spec.protection, &repair.legs[0], |_| true);
     (health.state == FlowState::Protected).then_some(repair)

@@ -14,13 +14,14 @@ pub(super) const LINK_OUTAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 
 /// Returns a repair that drops routes of each leg of `grant` whose replacement fits after their hold
 /// time. `wait_ns` is the time for which no replacement has fitted. A flow that `has_deferred_routes`
-/// waits for those before it drops a working route.
+/// waits for those before it drops a working route. `allows_reduction` takes a leg and its reduction to one route.
 pub(super) fn find_release(
     ledger: &Ledger,
     outages: &Outages,
     grant: &Grant,
     wait_ns: u64,
     has_deferred_routes: bool,
+    allows_reduction: impl Fn([&Leg; 2]) -> bool,
 ) -> Option<Repair> {
     let (mut release, mut after_hold) = (Repair::default(), ledger.clone());
     let may_drop_live_route = wait_ns >= LINK_OUTAGE_TIMEOUT_NS && !has_deferred_routes;
@@ -28,7 +29,8 @@ pub(super) fn find_release(
         let single = Grant { legs: vec![leg.clone()], ..grant.clone() };
         let found = needs_repair(ledger.network(), outages, &single).then(|| {
             drop_failed_routes(&after_hold, outages, &single, wait_ns).or_else(|| {
-                may_drop_live_route.then(|| drop_live_route(&after_hold, outages, &single))?
+                may_drop_live_route
+                    .then(|| drop_live_route(&after_hold, outages, &single, &allows_reduction))?
             })
         });
         let Some(Repair { legs, added, removed, deferred, .. }) = found.flatten() else {
@@ -48,7 +50,12 @@ pub(super) fn find_release(
 
 /// Reduces the only leg of the degraded `grant` to one working route, if the capacity of the others
 /// then lets it regain protection. That route is a new one if no partner fits beside the present ones.
-fn drop_live_route(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
+fn drop_live_route(
+    ledger: &Ledger,
+    outages: &Outages,
+    grant: &Grant,
+    allows_reduction: impl Fn([&Leg; 2]) -> bool,
+) -> Option<Repair> {
     let (network, spec, leg) = (ledger.network(), &grant.spec, &grant.legs[0]);
     let is_live = |route: &Route| outages.is_route_live(network, route);
     let assess = |leg: &Leg| assess_leg(network, spec.source, spec.protection, leg, is_live);
@@ -75,7 +82,13 @@ fn drop_live_route(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
             || restored.tolerance.protection > health.tolerance.protection;
         let removed = subtract_multiset(&leg.routes, [route]).into_iter().cloned().collect();
         let deferred = deferred.into_iter().map(|route| (0, route)).collect();
-        is_better.then_some(Repair { legs: reduced.legs, added, removed, deferred, settle_ns: 0 })
+        (is_better && allows_reduction([leg, &reduced.legs[0]])).then_some(Repair {
+            legs: reduced.legs,
+            added,
+            removed,
+            deferred,
+            settle_ns: 0,
+        })
     })
 }
 
@@ -149,7 +162,7 @@ mod tests {
         outages.relays.extend(is_relay_unreachable.then(|| network.get_receiver(direction)));
         let grant = placement.into_grant(FlowId(1), String::new(), spec);
         (0..60).find(|wait_s| {
-            find_release(&ledger, &outages, &grant, wait_s * NS_PER_S, false).is_some()
+            find_release(&ledger, &outages, &grant, wait_s * NS_PER_S, false, |_| true).is_some()
         })
     }
 
@@ -164,7 +177,11 @@ mod tests {
         let list_remaining_routes = |grant: &Grant, failed: &Route| {
             let directions = failed.iter_hops().map(|hop| hop.direction).collect();
             let outages = Outages { directions, ..Outages::default() };
-            find_release(&ledger, &outages, grant, 0, false).unwrap().legs.remove(0).routes
+            find_release(&ledger, &outages, grant, 0, false, |_| true)
+                .unwrap()
+                .legs
+                .remove(0)
+                .routes
         };
         grant.legs[0].routes.push(pair[1].clone());
         assert_eq!(list_remaining_routes(&grant, &pair[1]), pair);

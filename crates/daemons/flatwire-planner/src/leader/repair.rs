@@ -1,13 +1,19 @@
 //! Decides which flows need new routes, and turns the head of their queue into search tasks.
 
+mod reductions;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::{
     ClientHomes, Ledger, Outages, SoleHome, needs_client_homes, needs_repair,
 };
-use flatwire_model::{FlowClass, FlowId, FlowState, Grant, NS_PER_MS, Protection, assess_flow};
+use flatwire_model::{
+    DirectedLinkId, FlowClass, FlowId, FlowState, Grant, NS_PER_MS, NS_PER_S, Protection,
+    assess_flow,
+};
 
+use self::reductions::Reductions;
 use super::Context;
 use super::circuits::ReturningCircuits;
 use super::claims::ClaimUpdate;
@@ -23,6 +29,8 @@ use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 const REPAIR_ANSWER_TIMEOUT_NS: u64 = 75 * NS_PER_MS;
 /// Each job with opens books the missing routes of this many flows. The others follow as those are repaired.
 const MAX_MISSING_FLOW_COUNT: usize = 64;
+/// Least time between two searches for moves for one trip. Moved flows keep their old routes for a hold time.
+const FLOW_MOVE_INTERVAL_NS: u64 = 2 * NS_PER_S;
 const MAX_JOB_REPAIR_COUNT: usize = 128;
 /// Most uncommitted repairs without precedence. More would queue ahead of the commits of new flows.
 const MAX_SHARED_REPAIR_COUNT: usize = 64;
@@ -35,6 +43,9 @@ pub(super) struct RepairQueue {
     /// The active flows that are degraded or down, whether or not a repair can help them.
     impaired: BTreeSet<FlowId>,
     settling: SettlingFlows,
+    reductions: Reductions,
+    /// The latest trip whose repair needs other flows to leave a link.
+    move_request: Option<(FlowId, DirectedLinkId)>,
     /// The queued flows that get one search for a route to or from another home, with the report that asks for it.
     home_moves: BTreeMap<FlowId, Option<SoleHome>>,
     /// The flows whose claim in the speculative ledger may be outdated.
@@ -190,6 +201,7 @@ impl RepairQueue {
         if let Some(record) = context.state.get_flow(flow) {
             self.changed_claims.insert(flow);
             self.states.reset_flow(flow);
+            self.reductions.remove_flow(flow);
             self.check_record(context, record);
         }
     }
@@ -215,6 +227,7 @@ impl RepairQueue {
             && self.states.get_failures(key.1).is_none_or(has_lost_route)
         {
             self.home_moves.remove(&key.1);
+            self.reductions.remove_flow(key.1);
             self.states.reset_flow(key.1);
             self.states.set_state(key, RepairState::Urgent);
         }
@@ -241,13 +254,13 @@ impl RepairQueue {
         }
     }
 
-    /// Returns the `clients` and `unserved_clients` of the task for `grant`, or `None` while it must wait
-    /// for the homes' answers.
+    /// Returns the `clients`, `unserved_clients` and `reduction_clients` of the task for `grant`, or `None` while
+    /// it must wait for the homes' answers.
     fn request_clients(
         &mut self,
         context: &Context,
         grant: &Grant,
-    ) -> Option<(ClientHomes, Option<ClientHomes>)> {
+    ) -> Option<(ClientHomes, Option<ClientHomes>, ClientHomes)> {
         let is_urgent = self.states.get_failures(grant.flow).is_none()
             && count_live_routes(context, context.outages, grant) < grant.iter_routes().count();
         let (spec, presence) = (&grant.spec, &mut self.presence);
@@ -268,12 +281,17 @@ impl RepairQueue {
             Some(_) => Some(presence.request_client_homes(context, spec, Some(grant.flow))?),
             None => None,
         };
-        Some((clients, unserved_clients))
+        let reduction_clients = match self.reductions.is_due(context, grant) {
+            true => presence.request_client_homes(context, spec, Some(grant.flow))?,
+            false => ClientHomes::Unknown,
+        };
+        Some((clients, unserved_clients, reduction_clients))
     }
 
     /// Removes the state of a flow that needs no repair.
     fn remove_flow(&mut self, key: RepairKey) {
         self.home_moves.remove(&key.1);
+        self.reductions.remove_flow(key.1);
         self.changed_claims.extend(self.states.get_state(key.1).map(|_| key.1));
         self.states.reset_flow(key.1);
         self.trip_priority.remove_flow(key.1);
@@ -333,7 +351,7 @@ impl RepairQueue {
                     self.defer_flow(context, &record.grant, RepairFailure::Capacity)
                 }
                 Some(record) => {
-                    let Some((clients, unserved_clients)) =
+                    let Some((clients, unserved_clients, reduction_clients)) =
                         self.request_clients(context, &record.grant)
                     else {
                         let due_ns = context.now_ns + ANSWER_POLL_INTERVAL_NS;
@@ -347,6 +365,7 @@ impl RepairQueue {
                         grant: record.grant.clone(),
                         clients,
                         unserved_clients,
+                        reduction_clients,
                         standing: record.standing.clone(),
                         circuit: context.state.find_circuit(record).map(Box::new),
                         unsettled_routes: self.settling.list_unsettled_routes(context, record),
@@ -358,6 +377,18 @@ impl RepairQueue {
             }
         }
         tasks
+    }
+
+    /// Takes the trip that needs other flows to leave a link, with that link.
+    pub(crate) fn take_move_request(
+        &mut self,
+        context: &Context,
+    ) -> Option<(Arc<Grant>, DirectedLinkId)> {
+        let (flow, direction) = self.move_request.take()?;
+        let record =
+            context.state.get_flow(flow).filter(|record| needs_new_routes(context, record))?;
+        let is_waiting = self.states.postpone_moves(flow, context.now_ns + FLOW_MOVE_INTERVAL_NS);
+        is_waiting.then(|| (record.grant.clone(), direction))
     }
 
     /// Takes back a task for which its job had no time.
@@ -380,6 +411,18 @@ impl RepairQueue {
             key,
             SearchConditions { live_route_count, release_count },
         );
+        match failure {
+            RepairFailure::Reduction => self.reductions.insert_flow(context, grant),
+            _ => self.reductions.remove_flow(grant.flow),
+        }
+        if let RepairFailure::FullLink(direction) = failure
+            && self
+                .states
+                .get_failures(grant.flow)
+                .is_some_and(|failures| context.now_ns >= failures.next_move_ns)
+        {
+            self.move_request = Some((grant.flow, direction));
+        }
         if failure == RepairFailure::Topology
             && may_miss_sole_home(context, grant)
             && self.states.request_home_check(key)
@@ -392,7 +435,7 @@ impl RepairQueue {
         {
             self.states.set_state(key, RepairState::Infeasible);
             self.trip_priority.remove_flow(grant.flow);
-        } else if failure == RepairFailure::SoleHome {
+        } else if matches!(failure, RepairFailure::SoleHome | RepairFailure::Reduction) {
             let due_ns = context.now_ns + SOLE_HOME_POLL_INTERVAL_NS;
             self.states.set_state(key, RepairState::Waiting { due_ns });
         }

@@ -59,6 +59,8 @@ pub(super) struct Failures {
     backoff_ns: u64,
     pub last_conditions: SearchConditions,
     has_checked_homes: bool,
+    /// The earliest time of a search for other flows that make room for it.
+    pub next_move_ns: u64,
 }
 
 struct Entry {
@@ -141,8 +143,14 @@ impl RepairStates {
             None => RepairState::Due,
         };
         let has_checked_homes = previous.is_some_and(|failures| failures.has_checked_homes);
-        self.move_entry(key, state).failures =
-            Some(Failures { first_ns, backoff_ns, last_conditions: conditions, has_checked_homes });
+        let next_move_ns = previous.map_or(0, |failures| failures.next_move_ns);
+        self.move_entry(key, state).failures = Some(Failures {
+            first_ns,
+            backoff_ns,
+            last_conditions: conditions,
+            has_checked_homes,
+            next_move_ns,
+        });
     }
 
     /// Makes the flow of `key` due and returns true, once after each change of its routes. A search for it has failed.
@@ -154,6 +162,12 @@ impl RepairStates {
             self.set_state(key, RepairState::Due);
         }
         is_first
+    }
+
+    /// Allows `flow` no further search for moves before `next_move_ns`. Returns false unless its search has failed.
+    pub(crate) fn postpone_moves(&mut self, flow: FlowId, next_move_ns: u64) -> bool {
+        let failures = self.entries.get_mut(&flow).and_then(|entry| entry.failures.as_mut());
+        failures.map(|failures| failures.next_move_ns = next_move_ns).is_some()
     }
 
     pub(crate) fn record_release(&mut self) {

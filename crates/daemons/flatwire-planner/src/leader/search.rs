@@ -1,5 +1,8 @@
 //! The route searches for opens, repairs and moves.
 
+mod outdated_bound;
+
+use std::cell::Cell;
 use std::sync::Arc;
 
 use flatwire_admission::{
@@ -13,11 +16,12 @@ use flatwire_model::{
     assess_flow,
 };
 
+use self::outdated_bound::search_within_present_delay;
 use super::claims::{
     find_claimed_repair, find_complete_return, find_interrupting_repair, obstructs_return,
     search_within_claim,
 };
-use super::release::find_release;
+use super::release::{LINK_OUTAGE_TIMEOUT_NS, find_release};
 use super::route_cache::CachedRoutes;
 use crate::ledger::{Standing, has_same_links};
 
@@ -47,6 +51,8 @@ pub(super) struct RepairTask {
     pub clients: ClientHomes,
     /// Set if a relay has reported that the working routes do not serve these clients.
     pub unserved_clients: Option<ClientHomes>,
+    /// Decides whether a leg may run on one route between other homes than its working ones.
+    pub reduction_clients: ClientHomes,
     pub standing: Standing,
     /// Set if the flow has precomputed routes.
     pub circuit: Option<Box<Circuit>>,
@@ -67,13 +73,18 @@ pub(super) enum RepairFailure {
     Topology,
     /// A later search may succeed once a client reaches its other home.
     SoleHome,
+    /// The repair leaves a leg one route, whose homes are not known to serve the clients.
+    Reduction,
+    /// Like `Capacity`, for a trip that may fit once other flows have left this link.
+    FullLink(DirectedLinkId),
 }
 
-/// A search for reroutes that free capacity for an open that would otherwise get `refusal`.
-pub(super) struct MoveTask {
-    pub open: QueuedOpen,
-    pub refusal: Refusal,
-    pub candidates: Option<MoveCandidates>,
+/// A search for reroutes that free capacity.
+pub(super) enum MoveTask {
+    /// For an open that would otherwise get `refusal`.
+    Open { open: QueuedOpen, refusal: Refusal, candidates: Option<MoveCandidates> },
+    /// For an admitted trip, whose repair is searched again when the moved flows release their routes.
+    Repair { grant: Arc<Grant>, candidates: MoveCandidates },
 }
 
 pub(super) enum SearchResult {
@@ -103,17 +114,26 @@ impl MoveTask {
         outages: &Outages,
         results: &mut Vec<SearchResult>,
     ) {
-        let Self { open, refusal, candidates } = self;
-        let moves =
-            candidates.and_then(|candidates| find_moves(ledger, outages, &open.spec, &candidates));
-        let Some(moves) = moves else {
-            return results.push(SearchResult::Unmovable(open, refusal));
+        let (moves, open_result) = match self {
+            Self::Open { open, refusal, candidates } => {
+                let moves = candidates
+                    .and_then(|candidates| find_moves(ledger, outages, &open.spec, &candidates));
+                let result = match moves {
+                    Some(_) => {
+                        SearchResult::Refused(QueuedOpen { has_moved_flows: true, ..open }, refusal)
+                    }
+                    None => SearchResult::Unmovable(open, refusal),
+                };
+                (moves, Some(result))
+            }
+            Self::Repair { grant, candidates } => {
+                (candidates.find_moves_for_repair(ledger, outages, &grant), None)
+            }
         };
-        let reroutes = moves
-            .into_iter()
+        let reroutes = (moves.into_iter().flatten())
             .map(|(grant, repair)| SearchResult::from_repair(grant, &Standing::default(), repair));
         results.extend(reroutes.filter(|reroute| reroute.book_routes(ledger).is_ok()));
-        results.push(SearchResult::Refused(QueuedOpen { has_moved_flows: true, ..open }, refusal));
+        results.extend(open_result);
     }
 }
 
@@ -151,7 +171,9 @@ impl RepairTask {
         };
         let find_routes = |ledger: &Ledger, grant: &Grant, _: &[Route]| {
             let search = |outages: &Outages| {
-                find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve)
+                search_within_present_delay(network, grant, |grant| {
+                    find_repair_for_clients(ledger, outages, grant, clients, *may_use_reserve)
+                })
             };
             let is_complete = |repair: &Repair| {
                 !needs_repair(
@@ -182,11 +204,23 @@ impl RepairTask {
                 let unserved = self.unserved_clients.as_ref().filter(|_| *may_use_reserve)?;
                 find_home_move(ledger, outages, grant, unserved)
             });
-        let mut missing_routes = Vec::new();
+        let (mut missing_routes, mut full_direction) = (Vec::new(), None);
+        let is_reduction_withheld = Cell::new(false);
+        let allows_reduction = |legs: [&Leg; 2]| {
+            let is_allowed =
+                self.reduction_clients.allows_reduction(network, outages, &grant.spec, legs);
+            is_reduction_withheld.update(|is_withheld| is_withheld || !is_allowed);
+            is_allowed
+        };
         if repair.is_none() && has_time {
-            let Some(idle_repair) = find_idle_repair(ledger, outages, grant) else {
+            let search_idle = |grant: &Grant| find_idle_repair(ledger, outages, grant);
+            let Some(idle_repair) = search_within_present_delay(network, grant, search_idle) else {
                 return SearchResult::Unrepaired(grant.clone(), RepairFailure::Topology);
             };
+            // Other flows move only once the trip's own routes may be dropped.
+            if grant.spec.class == FlowClass::Trip && *wait_ns >= Some(LINK_OUTAGE_TIMEOUT_NS) {
+                full_direction = ledger.list_full_directions(&grant.spec, &idle_repair.added).pop();
+            }
             if !ledger.has_claim(grant.flow)
                 && !standing.has_routes()
                 && assess_flow(network, grant, |_| true).state != FlowState::Protected
@@ -202,14 +236,22 @@ impl RepairTask {
                     (wait_ns.unwrap_or(0), ledger.has_deferred_routes(grant.flow));
                 let search = |ledger: &Ledger, grant: &Grant, claimed: &[Route]| {
                     let serves_leg = |repair: &Repair| is_allowed(grant, repair);
-                    find_claimed_repair(ledger, outages, grant, claimed, wait_ns)
+                    find_claimed_repair(ledger, outages, grant, claimed, wait_ns, allows_reduction)
                         .filter(serves_leg)
                         .or_else(|| {
-                            find_release(ledger, outages, grant, wait_ns, is_deferred)
-                                .filter(serves_leg)
+                            find_release(
+                                ledger,
+                                outages,
+                                grant,
+                                wait_ns,
+                                is_deferred,
+                                allows_reduction,
+                            )
+                            .filter(serves_leg)
                         })
                         .or_else(|| {
-                            let may_interrupt = !claimed.is_empty() && !is_deferred;
+                            let may_interrupt =
+                                !claimed.is_empty() && !is_deferred && !is_reduction_withheld.get();
                             may_interrupt.then(|| {
                                 find_interrupting_repair(ledger, outages, grant, claimed, wait_ns)
                                     .filter(serves_leg)
@@ -229,13 +271,18 @@ impl RepairTask {
         let repair = repair.filter(|repair| !obstructs_return(ledger, outages, grant.flow, repair));
         match repair.and_then(|repair| self.check_unsettled_routes(ledger, repair)) {
             Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),
+            None if is_reduction_withheld.get() => {
+                SearchResult::Unrepaired(grant.clone(), RepairFailure::Reduction)
+            }
             None if matches!(clients, ClientHomes::Known(homes) if !homes.is_empty())
                 && needs_client_homes(network, outages, grant) =>
             {
                 SearchResult::Unrepaired(grant.clone(), RepairFailure::SoleHome)
             }
             None if missing_routes.is_empty() => {
-                SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity)
+                let failure =
+                    full_direction.map_or(RepairFailure::Capacity, RepairFailure::FullLink);
+                SearchResult::Unrepaired(grant.clone(), failure)
             }
             None => SearchResult::Unclaimed(MissingRoutes {
                 grant: grant.clone(),
@@ -354,8 +401,8 @@ impl SearchResult {
 
 #[cfg(test)]
 mod tests {
-    use flatwire_admission::{find_placement, find_repair};
-    use flatwire_model::{FlowId, RelayId};
+    use flatwire_admission::{check_bound, find_placement, find_repair};
+    use flatwire_model::{FlowId, NS_PER_MS, Protection, RelayId};
 
     use super::super::job::tests::create_mesh;
     use super::*;
@@ -392,6 +439,7 @@ mod tests {
                 grant: Arc::new(grant.clone()),
                 clients,
                 unserved_clients: None,
+                reduction_clients: ClientHomes::Unknown,
                 standing: Standing::default(),
                 circuit: None,
                 unsettled_routes: Vec::new(),
@@ -400,6 +448,56 @@ mod tests {
             };
             let result = task.search_routes(&ledger, &outages);
             assert_eq!(matches!(result, SearchResult::Repaired(..)), is_repaired);
+        }
+    }
+
+    #[test]
+    fn flow_without_time_for_the_reverse_cells_gets_an_equal_path() {
+        for protection in [Protection::None, Protection::Full] {
+            let (network, spec) = create_mesh();
+            let (ledger, mut spec) = (
+                Ledger::new(network.clone()),
+                FlowSpec {
+                    protection,
+                    class: FlowClass::Trip,
+                    max_message_bytes: 32,
+                    burst_messages: 1,
+                    ..spec
+                },
+            );
+            // The first link joins the two home relays.
+            let mut outages = Outages::default();
+            outages.directions.extend(network.iter_directions().take(2));
+            spec.deadline_ns = NS_PER_MS;
+            let placement = loop {
+                match find_placement(&ledger, &outages, &spec) {
+                    Ok(placement) => break placement,
+                    Err(_) => spec.deadline_ns += NS_PER_MS / 100,
+                }
+            };
+            let mut grant = placement.into_grant(FlowId(1), String::new(), spec);
+            let refusal = check_bound(&network, &Grant { bound_ns: 0, ..grant.clone() });
+            let Err(Refusal::Deadline { least_feasible_ns }) = refusal else { unreachable!() };
+            (grant.bound_ns, grant.spec.deadline_ns) = (least_feasible_ns, least_feasible_ns);
+            outages.directions.insert(grant.legs[0].routes[0].paths[0].hops[0].direction);
+            assert_eq!(find_repair(&ledger, &outages, &grant), None);
+            let task = RepairTask {
+                grant: Arc::new(grant.clone()),
+                clients: ClientHomes::Unknown,
+                unserved_clients: None,
+                reduction_clients: ClientHomes::Unknown,
+                standing: Standing::default(),
+                circuit: None,
+                unsettled_routes: Vec::new(),
+                wait_ns: None,
+                may_use_reserve: true,
+            };
+            let SearchResult::Repaired(_, repair) = task.search_routes(&ledger, &outages) else {
+                panic!("the flow with protection {protection} has no repair")
+            };
+            let repaired = Grant { legs: repair.legs, ..grant.clone() };
+            assert!(!needs_repair(&network, &outages, &repaired));
+            assert_eq!(check_changed_bound((&network, &grant), (&network, &repaired)), Ok(()));
         }
     }
 }

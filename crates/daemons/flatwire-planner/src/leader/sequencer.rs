@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use flatwire_admission::{Ledger, MoveCandidates, Outages};
-use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_S, Refusal};
+use flatwire_model::{FlowClass, Grant, NS_PER_MS, NS_PER_S, Refusal};
 
 use super::Context;
 use super::job::SearchJob;
@@ -33,6 +33,8 @@ const MOVE_INTERVAL_NS: u64 = 50 * NS_PER_MS;
 /// An open for which flows are moved waits for their hold time. With this least time since the last
 /// search for moves, that delays at most 0.2% of a storm of 2,000 alarm setups a second.
 const ALARM_MOVE_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+/// Least time between two searches for moves for repairs. A crash can strand thousands of trips.
+const REPAIR_MOVE_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 /// Further trips are refused without a search for moves.
 const MAX_MOVE_REQUEST_COUNT: usize = 4;
 /// Exceeds the lead of the revisions that several restores in a row can lose.
@@ -51,12 +53,26 @@ pub(super) struct Sequencer {
     move_requests: VecDeque<(QueuedOpen, Refusal)>,
     next_move_ns: u64,
     next_alarm_move_ns: u64,
+    next_repair_move_ns: u64,
     move_timer_ns: Option<u64>,
     /// The lowest class among the opens of the running job, and its [`SearchJob::is_contested`].
     job_class: FlowClass,
     is_job_contested: Arc<AtomicBool>,
     next_revision: u64,
     max_skipped_revision: u64,
+}
+
+/// Iterates over the online flows with no change in progress.
+fn iter_movable_flows<'a>(
+    context: &Context<'a>,
+    repairs: &RepairQueue,
+) -> impl Iterator<Item = &'a Arc<Grant>> {
+    let settled = context.state.iter_flows().filter(|record| {
+        record.unconfirmed_relays.is_empty()
+            && !record.standing.has_routes()
+            && !repairs.is_in_progress(record.grant.flow)
+    });
+    settled.map(|record| &record.grant)
 }
 
 impl Sequencer {
@@ -72,6 +88,7 @@ impl Sequencer {
             move_requests: VecDeque::new(),
             next_move_ns: 0,
             next_alarm_move_ns: 0,
+            next_repair_move_ns: 0,
             move_timer_ns: None,
             job_class: FlowClass::Trip,
             is_job_contested: Arc::default(),
@@ -159,27 +176,31 @@ impl Sequencer {
         None
     }
 
-    /// Takes the next request for moves. Only flows with no change in progress are candidates.
+    /// Takes the next request for moves: that of an open, which has a timeout, or else that of a repair.
     fn take_move_task(
         &mut self,
         context: &Context,
-        repairs: &RepairQueue,
+        repairs: &mut RepairQueue,
     ) -> Option<Box<MoveTask>> {
-        let is_due = context.now_ns >= self.next_move_ns;
-        let (open, refusal) = self.move_requests.pop_front_if(|_| is_due)?;
+        if context.now_ns < self.next_move_ns {
+            return None;
+        }
+        let network = context.state.get_network();
+        let task = if let Some((open, refusal)) = self.move_requests.pop_front() {
+            self.next_alarm_move_ns = context.now_ns + ALARM_MOVE_INTERVAL_NS;
+            let candidates =
+                MoveCandidates::select(network, &refusal, iter_movable_flows(context, repairs));
+            MoveTask::Open { open, refusal, candidates }
+        } else {
+            let is_due = context.now_ns >= self.next_repair_move_ns;
+            let (grant, direction) = is_due.then(|| repairs.take_move_request(context))??;
+            self.next_repair_move_ns = context.now_ns + REPAIR_MOVE_INTERVAL_NS;
+            let candidates =
+                MoveCandidates::select_on_link(direction, iter_movable_flows(context, repairs));
+            MoveTask::Repair { grant, candidates }
+        };
         self.next_move_ns = context.now_ns + MOVE_INTERVAL_NS;
-        self.next_alarm_move_ns = context.now_ns + ALARM_MOVE_INTERVAL_NS;
-        let settled = context.state.iter_flows().filter(|record| {
-            record.unconfirmed_relays.is_empty()
-                && !record.standing.has_routes()
-                && !repairs.is_in_progress(record.grant.flow)
-        });
-        let candidates = MoveCandidates::select(
-            context.state.get_network(),
-            &refusal,
-            settled.map(|record| &record.grant),
-        );
-        Some(Box::new(MoveTask { open, refusal, candidates }))
+        Some(Box::new(task))
     }
 
     /// Queues the postponed opens that are due.

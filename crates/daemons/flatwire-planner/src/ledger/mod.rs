@@ -219,6 +219,11 @@ impl LedgerState {
         (registration.boot_id == boot_id).then_some(registration.incarnation)
     }
 
+    /// Returns the incarnation of the latest registered boot of `relay`.
+    pub(crate) fn get_incarnation(&self, relay: RelayId) -> Option<u64> {
+        self.registrations.get(&relay).map(|registration| registration.incarnation)
+    }
+
     /// Returns whether `boot_id` is the latest boot of `relay`, and has registered in `epoch`.
     pub(crate) fn is_boot_registered(&self, relay: RelayId, boot_id: u64, epoch: u32) -> bool {
         self.find_incarnation(relay, boot_id) > Some(crate::epoch::to_first_value(epoch))
@@ -226,9 +231,7 @@ impl LedgerState {
 
     /// Returns whether any boot of `relay` has registered with this ledger in `epoch`.
     pub(crate) fn has_registration(&self, relay: RelayId, epoch: u32) -> bool {
-        let incarnation =
-            self.registrations.get(&relay).map(|registration| registration.incarnation);
-        incarnation > Some(crate::epoch::to_first_value(epoch))
+        self.get_incarnation(relay) > Some(crate::epoch::to_first_value(epoch))
     }
 
     /// Returns whether a leader of `epoch` has served any relay.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use flatwire_admission::{Ledger, Purpose};
 use flatwire_config::{KeyKind, SecretKey};
-use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_control::messages::{ClientKey, Operation, OperationResult};
 use flatwire_control::operator::OperatorReply;
 use flatwire_model::{
     ClusterVersion, DirectedLinkId, EndpointId, FlowClass, FlowSpec, FlowState, Link, NS_PER_MS,
@@ -312,6 +312,155 @@ async fn cut_line_behind_a_full_link_is_replaced_while_the_cut_lasts() {
     assert_eq!(count_claims(&cluster), 0);
     cluster.advance_time(10_000).await;
     assert_eq!(count_impaired_flows(&cluster, &[cut]), 0);
+}
+
+/// Returns a network with one planner at `planner` and only `links`, each with its latency and its cells in 4 ms.
+fn create_sparse_network(planner: RelayId, links: &[([u16; 2], u64, u16)]) -> Network {
+    let mut network = create_network(0, 1);
+    network.links.clear();
+    network.relays.iter_mut().for_each(|relay| relay.ports.clear());
+    for &(relays, latency_ms, cells_per_slot) in links {
+        let schedule = Schedule { cell_bytes: 1_400, period_us: 4_000, cells_per_slot };
+        let link = Link::new(relays.map(RelayId), latency_ms * NS_PER_MS, 1_000_000_000);
+        network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
+    }
+    add_planner(&mut network, planner);
+    network
+}
+
+/// The routes are 1-3-5 and 2-0-4. Without the line 1-3, a pair needs 1-6-4 and 2-0-5, and the link 2-0 fits one route.
+#[tokio::test(start_paused = true)]
+async fn only_working_route_is_dropped_only_for_homes_that_serve_the_clients() {
+    let (second_ingress, second_egress) = (RelayId(2), RelayId(4));
+    for fault in ["cut", "sole sender", "sole receiver", "restart"] {
+        let links = [
+            ([1, 3], 1, 4),
+            ([3, 5], 1, 4),
+            ([2, 0], 1, 1),
+            ([0, 4], 1, 4),
+            ([0, 5], 1, 4),
+            ([1, 6], 20, 4),
+            ([6, 4], 20, 4),
+            ([0, 7], 1, 4),
+        ];
+        let mut network = create_sparse_network(RelayId(0), &links);
+        network.endpoints[INGRESS.to_index()].home_relays.push(second_ingress);
+        network.endpoints[EGRESS.to_index()].home_relays.push(second_egress);
+        let mut cluster = Cluster::start(network, 1).await;
+        let spec = FlowSpec {
+            deadline_ns: 2 * NS_PER_S,
+            max_message_bytes: 1_000,
+            message_interval_ns: NS_PER_S / 170,
+            ..create_spec(FlowClass::Control)
+        };
+        let open = create_open_with_spec("a", spec.clone());
+        let flow = expect_grant(cluster.run_operation(INGRESS, open).await);
+        let sole_client = match fault {
+            "sole sender" => Some((second_ingress, ClientKey::Sender(flow))),
+            "sole receiver" => Some((second_egress, ClientKey::Receiver(spec.destinations[0]))),
+            _ => None,
+        };
+        if let Some((home, client)) = sole_client {
+            cluster.relays.get_mut(&home).unwrap().clients.insert(client);
+        }
+        cluster.advance_time(1_000).await;
+        let cut = cluster.network.find_direction(INGRESS, TRANSIT).unwrap();
+        if fault == "restart" {
+            cluster.crash_relay(INGRESS);
+            cluster.advance_time(4_000).await;
+            cluster.start_relay(INGRESS);
+        }
+        set_link_state(&mut cluster, cut, false);
+        // A restarted ingress rejects messages for one bound.
+        for _ in 0..if sole_client.is_some() { 100 } else { 20 } {
+            cluster.advance_time(100).await;
+            let grant = &cluster.read_leader_records()[0].grant;
+            let home = sole_client.map_or(second_ingress, |(home, _)| home);
+            let mut ends = grant.iter_routes().flat_map(|route| [route.ingress, route.egress]);
+            assert!(ends.any(|end| end == home), "{fault}");
+        }
+        if sole_client.is_none() {
+            cluster.wait_until(20_000, |cluster| count_impaired_flows(cluster, &[cut]) == 0).await;
+        }
+    }
+}
+
+/// Telemetry fills the paths through 2 and 3 while the slow one through 4 is cut.
+#[tokio::test(start_paused = true)]
+async fn other_flows_are_moved_for_the_repair_of_a_trip() {
+    let links = [
+        ([1, 2], 2, 1),
+        ([2, 5], 2, 1),
+        ([1, 3], 2, 1),
+        ([3, 5], 2, 1),
+        ([1, 4], 40, 4),
+        ([4, 5], 40, 4),
+        ([1, 0], 1, 4),
+        ([1, 6], 1, 4),
+        ([1, 7], 1, 4),
+    ];
+    let mut cluster = Cluster::start(create_sparse_network(INGRESS, &links), 1).await;
+    let network = cluster.network.clone();
+    let trip = FlowSpec {
+        deadline_ns: 58 * NS_PER_MS,
+        max_message_bytes: 250,
+        burst_messages: 12,
+        message_interval_ns: NS_PER_S / 200,
+        ..create_trip_spec(Protection::None)
+    };
+    expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("trip", trip.clone())).await);
+    let cut = cluster.read_leader_records()[0].grant.legs[0].routes[0].paths[0].hops[1].direction;
+    let slow_line = network.find_direction(DETOUR, EGRESS).unwrap();
+    set_link_state(&mut cluster, slow_line, false);
+    cluster.advance_time(1_000).await;
+    let telemetry = FlowSpec {
+        class: FlowClass::Telemetry,
+        deadline_ns: 500 * NS_PER_MS,
+        burst_messages: 1,
+        message_interval_ns: NS_PER_S / 50,
+        ..trip
+    };
+    let opens = (0..100).map(|index| create_open_with_spec(&index.to_string(), telemetry.clone()));
+    let results = cluster.run_operations(opens).await;
+    assert!(matches!(results[..], [OperationResult::Granted(_), .., OperationResult::Refused(_)]));
+    set_link_state(&mut cluster, slow_line, true);
+    cluster.advance_time(3_000).await;
+    set_link_state(&mut cluster, cut, false);
+    cluster.advance_time(1_500).await;
+    assert_eq!(count_impaired_flows(&cluster, &[cut]), 1);
+    cluster.wait_until(5_000, |cluster| count_impaired_flows(cluster, &[cut]) == 0).await;
+    assert_no_link_is_overbooked(&cluster);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue 21.78")]
+async fn repair_uses_a_line_whose_larger_schedule_is_still_being_distributed() {
+    let links = [
+        ([1, 2], 2, 1),
+        ([2, 5], 2, 1),
+        ([1, 3], 9, 1),
+        ([3, 5], 9, 1),
+        ([1, 0], 1, 1),
+        ([1, 4], 1, 1),
+        ([1, 6], 1, 1),
+        ([1, 7], 1, 1),
+    ];
+    let (mut network, key) =
+        (create_sparse_network(INGRESS, &links), SecretKey::generate(KeyKind::Authority));
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    let [cut, other] =
+        [JUNCTION, TRANSIT].map(|relay| network.find_direction(relay, EGRESS).unwrap());
+    let mut cluster = Cluster::start(network, 1).await;
+    expect_grant(
+        cluster.run_operation(INGRESS, create_open_with_spec("a", create_telemetry_spec())).await,
+    );
+    let next = create_next_version(&cluster, &key, |network| {
+        network.set_schedule(other, Schedule { cells_per_slot: 2, ..network.get_schedule(other) });
+    });
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, false)).await, OperatorReply::Done);
+    set_link_state(&mut cluster, cut, false);
+    cluster.advance_time(1_000).await;
+    assert_eq!(count_impaired_flows(&cluster, &[cut]), 0, "known issue 21.78");
 }
 
 fn draw_spec(network: &Network, rng: &mut ChaCha8Rng) -> FlowSpec {
