@@ -252,7 +252,7 @@ pub enum PlannerReply {
 pub struct PlannerStatus {
     /// `None` while this planner has no leader.
     pub leader: Option<PlannerId>,
-    /// The ledger state that it has applied.
+    /// The ledger state that it has applied and stored.
     pub version: LedgerVersion,
     /// Whether the planner has passed the boot check and may vote.
     pub is_trusted: bool,

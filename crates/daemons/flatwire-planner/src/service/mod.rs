@@ -300,7 +300,7 @@ impl Service {
     fn serve_locally(&mut self, now_ns: u64, request: DecodedRequest) -> Option<DecodedRequest> {
         let (relay, handle, request) = request;
         let reply = match request {
-            PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
+            PlannerRequest::Status => PlannerReply::Status(self.describe_status()),
             PlannerRequest::LinkState { down_links } => {
                 self.resources.rpc.set_down_links(down_links.clone());
                 self.link_state.handle_report(now_ns, &self.network, relay, down_links);
@@ -404,6 +404,17 @@ impl Service {
         }
     }
 
+    /// Raft applies entries that others have stored, so the reported position ends at the local disk's.
+    fn describe_status(&self) -> PlannerStatus {
+        let mut status = self.status.clone();
+        let progress =
+            self.resources.gate.get_raft().and_then(|raft| raft.watch_log_progress().get());
+        if let Some(stored) = progress.and_then(|point| point.last_log_id) {
+            status.version.log_index = status.version.log_index.min(stored.index);
+        }
+        status
+    }
+
     fn publish_status(&mut self, context: &Context) {
         if let Some(leader) = self.tenure.as_mut().and_then(|tenure| tenure.leader.as_mut()) {
             leader.count_unserved_flows(context);
@@ -429,6 +440,6 @@ impl Service {
                     .is_some_and(|planner| unreachable.contains(&planner.relay))
             }),
         };
-        self.resources.status.lock().clone_from(&self.status);
+        *self.resources.status.lock() = self.describe_status();
     }
 }

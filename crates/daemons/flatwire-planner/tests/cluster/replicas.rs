@@ -146,3 +146,22 @@ async fn planner_with_an_empty_disk_catches_up_although_snapshots_are_due_during
     }
     panic!("planner {follower} has not caught up");
 }
+
+#[tokio::test(start_paused = true)]
+async fn status_of_a_follower_omits_the_entries_that_its_disk_has_not_stored() {
+    let mut cluster = start_cluster(1).await;
+    let (leader, follower) = (cluster.find_leader().unwrap(), cluster.list_followers()[0]);
+    cluster.write_times.append = Duration::from_secs(20);
+    cluster.crash_planner(follower);
+    cluster.start_planner(follower);
+    cluster.advance_time(45_000).await;
+    let has_caught_up = |cluster: &Cluster| {
+        let get_log_index = |id| cluster.planners[&id].handle.get_status().version.log_index;
+        get_log_index(follower) == get_log_index(leader)
+    };
+    assert!(has_caught_up(&cluster));
+    cluster.open_flow("a").await;
+    cluster.advance_time(2_000).await;
+    assert!(!has_caught_up(&cluster));
+    cluster.wait_until(100_000, has_caught_up).await;
+}
