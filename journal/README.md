@@ -61,6 +61,9 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [frames-in-the-bound.md](frames-in-the-bound.md) | The wait for a proxy's frames as a term of the bound, and what it would cost circuits |
+| [shared-goose-sockets.md](shared-goose-sockets.md) | One socket for many GOOSE rows |
+| [routed-packet-cost.md](routed-packet-cost.md) | The CPU time of a routed packet |
 | [attachment-as-a-link.md](attachment-as-a-link.md) | Deadlines, policing and bookings in a proxy's frames, and what remains |
 | [handover-by-position.md](handover-by-position.md) | Cutting a gateway's handover by position |
 | [peer-prefixes.md](peer-prefixes.md) | Keeping a peer's prefixes in the tunnel or nowhere |
@@ -91,6 +94,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [control-plane-limits.md](control-plane-limits.md) | Every timeout, page size and queue of the control plane, and the rule that replaced them |
 | [control-on-contended-hosts.md](control-on-contended-hosts.md) | A setup's stages, and the queues behind elections and refusals |
 | [control-under-stalls.md](control-under-stalls.md) | Why setups collapsed on small hosts, and the stages of one setup |
 | [control-transport.md](control-transport.md) | One transport for receipts, Raft and snapshots |
@@ -112,6 +116,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [circuit-health.md](circuit-health.md) | One judgement of a circuit's health for every interface |
+| [alarm-evidence.md](alarm-evidence.md) | What may end an alarm, and what a full list keeps |
 | [manual.md](manual.md) | Cutting the manual, and generating its references |
 | [rolling-upgrades.md](rolling-upgrades.md) | The version gate, batches, and pre-shared keys |
 | [circuit-history.md](circuit-history.md) | Who decides a circuit's state, and how outages are dated |
