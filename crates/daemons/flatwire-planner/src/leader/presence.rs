@@ -27,6 +27,8 @@ pub(super) struct PresenceCache {
     unsent_clients: BTreeMap<RelayId, BTreeSet<ClientKey>>,
     /// The time and the sorted clients of the one query that each relay has yet to answer.
     sent_queries: BTreeMap<RelayId, (u64, Vec<ClientKey>)>,
+    /// The relay of the last answer that a request has found missing.
+    pub last_awaited_relay: RelayId,
 }
 
 impl PresenceCache {
@@ -85,7 +87,15 @@ impl PresenceCache {
         if answer.is_none() && !self.sent_queries.get(&relay).is_some_and(is_sent) {
             self.unsent_clients.entry(relay).or_default().insert(client);
         }
+        if answer.is_none() {
+            self.last_awaited_relay = relay;
+        }
         answer
+    }
+
+    /// Returns whether `relay` is in service and has yet to answer a query.
+    pub(crate) fn is_answer_pending(&self, context: &Context, relay: RelayId) -> bool {
+        self.sent_queries.contains_key(&relay) && !context.outages.relays.contains(&relay)
     }
 
     /// Takes the next query for each relay that has answered its last one.

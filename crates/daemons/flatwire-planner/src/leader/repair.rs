@@ -17,7 +17,9 @@ use self::reductions::Reductions;
 use super::Context;
 use super::circuits::ReturningCircuits;
 use super::claims::ClaimUpdate;
-use super::presence::{ANSWER_POLL_INTERVAL_NS, PresenceCache, SOLE_HOME_POLL_INTERVAL_NS};
+use super::presence::{
+    ANSWER_POLL_INTERVAL_NS, MAX_QUERY_CLIENT_COUNT, PresenceCache, SOLE_HOME_POLL_INTERVAL_NS,
+};
 use super::repair_states::{Failures, RepairKey, RepairState, RepairStates, SearchConditions};
 use super::scan::Scanner;
 use super::search::{MissingRoutes, RepairFailure, RepairTask, SearchTask};
@@ -32,10 +34,16 @@ const MAX_MISSING_FLOW_COUNT: usize = 64;
 /// Least time between two searches for moves for one trip. Moved flows keep their old routes for a hold time.
 const FLOW_MOVE_INTERVAL_NS: u64 = 2 * NS_PER_S;
 const MAX_JOB_REPAIR_COUNT: usize = 128;
+/// Most flows that one call of [`RepairQueue::take_tasks`] examines, since it holds the ledger's lock.
+const MAX_STEP_FLOW_COUNT: usize = 2_048;
+/// In a longer queue, only trips and flows with a failed route poll for the answers of their homes.
+const MAX_POLLING_FLOW_COUNT: usize = 1_024;
 /// Most uncommitted repairs without precedence. More would queue ahead of the commits of new flows.
 const MAX_SHARED_REPAIR_COUNT: usize = 64;
 /// The same for the repairs with precedence, other than those of trips.
 const MAX_PRECEDING_REPAIR_COUNT: usize = 256;
+/// A queue that would take more commits than this raises the former limit toward the latter.
+const MAX_QUEUE_COMMIT_COUNT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
@@ -59,6 +67,8 @@ pub(super) struct RepairQueue {
     /// The outages and the release count of the running job.
     searched_outages: Arc<Outages>,
     searched_release_count: u64,
+    /// Whether [`Self::take_tasks`] has stopped at `MAX_STEP_FLOW_COUNT` in this turn.
+    is_step_due: bool,
 }
 
 fn create_repair_key(grant: &Grant) -> RepairKey {
@@ -88,11 +98,12 @@ fn may_miss_sole_home(context: &Context, grant: &Grant) -> bool {
 
 /// Returns the most uncommitted repairs beside which one of `class` may start. A link that is out of
 /// service for a moment degrades thousands of flows (journal/setup-pauses.md).
-fn get_repair_limit(context: &Context, class: FlowClass) -> usize {
+fn get_repair_limit(context: &Context, class: FlowClass, queued_count: usize) -> usize {
     match class {
         FlowClass::Trip => usize::MAX,
         FlowClass::Alarm => MAX_PRECEDING_REPAIR_COUNT,
-        _ if context.outages.relays.is_empty() => MAX_SHARED_REPAIR_COUNT,
+        _ if context.outages.relays.is_empty() => (queued_count / MAX_QUEUE_COMMIT_COUNT)
+            .clamp(MAX_SHARED_REPAIR_COUNT, MAX_PRECEDING_REPAIR_COUNT),
         _ => MAX_PRECEDING_REPAIR_COUNT,
     }
 }
@@ -254,6 +265,23 @@ impl RepairQueue {
         }
     }
 
+    /// Returns whether `grant` has a failed route, and no search for it has failed.
+    fn is_urgent(&self, context: &Context, grant: &Grant) -> bool {
+        self.states.get_failures(grant.flow).is_none()
+            && count_live_routes(context, context.outages, grant) < grant.iter_routes().count()
+    }
+
+    /// Returns the state in which `grant` waits after [`Self::request_clients`] has returned `None`.
+    fn select_wait_state(&self, context: &Context, grant: &Grant) -> RepairState {
+        let is_polling = self.states.count_flows() <= MAX_POLLING_FLOW_COUNT
+            || grant.spec.class == FlowClass::Trip
+            || self.is_urgent(context, grant);
+        match is_polling {
+            true => RepairState::Waiting { due_ns: context.now_ns + ANSWER_POLL_INTERVAL_NS },
+            false => RepairState::AwaitingAnswer { relay: self.presence.last_awaited_relay },
+        }
+    }
+
     /// Returns the `clients`, `unserved_clients` and `reduction_clients` of the task for `grant`, or `None` while
     /// it must wait for the homes' answers.
     fn request_clients(
@@ -261,8 +289,7 @@ impl RepairQueue {
         context: &Context,
         grant: &Grant,
     ) -> Option<(ClientHomes, Option<ClientHomes>, ClientHomes)> {
-        let is_urgent = self.states.get_failures(grant.flow).is_none()
-            && count_live_routes(context, context.outages, grant) < grant.iter_routes().count();
+        let is_urgent = self.is_urgent(context, grant);
         let (spec, presence) = (&grant.spec, &mut self.presence);
         let is_unprotected = spec.protection == Protection::None;
         let needs_answers = needs_client_homes(context.state.get_committed_network(), context.outages, grant)
@@ -319,10 +346,16 @@ impl RepairQueue {
             self.states.end_backoffs();
         }
         self.states.handle_timeout(context.now_ns);
+        // One query's flows have their answers, and as many more fill the next query.
+        self.states.resume_answered_flows(2 * MAX_QUERY_CLIENT_COUNT, |relay| {
+            self.presence.is_answer_pending(context, relay)
+        });
+        self.is_step_due = false;
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let timeouts_ns = [
+            self.is_step_due.then_some(0),
             self.scanner.poll_timeout(),
             self.states.poll_timeout(),
             self.settling.poll_timeout(),
@@ -336,12 +369,18 @@ impl RepairQueue {
     pub(crate) fn take_tasks(&mut self, context: &Context) -> Vec<SearchTask> {
         self.searched_outages = context.outages.clone();
         self.searched_release_count = self.states.get_release_count();
-        let mut tasks = Vec::new();
+        let (mut tasks, mut examined_count) = (Vec::new(), 0);
         while tasks.len() < MAX_JOB_REPAIR_COUNT
             && let Some(key @ (class, flow)) = self.find_next_flow()
-            && self.states.count_in_progress() < get_repair_limit(context, class)
+            && self.states.count_in_progress()
+                < get_repair_limit(context, class, self.states.count_flows())
             && self.trip_priority.request_search(context.now_ns, class)
         {
+            examined_count += 1;
+            self.is_step_due = examined_count > MAX_STEP_FLOW_COUNT;
+            if self.is_step_due {
+                break;
+            }
             let has_move = self.home_moves.contains_key(&flow);
             let needs_search = |record: &&FlowRecord| {
                 needs_new_routes(context, record) || has_move && record.phase == FlowPhase::Active
@@ -354,8 +393,7 @@ impl RepairQueue {
                     let Some((clients, unserved_clients, reduction_clients)) =
                         self.request_clients(context, &record.grant)
                     else {
-                        let due_ns = context.now_ns + ANSWER_POLL_INTERVAL_NS;
-                        self.states.set_state(key, RepairState::Waiting { due_ns });
+                        self.states.set_state(key, self.select_wait_state(context, &record.grant));
                         continue;
                     };
                     self.home_moves.remove(&flow);
@@ -462,3 +500,6 @@ impl RepairQueue {
         self.states.remove_flow(flow)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S};
+use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S, RelayId};
 
 use super::release::LINK_OUTAGE_TIMEOUT_NS;
 use crate::ledger::Reservation;
@@ -39,6 +39,8 @@ pub(super) enum RepairState {
     Infeasible,
     /// The time at which the homes of its clients are checked again.
     Waiting { due_ns: u64 },
+    /// The end of a query to `relay`, a home of its clients.
+    AwaitingAnswer { relay: RelayId },
     /// The result of its search, or the commit of its reroute.
     InProgress,
 }
@@ -93,6 +95,10 @@ impl RepairStates {
 
     pub(crate) fn get_failures(&self, flow: FlowId) -> Option<Failures> {
         self.entries.get(&flow)?.failures
+    }
+
+    pub(crate) fn count_flows(&self) -> usize {
+        self.entries.len()
     }
 
     pub(crate) fn count_in_progress(&self) -> usize {
@@ -183,6 +189,25 @@ impl RepairStates {
 
     pub(crate) fn retry_infeasible(&mut self) {
         self.make_due(RepairState::Infeasible, RepairState::Infeasible);
+    }
+
+    /// For each relay that is not `is_pending`, makes the first `max_count` flows due that await its answer.
+    pub(crate) fn resume_answered_flows(
+        &mut self,
+        max_count: usize,
+        is_pending: impl Fn(RelayId) -> bool,
+    ) {
+        let mut least = RepairState::AwaitingAnswer { relay: RelayId(0) };
+        while let Some((state @ RepairState::AwaitingAnswer { relay }, _)) = self.find_first(least)
+        {
+            for _ in 0..if is_pending(relay) { 0 } else { max_count } {
+                let Some((_, key)) = self.find_first(state).filter(|first| first.0 == state) else {
+                    break;
+                };
+                self.set_state(key, RepairState::Due);
+            }
+            least = RepairState::AwaitingAnswer { relay: RelayId(relay.0 + 1) };
+        }
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
