@@ -59,6 +59,13 @@ impl PresenceMonitor {
         }
     }
 
+    /// Makes a device that stays silent raise `device_silent` again.
+    pub(crate) fn restart_detection(&mut self) {
+        if std::mem::take(&mut self.is_silent) {
+            self.probes = None;
+        }
+    }
+
     pub(crate) fn record_datagram(&mut self, now: Instant) {
         if self.send_times.len() < MAX_DATAGRAM_COUNT {
             self.send_times.push_back(now);

@@ -158,6 +158,10 @@ impl ClientTable {
         Ok(Envelope { source: key, destination })
     }
 
+    pub(super) fn get_requests(&self) -> &Requests {
+        &self.requests
+    }
+
     fn remove_idle_client(&mut self) {
         if self.clients.len() >= MAX_CLIENT_COUNT {
             let others = self.clients.iter().filter(|(key, _)| Some(**key) != self.first_key);

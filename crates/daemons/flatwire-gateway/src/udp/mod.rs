@@ -32,6 +32,7 @@ pub(crate) use self::ports::{PORTS, persist_ports};
 use self::requests::{AmbiguousReply, REMEDY, Requests};
 use self::socket::{DatagramSocket, Transmission};
 use self::streams::{Sender, StreamMonitor};
+use self::transactions::is_outstation_frame;
 use crate::alarm::AlarmKind;
 use crate::arrival::ArrivalClock;
 use crate::config::Device;
@@ -52,7 +53,7 @@ const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(3);
 const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 const RESTART_CAUSE: &str =
-    "it is the first since the device's gateway restarted, and may answer another client";
+    "the device's gateway has just restarted, so it may answer another client";
 
 /// The socket through which one of the peers' clients reaches the `connect` device.
 struct Session {
@@ -78,8 +79,10 @@ struct State {
     fixed_port_requests: Option<Requests>,
     /// Whether the latest of them came from the only client that gets the device's events.
     is_requester_first: bool,
-    /// Until this time, the first datagram at `listen` may answer a request that an earlier gateway passed on.
+    /// Until this time, a datagram at `listen` may answer a request that an earlier gateway passed on.
     restart_end: Option<Instant>,
+    /// Whether a datagram has arrived since `restart_end` was set.
+    has_datagram: bool,
     /// The peers from which a datagram has come.
     heard_peers: BTreeSet<u32>,
     /// The address to which the `connect` device last sent, if `listen` is a wildcard.
@@ -92,6 +95,16 @@ struct State {
 }
 
 impl State {
+    /// Returns whether `datagram` is a reply to a request that this gateway has not passed on. Several clients
+    /// can have such requests open. Without `connect`, a Modbus datagram may also be a client's request.
+    fn is_unmatched_reply(&self, has_connect: bool, datagram: &[u8]) -> bool {
+        let requests = match has_connect {
+            true => self.fixed_port_requests.as_ref(),
+            false => is_outstation_frame(datagram).then(|| self.clients.get_requests()),
+        };
+        requests.is_some_and(|requests| requests.is_unmatched_reply(datagram))
+    }
+
     /// Returns the destination of a datagram of the `connect` device at the socket for `destination`.
     fn address_reply(
         &mut self,
@@ -202,10 +215,12 @@ impl UdpAdapter {
         let (state, mut old) =
             (&mut *self.lock_state(), std::mem::take(&mut *previous.lock_state()));
         if self.is_published != previous.is_published {
-            (old.fixed_port_requests, old.restart_end) =
-                (state.fixed_port_requests.take(), state.restart_end);
+            (old.fixed_port_requests, old.restart_end, old.has_datagram) =
+                (state.fixed_port_requests.take(), state.restart_end, false);
         }
         *state = State { streams: state.streams.take(), last_source: None, ..old };
+        // The alarms of the previous version end with it.
+        state.devices.values_mut().for_each(PresenceMonitor::restart_detection);
         for (&id, session) in &mut state.sessions {
             session.reader = self.start_reader(&session.socket, id);
         }
@@ -260,6 +275,9 @@ impl UdpAdapter {
         let Some(source) = info.source else { return };
         let (mut state, now) = (self.lock_state(), Instant::now());
         let has_flow = self.uplink.service.flow.is_some();
+        let may_follow_restart = state.restart_end > Some(now)
+            && matches!(destination, Destination::AllPeers { .. })
+            && (!state.has_datagram || state.is_unmatched_reply(self.connect.is_some(), datagram));
         let envelope = match self.connect {
             None => {
                 if !has_flow {
@@ -302,8 +320,7 @@ impl UdpAdapter {
             }
             Some(_) => return,
         };
-        let may_follow_restart = state.restart_end.take().is_some_and(|end| now < end)
-            && matches!(destination, Destination::AllPeers { .. });
+        state.has_datagram = true;
         let envelope = envelope.and_then(|envelope| match may_follow_restart {
             true => {
                 Ok(Envelope { destination: self.mark_restart(envelope.destination)?, ..envelope })
@@ -334,7 +351,7 @@ impl UdpAdapter {
         }
     }
 
-    /// Returns the destination of the first datagram at `listen`, which may answer a request that an earlier gateway passed on.
+    /// Returns the destination of a datagram at `listen` that may answer a request that an earlier gateway passed on.
     fn mark_restart(&self, destination: Destination) -> anyhow::Result<Destination> {
         let has_several_peers = self.uplink.service.peers.len() > 1;
         Ok(match destination {

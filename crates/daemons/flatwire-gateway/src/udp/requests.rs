@@ -81,6 +81,11 @@ impl Requests {
         }
     }
 
+    /// Returns whether `reply` has a transaction key that no recorded request has.
+    pub(super) fn is_unmatched_reply(&self, reply: &[u8]) -> bool {
+        TransactionKey::parse(reply, true).is_some_and(|key| !self.transactions.has_key(key))
+    }
+
     /// Returns whether a datagram of the device would be taken for an answer.
     pub(super) fn is_reply_due(&self, now: Instant) -> bool {
         self.end > Some(now)

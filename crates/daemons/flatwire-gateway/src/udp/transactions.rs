@@ -5,11 +5,18 @@ use std::time::{Duration, Instant};
 use super::clients::REPLY_TIMEOUT;
 use super::envelope::ClientId;
 
-/// How long an unanswered Modbus request excludes those of other clients. After a restart, only the first
-/// reply is checked against the earlier requests, so those should be of one client.
+/// How long an unanswered Modbus request excludes those of other clients. After a restart, a gateway without
+/// `connect` cannot tell a Modbus reply from a request, so the earlier requests should be of one client.
 const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TRANSACTION_COUNT: usize = 1_024;
 const MODBUS_EXCEPTION_BIT: u8 = 0x80;
+/// The DIR bit of the link layer's control byte.
+const DNP3_MASTER_BIT: u8 = 0x80;
+
+/// Returns whether `datagram` is a DNP3 frame of an outstation.
+pub(super) fn is_outstation_frame(datagram: &[u8]) -> bool {
+    matches!(*datagram, [0x05, 0x64, _, control, ..] if control & DNP3_MASTER_BIT == 0)
+}
 
 /// What a request and its reply have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +78,10 @@ pub(super) struct Transactions {
 impl Transactions {
     pub(super) fn is_supported(&self) -> bool {
         self.is_supported
+    }
+
+    pub(super) fn has_key(&self, key: TransactionKey) -> bool {
+        self.entries.iter().any(|entry| entry.key == key)
     }
 
     /// Returns false if some request that may still be answered is not listed.

@@ -1,5 +1,6 @@
 """Devices and publishers that are replaced, or fall silent."""
 
+import contextlib
 import socket
 import time
 
@@ -8,6 +9,7 @@ from conftest import SERVICE, StartGateway
 from device_host import DeviceHost
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
 from test_lan_faults import LONG_DEADLINE, PUBLISHER, format_udp
+from test_services import Grid
 from test_udp_clients import exchange_datagram, open_device
 
 from testbed import (
@@ -146,3 +148,17 @@ def test_local_publisher_that_linux_hides_raises_an_alarm(
             gateway.read_alarm("device_silent", "of this publisher")["device"]
             == PUBLISHER
         )
+
+
+def test_changed_udp_row_reports_its_silent_device_again(host: DeviceHost) -> None:
+    """The alarm of the row's previous version ends unless the next one raises it."""
+    host.set_device_cable(False)
+    row = f"meter,dnp3,udp,west,east,4000,127.0.0.1:{next(PORTS)},{host.device_ip}:1,,,"
+    with contextlib.ExitStack() as stack:
+        grid = Grid(stack)
+        east = grid.gateways[1]
+        grid.publish_rows([row + "100"])
+        wait_until(lambda: east.count_alarms("device_silent"))
+        alarm_count = east.count_alarms("device_silent")
+        grid.publish_rows([row + "90"])
+        wait_until(lambda: east.count_alarms("device_silent") > alarm_count)

@@ -277,7 +277,8 @@ def build_poll(protocol: str, master: int, number: int, is_reply: bool) -> bytes
     if protocol == "modbus":
         return number.to_bytes(2) + bytes([0, 0, 0, 3, 1, 3, master])
     addresses = [master, 0, 9, 0] if is_reply else [9, 0, master, 0]
-    return bytes([0x05, 0x64, 5, 0xC4, *addresses, *number.to_bytes(2), master])
+    control = 0x44 if is_reply else 0xC4
+    return bytes([0x05, 0x64, 5, control, *addresses, *number.to_bytes(2), master])
 
 
 @pytest.mark.parametrize(
@@ -314,6 +315,29 @@ def test_masters_of_a_device_that_replies_to_a_fixed_port_take_turns(
     for _ in range(3):
         # The first master keeps polling while the second waits for its turn.
         wait_until(lambda: try_poll(0) and try_poll(1))
+
+
+def test_replies_for_two_dnp3_masters_go_to_no_other_after_a_restart(
+    start_gateway: StartGateway,
+) -> None:
+    """With several peers, a reply that matches no request would go to the first client of each."""
+    (device, connect), listen = open_device(), ("127.0.0.1", next(PORTS))
+    endpoints = ["west", "west2"]
+    table = format_device_service(
+        endpoints, connect=connect, listen="{}:{}".format(*listen)
+    )
+    clients = start_clients(start_gateway, endpoints)
+    for client, address in clients:
+        client.sendto(b"hello", address)
+    start_time = time.monotonic()
+    east = start_gateway("east", table)
+    east.wait_until_protected()
+    for index in range(2):
+        device.sendto(build_poll("dnp3", index, 0, True), listen)
+    datagrams = [collect_datagrams(client, 0.5) for client, _ in clients]
+    # The gateway expects replies to earlier requests only for 10 s.
+    if time.monotonic() < start_time + 10:
+        assert datagrams == [[], []]
 
 
 def collect_datagrams(receiver: socket.socket, timeout_s: float) -> list[bytes]:
