@@ -68,10 +68,16 @@ impl Store {
     /// Returns `None` until every planner was queried, and while the console is cut off or has just
     /// reconnected: the planners that it cannot reach may then be admitting flows, and the remedy would be wrong.
     /// A leader's status from before the present network version is no evidence that it lacks that version.
+    /// Each version also leaves the planners briefly without a leader, so that takes two polls if all of them answer.
     pub(crate) fn diagnose_admission_stop(&self) -> Option<AdmissionStop> {
         let mut planners = (0..self.planners.len()).map(PlannerId::from_index);
+        let is_unreachable = |planner| self.get_planner_health(planner) == Health::Unreachable;
+        let has_evidence = match self.find_leader() {
+            Some(_) => self.planner_poll_version == self.network.version,
+            None => self.leaderless_poll_count > 1 || planners.clone().any(is_unreachable),
+        };
         let is_known = self.is_connected()
-            && (self.planner_poll_version == self.network.version || self.find_leader().is_none())
+            && has_evidence
             && self
                 .reconnection_time
                 .is_none_or(|time| time.elapsed() >= RECONNECTION_SETTLING_TIME)

@@ -15,6 +15,9 @@ use tokio::time::Instant;
 use crate::alarms::Alarm;
 use crate::failures::FailureRecord;
 
+/// Exceeds the time for which a gateway lists an ended alarm.
+const REMOVAL_RETENTION_DURATION: Duration = Duration::from_secs(10 * 60);
+
 pub(crate) type SharedStore = Arc<RwLock<Store>>;
 
 /// The result of a repeated query. The value is readable only while it is fresh.
@@ -82,6 +85,8 @@ pub(crate) struct Store {
     pub network_identity: Option<flatwire_model::NetworkIdentity>,
     /// The class and the services of each flow of `services.csv`, by source and name.
     pub service_flows: BTreeMap<(EndpointId, String), (FlowClass, Vec<String>)>,
+    /// Those that recent versions have removed, each with the time at which the console read that version.
+    pub removed_flows: BTreeMap<(EndpointId, String), Instant>,
     /// The circuits of trips and of services: the source, the name, the class and the destinations.
     pub supervised_circuits: Vec<(EndpointId, String, FlowClass, Vec<EndpointId>)>,
     /// Those that hold.
@@ -95,6 +100,8 @@ pub(crate) struct Store {
     pub planners: Vec<Sample<PlannerStatus>>,
     /// The version of `network` at the start of the latest complete poll of the planners.
     pub planner_poll_version: u64,
+    /// The number of consecutive complete polls, up to the latest, that have found no leader.
+    pub leaderless_poll_count: u32,
     /// Each with the time of its answer.
     pub planner_releases: BTreeMap<PlannerId, (Release, Instant)>,
     pub flow_counts: Sample<FlowCounts>,
@@ -119,13 +126,17 @@ impl Store {
     pub(crate) fn set_network(&mut self, network: Network) {
         self.relays.resize_with(network.relays.len(), RelayEntry::default);
         self.planners.resize_with(network.planners.len(), Sample::default);
-        self.service_flows.clear();
+        let previous_flows = std::mem::take(&mut self.service_flows);
         for service in &network.services {
             for source in service.iter_senders().filter_map(|name| network.find_endpoint(name)) {
                 let entry = self.service_flows.entry((source, service.flow.clone()));
                 entry.or_insert((service.contract.class, Vec::new())).1.push(service.name.clone());
             }
         }
+        self.removed_flows.retain(|_, time| time.elapsed() < REMOVAL_RETENTION_DURATION);
+        let removed =
+            previous_flows.into_keys().filter(|key| !self.service_flows.contains_key(key));
+        self.removed_flows.extend(removed.map(|key| (key, Instant::now())));
         let circuits = network.circuits.iter_circuits().filter(|circuit| {
             circuit.spec.class == FlowClass::Trip
                 || self.service_flows.contains_key(&(circuit.spec.source, circuit.name.clone()))

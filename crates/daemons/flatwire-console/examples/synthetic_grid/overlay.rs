@@ -38,6 +38,8 @@ pub(crate) struct OverlayState {
     pub start_times: BTreeMap<RelayId, Instant>,
     /// The ledger's network version, if that is not the generated one.
     pub ledger_version: Option<u64>,
+    /// The planners report no leader before this time.
+    pub election_time: Option<Instant>,
     pub restarted_relays: BTreeSet<RelayId>,
     pub is_disconnected: bool,
     /// What the local relay runs, if that is not the generated network.
@@ -182,7 +184,8 @@ impl Overlay for SyntheticOverlay {
     }
 
     async fn fetch_planner_status(&self, planner: &str) -> Result<PlannerStatus> {
-        let leader = Some(PlannerId(0));
+        let leader =
+            (self.state.lock().election_time <= Some(Instant::now())).then_some(PlannerId(0));
         let voters = (0..self.network.planners.len()).map(PlannerId::from_index).collect();
         let network_version = self.state.lock().ledger_version.unwrap_or(self.network.version);
         self.send_reply(

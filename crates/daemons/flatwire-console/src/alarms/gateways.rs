@@ -21,6 +21,8 @@ use crate::store::Store;
 const CIRCUIT_KINDS: [&str; 2] = ["flow_down", "peer_lost"];
 /// One that has lasted this long is passed on, although no relay has reported an outage.
 const CIRCUIT_REPORT_TIMEOUT: Duration = Duration::from_secs(90);
+/// The most by which a gateway and the console differ in the time at which they see a flow's removal.
+const REMOVAL_TOLERANCE: Duration = Duration::from_secs(3);
 /// The kind that is about a device, so that both gateways of a pair see the same fault.
 const DEVICE_KIND: &str = "device_silent";
 
@@ -112,6 +114,18 @@ fn is_replaced_by(run: RunIdentity, later_runs: impl Iterator<Item = RunIdentity
     partners.len() > 1 || partners.contains(&None) || partners.contains(&run.partner)
 }
 
+/// Returns whether the flow that `alarm` of the gateway `endpoint` names was removed at `start`. Its routes
+/// end just before the gateway drops its services.
+fn is_due_to_removal(
+    store: &Store,
+    endpoint: EndpointId,
+    alarm: &GatewayAlarm,
+    start: Instant,
+) -> bool {
+    let time = store.removed_flows.get(&(endpoint, alarm.service.clone()));
+    time.is_some_and(|&time| time.max(start) - time.min(start) <= REMOVAL_TOLERANCE)
+}
+
 impl GatewayRecords {
     fn update_replacements(&mut self) {
         let runs =
@@ -173,6 +187,7 @@ impl Tracker {
                 true => self.raise_gateway_alarm(store, id, alarm),
                 // An earlier run of the console has reported what ended before this one started.
                 false if start < self.start => {}
+                false if is_circuit_kind && is_due_to_removal(store, id.0.0, alarm, start) => {}
                 false if is_circuit_kind => {
                     self.report_short_outage(store, id.0.0, alarm, (start, now))
                 }

@@ -19,6 +19,8 @@ use crate::store::{Sample, SharedStore, Store};
 const LINK_STATE_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_STATE_MAX_AGE: Duration = Duration::from_secs(5);
 const PLANNER_INTERVAL: Duration = Duration::from_secs(3);
+/// The interval after the first poll that finds no leader.
+const LEADER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const PLANNER_RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 const RESERVATION_INTERVAL: Duration = Duration::from_secs(5);
 /// A sample expires after this many polling cycles.
@@ -130,8 +132,16 @@ async fn poll_planners(context: &Context<impl Overlay>) {
             .await;
         }))
         .await;
-        context.store.write().planner_poll_version = network.version;
-        sleep(PLANNER_INTERVAL).await;
+        let has_lost_leader = {
+            let mut store = context.store.write();
+            store.planner_poll_version = network.version;
+            store.leaderless_poll_count = match store.find_leader() {
+                Some(_) => 0,
+                None => store.leaderless_poll_count.saturating_add(1),
+            };
+            store.leaderless_poll_count == 1
+        };
+        sleep(if has_lost_leader { LEADER_RETRY_INTERVAL } else { PLANNER_INTERVAL }).await;
     }
 }
 

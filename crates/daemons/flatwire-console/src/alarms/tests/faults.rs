@@ -147,6 +147,38 @@ async fn new_version_stops_admission_only_if_the_ledger_lacks_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn short_time_without_a_leader_stops_no_admission() {
+    let mut harness = Harness::start().await;
+    // The periods of 3.5 s cover each phase of the polls.
+    for _ in 0..12 {
+        harness.context.overlay.state.lock().election_time =
+            Some(Instant::now() + Duration::from_millis(900));
+        assert_eq!(harness.run_seconds(3).await, "");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    harness.context.overlay.state.lock().election_time =
+        Some(Instant::now() + Duration::from_secs(6));
+    assert_eq!(harness.run_seconds(6).await, "raised admission_stopped");
+    assert_eq!(harness.run_seconds(6).await, "cleared admission_stopped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_of_a_flow_is_no_outage_and_hides_no_earlier_one() {
+    for (age_s, expected) in [(2, ""), (9, "raised circuit_outage, cleared circuit_outage")] {
+        let mut harness = Harness::start().await;
+        {
+            let mut store = harness.context.store.write();
+            let services = (FlowClass::Trip, vec!["line-7".into()]);
+            store.service_flows.insert((harness.endpoint, "trip".into()), services);
+            store.set_network(Network::clone(&harness.context.overlay.network));
+        }
+        // The age refers to the next poll, which follows within 5 s.
+        harness.set_alarms(&[("flow_down", age_s, false)]);
+        assert_eq!(harness.run_seconds(20).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn home_that_returns_without_its_event_log_is_a_gap_for_one_window() {
     let mut harness = Harness::start().await;
     let home = harness.list_home_ids()[0];
