@@ -20,7 +20,7 @@ expect_link_fault() {
 # A state other than "ready" alone would mention the faults.
 expect_recovery() {
     wait_until status_matches north-1 '^center-1 +InService'
-    wait_until status_matches north-1 '^relay north-1: ready$'
+    wait_until status_matches north-1 '^relay north-1: ready(; its links can reveal its load)?$'
 }
 
 # Succeeds if the host $1 fails to send a foreign packet on wan0, which its firewall then counts.

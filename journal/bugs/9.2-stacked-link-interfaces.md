@@ -50,3 +50,12 @@ A model tester found that the other ports of the peer's bridge reached the line 
 
 The tests are `veth_is_a_fault_while_the_bridge_of_its_peer_has_other_senders`, and `check_interface_stacks` across namespaces.
 A host that routes between the peer and the line looks like the neighbor itself, so the relay cannot know what else that host sends.
+
+**Still open (15.4).** `line_in_the_bridge_of_a_veth_peer_is_filtered` is the expected failure. The paths were reviewed again, and none was closed:
+
+| Path | Where it lies |
+|---|---|
+| The peer's bridge is in another namespace, or a host routes in between | Outside the relay's network namespace. The frames pass no device that its firewall or counters can reach |
+| The peer's bridge is in the relay's own namespace | On its host. The relay cannot tell which port is the line, and filtering all of them would cut off the bridge's other guests, which work today. It raises the fault |
+| A small leak below a shaper | It must first bypass the firewall, by `tc` or XDP, which needs the administrator |
+| VLAN, bond and PPP | Still tested only on recorded tables |

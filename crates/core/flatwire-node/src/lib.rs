@@ -7,4 +7,4 @@ mod status;
 pub use flatwire_edge::ConnectionId;
 pub use output::{Query, QueryId, QueryReply, RelayOutput};
 pub use relay_core::RelayCore;
-pub use status::{HostFault, HostInput, LinkStatus, RelayStatus, TickCounts};
+pub use status::{HostFault, HostInput, LinkStatus, RelayStatus, TickCounts, UnpaddedCause};

@@ -2,7 +2,7 @@
 
 use flatwire_control::ControlStatus;
 use flatwire_edge::EdgeStatus;
-use flatwire_model::{NetworkIdentity, Schedule, since_2, since_4};
+use flatwire_model::{NetworkIdentity, Schedule, since_2, since_4, since_5};
 use flatwire_proto::{LinkState, LinkStatistics};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,33 @@ pub struct HostInput {
     #[serde(default, skip_serializing_if = "since_2::is_omitted")]
     #[serde(deserialize_with = "since_2::deserialize")]
     pub pacer_spin_ns: u64,
+    /// Why the relay cannot pad its ticks, if it cannot.
+    #[serde(default, skip_serializing_if = "since_5::is_omitted")]
+    #[serde(deserialize_with = "since_5::deserialize")]
+    pub unpadded_cause: Option<UnpaddedCause>,
+}
+
+impl HostInput {
+    /// Returns whether a client or planner reaches the relay without a proxy.
+    pub fn has_unpaced_input(&self) -> bool {
+        self.local_client_count + self.unpaced_client_count + self.local_planner_count > 0
+    }
+
+    /// Returns whether the relay runs in a layout in which cell times are known to reveal its load.
+    pub fn can_reveal_load(&self) -> bool {
+        self.has_unpaced_input() || self.unpadded_cause.is_some()
+    }
+}
+
+/// What keeps a relay from padding its ticks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnpaddedCause {
+    /// The pacer has no real-time priority.
+    NormalPriority,
+    /// The pacer has no core of its own.
+    SharedCore,
+    /// `padding.work_us` is 0.
+    Disabled,
 }
 
 /// The ticks of a relay's event loop since its start.

@@ -5,6 +5,7 @@
 
 pub mod clock;
 pub mod cpu_claim;
+pub mod cpu_quota;
 pub mod ethernet;
 pub mod interface_stack;
 pub mod interrupts;

@@ -307,7 +307,16 @@ async fn nodes_with_a_rotated_key_and_an_empty_disk_catch_up() {
         }
         ring.restart_relay(1);
         ring.restart_planner_at(1, "");
-        wait_for_status(&ring, 1, &["r1: ready uptime", "network: version 2", "p1 follower"]).await;
+        wait_for_status(
+            &ring,
+            1,
+            &[
+                "r1: ready; its links can reveal its load uptime",
+                "network: version 2",
+                "p1 follower",
+            ],
+        )
+        .await;
         ring.planners[0] = None;
         assert_flow_opens(&ring, "second").await;
     }

@@ -91,6 +91,7 @@ impl Driver {
             local_planner_count: self.iter_local_planners().count(),
             ticks: self.tick_counts,
             pacer_spin_ns: self.pacer.handle.load().get_time_ns(Activity::Spin),
+            unpadded_cause: self.unpadded_cause,
         }
     }
 

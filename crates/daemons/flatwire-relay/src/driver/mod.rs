@@ -2,6 +2,7 @@
 
 mod bulk;
 mod clients;
+mod cpu_budget;
 mod deadline_queue;
 mod deferred;
 mod deferred_round;
@@ -21,6 +22,7 @@ use flatwire_control::{ReplyHandle, RequestError};
 use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId, TimeGrid};
 use flatwire_node::{
     ConnectionId, Query, QueryId, QueryReply, RelayCore, RelayOutput, RelayStatus, TickCounts,
+    UnpaddedCause,
 };
 use flatwire_pacer::RelayClock;
 use rustc_hash::FxHashMap;
@@ -121,6 +123,7 @@ pub(crate) struct Driver {
     burst_ns: Range<u64>,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
     tick_counts: TickCounts,
+    unpadded_cause: Option<UnpaddedCause>,
     slot_times: TimeGrid,
     /// The default of `padding.work_us`.
     padded_ns: u64,
@@ -165,6 +168,7 @@ impl Driver {
             burst_ns: 0..0,
             queries: HashMap::new(),
             tick_counts: TickCounts::default(),
+            unpadded_cause: None,
         }
     }
 

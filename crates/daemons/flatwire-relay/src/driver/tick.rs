@@ -13,6 +13,7 @@ use flatwire_attachment::FrameTick;
 use flatwire_config::PaddingConfig;
 use flatwire_model::timing::MAX_TICK_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US, TimeGrid};
+use flatwire_node::UnpaddedCause;
 use flatwire_pacer::{PacerStatus, RelayClock};
 use flatwire_sys::clock::sleep_for;
 use flatwire_sys::priority::read_cpu_time;
@@ -21,6 +22,7 @@ use flatwire_sys::vm_generation::VmGeneration;
 use tokio::time::timeout;
 
 use super::SharedDriver;
+use super::cpu_budget::CpuBudget;
 use super::padded_time::MIN_PADDED_NS;
 use super::window::{TickPlan, TickWindow, TickWork};
 use crate::api::stream_tasks::StreamTasks;
@@ -33,6 +35,8 @@ const QUIET_ROUND_COUNT: usize = 6;
 const POLL_INTERVAL_NS: u64 = 4 * NS_PER_MS;
 /// How often the thread's priority is read, which takes a system call.
 const PRIORITY_CHECK_INTERVAL_NS: u64 = 100 * NS_PER_MS;
+/// Most rows of the event log that are formatted between two steps under a CPU quota.
+const MAX_STEP_ROW_COUNT: usize = 128;
 /// The exit status of a daemon after any error.
 const EXIT_ERROR: i32 = 2;
 
@@ -44,7 +48,9 @@ pub(crate) async fn run_ticks(
 ) -> anyhow::Result<()> {
     let clock = driver.lock().clock.clone();
     let scheduler = driver.lock().read_scheduler.clone();
-    let PacerStatus { has_priority, has_own_cpu, .. } = driver.lock().pacer.handle.status();
+    let pacer_status = driver.lock().pacer.handle.status();
+    let has_priority = pacer_status.has_priority;
+    driver.lock().unpadded_cause = find_unpadded_cause(pacer_status, padding);
     if !has_priority {
         let scheduler = scheduler.clone();
         driver.lock().pacer.handle.set_event_callback(move || scheduler.step_needed.notify_one());
@@ -52,7 +58,11 @@ pub(crate) async fn run_ticks(
     let configured_ns = padding.work_us.map(|work_us| u64::from(work_us) * NS_PER_US);
     let (mut end_ns, mut window) = (clock.now_ns(), TickWindow::default());
     let (mut tasks, mut can_pad) = (StreamTasks::new(), false);
+    let mut budget = CpuBudget::default();
     loop {
+        if !has_priority {
+            keep_cpu_budget(&driver, &clock, &mut budget);
+        }
         exit_if_restored(vm_generation);
         let (start_ns, previous_end_ns) = (clock.now_ns(), end_ns);
         let (plan, tick_ns) = {
@@ -67,9 +77,8 @@ pub(crate) async fn run_ticks(
             end_ns = compute_end_ns(ticks, previous_end_ns, start_ns);
             let is_due = |interval_ns| end_ns / interval_ns != previous_end_ns / interval_ns;
             if is_due(PRIORITY_CHECK_INTERVAL_NS) {
-                // The pacer's core has no time for the padding, and a loop that has lost its priority
-                // needs a low utilization to regain it.
-                can_pad = configured_ns != Some(0) && has_own_cpu && has_realtime_priority();
+                // A loop that has lost its priority needs a low utilization to regain it.
+                can_pad = driver.unpadded_cause.is_none() && has_realtime_priority();
                 let is_padded = can_pad && attachment_count > 0;
                 driver
                     .recorder
@@ -105,8 +114,29 @@ pub(crate) async fn run_ticks(
         if has_priority || has_attachment || !tasks.is_empty() {
             sleep_for(end_ns.saturating_sub(clock.now_ns()));
         } else {
-            step_until_attached(&driver, &clock, vm_generation).await;
+            step_until_attached(&driver, &clock, &mut budget, vm_generation).await;
         }
+    }
+}
+
+fn find_unpadded_cause(pacer: PacerStatus, padding: PaddingConfig) -> Option<UnpaddedCause> {
+    if !pacer.has_priority {
+        Some(UnpaddedCause::NormalPriority)
+    } else if !pacer.has_own_cpu {
+        // The pacer's core has no time for the padding.
+        Some(UnpaddedCause::SharedCore)
+    } else {
+        (padding.work_us == Some(0)).then_some(UnpaddedCause::Disabled)
+    }
+}
+
+/// Pauses while `budget` is exhausted. Under a quota, it then formats the event log's rows, since the writer
+/// thread would do those of a whole second at once.
+fn keep_cpu_budget(driver: &SharedDriver, clock: &RelayClock, budget: &mut CpuBudget) {
+    budget.wait_for_budget(clock);
+    if budget.has_quota() {
+        let driver = driver.lock();
+        _ = (0..MAX_STEP_ROW_COUNT).all(|_| driver.recorder.format_row());
     }
 }
 
@@ -123,10 +153,12 @@ fn exit_if_restored(vm_generation: VmGeneration) {
 async fn step_until_attached(
     driver: &SharedDriver,
     clock: &RelayClock,
+    budget: &mut CpuBudget,
     vm_generation: VmGeneration,
 ) {
     let scheduler = driver.lock().read_scheduler.clone();
     while driver.lock().paced_attachments.count_attachments() == 0 {
+        keep_cpu_budget(driver, clock, budget);
         exit_if_restored(vm_generation);
         let timeout_ns = driver.lock().step_core();
         match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
@@ -243,6 +275,21 @@ impl TickWork for RelayWork<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_real_time_pacer_with_its_own_core_permits_padding() {
+        for (has_priority, has_own_cpu, work_us, expected) in [
+            (true, true, None, None),
+            (true, true, Some(400), None),
+            (true, true, Some(0), Some(UnpaddedCause::Disabled)),
+            (true, false, None, Some(UnpaddedCause::SharedCore)),
+            (false, true, None, Some(UnpaddedCause::NormalPriority)),
+        ] {
+            let pacer = PacerStatus { cpu: Some(0), has_own_cpu, has_priority };
+            let padding = PaddingConfig { work_us, ..PaddingConfig::default() };
+            assert_eq!(find_unpadded_cause(pacer, padding), expected);
+        }
+    }
 
     #[test]
     fn early_late_and_stalled_wake_ups_keep_the_phase_and_add_no_tick() {

@@ -211,8 +211,8 @@ fn read_sample(port: &Interface, port_use: &PortUse) -> Sample {
 mod tests {
     use super::*;
 
-    #[test]
-    fn veth_is_a_fault_while_the_bridge_of_its_peer_has_other_senders() {
+    /// A veth, its peer, the peer's bridge, the line's adapter in that bridge, and an unused adapter.
+    fn create_bridged_veth() -> InterfaceTable {
         let create_interface = |index, kind, controller, linked_index| Interface {
             index,
             name: format!("if{index}"),
@@ -221,13 +221,26 @@ mod tests {
             linked_index,
             ..Interface::default()
         };
-        let mut interfaces = InterfaceTable(vec![
+        InterfaceTable(vec![
             create_interface(1, Some(InfoKind::Veth), None, Some(2)),
             create_interface(2, Some(InfoKind::Veth), Some(3), Some(1)),
             create_interface(3, Some(InfoKind::Bridge), None, None),
             create_interface(4, None, Some(3), None),
             create_interface(5, None, None, None),
-        ]);
+        ])
+    }
+
+    #[test]
+    #[should_panic = "known issue 15.4"]
+    fn line_in_the_bridge_of_a_veth_peer_is_filtered() {
+        let interfaces = create_bridged_veth();
+        let stack = list_filtered_stack(&interfaces, &interfaces.0[0]);
+        assert!(stack.iter().any(|interface| interface.index == 4), "known issue 15.4");
+    }
+
+    #[test]
+    fn veth_is_a_fault_while_the_bridge_of_its_peer_has_other_senders() {
+        let mut interfaces = create_bridged_veth();
         for (controller, sent_packet_count, is_fault) in
             [(None, 0, false), (Some(3), 0, true), (None, 1, true)]
         {

@@ -181,6 +181,18 @@ fn ticks_after_an_overrun_make_up_for_its_cpu_time() {
     assert!(calm_ns.abs_diff(storm_ns) < NS_PER_MS, "{calm_ns}, {storm_ns}");
 }
 
+/// Admission books half of the core for messages, and nothing limits the setups.
+#[test]
+#[should_panic = "known issue K19"]
+fn load_beyond_the_padded_time_moves_no_system_call() {
+    let [calm, storm] = [[0, 0], [40, 150]].map(|burst| {
+        let mut relay = VirtualRelay::default();
+        relay.run_ticks(true, |index| if index % 50 == 7 { burst } else { [0, 0] });
+        relay.calls
+    });
+    assert!(calm == storm, "known issue K19");
+}
+
 #[test]
 fn setups_beyond_the_window_get_the_whole_core_after_the_longest_deferral() {
     const RATE: u64 = 60;

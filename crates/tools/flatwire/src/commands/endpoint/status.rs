@@ -7,6 +7,7 @@ use flatwire_control::admission_state::{AdmissionStop, Isolation, PlannerGroup};
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::Connectivity;
 use flatwire_model::{AdminState, Network, PlannerId, Release};
+use flatwire_node::UnpaddedCause;
 use flatwire_relay::{ManagementClient, RelayStatus};
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -60,7 +61,7 @@ pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCod
     let stop = stop.filter(|_| isolation.is_none());
     if arguments.json {
         print_json(
-            &serde_json::json!({ "is_ready": is_ready, "admission_stop": stop, "isolation": isolation, "cluster_version": network.cluster_version, "release": release, "relay": relay, "planners": planners }),
+            &serde_json::json!({ "is_ready": is_ready, "can_reveal_load": relay.input.can_reveal_load(), "admission_stop": stop, "isolation": isolation, "cluster_version": network.cluster_version, "release": release, "relay": relay, "planners": planners }),
         )?;
     } else {
         print_summary(&relay, release, &network, stop.as_ref(), isolation)?;
@@ -122,7 +123,8 @@ fn print_summary(
     let (edge, counters) = (&relay.edge, &relay.edge.counters);
     let mut output = stdout().lock();
     let warning = if relay.faults.is_empty() { "" } else { "; its host has faults" };
-    writeln!(output, "relay {}: {state}{warning}", relay.name)?;
+    let leak = if relay.input.can_reveal_load() { "; its links can reveal its load" } else { "" };
+    writeln!(output, "relay {}: {state}{warning}{leak}", relay.name)?;
     if let Some(AdmissionStop { cause, remedy }) = stop {
         writeln!(output, "admission has stopped: {cause}\nremedy: {remedy}")?;
     }
@@ -167,7 +169,15 @@ fn print_summary(
             ticks.burst_frame_count
         )?;
     }
-    if input.local_client_count + input.unpaced_client_count + input.local_planner_count > 0 {
+    if let Some(cause) = input.unpadded_cause {
+        let cause = match cause {
+            UnpaddedCause::NormalPriority => "the pacer has no real-time priority",
+            UnpaddedCause::SharedCore => "the pacer has no core of its own; a relay needs two",
+            UnpaddedCause::Disabled => "padding.work_us is 0",
+        };
+        writeln!(output, "work that follows the load: {cause}")?;
+    }
+    if input.has_unpaced_input() {
         writeln!(
             output,
             "input that follows the load: {} clients and {} planners on this host, {} clients without a proxy",
