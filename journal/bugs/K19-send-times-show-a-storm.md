@@ -51,3 +51,5 @@ A test that pools hosts and also captures at the receiving end finds the leak of
 `storm_behind_a_proxy_adds_no_packet_wake_up_or_system_call_at_the_relay` counts the input, and shows that its counter detects a client without a proxy.
 
 **Later.** [A shorter window](../short-window.md) has the runs of release 0.11.0, in which two-core relays behind proxies passed narrowly.
+
+[A guard](../tick-guard.md) made the ticks of calm and storm equally long, but 1,500 blocks still revealed the storm.
