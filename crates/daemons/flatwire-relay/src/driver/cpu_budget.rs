@@ -18,7 +18,7 @@ const MIN_LOOP_PERCENT: u64 = 10;
 /// A pause lasts a multiple of this fraction of the period.
 const PAUSE_DIVISOR: u64 = 20;
 const SAMPLE_INTERVAL_NS: u64 = NS_PER_MS / 2;
-/// How often the quota is read, since it can change while the relay runs.
+/// The least time between two reads of the quota. Only the start and a pause cause one.
 const READ_INTERVAL_NS: u64 = NS_PER_S;
 
 /// The CPU times of the process and of the event loop, at `time_ns`.
@@ -33,6 +33,8 @@ struct Sample {
 pub(super) struct CpuBudget {
     quota: Option<CpuQuota>,
     next_read_ns: u64,
+    /// Whether the last read was followed by no pause. A pause may be due to a quota that was since raised.
+    is_current: bool,
     /// Those of the last period, and the one before.
     samples: VecDeque<Sample>,
 }
@@ -45,7 +47,8 @@ impl CpuBudget {
     /// Blocks the calling thread while the last period has used the budget, for at most one period.
     pub(super) fn wait_for_budget(&mut self, clock: &RelayClock) {
         let now_ns = clock.now_ns();
-        if now_ns >= self.next_read_ns {
+        if !self.is_current && now_ns >= self.next_read_ns {
+            self.is_current = true;
             (self.quota, self.next_read_ns) = (read_cpu_quota(), now_ns + READ_INTERVAL_NS);
         }
         let Some(quota) = self.quota else { return };
@@ -61,6 +64,7 @@ impl CpuBudget {
             if !self.is_exhausted(quota, sample) {
                 return;
             }
+            self.is_current = false;
             sleep_for(quota.period_ns / PAUSE_DIVISOR);
         }
     }
