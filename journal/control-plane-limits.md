@@ -36,7 +36,7 @@ Five scripts of a model tester stopped admission while the leader was idle ([14.
 | Management | `--timeout-s` for each call or page; 16 s for each 20 kB of an upload | The operator's own deadline; 20 kbit/s | Unchanged |
 | Leader | 1,024 flows in a page | 100 kB within the timeouts above | 500 ms or three round trips of the path |
 | Leader | 16 requests of 64 instructions and 64 results | 150 kB within 20 s, and 10 kB within the 3 s of an egress's silence | A window in bytes; trips have their own |
-| Leader | Congested at 128 instructions and 500 ms | A round trip far below 500 ms, and 250 instructions a second | Delay beyond the round trip; the count follows the rate |
+| Leader | Congested at 128 instructions and 500 ms | A round trip far below 500 ms, and 250 instructions a second | Delay beyond the round trip; [the count stays](bugs/22.22-short-burst-refused-on-a-thin-line.md) |
 | Leader | Overloaded at a delay of 1 s or 400 ms | The same round trip | Delay beyond the round trips |
 | Leader | 3 s for an egress, 1 s for a stage or a slow relay | A round trip far below those | Plus the round trips |
 | Leader | 2 s for announcements, grant checks and client queries; 2 to 64 s for a relay's report | A short reply; 2 kB/s | 2 s of silence |

@@ -232,6 +232,14 @@ fn burst_of_alarms_on_a_thin_line_is_granted_at_the_rate_of_the_line() {
     expect_grants_ms(&list_opens(&run_grid(&grid), FlowClass::Alarm, 0..u64::MAX));
 }
 
+#[test]
+fn short_burst_of_telemetry_opens_on_a_thin_line_is_granted_whole() {
+    let mut grid = NEAR_64_KBIT.create_grid(12_000);
+    add_open(&mut grid, FlowClass::Trip, 0);
+    add_opens(&mut grid, FlowClass::Telemetry, 1_000, 2_000..2_120);
+    expect_grants_ms(&list_opens(&run_grid(&grid), FlowClass::Telemetry, 0..u64::MAX));
+}
+
 /// Restarts the ingress of `flow_count` flows after `outage_ms`, and checks the time until all are back.
 fn check_relay_restart(line: Line, flow_count: u64, outage_ms: u64) {
     const GRANT_BYTES: u64 = 100;

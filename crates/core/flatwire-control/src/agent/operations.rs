@@ -16,6 +16,8 @@ const MAX_URGENT_OPERATION_COUNT: usize = MAX_OPERATION_COUNT + 65_536;
 pub const OPERATION_TIMEOUT_NS: u64 = 5 * NS_PER_S;
 /// An open is refused once it has waited this long, and a round trip, while the leader accepted others.
 const MAX_QUEUE_DELAY_NS: u64 = NS_PER_S;
+/// No open is refused while at most this many operations lack a result, so a thin line carries a short burst whole.
+const MAX_BURST_OPERATION_COUNT: usize = 128;
 /// The submitted operations without a result fill at most this many windows. That limits the leader's queue
 /// for this relay also for the classes that it does not refuse.
 const RESULT_WINDOW_COUNT: u64 = 4;
@@ -274,8 +276,9 @@ impl Operations {
         loop {
             let &(arrival_ns, token) = self.refusable.front()?;
             let is_waiting = self.entries.get(&token).is_some_and(|entry| !entry.was_sent);
-            if is_waiting && self.service_ns <= arrival_ns + MAX_QUEUE_DELAY_NS + path.round_trip_ns
-            {
+            let is_excess = self.entries.len() > MAX_BURST_OPERATION_COUNT
+                && self.service_ns > arrival_ns + MAX_QUEUE_DELAY_NS + path.round_trip_ns;
+            if is_waiting && !is_excess {
                 return None;
             }
             self.refusable.pop_front();

@@ -101,7 +101,10 @@ impl Agent {
         }) {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
         }
-        while let Some(token) = self.operations.pop_excess_open(self.leader_path) {
+        // Until the relay has read its flows, the edge cannot tell which opens repeat an existing flow.
+        while self.registration.is_complete
+            && let Some(token) = self.operations.pop_excess_open(self.leader_path)
+        {
             let result = OperationResult::Refused(Refusal::Overloaded);
             self.emit_input(EdgeInput::OperationResult { token, result });
         }

@@ -161,12 +161,18 @@ impl Outbox {
     /// Takes a `chunk` of a long message from the peer, which sends those in the order of their identifiers.
     pub(crate) fn record_incoming_chunk(&mut self, now_ns: u64, chunk: &Chunk) {
         self.progress_ns = now_ns;
-        if let MessageKind::Reply { request_message_id } = chunk.kind
-            && let Some(entry) = self.entries.get_mut(&request_message_id)
-            && entry.reply_message_id.is_none()
-        {
-            entry.reply_message_id = Some(chunk.message_id);
-            self.incoming_replies.insert(chunk.message_id, request_message_id);
+        if let MessageKind::Reply { request_message_id } = chunk.kind {
+            match self.entries.get_mut(&request_message_id) {
+                Some(entry) if entry.reply_message_id.is_none() => {
+                    entry.reply_message_id = Some(chunk.message_id);
+                    self.incoming_replies.insert(chunk.message_id, request_message_id);
+                }
+                Some(_) => {}
+                // The replies to later requests can wait behind this abandoned one, and a peer before
+                // release 0.14.0 sends no head of them first. Each timeout would queue a further reply.
+                None => (self.entries.range_mut(request_message_id..))
+                    .for_each(|(_, entry)| entry.record_progress(now_ns)),
+            }
         }
         for (_, message_id) in self.incoming_replies.range(chunk.message_id..) {
             self.entries
@@ -294,5 +300,38 @@ impl Outbox {
         append_encoded(packet, &build_frame(end as usize > body.len(), bytes));
         entry.is_started = true;
         Some(Segment { message_id, range: range.start..end })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::NS_PER_S;
+
+    use super::*;
+
+    /// Queues a request with a timeout of 4 s, and acknowledges it.
+    fn deliver_request(outbox: &mut Outbox, now_ns: u64, request: RequestId) {
+        let message = OutgoingMessage::new(MessageKind::Request, Vec::new(), 4 * NS_PER_S);
+        let message_id = outbox.next_message_id;
+        assert!(outbox.push(now_ns, OutgoingMessage { request: Some(request), ..message }, true));
+        outbox.acknowledge_segment(now_ns, Segment { message_id, range: 0..1 });
+    }
+
+    #[test]
+    fn request_waits_while_the_reply_to_an_abandoned_one_arrives() {
+        let (mut outbox, mut failed) = (Outbox::default(), Vec::new());
+        deliver_request(&mut outbox, 0, RequestId(0));
+        outbox.remove_request(RequestId(0));
+        deliver_request(&mut outbox, 0, RequestId(1));
+        let kind = MessageKind::Reply { request_message_id: 0 };
+        for offset in 1..=10 {
+            let now_ns = u64::from(offset) * NS_PER_S;
+            let chunk = Chunk { message_id: 0, kind, offset, is_last: false, bytes: &[0] };
+            outbox.record_incoming_chunk(now_ns, &chunk);
+            outbox.remove_expired(now_ns, 0, &mut failed);
+        }
+        assert_eq!(failed, []);
+        outbox.remove_expired(14 * NS_PER_S, 0, &mut failed);
+        assert_eq!(failed, [RequestId(1)]);
     }
 }

@@ -306,3 +306,34 @@ fn registration_is_repeated_when_its_planner_starts_a_tenure() {
     send_page(&mut grid, create_batch(1, 10, vec![]), false);
     assert_eq!(take_inputs(&mut grid), [EdgeInput::Registered { incarnation: 3 }]);
 }
+
+#[test]
+fn no_open_is_refused_for_overload_before_the_relay_has_read_its_flows() {
+    let mut grid = Grid::new(2, 3, 10_000_000);
+    let registration_events = std::mem::take(&mut grid.planner_events[0]);
+    let Instruction::Install { grant, .. } = create_install(1) else { unreachable!() };
+    let spec = FlowSpec { class: FlowClass::Telemetry, ..grant.spec.clone() };
+    for index in 0..8_000 {
+        let put = FlowPut {
+            name: index.to_string(),
+            change: FlowChange::Open(spec.clone()),
+            expected: ExpectedRevision::default(),
+            request_id: Some(index),
+            is_sole_home: true,
+        };
+        let operation = Operation::Put { source: spec.source, put, is_id_ambiguous: false };
+        let now_ns = grid.now_ns;
+        grid.get_relay(RELAY).submit_operation(now_ns, OperationToken(index), operation);
+    }
+    for _ in 0..6 {
+        grid.run_for_ms(200);
+        answer_request(&mut grid, 0, PlannerReply::Accepted);
+    }
+    assert_eq!(take_inputs(&mut grid).first(), None);
+    grid.planner_events[0] = registration_events;
+    send_page(&mut grid, create_batch(0, 10, vec![]), false);
+    let inputs = take_inputs(&mut grid);
+    assert_eq!(inputs[0], EdgeInput::Registered { incarnation: 3 });
+    let refusal = OperationResult::Refused(Refusal::Overloaded);
+    assert!(matches!(&inputs[1], EdgeInput::OperationResult { result, .. } if *result == refusal));
+}

@@ -25,11 +25,9 @@ const RETRY_DELAY_NS: u64 = 20 * NS_PER_MS;
 /// A relay is congested if its instructions wait this long beyond the round trip, and for a further round trip.
 /// A shorter queue would run empty before the opens that are admitted after it reach their second stage.
 const CONGESTION_DELAY_NS: u64 = 500 * NS_PER_MS;
-/// It is not while it has fewer to answer than this and than its path sends in that time, so a stall at a
-/// low rate refuses nothing.
+/// It is not while it has fewer to answer than this, so neither a stall at a low rate nor a short burst
+/// on a thin line is refused.
 const CONGESTION_INSTRUCTION_COUNT: usize = 128;
-/// The size of a typical instruction with its share of a request, for that count.
-const TYPICAL_INSTRUCTION_BYTES: usize = 200;
 
 /// Each relay has a queue and a window for each of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -234,9 +232,8 @@ impl Outbox {
 
     /// Returns whether `relay` answers more slowly than setups add instructions for it.
     pub(crate) fn is_congested(&self, now_ns: u64, relay: RelayId, path: PathEstimate) -> bool {
-        let min_count = CONGESTION_INSTRUCTION_COUNT
-            .min(path.compute_transfer_bytes(CONGESTION_DELAY_NS) / TYPICAL_INSTRUCTION_BYTES);
-        self.queues.get(&(relay, Lane::Setup)).is_some_and(|queue| queue.starts.len() >= min_count)
+        let queue = self.queues.get(&(relay, Lane::Setup));
+        queue.is_some_and(|queue| queue.starts.len() >= CONGESTION_INSTRUCTION_COUNT)
             && self.get_answer_delay_ns(now_ns, relay, path)
                 >= CONGESTION_DELAY_NS + path.round_trip_ns
     }
