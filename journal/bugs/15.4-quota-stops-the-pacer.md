@@ -17,6 +17,9 @@
 
 Without a quota, the same busy cores gave 1.0 / 5.2 ms. None of these four runs missed a trip.
 
+The released version ran twice, while other jobs overloaded those cores. The quota never stopped it after its start, but the runs say nothing about lateness: they missed 148 and 11 of 1,280 trips, with a p99 of 8.4 and 3.1 ms.
+The former code, right after the second, was stopped for up to 38 ms a second, and missed 12, with 2.8 ms.
+
 - **Tests.** `event_loop_that_needs_a_whole_core_never_uses_up_the_quota`, the other tests of `cpu_budget.rs`, and `lowest_quota_among_the_ancestors_counts_in_both_versions`. They do not run a real control group.
 - **Cost.** A relay at its quota has a tenth less of it, and its pacer no longer yields its part. Here that cost 4 to 11% of the setups.
 - **Still open.** A relay cannot read the quota of a hypervisor, which is the likely cause on the 100 hosts. It does not notice a quota that is first imposed while it runs, or count other processes of its group, and its start can use up a period.
