@@ -73,6 +73,8 @@ Where a certificate permits an end, the links' budgets also lose an eighth of th
 
 ## What remains
 
+- **The rise is back as a last resort** ([22.30](bugs/22.30-admitted-flow-loses-its-frames.md)): without it, a relay's restart took the bound from admitted flows. A flow has no booking only beyond the largest number of frames.
+- On a link that leaves only 4 ms of a default trip's 40 ms, 8 such trips fit the default frames, where 55 did.
 - **Circuits** have a window of half their bound at each end, outside the proof, and those beyond eight frames are a fault, not a refusal of their version. For the latter, `publish` would have to ask every relay before the commit.
 - A repair leaves the same time where its links allow, but takes a route that leaves less in place of none. A later network version can also use up that time. The flow then keeps its earlier window.
 - With frames below the default size, the routes of many small flows leave too little time, so those are refused earlier than needed. The leader should search again after a relay has declined.

@@ -13,7 +13,7 @@ const DEFAULT_BYTES_PER_MS: u64 = 8_000;
 /// The settings from which a relay derives the frames of an attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FramePlan {
-    /// The least rates of the circuits that the attachment may carry, and of any flows from before its start that exceeded those frames.
+    /// The least rates of the circuits that the attachment may carry, and of any admitted flows that exceeded those frames.
     pub required_bytes_per_ms: FrameDirections<u64>,
     /// From 1 to [`MAX_TICK_FRAME_COUNT`].
     pub max_frame_count: u8,

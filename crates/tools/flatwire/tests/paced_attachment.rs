@@ -323,6 +323,17 @@ async fn measure_frame_rates(sizes: &RecordSizes, load: impl Future) -> [f64; 2]
     })
 }
 
+/// Waits until the frames have the rate for `flow`, which has [`create_burst_options`], and carry a whole burst in time.
+async fn wait_for_confirmed_burst(flow: &FlowSender, sizes: &RecordSizes) {
+    retry_until_ok(async || {
+        let rates = measure_frame_rates(sizes, tokio::time::sleep(Duration::from_secs(1))).await;
+        let outcomes = join_all((0..60).map(|_| flow.send_and_wait(vec![0; 4_096]))).await;
+        let is_confirmed = outcomes.iter().all(|result| *result == Ok(vec![Outcome::Confirmed]));
+        (is_confirmed && rates.map(f64::round) == [4.0, 7.0]).then_some(()).ok_or(rates)
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn burst_of_circuits_keeps_its_bound_in_the_same_frames_as_calm() {
     const EXPECTED_FRAME_COUNT: f64 = 7.0;
@@ -478,7 +489,7 @@ async fn frames_limit_an_endpoint_that_has_yet_to_attach() {
 }
 
 #[tokio::test]
-async fn frames_stay_constant_and_report_a_fault_if_a_receiver_brings_too_large_a_flow() {
+async fn admitted_flow_keeps_its_bound_if_its_receiver_moves_to_smaller_frames() {
     let site = Site::start(Role::Endpoint).await;
     let (tap_address, sizes) = start_tap(site.get_relay_address()).await;
     let _proxy = site.start_proxy("scada", tap_address, &["--frame-bytes=256"]);
@@ -490,16 +501,7 @@ async fn frames_stay_constant_and_report_a_fault_if_a_receiver_brings_too_large_
     let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
     let proxied = connect_client(options.enable_receiving()).await;
     let _deliveries = collect_deliveries(&proxied);
-    let management = site.ring.create_management_client(0);
-    retry_until_ok(async || {
-        let rates = measure_frame_rates(&sizes, tokio::time::sleep(Duration::from_secs(1))).await;
-        let faults = retry_until_ok(async || management.get_status().await).await.faults;
-        let has_fault = faults.iter().any(|fault| fault.cause.contains("--frame-bytes"));
-        (has_fault && rates.iter().all(|&rate| rate < 1.5)).then_some(()).ok_or((rates, faults))
-    })
-    .await;
-    // The flow gets what the booked ones leave.
-    send_until_confirmed(&flow).await;
+    wait_for_confirmed_burst(&flow, &sizes).await;
 }
 
 #[tokio::test]
@@ -556,13 +558,7 @@ async fn online_flow_from_before_the_attachment_gets_constant_frames_for_its_bur
     let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
     let proxied = connect_client(options.enable_receiving()).await;
     let _deliveries = collect_deliveries(&proxied);
-    retry_until_ok(async || {
-        let rates = measure_frame_rates(&sizes, tokio::time::sleep(Duration::from_secs(1))).await;
-        let outcomes = join_all((0..60).map(|_| flow.send_and_wait(vec![0; 4_096]))).await;
-        let is_confirmed = outcomes.iter().all(|result| *result == Ok(vec![Outcome::Confirmed]));
-        (is_confirmed && rates.map(f64::round) == [4.0, 7.0]).then_some(()).ok_or(rates)
-    })
-    .await;
+    wait_for_confirmed_burst(&flow, &sizes).await;
 }
 
 #[tokio::test]

@@ -57,9 +57,9 @@ struct PacedAttachment {
     is_planned: bool,
     /// What the frames carry, once their size is known.
     bytes_per_ms: Option<FrameDirections<u64>>,
-    /// What the flows from before its start need, if the frames for its circuits would not carry them. It is `None`
-    /// until the frames' size is known, and never changes after that.
-    initial_bytes_per_ms: Option<FrameDirections<u64>>,
+    /// The most that its admitted flows have needed while that exceeded its frames. It is `None` until the frames'
+    /// size is known, and never falls.
+    raised_bytes_per_ms: Option<FrameDirections<u64>>,
     /// The endpoints that the relay homes and that the certificate permits.
     permitted_endpoints: BTreeSet<EndpointId>,
     /// The endpoints that have attached through it.
@@ -98,19 +98,33 @@ fn list_permitted_endpoints(
 }
 
 impl PacedAttachment {
+    /// Returns whether it has a [`FrameLimit`].
+    fn has_limit(&self) -> bool {
+        self.circuit_load.is_some() && self.bytes_per_ms.is_some()
+    }
+
     fn update_plan(&mut self, padding: PaddingConfig) {
         let circuit_rates = self.circuit_load.as_ref().map(FrameLoad::compute_message_bytes_per_ms);
         self.connection.set_plan(FramePlan {
-            required_bytes_per_ms: (self.initial_bytes_per_ms.unwrap_or_default())
+            required_bytes_per_ms: (self.raised_bytes_per_ms.unwrap_or_default())
                 .select_maxima(circuit_rates.unwrap_or_default()),
             max_frame_count: padding.max_frame_count.map_or(MAX_TICK_FRAME_COUNT, u8::from),
         });
     }
 
-    /// Returns the resource and the cause of a fault if the frames carry less than `required`, or than all circuits need.
-    fn find_fault(&self, required: FrameDirections<u64>) -> Option<(String, String)> {
-        let available = self.bytes_per_ms?;
+    /// Adds frames if they carry less than `required`, or than all circuits need, since an admitted flow keeps its
+    /// bound. Returns the resource and the cause of a fault if the largest number of frames is still too small.
+    fn raise_frames(
+        &mut self,
+        required: FrameDirections<u64>,
+        padding: PaddingConfig,
+        tick_ns: u64,
+    ) -> Option<(String, String)> {
         let required = required.select_maxima(self.circuit_load.as_ref()?.compute_bytes_per_ms());
+        required.exceeds_limit(self.bytes_per_ms?).then_some(())?;
+        self.raised_bytes_per_ms = Some(required.select_maxima(self.raised_bytes_per_ms?));
+        self.update_plan(padding);
+        let available = self.connection.compute_bytes_per_ms(tick_ns)?;
         let (required, available) =
             [(required.to_relay, available.to_relay), (required.to_proxy, available.to_proxy)]
                 .into_iter()
@@ -158,7 +172,7 @@ impl PacedAttachments {
             circuit_booking: CircuitBooking::default(),
             is_planned: false,
             bytes_per_ms: None,
-            initial_bytes_per_ms: None,
+            raised_bytes_per_ms: None,
             permitted_endpoints: BTreeSet::new(),
             endpoints: BTreeMap::new(),
         });
@@ -234,7 +248,7 @@ impl PacedAttachments {
                 (attachment.is_planned, attachment.bytes_per_ms) = (true, None);
                 attachment.update_plan(padding);
             }
-            if attachment.initial_bytes_per_ms.is_none() {
+            if attachment.raised_bytes_per_ms.is_none() {
                 self.plan_initial_frames(index, core, padding, tick_ns);
             }
             let attachment = &mut self.attachments[index];
@@ -252,10 +266,10 @@ impl PacedAttachments {
         }
         self.update_limits(core);
         if let Some(rates) = core.take_required_frame_rates() {
-            let faults =
-                self.iter_limited().zip(rates).filter_map(|(item, rates)| item.find_fault(rates));
-            let faults = BTreeMap::from_iter(faults);
-            self.faults.replace_faults(faults);
+            let limited = self.attachments.iter_mut().filter(|item| item.has_limit());
+            let faults = (limited.zip(rates))
+                .filter_map(|(item, rates)| item.raise_frames(rates, padding, tick_ns));
+            self.faults.replace_faults(BTreeMap::from_iter(faults));
         }
     }
 
@@ -275,7 +289,7 @@ impl PacedAttachments {
         let required = load.compute_bytes_per_ms();
         let is_needed = required.exceeds_limit(available) && attachment.circuit_load != Some(load);
         let attachment = &mut self.attachments[index];
-        attachment.initial_bytes_per_ms =
+        attachment.raised_bytes_per_ms =
             Some(if is_needed { required } else { FrameDirections::default() });
         attachment.update_plan(padding);
     }
@@ -293,19 +307,13 @@ impl PacedAttachments {
         })
     }
 
-    /// Iterates over the attachments that have a [`FrameLimit`].
-    fn iter_limited(&self) -> impl Iterator<Item = &PacedAttachment> {
-        self.attachments
-            .iter()
-            .filter(|item| item.circuit_load.is_some() && item.bytes_per_ms.is_some())
-    }
-
     /// Tells `core` the frames and endpoints of the attachments, if those have changed.
     pub(crate) fn update_limits(&mut self, core: &mut RelayCore) {
         if !std::mem::take(&mut self.is_changed) {
             return;
         }
-        let mut limits = Vec::from_iter(self.iter_limited().map(|item| FrameLimit {
+        let limited = self.attachments.iter().filter(|item| item.has_limit());
+        let mut limits = Vec::from_iter(limited.map(|item| FrameLimit {
             endpoints: item.endpoints.keys().copied().collect(),
             expected_endpoints: self.iter_expected_endpoints(item).copied().collect(),
             load: item.circuit_booking.load.clone(),
