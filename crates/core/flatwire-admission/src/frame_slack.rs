@@ -28,6 +28,14 @@ pub fn compute_frame_slack_ns(network: &Network, spec: &FlowSpec, legs: &[Leg]) 
     Traffic::new(spec, 1).bound_ns.saturating_sub(delay_ns) * (PPM - CLOCK_DRIFT_PPM) / PPM
 }
 
+/// Returns the time that the search leaves for the idle frames of a proxy, as far as the links allow.
+pub fn compute_min_frame_slack_ns(spec: &FlowSpec) -> u64 {
+    let burst_bytes = compute_frame_message_bytes(spec) * u64::from(spec.burst_messages);
+    let (own_wait_ns, max_window_ns) =
+        (burst_bytes * NS_PER_MS / MIN_FRAME_BYTES_PER_MS, compute_max_window_ns(spec));
+    2 * own_wait_ns.clamp(max_window_ns / MIN_WINDOW_DIVISOR, max_window_ns)
+}
+
 /// What one network version shows of its proxies. Each part is computed on first use.
 #[derive(Debug)]
 pub(crate) struct ProxyTable {
@@ -103,14 +111,10 @@ impl Ledger {
                 let homes = network.get_endpoint(id).home_relays.iter();
                 homes.map(move |relay| compute_wait_ns(relay, is_source))
             });
-        let max_window_ns = compute_max_window_ns(spec);
         // Both ends derive the same window from the slack.
         waits_ns.max().map_or(0, |wait_ns| {
-            let burst_bytes = compute_frame_message_bytes(spec) * u64::from(spec.burst_messages);
-            let own_wait_ns = burst_bytes * NS_PER_MS / MIN_FRAME_BYTES_PER_MS;
-            2 * (WINDOW_FACTOR * wait_ns)
-                .max(own_wait_ns)
-                .clamp(max_window_ns / MIN_WINDOW_DIVISOR, max_window_ns)
+            let window_ns = (WINDOW_FACTOR * wait_ns).min(compute_max_window_ns(spec));
+            (2 * window_ns).max(compute_min_frame_slack_ns(spec))
         })
     }
 }

@@ -49,7 +49,7 @@ pub use claim::{derive_claimed_routes, subtract_multiset};
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;
-pub use frame_slack::compute_frame_slack_ns;
+pub use frame_slack::{compute_frame_slack_ns, compute_min_frame_slack_ns};
 pub use host_cost::{
     HostLoad, HostPool, MAX_UTILIZATION, SMALL_HOST_CORE_COUNT, compute_host_capacity,
     estimate_host_loads, estimate_kernel_load,

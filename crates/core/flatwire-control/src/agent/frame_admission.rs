@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_admission::compute_frame_slack_ns;
+use flatwire_admission::{compute_frame_slack_ns, compute_min_frame_slack_ns};
 use flatwire_model::{
     ClusterVersion, EndpointId, FlowClass, FlowId, FlowSpec, FrameDeadline, FrameDirections,
     FrameLoad, Grant, Network,
@@ -86,11 +86,21 @@ impl Booking {
 }
 
 /// Returns the deadline with which the frames keep the bound of `grant`. The routes of a leader before cluster
-/// version 5 leave no time for them.
-fn derive_deadline(network: &Network, Grant { spec, legs, .. }: &Grant) -> FrameDeadline {
-    match network.cluster_version >= ClusterVersion::V5 {
-        true => FrameDeadline::from_slack(spec, compute_frame_slack_ns(network, spec, legs)),
-        false => spec.into(),
+/// version 5 leave no time for them, and a few windows that short would fill the frames. So a flow that
+/// `may_be_untested` keeps the longest window if its routes leave less than the search now does.
+fn derive_deadline(
+    network: &Network,
+    Grant { spec, legs, .. }: &Grant,
+    may_be_untested: bool,
+) -> FrameDeadline {
+    if network.cluster_version < ClusterVersion::V5 {
+        return spec.into();
+    }
+    let slack_ns = compute_frame_slack_ns(network, spec, legs);
+    // `slack_ns` lacks the clocks' drift, which is below a thousandth.
+    match may_be_untested && slack_ns + slack_ns / 1_000 < compute_min_frame_slack_ns(spec) {
+        true => spec.into(),
+        false => FrameDeadline::from_slack(spec, slack_ns),
     }
 }
 
@@ -106,9 +116,21 @@ pub(crate) struct FrameAdmission {
     declined_flows: BTreeMap<FlowId, (Arc<Grant>, FrameDeadline)>,
     /// Whether the limits or `unbooked_keys` have changed since [`Self::take_required_rates`].
     is_report_due: bool,
+    /// Whether the relay is still reading the flows from before its boot.
+    is_reading_flows: bool,
 }
 
 impl FrameAdmission {
+    /// Creates the state of a relay that has yet to read its flows.
+    pub(crate) fn for_boot() -> Self {
+        Self { is_reading_flows: true, ..Self::default() }
+    }
+
+    /// Records that the relay has read all flows from before its boot.
+    pub(crate) fn finish_reading(&mut self) {
+        self.is_reading_flows = false;
+    }
+
     pub(crate) fn set_limits(&mut self, mut limits: Vec<FrameLimit>) {
         self.limits.clone_from(&limits);
         self.is_report_due = true;
@@ -210,7 +232,14 @@ impl FrameAdmission {
             return self.release_booking(Owner::Flow(flow));
         };
         let (key, owner) = ((grant.spec.source, grant.name.clone()), Owner::Flow(flow));
-        let deadline = derive_deadline(network, grant);
+        let may_be_untested = match self.bookings.get(&key) {
+            Some(booking) if booking.owner == owner => {
+                booking.required_deadline == (&grant.spec).into()
+            }
+            Some(_) => false,
+            None => self.is_reading_flows,
+        };
+        let deadline = derive_deadline(network, grant, may_be_untested);
         if self.keys.contains_key(&owner) {
             // New routes may leave another time.
             if let Some(booking) =
@@ -476,22 +505,56 @@ mod tests {
         grant
     }
 
+    /// Returns a network of cluster version 5 with one link of `latency_ms`, and a leg over it.
+    fn create_leg(latency_ms: u64) -> (Network, Leg) {
+        let mut network = create_network(ClusterVersion::V5);
+        let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
+        let site = network.add_site(site).unwrap();
+        let relays @ [ingress, egress] =
+            ["a", "b"].map(|name| network.add_relay(name, site).unwrap());
+        let link = network.add_link(Link::new(relays, latency_ms * NS_PER_MS, NS_PER_S)).unwrap();
+        let hop = Hop { direction: link.to_directions()[0], budget: BudgetIndex(3) };
+        let paths = vec![Path { hops: vec![hop], spacing_ns: 0 }];
+        let routes = vec![Route { ingress, egress, paths }];
+        (network, Leg { destination: EndpointId(1), routes })
+    }
+
+    #[test]
+    fn flows_from_before_cluster_version_5_leave_capacity_for_new_ones() {
+        let (mut network, leg) = create_leg(5);
+        let create_trip = |flow: u64| {
+            let installation =
+                create_installation(flow, &flow.to_string(), create_spec(FlowClass::Trip, 10));
+            Arc::new(Grant { legs: vec![leg.clone()], ..get_grant(&installation).clone() })
+        };
+        let grants = Vec::from_iter((0..6).map(create_trip));
+        for is_restarted in [false, true] {
+            let mut admission = FrameAdmission::for_boot();
+            admission.set_limits(create_limits(EndpointId(1)));
+            if !is_restarted {
+                admission.finish_reading();
+            }
+            let versions = [ClusterVersion::V4, ClusterVersion::V5];
+            for &version in &versions[usize::from(is_restarted)..] {
+                network.cluster_version = version;
+                for grant in grants.iter().cloned() {
+                    let installation = Instruction::Install { grant, is_ingress_enabled: true };
+                    admission.handle_instruction(&network, &installation);
+                }
+            }
+            for grant in &grants {
+                assert_eq!(admission.get_deadline(grant), (&grant.spec).into(), "{is_restarted}");
+            }
+            assert!(admission.admit_put(OperationToken(0), "new", &grants[0].spec));
+        }
+    }
+
     #[test]
     fn flow_is_declined_if_its_routes_leave_too_little_of_its_bound_for_the_frames() {
         for (latency_ms, is_declined) in [(0, false), (10, true)] {
-            let mut network = create_network(ClusterVersion::V5);
-            let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
-            let site = network.add_site(site).unwrap();
-            let relays @ [ingress, egress] =
-                ["a", "b"].map(|name| network.add_relay(name, site).unwrap());
-            let link =
-                network.add_link(Link::new(relays, latency_ms * NS_PER_MS, NS_PER_S)).unwrap();
-            let hop = Hop { direction: link.to_directions()[0], budget: BudgetIndex(3) };
-            let paths = vec![Path { hops: vec![hop], spacing_ns: 0 }];
-            let routes = vec![Route { ingress, egress, paths }];
+            let (network, leg) = create_leg(latency_ms);
             let installation = create_installation(1, "burst", create_spec(FlowClass::Alarm, 70));
-            let legs = vec![Leg { destination: EndpointId(1), routes }];
-            let grant = Arc::new(Grant { legs, ..get_grant(&installation).clone() });
+            let grant = Arc::new(Grant { legs: vec![leg], ..get_grant(&installation).clone() });
             let slack_ns = compute_frame_slack_ns(&network, &grant.spec, &grant.legs);
             for endpoint in [0, 1].map(EndpointId) {
                 let mut admission = FrameAdmission::default();

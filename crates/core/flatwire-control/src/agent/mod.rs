@@ -84,7 +84,7 @@ impl Agent {
             early_batches: VecDeque::new(),
             key_gate: KeyGate::default(),
             circuits: StoredCircuits::new(relay),
-            frames: FrameAdmission::default(),
+            frames: FrameAdmission::for_boot(),
             client_reporter: ClientReporter::default(),
         }
     }
@@ -197,6 +197,7 @@ impl Agent {
                 self.frames.handle_instruction(&self.network, instruction)
             }
             EdgeInput::OperationResult { token, .. } => self.frames.finish_put(*token),
+            EdgeInput::Registered { .. } => self.frames.finish_reading(),
             _ => {}
         }
         self.outputs.push_back(ControlOutput::Edge(input));
