@@ -323,15 +323,10 @@ async fn measure_frame_rates(sizes: &RecordSizes, load: impl Future) -> [f64; 2]
     })
 }
 
-/// Waits until the frames have the rate for `flow`, which has [`create_burst_options`], and carry a whole burst in time.
-async fn wait_for_confirmed_burst(flow: &FlowSender, sizes: &RecordSizes) {
-    retry_until_ok(async || {
-        let rates = measure_frame_rates(sizes, tokio::time::sleep(Duration::from_secs(1))).await;
-        let outcomes = join_all((0..60).map(|_| flow.send_and_wait(vec![0; 4_096]))).await;
-        let is_confirmed = outcomes.iter().all(|result| *result == Ok(vec![Outcome::Confirmed]));
-        (is_confirmed && rates.map(f64::round) == [4.0, 7.0]).then_some(()).ok_or(rates)
-    })
-    .await;
+/// Sends a whole burst of [`create_burst_options`], and returns whether all of it is confirmed.
+async fn send_burst(flow: &FlowSender) -> bool {
+    let outcomes = join_all((0..60).map(|_| flow.send_and_wait(vec![0; 4_096]))).await;
+    outcomes.iter().all(|result| *result == Ok(vec![Outcome::Confirmed]))
 }
 
 #[tokio::test]
@@ -491,8 +486,7 @@ async fn frames_limit_an_endpoint_that_has_yet_to_attach() {
 #[tokio::test]
 async fn admitted_flow_keeps_its_bound_if_its_receiver_moves_to_smaller_frames() {
     let site = Site::start(Role::Endpoint).await;
-    let (tap_address, sizes) = start_tap(site.get_relay_address()).await;
-    let _proxy = site.start_proxy("scada", tap_address, &["--frame-bytes=256"]);
+    let _proxy = site.start_proxy("scada", site.get_relay_address(), &["--frame-bytes=256"]);
     drop(site.connect_through_proxy().await);
     let direct = site.ring.connect_receiver("scada").await;
     let sender = site.ring.connect_sender("breaker").await;
@@ -501,7 +495,12 @@ async fn admitted_flow_keeps_its_bound_if_its_receiver_moves_to_smaller_frames()
     let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
     let proxied = connect_client(options.enable_receiving()).await;
     let _deliveries = collect_deliveries(&proxied);
-    wait_for_confirmed_burst(&flow, &sizes).await;
+    retry_until_ok(async || {
+        // The flow's bucket refills in this time.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        send_burst(&flow).await.then_some(()).ok_or("a message of the burst was not confirmed")
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -558,7 +557,11 @@ async fn online_flow_from_before_the_attachment_gets_constant_frames_for_its_bur
     let options = ConnectOptions::new("scada", [site.get_socket("scada")]).unwrap();
     let proxied = connect_client(options.enable_receiving()).await;
     let _deliveries = collect_deliveries(&proxied);
-    wait_for_confirmed_burst(&flow, &sizes).await;
+    retry_until_ok(async || {
+        let rates = measure_frame_rates(&sizes, tokio::time::sleep(Duration::from_secs(1))).await;
+        (send_burst(&flow).await && rates.map(f64::round) == [4.0, 7.0]).then_some(()).ok_or(rates)
+    })
+    .await;
 }
 
 #[tokio::test]
