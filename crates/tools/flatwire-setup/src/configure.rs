@@ -13,7 +13,7 @@ use crate::DeploymentInventory;
 use crate::columns::{check_optional_columns, check_optional_tables};
 use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
 use crate::merge::merge_network;
-use crate::planning::{list_refused_trips, plan_version};
+use crate::planning::{list_admitted_flows, list_refused_trips, plan_version};
 use crate::reachability::check_planner_paths;
 use crate::refusal::{clear_refusal, read_accepted_version};
 use crate::schedules::keep_schedules;
@@ -65,13 +65,14 @@ pub fn configure_network(
             plan_inventory(&mut inventory, inventory_directory, &previous, &options.plan)?;
         append_new_items(&mut warnings, plan_warnings);
         append_new_items(&mut refused_trips, list_refused_trips(&network, &inventory));
-        let mut stranded_rows = list_stranded_rows(&network, &previous);
+        let admitted_flows = list_admitted_flows(&network, &inventory);
+        let mut stranded_rows = list_stranded_rows(&network, &previous, &admitted_flows);
         stranded_rows.retain(|row| !kept_rows.contains(row));
         if stranded_rows.is_empty() {
             break network;
         }
         warnings.extend(stranded_rows.iter().map(|Service { name, .. }| {
-            format!("services.csv: service {name:?} keeps its previous row and circuit, since its new flow gets no circuit")
+            format!("services.csv: service {name:?} keeps its previous row and circuit, since its new flow gets no circuit that carries it")
         }));
         kept_rows.extend(stranded_rows);
         inventory = DeploymentInventory::read(inventory_directory)?;

@@ -1,6 +1,6 @@
 //! Plans the next version's circuits and missing schedules for `flows.csv`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Context;
 use flatwire_admission::{
@@ -30,6 +30,26 @@ fn find_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> 
     circuits.get(&(flow.spec.source, flow.name.clone())).filter(|_| flow.is_standing)
 }
 
+/// Returns the circuit of `flow`, unless that is a previous one with another specification.
+fn find_matching_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> {
+    find_circuit(circuits, flow).filter(|Circuit { spec, .. }| {
+        let protection =
+            if flow.has_explicit_protection { flow.spec.protection } else { spec.protection };
+        *spec == FlowSpec { protection, ..flow.spec.clone() }
+    })
+}
+
+/// Returns the source and name of each flow of `inventory` that has a circuit with its specification in `network`.
+pub(crate) fn list_admitted_flows<'a>(
+    network: &'a Network,
+    inventory: &DeploymentInventory,
+) -> HashSet<(&'a str, String)> {
+    let circuits = index_circuits(network);
+    let flows = translate_flows(network, inventory).into_iter();
+    let admitted = flows.filter(|flow| find_matching_circuit(&circuits, flow).is_some());
+    admitted.map(|flow| (network.get_endpoint(flow.spec.source).name.as_str(), flow.name)).collect()
+}
+
 /// Names the standing trips of `inventory` whose circuit in `network` is missing, differs from the row, or
 /// lacks its protection or its bound.
 pub(crate) fn list_refused_trips(
@@ -37,14 +57,9 @@ pub(crate) fn list_refused_trips(
     inventory: &DeploymentInventory,
 ) -> Vec<String> {
     let circuits = index_circuits(network);
-    let is_refused = |flow: &Flow| match find_circuit(&circuits, flow) {
-        Some(circuit @ Circuit { spec, .. }) => {
-            let protection =
-                if flow.has_explicit_protection { flow.spec.protection } else { spec.protection };
-            *spec != FlowSpec { protection, ..flow.spec.clone() }
-                || !keeps_guarantees(network, circuit)
-        }
-        None => true,
+    let is_refused = |flow: &Flow| {
+        find_matching_circuit(&circuits, flow)
+            .is_none_or(|circuit| !keeps_guarantees(network, circuit))
     };
     let flows = translate_flows(network, inventory).into_iter();
     let trips = flows.filter(|flow| flow.is_standing && flow.spec.class == FlowClass::Trip);

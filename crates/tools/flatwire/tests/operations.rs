@@ -26,6 +26,10 @@ async fn undoing_a_drain_returns_the_relay_to_route_search() {
     let options = create_flow_options(&["breaker"]);
     let result = run_in_background(create_drain_command(&ring, "drain r1")).await;
     assert_eq!(result.exit_code, 0, "{result:?}");
+    // Without this record, a `publish` of the drain's version fails while r1 is stopped.
+    let record_file = ring.deployment.network_file.with_extension("changed-links.json");
+    let record = std::fs::read_to_string(record_file).unwrap();
+    assert!(record.contains(r#""version":2,"links":{}"#), "{record}");
     assert!(sender.reserve_flow("trip", options.clone()).await.is_err());
     ring.restart_relay(1);
     ring.wait_until_ready(1).await;

@@ -78,8 +78,13 @@ pub(super) fn keep_flow_names(services: &mut [Service], previous: &[Service]) {
     });
 }
 
-/// Returns the rows of `previous` that had their circuits, and that `next` moves to a flow without one.
-pub(crate) fn list_stranded_rows(next: &Network, previous: &Network) -> Vec<Service> {
+/// Returns the rows of `previous` that had their circuits, and that `next` moves to a flow that is not among
+/// `admitted_flows`. Such a flow has no circuit, or keeps one that was planned without the row.
+pub(crate) fn list_stranded_rows(
+    next: &Network,
+    previous: &Network,
+    admitted_flows: &HashSet<(&str, String)>,
+) -> Vec<Service> {
     let previous_rows =
         HashMap::<_, _>::from_iter(previous.services.iter().map(|old| (&old.name, old)));
     let mut moved = (next.services.iter())
@@ -89,18 +94,15 @@ pub(crate) fn list_stranded_rows(next: &Network, previous: &Network) -> Vec<Serv
     if moved.peek().is_none() {
         return Vec::new();
     }
-    let [previous_circuits, circuits] =
-        [previous, next].map(|network| {
-            let circuits = network.circuits.iter_circuits();
-            HashSet::from_iter(circuits.map(|circuit| {
-                (network.get_endpoint(circuit.spec.source).name.as_str(), circuit.name)
-            }))
-        });
+    let previous_circuits =
+        HashSet::from_iter(previous.circuits.iter_circuits().map(|circuit| {
+            (previous.get_endpoint(circuit.spec.source).name.as_str(), circuit.name)
+        }));
     let has_circuits = |circuits: &HashSet<(&str, String)>, row: &Service| {
         row.iter_senders().all(|sender| circuits.contains(&(sender, row.flow.clone())))
     };
     let stranded = moved.filter(|(old, row)| {
-        has_circuits(&previous_circuits, old) && !has_circuits(&circuits, row)
+        has_circuits(&previous_circuits, old) && !has_circuits(admitted_flows, row)
     });
     stranded.map(|(old, _)| old.clone()).collect()
 }

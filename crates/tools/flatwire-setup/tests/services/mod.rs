@@ -253,6 +253,21 @@ fn changed_row_without_a_circuit_keeps_its_previous_one() {
 }
 
 #[test]
+fn changed_row_does_not_join_a_flow_that_keeps_its_previous_circuit() {
+    let (center, both) = ("center-gateway", "center-gateway;east-gateway");
+    for other_destinations in [both, center] {
+        let workspace = create_workspace_with_subscriber();
+        let rows = [(1, other_destinations, "500,"), (2, "east-gateway", "500,")];
+        let first = configure_publishers(&workspace, &rows);
+        // No route keeps a deadline of 1 ms.
+        let next = configure_publishers(&workspace, &[(1, both, "500,"), (2, both, "1,")]);
+        assert_eq!(list_flow_names(&next), list_flow_names(&first));
+        assert_eq!(list_circuits(next.network.get_network()).len(), 2);
+        assert!(next.warnings.iter().any(|text| text.contains("\"2\" keeps its previous row")));
+    }
+}
+
+#[test]
 fn circuit_gets_a_longer_deadline_only_from_a_changed_row() {
     let (workspace, center) = (create_workspace(), "center-gateway");
     for (rows, expected_ms) in [

@@ -71,7 +71,8 @@ impl LinkCheck {
         Self { absent_relays, ..check }
     }
 
-    fn from_change(current: &Network, next: &Network) -> Self {
+    /// Checks the links that differ between `current` and `next`.
+    pub(crate) fn from_change(current: &Network, next: &Network) -> Self {
         let links = iter_changed_links(current, next).map(|(id, link)| {
             let relay_names = link.relays.map(|relay| next.get_relay(relay).name.clone());
             (id, ChangedLink { relay_names, is_down: false })

@@ -221,6 +221,11 @@ pub(crate) async fn publish_edit(
     let completion = async {
         next.write(&network_file)?;
         clear_refusal(&network_file)?;
+        // An edit changes no line, so a later `publish` of this version has no link to check.
+        if version != stored.get_network().version {
+            let link_check = LinkCheck::from_change(&current, next.get_network());
+            store_link_check(&link_check, &network_file, true);
+        }
         wait_for_completion(&client, version, &mut LinkCheck::default(), update.wait_s).await
     };
     Ok(report_completion(version, completion.await))

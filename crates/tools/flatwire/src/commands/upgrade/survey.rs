@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::FlowInfo;
+use flatwire_control::monitor::{FlowDetail, MonitorReply, MonitorRequest};
 use flatwire_edge::describe_grant;
 use flatwire_model::{
-    AdminState, FlowState, NS_PER_S, Network, PlannerId, Protection, RelayId, Release,
+    AdminState, FlowState, Grant, Leg, NS_PER_S, Network, PlannerId, Protection, RelayId, Release,
 };
 use flatwire_relay::ManagementClient;
 use futures_util::{StreamExt, stream};
@@ -78,9 +79,6 @@ impl Survey {
     }
 
     fn is_recovered(&self) -> bool {
-        let is_down = |flow: &FlowInfo| {
-            flow.spec.protection != Protection::None && flow.health.state == FlowState::Down
-        };
         let Outages { links, relays, planners } = &self.outages;
         relays.is_empty()
             && links.is_empty()
@@ -96,7 +94,7 @@ impl Survey {
             async |relay| (relay, client.get_relay_status(&network.get_relay(relay).name).await);
         let relay_statuses = run_queries(list_relays(&network), query_relay).await;
         // The routes are read afterwards, since the restart that was awaited may have changed them.
-        survey.flows = client.list_flows().await.context("the flows are unknown")?;
+        survey.flows = list_flows(client, &network).await?;
         let bounds_ns = find_ingress_bounds_ns(&survey.flows);
         for (relay, status) in relay_statuses {
             let bound_ns = bounds_ns.get(&*network.get_relay(relay).name).unwrap_or(&0);
@@ -150,6 +148,42 @@ impl Survey {
     }
 }
 
+/// Returns whether `flow` requests protection, and has a destination without a route in service.
+fn is_down(flow: &FlowInfo) -> bool {
+    flow.spec.protection != Protection::None && flow.health.state == FlowState::Down
+}
+
+/// Lists the open flows. One that is down has an entry for each destination, since its own health
+/// does not show whether the clients of the other destinations reach both homes.
+async fn list_flows(client: &ManagementClient, network: &Network) -> anyhow::Result<Vec<FlowInfo>> {
+    let flows = client.list_flows().await.context("the flows are unknown")?;
+    let (down_flows, mut flows): (Vec<_>, Vec<_>) =
+        flows.into_iter().partition(|flow| is_down(flow) && flow.spec.destinations.len() > 1);
+    let query_flow = async |index: usize| {
+        let flow = &down_flows[index];
+        match client.query_ledger(MonitorRequest::GetFlow(flow.flow)).await {
+            Ok(MonitorReply::Flow(Some(detail))) => describe_legs(network, &detail),
+            _ => vec![flow.clone()],
+        }
+    };
+    flows.extend(run_queries(Vec::from_iter(0..down_flows.len()), query_flow).await.concat());
+    Ok(flows)
+}
+
+/// Describes each leg of `detail` as a flow with one destination.
+fn describe_legs(network: &Network, detail: &FlowDetail) -> Vec<FlowInfo> {
+    let mut routes_in_service = detail.routes_in_service.iter();
+    let describe_leg = |leg: &Leg| {
+        let states = leg.routes.iter().zip(&mut routes_in_service);
+        let live_routes =
+            Vec::from_iter(states.filter_map(|(route, is_up)| is_up.then_some(route)));
+        let mut grant = Grant { legs: vec![leg.clone()], ..Grant::clone(&detail.grant) };
+        grant.spec.destinations = vec![leg.destination];
+        describe_grant(network, &grant, |route| live_routes.contains(&route))
+    };
+    detail.grant.legs.iter().map(describe_leg).collect()
+}
+
 /// Describes the circuits on their own routes.
 pub(super) fn list_circuits(network: &Network) -> Vec<FlowInfo> {
     let entries = network.circuits.get_entries().iter();
@@ -183,4 +217,46 @@ fn list_planners(network: &Network) -> Vec<PlannerId> {
     let indices = (0..network.planners.len())
         .filter(|&index| network.planners[index].state != AdminState::Removed);
     indices.map(PlannerId::from_index).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowSpec, Route, SiteId};
+
+    use super::*;
+
+    #[test]
+    fn destination_that_is_down_does_not_hide_the_health_of_another() {
+        let mut network = Network::default();
+        let homes = ["a", "b"].map(|name| network.add_relay(name, SiteId(0)).unwrap());
+        let [source, remote, sink] =
+            ["source", "remote", "sink"].map(|name| network.add_endpoint(name, &homes).unwrap());
+        let spec = FlowSpec {
+            source,
+            destinations: vec![remote, sink],
+            class: FlowClass::Trip,
+            deadline_ns: 0,
+            max_message_bytes: 0,
+            burst_messages: 0,
+            message_interval_ns: 0,
+            protection: Protection::Full,
+        };
+        let routes = homes.map(|home| Route { ingress: home, egress: home, paths: Vec::new() });
+        let legs = [remote, sink].map(|destination| Leg { destination, routes: routes.to_vec() });
+        let (flow, name) = (FlowId(1), "trip".into());
+        let grant = Grant { flow, version: 0, name, spec, bound_ns: 0, legs: legs.into() };
+        for (reaches_both_homes, expected) in
+            [(true, FlowState::Protected), (false, FlowState::Degraded)]
+        {
+            let routes_in_service = vec![false, false, true, reaches_both_homes];
+            let detail = FlowDetail {
+                grant: grant.clone().into(),
+                health: FlowHealth::DOWN,
+                routes_in_service,
+            };
+            let flows = describe_legs(&network, &detail);
+            assert!(flows.iter().map(|flow| flow.health.state).eq([FlowState::Down, expected]));
+            assert_eq!(flows[1].spec.destinations, ["sink"]);
+        }
+    }
 }
