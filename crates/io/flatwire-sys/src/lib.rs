@@ -5,7 +5,6 @@
 
 pub mod clock;
 pub mod cpu_claim;
-pub mod cpu_quota;
 pub mod ethernet;
 pub mod interface_stack;
 pub mod interrupts;

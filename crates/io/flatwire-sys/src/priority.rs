@@ -52,9 +52,3 @@ pub fn read_cpu_time() -> Duration {
     let time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
     time.expect("Linux provides CLOCK_THREAD_CPUTIME_ID").into()
 }
-
-/// Returns the CPU time of all threads of this process.
-pub fn read_process_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID);
-    time.expect("Linux provides CLOCK_PROCESS_CPUTIME_ID").into()
-}

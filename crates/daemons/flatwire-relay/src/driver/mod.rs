@@ -2,7 +2,6 @@
 
 mod bulk;
 mod clients;
-mod cpu_budget;
 mod deadline_queue;
 mod deferred;
 mod deferred_round;

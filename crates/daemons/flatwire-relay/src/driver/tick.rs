@@ -22,7 +22,6 @@ use flatwire_sys::vm_generation::VmGeneration;
 use tokio::time::timeout;
 
 use super::SharedDriver;
-use super::cpu_budget::CpuBudget;
 use super::padded_time::MIN_PADDED_NS;
 use super::window::{TickPlan, TickWindow, TickWork};
 use crate::api::stream_tasks::StreamTasks;
@@ -35,8 +34,6 @@ const QUIET_ROUND_COUNT: usize = 6;
 const POLL_INTERVAL_NS: u64 = 4 * NS_PER_MS;
 /// How often the thread's priority is read, which takes a system call.
 const PRIORITY_CHECK_INTERVAL_NS: u64 = 100 * NS_PER_MS;
-/// Most rows of the event log that are formatted between two steps under a CPU quota.
-const MAX_STEP_ROW_COUNT: usize = 128;
 /// The exit status of a daemon after any error.
 const EXIT_ERROR: i32 = 2;
 
@@ -58,11 +55,7 @@ pub(crate) async fn run_ticks(
     let configured_ns = padding.work_us.map(|work_us| u64::from(work_us) * NS_PER_US);
     let (mut end_ns, mut window) = (clock.now_ns(), TickWindow::default());
     let (mut tasks, mut can_pad) = (StreamTasks::new(), false);
-    let mut budget = CpuBudget::default();
     loop {
-        if !has_priority {
-            keep_cpu_budget(&driver, &clock, &mut budget);
-        }
         exit_if_restored(vm_generation);
         let (start_ns, previous_end_ns) = (clock.now_ns(), end_ns);
         let (plan, tick_ns) = {
@@ -114,7 +107,7 @@ pub(crate) async fn run_ticks(
         if has_priority || has_attachment || !tasks.is_empty() {
             sleep_for(end_ns.saturating_sub(clock.now_ns()));
         } else {
-            step_until_attached(&driver, &clock, &mut budget, vm_generation).await;
+            step_until_attached(&driver, &clock, vm_generation).await;
         }
     }
 }
@@ -127,16 +120,6 @@ fn find_unpadded_cause(pacer: PacerStatus, padding: PaddingConfig) -> Option<Unp
         Some(UnpaddedCause::SharedCore)
     } else {
         (padding.work_us == Some(0)).then_some(UnpaddedCause::Disabled)
-    }
-}
-
-/// Pauses while `budget` is exhausted. Under a quota, it then formats the event log's rows, since the writer
-/// thread would do those of a whole second at once.
-fn keep_cpu_budget(driver: &SharedDriver, clock: &RelayClock, budget: &mut CpuBudget) {
-    budget.wait_for_budget(clock);
-    if budget.has_quota() {
-        let driver = driver.lock();
-        _ = (0..MAX_STEP_ROW_COUNT).all(|_| driver.recorder.format_row());
     }
 }
 
@@ -153,12 +136,10 @@ fn exit_if_restored(vm_generation: VmGeneration) {
 async fn step_until_attached(
     driver: &SharedDriver,
     clock: &RelayClock,
-    budget: &mut CpuBudget,
     vm_generation: VmGeneration,
 ) {
     let scheduler = driver.lock().read_scheduler.clone();
     while driver.lock().paced_attachments.count_attachments() == 0 {
-        keep_cpu_budget(driver, clock, budget);
         exit_if_restored(vm_generation);
         let timeout_ns = driver.lock().step_core();
         match timeout_ns.saturating_sub(clock.now_ns()).min(NS_PER_S) {
