@@ -272,11 +272,17 @@ impl Operations {
     }
 
     /// Removes and returns an open that no planner has seen, and that has waited too long for `path`.
-    pub(crate) fn pop_excess_open(&mut self, path: PathEstimate) -> Option<OperationToken> {
+    /// Without `can_refuse`, it only drops the records of opens that no longer wait.
+    pub(crate) fn pop_excess_open(
+        &mut self,
+        path: PathEstimate,
+        can_refuse: bool,
+    ) -> Option<OperationToken> {
         loop {
             let &(arrival_ns, token) = self.refusable.front()?;
             let is_waiting = self.entries.get(&token).is_some_and(|entry| !entry.was_sent);
-            let is_excess = self.entries.len() > MAX_BURST_OPERATION_COUNT
+            let is_excess = can_refuse
+                && self.entries.len() > MAX_BURST_OPERATION_COUNT
                 && self.service_ns > arrival_ns + MAX_QUEUE_DELAY_NS + path.round_trip_ns;
             if is_waiting && !is_excess {
                 return None;
@@ -329,5 +335,18 @@ impl Operations {
             }
             self.set_deadline(token, progress_ns + OPERATION_TIMEOUT_NS);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_of_expired_opens_are_dropped_while_none_can_be_refused() {
+        let mut operations = Operations::default();
+        operations.refusable.extend((0..3).map(|index| (0, OperationToken(index))));
+        assert_eq!(operations.pop_excess_open(PathEstimate::LOCAL, false), None);
+        assert!(operations.refusable.is_empty());
     }
 }

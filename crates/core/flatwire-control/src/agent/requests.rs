@@ -102,9 +102,8 @@ impl Agent {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
         }
         // Until the relay has read its flows, the edge cannot tell which opens repeat an existing flow.
-        while self.registration.is_complete
-            && let Some(token) = self.operations.pop_excess_open(self.leader_path)
-        {
+        let can_refuse = self.registration.is_complete;
+        while let Some(token) = self.operations.pop_excess_open(self.leader_path, can_refuse) {
             let result = OperationResult::Refused(Refusal::Overloaded);
             self.emit_input(EdgeInput::OperationResult { token, result });
         }
