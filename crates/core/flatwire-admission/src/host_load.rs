@@ -17,6 +17,7 @@ pub enum HostResource {
     /// Its limit follows from the relay's `speed_percent`. A jumbo cell counts as the standard cells that it replaces.
     CellsOut,
     /// The nanoseconds of work in one window of the pacer, which must end within the send jitter.
+    /// They are estimated for a `speed_percent` of 100, and a faster host may have more.
     WindowWork,
 }
 
@@ -48,7 +49,9 @@ impl HostResource {
     pub(crate) fn get_limit(self, relay: &Relay) -> Option<u64> {
         match self {
             Self::CellsOut => Some(DESIGN_CELL_RATE * u64::from(relay.speed_percent) / 100),
-            Self::WindowWork => Some(MAX_WINDOW_WORK_NS),
+            Self::WindowWork => {
+                Some(MAX_WINDOW_WORK_NS * u64::from(relay.speed_percent).max(100) / 100)
+            }
             _ => relay.limits.to_array()[self as usize],
         }
     }

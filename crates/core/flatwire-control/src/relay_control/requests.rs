@@ -39,7 +39,18 @@ impl RelayControl {
     ) -> RequestId {
         let peer =
             NodeId::Planner(planner.or_else(|| self.agent.find_target()).unwrap_or_default());
-        self.send_owner_request(now_ns, OwnerRequest::Planner, peer, encode(request), timeout_ns)
+        // A status is short, and tells whether admission works, so it must not wait behind pages of flows.
+        let priority = match request {
+            PlannerRequest::Status => ControlPriority::Restoration,
+            _ => ControlPriority::Telemetry,
+        };
+        self.send_owner_request(
+            now_ns,
+            OwnerRequest::Planner,
+            (peer, priority),
+            encode(request),
+            timeout_ns,
+        )
     }
 
     /// Sends an opaque request to any relay, this one included, at the lowest priority.
@@ -54,7 +65,7 @@ impl RelayControl {
         self.send_owner_request(
             now_ns,
             OwnerRequest::Management,
-            NodeId::Relay(peer),
+            (NodeId::Relay(peer), ControlPriority::Telemetry),
             body,
             timeout_ns,
         )
@@ -64,11 +75,10 @@ impl RelayControl {
         &mut self,
         now_ns: u64,
         kind: OwnerRequest,
-        peer: NodeId,
+        (peer, priority): (NodeId, ControlPriority),
         body: Vec<u8>,
         timeout_ns: u64,
     ) -> RequestId {
-        let priority = ControlPriority::Telemetry;
         let id = self.agent.transport.send_request(now_ns, peer, priority, body, timeout_ns);
         self.owner_requests.insert(id, kind);
         id

@@ -36,6 +36,8 @@ const DRAIN_TIME_NS: u64 = 75 * NS_PER_MS;
 /// The window of transfers holds at most this much beyond the round trip. On a long and thin path, it would otherwise
 /// reach the 2 s after which a link drops a control record before a standing queue is detected.
 const MAX_QUEUE_TIME_NS: u64 = 750 * NS_PER_MS;
+/// Beside setups, `Telemetry` gets one part in this many of a link.
+const TELEMETRY_SHARE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WindowLimits {
@@ -45,6 +47,8 @@ pub(crate) struct WindowLimits {
     max_packets: usize,
     /// Stands in for the measured round trip until there is one.
     path_round_trip_ns: u64,
+    /// Whether a busy link leaves the channel only a small share, so that its own window fills the queue.
+    has_small_share: bool,
 }
 
 impl WindowLimits {
@@ -68,10 +72,12 @@ impl WindowLimits {
             _ => (12, (capacity_packets / 8).min(24)),
         };
         let path_packets = path.compute_window_bytes() / MAX_DATAGRAM_BYTES;
+        let has_small_share = priority == ControlPriority::Telemetry;
+        let queue_time_ns =
+            MAX_QUEUE_TIME_NS / if has_small_share { TELEMETRY_SHARE_DIVISOR } else { 1 };
         let max_packets = match carries_transfers(ends, priority) {
             true => {
-                path.compute_transfer_bytes(path.round_trip_ns + MAX_QUEUE_TIME_NS)
-                    / MAX_DATAGRAM_BYTES
+                path.compute_transfer_bytes(path.round_trip_ns + queue_time_ns) / MAX_DATAGRAM_BYTES
             }
             false => MAX_WINDOW_PACKETS,
         };
@@ -81,6 +87,7 @@ impl WindowLimits {
                 .max(floor_packets.max(MIN_WINDOW_PACKETS)),
             floor_packets,
             path_round_trip_ns: path.round_trip_ns,
+            has_small_share,
         }
     }
 }
@@ -110,6 +117,7 @@ impl Default for Congestion {
             floor_packets: 0,
             max_packets: MAX_WINDOW_PACKETS,
             path_round_trip_ns: 0,
+            has_small_share: false,
         })
     }
 }
@@ -175,6 +183,11 @@ impl Congestion {
 
     pub(crate) fn handle_rtt_sample(&mut self, now_ns: u64, rtt_ns: u64) {
         if !self.check_sample(now_ns, rtt_ns) {
+            if self.limits.has_small_share {
+                // Such a queue grows by over the outliers' margin within one round trip.
+                self.first_delayed_ns.get_or_insert(now_ns);
+                self.has_standing_queue = true;
+            }
             return;
         }
         self.latest_rtt_ns = rtt_ns;
@@ -210,8 +223,12 @@ impl Congestion {
         }
     }
 
-    pub(crate) fn handle_loss(&mut self) {
-        self.resize_window(-4 * PACKET_UNITS);
+    /// A failed or stalled route says nothing about the queues of the one that has replaced it. With a small
+    /// share, however, the channel's own queue has probably caused that change, and the route will be used again.
+    pub(crate) fn handle_loss(&mut self, has_route_changed: bool) {
+        if !has_route_changed || self.limits.has_small_share {
+            self.resize_window(-4 * PACKET_UNITS);
+        }
     }
 
     fn resize_window(&mut self, change_units: isize) {
@@ -233,6 +250,7 @@ mod tests {
             floor_packets: 50,
             max_packets: MAX_WINDOW_PACKETS,
             path_round_trip_ns: 0,
+            has_small_share: false,
         });
         congestion.handle_rtt_sample(NS_PER_S, 20 * NS_PER_MS);
         for sent_ms in 1_000..3_000 {
@@ -251,6 +269,32 @@ mod tests {
                 |sent_ms: u64| sent_ms.max(sent_ms / period_ms * period_ms + stall_ms) + 20;
             assert_eq!(compute_final_window(compute_ack_ms), 100);
         }
+    }
+
+    #[test]
+    fn telemetry_window_shrinks_behind_a_queue_that_has_grown_suddenly() {
+        let ends = [
+            NodeId::Planner(flatwire_model::PlannerId(0)),
+            NodeId::Relay(flatwire_model::RelayId(1)),
+        ];
+        let path = PathEstimate { round_trip_ns: 20 * NS_PER_MS, bytes_per_second: 256_000 };
+        let mut congestion =
+            Congestion::new(WindowLimits::new(ends, ControlPriority::Telemetry, path));
+        congestion.handle_rtt_sample(NS_PER_S, 20 * NS_PER_MS);
+        (0..1_000).for_each(|_| congestion.handle_ack(NS_PER_S, true));
+        // An eighth of the link sends this in 1 s, which is half of a control record's lifetime.
+        let full_packets = congestion.get_window_packets();
+        assert!(full_packets * MAX_DATAGRAM_BYTES <= 32_000, "{full_packets}");
+        for index in 0..50 {
+            let delay_ns = (1_000 + 10 * index) * NS_PER_MS;
+            congestion.handle_rtt_sample(NS_PER_S + delay_ns, delay_ns);
+            congestion.handle_ack(NS_PER_S + delay_ns, true);
+        }
+        let delayed_packets = congestion.get_window_packets();
+        congestion.handle_loss(true);
+        assert!(
+            congestion.get_window_packets() < delayed_packets && delayed_packets < full_packets
+        );
     }
 
     #[test]

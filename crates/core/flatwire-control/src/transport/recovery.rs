@@ -109,10 +109,8 @@ impl Recovery {
     pub(crate) fn detect_losses(&mut self, now_ns: u64, outbox: &mut Outbox) -> u64 {
         let mut lost_count = 0;
         while self.get_loss_deadline_ns().is_some_and(|deadline_ns| deadline_ns <= now_ns) {
-            // A failed or stalled route says nothing about the queues of the one that has replaced it.
-            if self.requeue_oldest_packet(outbox) == Some(self.acknowledged_variant) {
-                self.congestion.handle_loss();
-            }
+            let variant = self.requeue_oldest_packet(outbox);
+            self.congestion.handle_loss(variant != Some(self.acknowledged_variant));
             lost_count += 1;
         }
         lost_count
