@@ -31,6 +31,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [leaks-with-bursts.md](leaks-with-bursts.md) | The leak tests with bursts, on one core and with a gateway |
 | [client-hops.md](client-hops.md) | The waits of a hop and of the client hops, and overstated ages |
 | [where-the-time-goes.md](where-the-time-goes.md) | The storm on 400 hosts: its phases, their limits, and what the hosts did |
+| [tick-guard.md](tick-guard.md) | Tick lengths follow the load; a guard that equalizes them, with its [patch](tick-guard.patch), still leaks |
 | [short-window.md](short-window.md) | What small hosts charge for, the pacer's shorter window, and its leak runs |
 | [tick-cost.md](tick-cost.md) | Why a tick is expensive, constant CPU time, and alarm bursts behind a proxy |
 | [link-protocol.md](link-protocol.md) | Cells, records, ages and rekeying |
@@ -136,6 +137,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 |---|---|
 | [changed-checks.md](changed-checks.md) | A verdict on each test that changed from 0.8.0 to 0.12.0 |
 | [changed-checks-0.13.0.md](changed-checks-0.13.0.md) | The same for 0.13.0 |
+| [changed-checks-0.14.0.md](changed-checks-0.14.0.md) | The same for 0.14.0 |
 | [final-check.md](final-check.md) | The last runs of release 0.12.0, and its comparison with 0.8.0 |
 | [crate-layout.md](crate-layout.md) | A daemon executable without test equipment, and the layers of the crates |
 | [simulator.md](simulator.md) | The deterministic simulator, and what it found |

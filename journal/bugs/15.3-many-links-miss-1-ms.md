@@ -6,5 +6,5 @@
   `configure` and `publish` refuse a version that newly exceeds it, by the code of the other limits.
 - **Option that lost.** The relay's whole estimate includes 1.6 µs for each KiB of a fill, which is an upper limit. With it, 200,000 cells a second on five links would be refused, which a relay sustains. The limit counts only links and cells.
 - **Test.** `slots_of_64_links_are_spread_over_windows_or_refused`.
-- **Cost.** Beyond 43 links, some get a period of 4 ms. The plan of the generated grid of 400 relays is unchanged; its fullest window has 386 µs.
+- **Cost.** Beyond 43 links, some get a period of 4 ms; with 200,000 cells a second at 2 ms, beyond 20. A `speed_percent` above 100 raises the limit. The plan of the generated grid of 400 relays is unchanged; its fullest window has 386 µs.
 - **Not followed.** The tester's lead from radial corridors of 22 relays on 30 cores.

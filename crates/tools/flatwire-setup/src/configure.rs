@@ -117,8 +117,8 @@ fn plan_inventory(
     previous: &Network,
     options: &PlanOptions,
 ) -> anyhow::Result<(Network, Vec<String>)> {
-    inventory.add_service_flows(previous)?;
-    let mut warnings = inventory.list_warnings();
+    let mut warnings = inventory.add_service_flows(previous)?;
+    warnings.extend(inventory.list_warnings());
     keep_schedules(inventory, previous)?;
     inventory.keep_drains(previous);
     inventory.keep_group_spellings(previous);

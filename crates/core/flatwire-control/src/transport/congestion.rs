@@ -277,7 +277,11 @@ mod tests {
             NodeId::Planner(flatwire_model::PlannerId(0)),
             NodeId::Relay(flatwire_model::RelayId(1)),
         ];
-        let path = PathEstimate { round_trip_ns: 20 * NS_PER_MS, bytes_per_second: 256_000 };
+        let path = PathEstimate {
+            round_trip_ns: 20 * NS_PER_MS,
+            bytes_per_second: 256_000,
+            ..PathEstimate::LOCAL
+        };
         let mut congestion =
             Congestion::new(WindowLimits::new(ends, ControlPriority::Telemetry, path));
         congestion.handle_rtt_sample(NS_PER_S, 20 * NS_PER_MS);

@@ -90,12 +90,12 @@ impl DeploymentInventory {
     }
 
     /// Adds the flows of the services to the forecast, and the rules that permit them to the policy. A flow
-    /// covers its circuit in `previous`, since a smaller one would interrupt the services that remain. Only a
-    /// row whose deadline has grown gives it a longer one.
-    pub(crate) fn add_service_flows(&mut self, previous: &Network) -> anyhow::Result<()> {
-        let (network, mut flows) = (&self.network, Vec::new());
+    /// covers its circuit in `previous`, since a smaller one would interrupt the services that remain. It gets
+    /// a longer deadline only if all of its running rows do. Returns a warning for each flow in which only some do.
+    pub(crate) fn add_service_flows(&mut self, previous: &Network) -> anyhow::Result<Vec<String>> {
+        let (network, mut flows, mut warnings) = (&self.network, Vec::new(), Vec::new());
         if network.services.is_empty() {
-            return Ok(());
+            return Ok(warnings);
         }
         if previous.cluster_version < ClusterVersion::V4 {
             check_rows(&network.services, &previous.services)
@@ -128,8 +128,18 @@ impl DeploymentInventory {
                 spec.max_message_bytes = spec.max_message_bytes.max(old.max_message_bytes);
                 spec.burst_messages = spec.burst_messages.max(old.burst_messages);
                 spec.message_interval_ns = spec.message_interval_ns.min(old.message_interval_ns);
-                if !services.iter().any(has_longer_deadline) {
-                    spec.deadline_ns = spec.deadline_ns.min(old.deadline_ns);
+                let (raised, others): (Vec<&Service>, Vec<&Service>) =
+                    services.iter().copied().partition(has_longer_deadline);
+                let running =
+                    others.iter().find(|row| previous_deadlines_ms.contains_key(&row.name));
+                if spec.deadline_ns > old.deadline_ns && (raised.is_empty() || running.is_some()) {
+                    spec.deadline_ns = old.deadline_ns;
+                    warnings.extend(raised.first().zip(running).map(|(raised, running)| {
+                        format!(
+                            "services.csv: service {:?} keeps its previous deadline, since a longer one would interrupt {:?} on the same flow; give it a `flow` name of its own",
+                            raised.name, running.name
+                        )
+                    }));
                 }
             }
             flows.push(flow);
@@ -138,7 +148,7 @@ impl DeploymentInventory {
         let rules = derive_rules(network, &flows);
         self.network.policy.rules.extend(rules);
         forecast.extend(flows);
-        Ok(())
+        Ok(warnings)
     }
 }
 
