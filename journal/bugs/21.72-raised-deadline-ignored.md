@@ -5,3 +5,4 @@
 - **Fix.** A flow gets the shortest deadline of its rows in each version that raises the deadline of one of them. Deleting a row still changes nothing.
 - **Test.** `circuit_gets_a_longer_deadline_only_from_a_changed_row`.
 - **Cost.** The new circuit does not cover its senders, so a gateway attaches to it when the old flow ends, and rejects messages for about 200 ms (its poll interval). A deadline that was raised and published under 0.13.0 takes effect only when it is raised again.
+- **Open** for a row that shares its flow with an unchanged one: see [22.43](22.43-longer-deadline-interrupts-other-rows.md).

@@ -234,6 +234,7 @@ fn version_may_not_add_load_beyond_a_limit() {
 fn slots_of_64_links_are_spread_over_windows_or_refused() {
     let mut network =
         lease_all_links(create_network(&Vec::from_iter((1..=64).map(|end| (0, end, 100)))));
+    network.relays[0].speed_percent = 100;
     let mut forecast =
         Vec::from_iter((1..=64).flat_map(|end| create_flows(FlowClass::Trip, [0, end], 1)));
     forecast.iter_mut().for_each(|flow| flow.spec.protection = Protection::None);
@@ -249,4 +250,6 @@ fn slots_of_64_links_are_spread_over_windows_or_refused() {
     network.links.iter_mut().for_each(|link| link.schedules = [schedule; 2]);
     let excesses = list_host_excesses(&Network::default(), &network);
     assert!(excesses.len() == 1 && excesses[0].contains("1024 µs"), "{excesses:?}");
+    network.relays[0].speed_percent = 150;
+    assert!(list_host_excesses(&Network::default(), &network).is_empty());
 }
