@@ -8,3 +8,4 @@
 - **Test.** `slots_of_64_links_are_spread_over_windows_or_refused`.
 - **Cost.** Beyond 43 links, some get a period of 4 ms; with 200,000 cells a second at 2 ms, beyond 20. A `speed_percent` above 100 raises the limit. The plan of the generated grid of 400 relays is unchanged; its fullest window has 386 µs.
 - **Not followed.** The tester's lead from radial corridors of 22 relays on 30 cores.
+- **Open.** On the final build, the script failed beside other scripts, with 2.6 to 4.4% of the slots late against its limit of 2%. Alone it passed with 0.7 to 1.5%, and its control had none. So 700 µs is still too much for one window.

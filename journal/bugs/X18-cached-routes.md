@@ -48,3 +48,5 @@ The cost on planned grids, with the short-lived flows of seeds 71 and 72:
 | Also after each change of 0.1: all three fills | 66 | 65 | 62 | 63 | 65 | 64 | 65 |
 
 So more searches are no gain in themselves, and "always search" was not taken. The independent check's probes are sequential, and its one new grid with 44 flows is not reproduced. That is the count with one transit relay out of service, and that host stalled for 69 ms.
+
+**Still open in release 0.14.0.** `check_capacity_leak` counted 44 flows against 65 in `proxies` and in three rolling upgrades, and in no other plan that ran. The cause is not traced; 44 is the count of the cached pairs above.
