@@ -334,3 +334,12 @@ Did 0.12.0 regress, for example through the constant frames of up to 22 MB a sec
 | Busy cores of a control center's load host | 2.76; 2.57; 2.89; 2.73 | 3.02; 2.98; 3.05; 2.78 |
 
 0.11.0 fails about as badly on these hosts, so contention explains most of the step from 0.77% to 10%. 0.12.0 is worse in all four pairs for the setups' median and for trips between quieter endpoints, and in three of four for trips and alarms. Four pairs prove nothing (4 of 4 has p = 0.125), but a regression under heavy contention is likely. The cause was not isolated; the constant frames (up to 17 MB/s here) and the new lab's further wake-ups are candidates.
+
+## Questions for release 0.15.0
+
+Releases 0.13.0 and 0.14.0 rewrote the attachment's scheduler and the control plane's limits, and neither has run the storm on separate hosts.
+
+1. Does the script still work, and do the setups fit behind proxies? A rehearsal on 39 hosts answers that.
+2. At full size, with 20 leak blocks: which phase is furthest from its limit now, and which hosts send more packets than their bookings need?
+3. On 100 hosts, in turn with 0.12.0: what do this release's changes gain?
+4. At full size, with 300 leak blocks: does the release meet its targets?
