@@ -19,10 +19,13 @@ from pathlib import Path
 from host_delays import Interval
 from run_history import History, Message, read_history
 from run_hosts import read_layout
-from time_table import is_long_trip, print_table
+from tables import Row
+from time_table import count_hops, is_long_trip, print_table
 
 # A tenth of the floor's median over 8 hops and two client hops, on quiet two-core hosts
 HOP_NS = 1_300_000
+# Alarms cross about as many hops, so their misses are compared with those of such trips.
+SHORT_TRIP_HOP_COUNT = 4
 
 
 class Hop:
@@ -86,32 +89,53 @@ class Forwarder:
         return bool(routes)
 
 
+def list_group_names(flow: Row) -> list[str]:
+    names = [f"{flow['class']}s"]
+    if is_long_trip(flow):
+        names.append("trips over 8 hops")
+    elif flow["class"] == "trip" and count_hops(flow) <= SHORT_TRIP_HOP_COUNT:
+        names.append(f"trips of at most {SHORT_TRIP_HOP_COUNT} hops")
+    return names
+
+
+def format_ratio(numerator: float, denominator: float) -> str:
+    return f"{numerator / denominator:.2f}" if denominator else "-"
+
+
+def format_group(name: str, counts: Counter[tuple[bool, bool]]) -> list[str]:
+    """`counts` is keyed by whether the relays, and whether the floor, missed a message."""
+    both, relays, floor = counts[True, True], counts[True, False], counts[False, True]
+    return [
+        name,
+        *(f"{count:,}" for count in (counts.total(), both, relays, floor)),
+        format_ratio(100 * (both + relays), counts.total()),
+        format_ratio(both + relays, both + floor),
+    ]
+
+
 def main(bundle: Path, result: Path) -> None:
     history = read_history(bundle / "scenario", result)
     forwarder = Forwarder(bundle, result, history)
     groups: dict[str, Counter[tuple[bool, bool]]] = defaultdict(Counter)
     for name, messages in history.messages.items():
-        long_flows = {
-            key
+        group_names = {
+            key: list_group_names(flow)
             for key, flow in history.flows.items()
-            if flow["class"] == name and is_long_trip(flow)
+            if flow["class"] == name
         }
         for message in messages:
             key = (bool(history.get_miss_cause(message)), forwarder.is_missed(message))
-            groups[f"{name}s"][key] += 1
-            if message.flow in long_flows:
-                groups["trips over 8 hops"][key] += 1
-    keys = ((True, True), (True, False), (False, True))
-    rows = (
-        [name, f"{counts.total():,}", *(f"{counts[key]:,}" for key in keys)]
-        for name, counts in groups.items()
-    )
+            for group_name in group_names[message.flow]:
+                groups[group_name][key] += 1
+    rows = (format_group(name, counts) for name, counts in sorted(groups.items()))
     header = [
         "Messages",
         "Offered",
         "By both",
         "Only by the relays",
         "Only by the floor",
+        "By the relays, %",
+        "Over the floor's",
     ]
     print_table("Misses of the floor during the run", header, rows)
 

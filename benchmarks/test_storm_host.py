@@ -73,11 +73,13 @@ class StormHostTest(unittest.TestCase):
 
     def test_floor_waits_only_for_earlier_packets_of_the_same_direction(self) -> None:
         self.assertEqual(
-            self.compute_trip_row(495, 541, 542), "| trips | 1 | 1 | 0 | 0 |"
+            self.compute_trip_row(495, 541, 542),
+            "| trips | 1 | 1 | 0 | 0 | 100.00 | 1.00 |",
         )
         for times_ms in [(495, 539, 542), (495, 496, 560), (505, 560, 561)]:
             self.assertEqual(
-                self.compute_trip_row(*times_ms), "| trips | 1 | 0 | 1 | 0 |"
+                self.compute_trip_row(*times_ms),
+                "| trips | 1 | 0 | 1 | 0 | 100.00 | - |",
             )
 
 

@@ -96,3 +96,15 @@ class TimeTableTest(unittest.TestCase):
             [miss[key] for key in ("flow", "cause", "hosts", "stolen_cores")],
             ["trip", "failed: not_delivered", "b", "0.70"],
         )
+
+    def test_run_without_a_storm_or_alarms(self) -> None:
+        with tempfile.TemporaryDirectory() as name:
+            directory = Path(name)
+            write_result(directory)
+            (directory / "windows.csv").write_text("10,12,0")
+            rows = (row for row in TABLES["history.csv"] if ",alarm," not in row)
+            (directory / "history.csv").write_text("\n".join(rows))
+            with contextlib.redirect_stdout(io.StringIO()) as output:
+                time_table.main(directory, directory)
+        self.assertIn("| proxies | 0.00 / 0.00 | 0.10 / 0.10 |", output.getvalue())
+        self.assertNotIn("Alarm burst", output.getvalue())

@@ -4,11 +4,12 @@
 Usage: time_table.py BUNDLE RESULT
 
 RESULT also gets `misses.csv`, with a row for each missed trip and alarm, and `host_load.csv`, with
-each host's cores and counters per second during the last storm.
+each host's cores and counters per second during the last storm, or during the whole run if it has none.
 """
 
 import json
 import math
+import re
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
@@ -55,9 +56,13 @@ def format_quantiles(durations_ns: Iterable[int], *fractions: float) -> list[str
     return [f"{get_quantile(ordered, share) / MS:,.1f}" for share in fractions]
 
 
+def count_hops(flow: Row) -> int:
+    """Returns the number of links of the flow's shortest route."""
+    return min(path.count(">") for path in flow["paths"].split("|"))
+
+
 def is_long_trip(flow: Row) -> bool:
-    hop_counts = (path.count(">") for path in flow["paths"].split("|"))
-    return flow["class"] == "trip" and min(hop_counts) >= 8
+    return flow["class"] == "trip" and count_hops(flow) >= 8
 
 
 def format_counts(counts: Counter[str]) -> str:
@@ -170,8 +175,9 @@ class Run:
             self.collect_requests(
                 "Opening the initial flows, by flow", opening_ns, first_ns
             ),
-            self.find_alarm_burst(),
         ]
+        if self.history.messages["alarm"]:
+            phases.append(self.find_alarm_burst())
         if fault := self.history.faults.get("crash_planner"):
             window_ns = range(fault[0], fault[0] + FAILOVER_WINDOW_NS)
             phases.append(
@@ -238,6 +244,33 @@ class Run:
             ["Request", "Count", "p50", "p90", "p99", "Maximum"],
             rows,
         )
+
+    def print_refusals(self) -> None:
+        reasons = Counter(
+            re.sub(r"\d+", "N", flow["reason"])
+            for _, _, flow in self.requests
+            if flow["outcome"] == "refused"
+        )
+        rows = ([reason, f"{count:,}"] for reason, count in reasons.most_common())
+        print_table("Refused flows", ["Reason", "Count"], rows)
+
+    def print_packets(self) -> None:
+        groups = defaultdict(list)
+        for host in self.hosts:
+            if rates := host.compute_rates(self.storm_ns.start, self.storm_ns.stop):
+                groups[f"{host.role}, {host.core_count} cores"].append(rates)
+        counters = ("sent_packets", "received_packets", "tcp_retransmissions")
+        rows = (
+            [name]
+            + [
+                f"{fmean(values):,.0f} / {max(values):,.0f}"
+                for counter in counters
+                for values in [[rates[f"host.{counter}"] for rates in group]]
+            ]
+            for name, group in groups.items()
+        )
+        header = ["Mean / maximum", "Sent", "Received", "TCP retransmissions"]
+        print_table("Packets of a host in each second", header, rows)
 
     def print_shares(self, title: str, start_ns: int, end_ns: int) -> None:
         groups = defaultdict(list)
@@ -371,6 +404,8 @@ def main(bundle: Path, result: Path) -> None:
     phases = run.list_phases()
     run.print_phases(phases)
     run.print_requests()
+    run.print_refusals()
+    run.print_packets()
     run.print_shares("the last storm", run.storm_ns.start, run.storm_ns.stop)
     for phase in phases:
         end_ns = phase.start_ns + get_quantile(phase.list_durations_ns(), 0.9)

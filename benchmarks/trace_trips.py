@@ -132,9 +132,11 @@ def read_trips(scenario: Path, output_directory: Path) -> dict[str, Trip]:
 
 
 def read_storm_interval(output_directory: Path) -> range:
-    """Returns the times in ns of the last storm, which follows any leak blocks."""
-    rows = (output_directory / "windows.csv").read_text().split()
-    start_s, end_s, _ = [row for row in rows if row.endswith(",1")][-1].split(",")
+    """Returns the times in ns of the last storm, which follows any leak blocks, or of a run without one."""
+    lines = (output_directory / "windows.csv").read_text().split()
+    rows = [line.split(",") for line in lines]
+    storms = [row[:2] for row in rows if row[2] == "1"]
+    start_s, end_s = storms[-1] if storms else (rows[0][0], rows[-1][1])
     return range(int(float(start_s) * 1e9), int(float(end_s) * 1e9))
 
 
