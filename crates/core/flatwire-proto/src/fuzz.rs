@@ -6,17 +6,17 @@ use flatwire_model::{
     Link, MIN_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, PortIndex, RelayId, Schedule, SiteId,
 };
 
-use crate::key_exchange::KeyAction;
-use crate::session::{KeyRole, Session, SessionTable};
-use crate::wire::cell::CellWriter;
+use crate::key_exchange::{KeyAction, KeyRequest};
+use crate::reassembly::Reassembler;
+use crate::session::{KeyRole, OpenedCell, Session, SessionTable};
+use crate::wire::Malformed;
+use crate::wire::cell::{CellWriter, Stream, read_segment, read_send_delay_ns};
 use crate::wire::link_message::{LinkMessage, Status};
 use crate::wire::record::{Record, RecordBytes};
 use crate::wire::timeline::Timeline;
-use crate::{Forwarder, ForwarderCommand, KeyExchangeCommand};
+use crate::{Forwarder, ForwarderCommand, ForwarderEvent, KeyExchangeCommand, KeyExchangeEvent};
 
 const CELL_BYTES: usize = MIN_CELL_BYTES as usize;
-/// Raises the observer's cell indices, since it takes an acknowledgement of a higher index for a rollback.
-const OBSERVER_OFFSET_NS: u64 = 1_000_000_000 * NS_PER_S;
 const PORTS: [PortIndex; 2] = [PortIndex(0), PortIndex(1)];
 
 /// Checks that whatever the record, link message and timeline decoders accept encodes to the same
@@ -40,7 +40,8 @@ pub fn fuzz_codecs(input: &[u8]) {
 /// Checks that the relay keeps its schedule, and that it sends only well-formed cells.
 pub fn fuzz_cells(mut input: &[u8]) {
     let mut now_ns = 1_000 * NS_PER_S;
-    let [mut relay, mut observer] = [now_ns, now_ns + OBSERVER_OFFSET_NS].map(create_forwarder);
+    let mut relay = create_forwarder(now_ns);
+    let mut decoders = PORTS.map(|_| CellDecoder::default());
     let mut sessions = SessionTable::new();
     sessions.replace_session(KeyRole::Current, Some(create_session()));
     let first_cell = create_first_cell(&sessions);
@@ -62,14 +63,75 @@ pub fn fuzz_cells(mut input: &[u8]) {
         while let Some(slot) = relay.poll_slot().filter(|slot| slot.prepare_ns <= now_ns) {
             if relay.fill_slot(now_ns, slot.port, &mut cells).is_some() {
                 assert_eq!(cells.len(), CELL_BYTES);
-                observer.handle_cell(now_ns + OBSERVER_OFFSET_NS, slot.port, &cells);
+                let restarted_ports = renew_sessions(now_ns, &mut relay);
+                let mut buffer = [0; _];
+                match sessions.open_cell(&cells, &mut buffer) {
+                    Some(OpenedCell::Session { cell_index, plaintext, .. }) => {
+                        let decoder = &mut decoders[slot.port.to_index()];
+                        decoder.decode_cell(cell_index, plaintext).expect("a well-formed cell");
+                    }
+                    _ => {
+                        assert!(
+                            restarted_ports.contains(&slot.port),
+                            "the session key has changed"
+                        );
+                        decoders[slot.port.to_index()] = CellDecoder::default();
+                    }
+                }
             }
         }
         while relay.advance_rerouting(now_ns) {}
     }
-    for statistics in PORTS.into_iter().filter_map(|port| observer.get_statistics(port)) {
-        assert_eq!((statistics.malformed_cells, statistics.rejected_cells), (0, 0));
+}
+
+/// Decodes the cells of one link. A forwarder would also act on their statuses, which refer to the
+/// input's cell indices and not to its own.
+#[derive(Default)]
+struct CellDecoder {
+    timeline: Option<Timeline>,
+    reassemblers: [Reassembler; Stream::ALL.len()],
+}
+
+impl CellDecoder {
+    fn decode_cell(&mut self, cell_index: u64, mut plaintext: &[u8]) -> Result<(), Malformed> {
+        read_send_delay_ns(&mut plaintext)?;
+        let mut next_segment = read_segment(&mut plaintext)?;
+        if let Some(segment) = next_segment.take_if(|segment| segment.stream.is_none()) {
+            self.timeline = Some(Timeline::decode(segment.content)?);
+            next_segment = read_segment(&mut plaintext)?;
+        }
+        let slot_time_ns = self.timeline.ok_or(Malformed)?.compute_slot_time_ns(cell_index)?;
+        while let Some(segment) = next_segment {
+            let reassembler = &mut self.reassemblers[segment.stream.ok_or(Malformed)? as usize];
+            reassembler.read_segment(&segment, slot_time_ns, |record, _| match record {
+                Record::Link { body } => LinkMessage::decode(body).map(drop),
+                _ => Ok(()),
+            })?;
+            next_segment = read_segment(&mut plaintext)?;
+        }
+        Ok(())
     }
+}
+
+/// Installs the session again, as a handshake would, on each link that an acknowledgement of an
+/// unsent cell has restarted. Returns their ports.
+fn renew_sessions(now_ns: u64, relay: &mut Forwarder) -> Vec<PortIndex> {
+    let events = std::iter::from_fn(|| relay.poll_event());
+    let ports = Vec::from_iter(events.filter_map(|event| match event {
+        ForwarderEvent::KeyExchange(KeyExchangeEvent {
+            port,
+            request: KeyRequest::ReplaceBootId,
+        }) => Some(port),
+        _ => None,
+    }));
+    ports.iter().for_each(|&port| install_session(now_ns, relay, port));
+    ports
+}
+
+fn install_session(now_ns: u64, relay: &mut Forwarder, port: PortIndex) {
+    let action = KeyAction::Install(KeyRole::Current, create_session());
+    relay
+        .handle_command(now_ns, ForwarderCommand::KeyExchange(KeyExchangeCommand { port, action }));
 }
 
 fn create_session() -> Box<Session> {
@@ -87,21 +149,22 @@ fn create_forwarder(now_ns: u64) -> Forwarder {
         network.add_link(link).expect("a new link");
     }
     let mut forwarder = Forwarder::new(now_ns, &network, RelayId(0));
-    for port in PORTS {
-        let action = KeyAction::Install(KeyRole::Current, create_session());
-        forwarder.handle_command(
-            now_ns,
-            ForwarderCommand::KeyExchange(KeyExchangeCommand { port, action }),
-        );
-    }
+    PORTS.into_iter().for_each(|port| install_session(now_ns, &mut forwarder, port));
     forwarder
 }
 
 /// Returns a cell that completes the link set-up, so that the input reaches the forwarding path.
 fn create_first_cell(sessions: &SessionTable) -> [u8; CELL_BYTES] {
+    let mut cell = create_status_cell(0, 1);
+    sessions.seal_cell(0, &mut cell);
+    cell
+}
+
+/// Returns an unsealed cell with a status, and a timeline that starts at `first_cell_index`.
+fn create_status_cell(first_cell_index: u64, acknowledged_cell_index: u64) -> [u8; CELL_BYTES] {
     let mut cell = [0; CELL_BYTES];
     let mut writer = CellWriter::new(SessionTable::get_plaintext(&mut cell), 0);
-    writer.write_timeline(&Timeline::new(Schedule::default(), 0, 1_000 * NS_PER_S));
+    writer.write_timeline(&Timeline::new(Schedule::default(), first_cell_index, 1_000 * NS_PER_S));
     let mut queue = crate::queue::SendQueue::default();
     let status = Status {
         known_revision: Default::default(),
@@ -110,11 +173,10 @@ fn create_first_cell(sessions: &SessionTable) -> [u8; CELL_BYTES] {
         is_interrupted: false,
         offset_ns: NS_PER_MS as i64,
         corrections: Default::default(),
-        acknowledged_cell_index: 1,
+        acknowledged_cell_index,
     };
     queue.push_link_message(&LinkMessage::Status(status));
     queue.fill_cell(&mut writer, 0, true);
-    sessions.seal_cell(0, &mut cell);
     cell
 }
 
@@ -155,6 +217,23 @@ mod tests {
     fn acknowledgement_of_a_high_cell_index_does_not_panic() {
         let selectors = [&[0x27, 0xf8, 0x27, 0xf8, 2][..], &[0xf8; 8], &[2], &[0xf8; 10]].concat();
         fuzz_cells(&Vec::from_iter(selectors.into_iter().flat_map(|selector| [selector, 0])));
+    }
+
+    /// Returns the input for one status cell on port 0, followed by 50 ms of empty cells.
+    fn create_input(selector: u8, first_cell_index: u64, acknowledged_cell_index: u64) -> Vec<u8> {
+        let mut cell = create_status_cell(first_cell_index, acknowledged_cell_index);
+        let plaintext = SessionTable::get_plaintext(&mut cell);
+        [&[selector, plaintext.len() as u8], &*plaintext, &[0x20, 0].repeat(10)].concat()
+    }
+
+    #[test]
+    fn acknowledgement_of_an_unsent_cell_does_not_panic() {
+        fuzz_cells(&create_input(0, 0, 1 << 40));
+    }
+
+    #[test]
+    fn timeline_with_a_high_cell_index_does_not_panic() {
+        fuzz_cells(&create_input(5 << 1, 1 << 59, 1));
     }
 
     #[test]

@@ -370,12 +370,15 @@ fn later_cluster_version_is_refused_with_the_remedy() {
     assert!(error.to_string().contains("install one that supports it"));
 }
 
-/// Releases 0.11.0 to 0.13.0 wrote the fixtures.
+/// Releases 0.11.0 to 0.14.0 wrote the fixtures.
 #[test]
 fn network_of_an_earlier_cluster_version_verifies_and_is_stored_as_its_release_stores_it() {
-    for (format, cluster_version) in
-        [(5, ClusterVersion::V2), (6, ClusterVersion::V3), (7, ClusterVersion::V4)]
-    {
+    for (format, cluster_version) in [
+        (5, ClusterVersion::V2),
+        (6, ClusterVersion::V3),
+        (7, ClusterVersion::V4),
+        (8, ClusterVersion::V5),
+    ] {
         let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
             .join(format!("tests/fixtures/version-{format}-network.toml"));
         let original = SignedNetwork::read(&fixture).unwrap();

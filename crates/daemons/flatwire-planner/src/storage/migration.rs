@@ -164,7 +164,7 @@ mod tests {
     /// The log of 0.4.0 has a refused version 2 that later releases would accept, and that of 0.5.0
     /// has a version 3 that 0.4.0 would refuse. That of 0.9.0 has a version 2 that closes a flow past its
     /// `max_flows`, and ends in the transition to version 3. That of 0.10.0 has two versions, services and
-    /// circuits, and needs no migration, like those of 0.11.0 to 0.13.0 in formats 9 to 11. Each backup is that release's state after its log.
+    /// circuits, and needs no migration, like those of 0.11.0 to 0.14.0 in formats 9 to 12. Each backup is that release's state after its log.
     #[test]
     fn migrated_logs_give_the_state_that_their_release_derived() {
         for (release, network_version, flow_count, format) in [
@@ -175,6 +175,7 @@ mod tests {
             ("0.11.0", 3, 4, 9),
             ("0.12.0", 3, 6, 10),
             ("0.13.0", 3, 5, 11),
+            ("0.14.0", 3, 5, 12),
         ] {
             let read_fixture = |extension| {
                 let directory = env!("CARGO_MANIFEST_DIR");

@@ -240,8 +240,9 @@ fn backup_of_cluster_version_2_has_the_bytes_that_release_0_11_0_writes() {
 }
 
 #[test]
-fn backups_of_cluster_versions_3_and_4_have_the_bytes_that_their_releases_write() {
-    for bytes in ["release-0.12.0.backup", "release-0.13.0.backup"].map(read_fixture) {
+fn backups_of_cluster_versions_3_to_5_have_the_bytes_that_their_releases_write() {
+    for release in ["0.12.0", "0.13.0", "0.14.0"] {
+        let bytes = read_fixture(&format!("release-{release}.backup"));
         assert_eq!(Backup::from_bytes(&bytes).unwrap().to_bytes(), bytes);
     }
 }
