@@ -106,7 +106,7 @@ These verdicts come from reading.
 | Tutorial `stop_job` | Waits for the process's exit, not for an empty command line | The old one could restart a relay while the killed one held its lock. Stricter |
 | Fuzz target `link_cells` | The observer's clock is far ahead | The old observer took the relay's acknowledgements for a rollback, and dropped its keys. The assertion is unchanged. Two versions that excused a restarted link were rejected as weaker; the final one is the second without that excuse |
 
-`link_cells` can still fail falsely, on an input that acknowledges a cell which the relay has not sent, or that announces a timeline with a huge index. A run of 20 s on a grown corpus found neither.
+`link_cells` can still fail falsely, on an input that acknowledges a cell which the relay has not sent, or that announces a timeline with a huge index. A run of 20 s on a grown corpus found neither. [23.60](bugs/23.60-fuzz-observer-acts-on-statuses.md) fixed both.
 
 The flood's rates, in datagrams a second, from one run each. Those of the two failures in CI were not recorded.
 

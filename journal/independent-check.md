@@ -13,7 +13,7 @@ cargo build --release && tests/promises/run.sh    # as root; --plans and --seed 
 ## Promises and checks
 
 *Safety* checks hold under any host stall, given 40 s to recover. `.ci/suites/promises.sh` runs them
-on nine plans, and `upgrades.sh` on four. *Timing* checks need a host that runs every process within about 250 ms.
+on nine plans, and `upgrades.sh` on four from release 0.12.0 and two from 0.14.0. *Timing* checks need a host that runs every process within about 250 ms.
 
 | | Promise | `check_…` | Kind |
 |---|---|---|---|

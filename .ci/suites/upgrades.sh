@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Builds the previous release from the history, and runs the upgrade plans of tests/promises with its
+# Builds an earlier release from the history, and runs the upgrade plans of tests/promises with its
 # programs, data and client. PREVIOUS_RELEASE selects another commit. Arguments go to main.py.
 source "$(dirname "$0")/../suite.sh"
 
-# Release 0.12.0.
-previous_release=${PREVIOUS_RELEASE:-27dfdb50}
-source_directory=$suite_directory/$previous_release
+# Release 0.14.0.
+previous_release=${PREVIOUS_RELEASE:-77acf34d}
+suite_directory=$suite_directory/$previous_release
+source_directory=$suite_directory/source
 
 if ! git cat-file -e "$previous_release^{commit}"; then
     echo "SKIPPED: this checkout lacks commit $previous_release"
@@ -16,7 +17,8 @@ prepare_suite() {
     install_packages iproute2 nftables
     mkdir -p "$source_directory"
     git archive "$previous_release" | tar --extract --directory "$source_directory"
-    CARGO_TARGET_DIR=$PWD/target/python-client create_environment ./crates/api/flatwire-python
+    # Two releases may be prepared at the same time, and the builds of this client share a directory.
+    { flock 9 && CARGO_TARGET_DIR=$PWD/target/python-client create_environment ./crates/api/flatwire-python; } 9<"$0"
     export CARGO_TARGET_DIR=$source_directory/target CARGO_PROFILE_RELEASE_LTO=false
     cargo build --quiet --locked --release --manifest-path "$source_directory/Cargo.toml"
     "$suite_directory/venv/bin/pip" install --quiet --disable-pip-version-check --upgrade \
@@ -26,7 +28,7 @@ prepare_suite() {
 run_suite() {
     rm -rf "$suite_directory/output"
     export FLATWIRE_OLD_CLIENT=$source_directory/client
-    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans rolling-upgrade rolling-upgrade-from-1 upgrade-restore downgrade \
+    "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans rolling-upgrade upgrade-restore \
         --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
 }
 

@@ -49,4 +49,17 @@ The cost on planned grids, with the short-lived flows of seeds 71 and 72:
 
 So more searches are no gain in themselves, and "always search" was not taken. The independent check's probes are sequential, and its one new grid with 44 flows is not reproduced. That is the count with one transit relay out of service, and that host stalled for 69 ms.
 
-**Still open in release 0.14.0.** `check_capacity_leak` counted 44 flows against 65 in `proxies` and in three rolling upgrades, and in no other plan that ran. The cause is not traced; 44 is the count of the cached pairs above.
+## The 44 flows of release 0.14.0: a certificate, and no leak
+
+`check_capacity_leak` counted 44 flows against 65 in `proxies` and in the rolling upgrades. Those are the plans that publish a certificate for every endpoint.
+From cluster version 5 on, the routes of such an endpoint's flows [leave time for the frames](../frames-in-the-bound.md), so their budgets are shorter and take more of a link. One grid of release 0.14.0, with no proxy and no fault:
+
+| Network version | New | Unchanged, published again | With the certificate | Without it again |
+|---|---|---|---|---|
+| Probe flows | 65 | 65 | **44** | 65 |
+
+- **Wrong guesses.** The route cache, since its fault also gave 44; a leaked booking of the frames, although the refusal named a link; links that still counted as flapping after the restarts.
+- **The check was wrong,** since it compared two different networks. These plans now compare the emptied grid with a new one that has the same certificate. It stays a timing check, because a stall during the probe can take a relay out of service.
+  `emptied_grid_with_a_certificate_admits_as_many_flows_as_a_new_one` asserts the same in virtual time.
+- **Open.** The third is also lost where no proxy runs (`certificate_without_a_proxy_does_not_lower_the_flow_count`). The leader cannot know that none will: a client may move behind a proxy after its flows are admitted,
+  and routes without that time then let its messages expire ([X21](X21-frames-outside-the-bound.md)). A fix needs the proxies in the signed network, which is a new setting. It was not built.

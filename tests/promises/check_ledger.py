@@ -343,9 +343,9 @@ def check_relay_flow_leak(events: list[Event]) -> Iterator[str]:
 
 
 def pair_capacities(events: list[Event]) -> Iterator[tuple[Event, Event]]:
-    """Yield the probes of a new grid and of the emptied one. Each release has its own admission test."""
+    """Yield the probes of a new grid and of the emptied one. The count depends on the release and on a certificate."""
     for before, after in combinations(select_events(events, "capacity"), 2):
-        if before["binary"] == after["binary"]:
+        if all(before[key] == after[key] for key in ["binary", "has_certificate"]):
             yield before, after
 
 

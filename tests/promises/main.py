@@ -21,7 +21,7 @@ import check_states
 import rolling_upgrade
 from cluster import BINARY
 from core_sets import split_cores
-from plans import PLANS, ROLLING_PLANS, UPGRADE_PLANS
+from plans import PLANS, PROXY_PLANS, ROLLING_PLANS, UPGRADE_PLANS
 from record import Record, select_events
 from recorder import record_reference_capacity, record_run
 from stalls import Stalls, probe_cores
@@ -95,7 +95,7 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     if not options.check_only:
         directory.mkdir(parents=True)
         binary = options.old_binary if plan_name in UPGRADE_PLANS else BINARY
-        if plan_name in UPGRADE_PLANS:
+        if plan_name in [*UPGRADE_PLANS, *PROXY_PLANS]:
             record_reference_capacity(directory, plan_name, options.seed)
         cores = os.sched_getaffinity(0)
         with probe_cores(directory, cores), probe_cores(directory, cores, "host_stall"):

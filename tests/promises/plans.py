@@ -31,6 +31,8 @@ PlanTable = dict[str, tuple[Callable[[Cluster], faults.Plan], int]]
 FIRST_BOOT_PLAN = "first-boot"
 # These have gateways, and must lose no protected message even with --safety-only.
 ROLLING_PLANS = ["rolling-upgrade", "rolling-upgrade-from-1"]
+# These publish a certificate, for which the routes of online flows leave time for a proxy's frames.
+PROXY_PLANS = [*ROLLING_PLANS, "proxies", "proxy-stalls"]
 # The plans whose network has not been finalized on the previous release.
 INITIAL_CLUSTER_VERSIONS = {"rolling-upgrade-from-1": 1}
 # Their grid has the endpoints and relays of GATEWAY_HOMES.

@@ -26,12 +26,22 @@ from versions import Version, publish_version
 TLS_PORT = 7461
 
 
+def get_certificate_file(cluster: Cluster) -> Path:
+    return cluster.directory / "proxy.crt"
+
+
+def publish_certificate(cluster: Cluster) -> tuple[Path, Path]:
+    """Publish a version in which one certificate permits every endpoint. Return its file and that of its key."""
+    certificate, key = get_certificate_file(cluster), cluster.directory / "proxy.pem"
+    run_command(BINARY, "key", "certificate", certificate, key)
+    publish_version(cluster, Version(certificate_file=certificate))
+    return certificate, key
+
+
 def start_proxies(cluster: Cluster, relays: list[str]) -> None:
     """Restart the grid with the node `proxy-RELAY` in front of each of `relays`, on that relay's release."""
     directory = cluster.directory
-    certificate, key = directory / "proxy.crt", directory / "proxy.pem"
-    run_command(BINARY, "key", "certificate", certificate, key)
-    publish_version(cluster, Version(certificate_file=certificate))
+    certificate, key = publish_certificate(cluster)
     start_clients = apply_fault(cluster, "terminate", cluster.list_running_clients())
     start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
     for relay in relays:

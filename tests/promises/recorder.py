@@ -14,7 +14,14 @@ import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import Plan, apply_fault, record_ledger
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
-from plans import FIRST_BOOT_PLAN, GATEWAY_PLANS, INITIAL_CLUSTER_VERSIONS, PLANS
+from plans import (
+    FIRST_BOOT_PLAN,
+    GATEWAY_PLANS,
+    INITIAL_CLUSTER_VERSIONS,
+    PLANS,
+    PROXY_PLANS,
+)
+from proxy_faults import get_certificate_file, publish_certificate
 from record import Record, get_flow_states, list_confirmed_flows, select_events
 
 
@@ -140,13 +147,18 @@ def record_capacity(cluster: Cluster) -> None:
     Unlike the metrics, this also shows capacity that only the leader's route search holds.
     """
     capacity = cluster.run_flow_tool("dual-sender", "fill")
-    cluster.record.append_event("capacity", **capacity, binary=cluster.binaries["a1"])
+    cluster.record.append_event(
+        "capacity",
+        **capacity,
+        binary=cluster.binaries["a1"],
+        has_certificate=get_certificate_file(cluster).exists(),
+    )
     record_ledger(cluster, "a2")
     cluster.run_flow_tool("dual-sender", "close", "probe-")
 
 
 def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> None:
-    """Record what a new grid of this release admits, which an upgraded grid must admit too."""
+    """Record what a new grid of this release admits, with the certificate that `plan_name` publishes."""
     (directory / "reference").mkdir()
     cluster = Cluster(
         directory / "reference",
@@ -156,6 +168,8 @@ def record_reference_capacity(directory: Path, plan_name: str, seed: int) -> Non
         plan_name in GATEWAY_PLANS,
     )
     try:
+        if plan_name in PROXY_PLANS:
+            publish_certificate(cluster)
         record_capacity(cluster)
     finally:
         cluster.stop_cluster()

@@ -92,7 +92,7 @@ def replace_proxies(cluster: Cluster, binary: str) -> Plan:
 
 
 def remove_proxies(cluster: Cluster, relay_sockets: dict[str, list[str]]) -> Plan:
-    """Their frames would limit the grid's capacity, which is compared with that of a new grid."""
+    """Their frames would limit the grid's capacity, which is compared with that of a new grid with their certificate."""
     start_clients = apply_fault(cluster, "terminate", [*SENDERS, *RECEIVERS])
     for relay in PROXIED_RELAYS:
         cluster.kill_node(f"proxy-{relay}", signal.SIGTERM)
@@ -154,13 +154,34 @@ def assert_finalization_is_refused(cluster: Cluster, gateways: Gateways) -> None
         finalize_upgrade(cluster, "--force")
     except AssertionError as error:
         message = str(error)
+    release = run_command(cluster.initial_binary, "--version").split()[1]
     expected = [
-        'relay "c2" runs 0.12.0',
-        'planner "c3" runs 0.12.0',
+        f'relay "c2" runs {release}',
+        f'planner "c3" runs {release}',
         '"west-gateway" runs an earlier',
     ]
     assert all(part in message for part in [*expected, "3 nodes"]), message
     restart_nodes(BINARY)
+
+
+def raise_cluster_version(
+    cluster: Cluster, gateways: Gateways, initial_version: int
+) -> Plan:
+    assert_finalization_is_refused(cluster, gateways)
+    record_term(cluster)
+    time.sleep(GATEWAY_EXPIRY_S)
+    assert list_outdated_links(cluster, LATEST_CLUSTER_VERSION), (
+        "no link has the previous protocol"
+    )
+    assert read_ledger_format(cluster) == initial_version + 7, (
+        "the ledger has left the previous format"
+    )
+    finalize_upgrade(cluster)
+    wait_until_empty(lambda: list_outdated_links(cluster, LATEST_CLUSTER_VERSION))
+    assert read_ledger_format(cluster) == LATEST_CLUSTER_VERSION + 7, (
+        "the ledger has kept the previous format"
+    )
+    yield Fault("finalize", ALL_ENDPOINTS, duration_s=0.5)
 
 
 def plan_rolling_upgrade(cluster: Cluster) -> Plan:
@@ -191,21 +212,8 @@ def plan_rolling_upgrade(cluster: Cluster) -> Plan:
     yield from drain_relay(cluster, "c3", "--undo")
     yield from replace_release(cluster, gateways, cluster.initial_binary)
     yield from replace_release(cluster, gateways, BINARY)
-    assert_finalization_is_refused(cluster, gateways)
-    record_term(cluster)
-    time.sleep(GATEWAY_EXPIRY_S)
-    assert list_outdated_links(cluster, LATEST_CLUSTER_VERSION), (
-        "no link has the previous protocol"
-    )
-    assert read_ledger_format(cluster) == initial_version + 7, (
-        "the ledger has left the previous format"
-    )
-    finalize_upgrade(cluster)
-    wait_until_empty(lambda: list_outdated_links(cluster, LATEST_CLUSTER_VERSION))
-    assert read_ledger_format(cluster) == LATEST_CLUSTER_VERSION + 7, (
-        "the ledger has kept the previous format"
-    )
-    yield Fault("finalize", ALL_ENDPOINTS, duration_s=0.5)
+    if initial_version < LATEST_CLUSTER_VERSION:
+        yield from raise_cluster_version(cluster, gateways, initial_version)
     yield from restart_active_gateways(gateways)
     yield from drain_relay(cluster, "c3")
     record_term(cluster)

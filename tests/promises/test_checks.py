@@ -187,7 +187,11 @@ def create_record() -> dict[str, Event]:
                 "site": 1,
                 "is_intact": True,
             },
-            f"capacity:{time}": {"flow_count": 20, "binary": "flatwire"},
+            f"capacity:{time}": {
+                "flow_count": 20,
+                "binary": "flatwire",
+                "has_certificate": False,
+            },
             f"reservations:{time}": {"nonzero": {}},
         }
     return record

@@ -55,6 +55,8 @@ impl ClusterVersion {
     pub const V5: Self = Self(5);
     /// The earliest version that this release runs.
     pub const OLDEST: Self = Self::V1;
+    /// The latest version that the previous release runs, and so the last from which a node can return to it.
+    pub const LATEST_OF_PREVIOUS_RELEASE: Self = Self::V5;
     /// The latest version that this release runs, and that of a new network.
     pub const LATEST: Self = Self::V5;
 

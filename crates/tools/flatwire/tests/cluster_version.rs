@@ -123,6 +123,22 @@ async fn finalization_needs_every_node_and_reaches_those_that_missed_it() {
 }
 
 #[tokio::test]
+async fn revert_plan_accepts_the_versions_of_the_previous_release_and_names_its_unknown_keys() {
+    for (version, expects_key) in [(ClusterVersion::V2, true), (ClusterVersion::V5, false)] {
+        let mut network = create_network();
+        network.cluster_version = version;
+        let ring = Ring::start_with(network, |_, _| {}).await;
+        let output = retry_until_ok(async || {
+            let command = ring.create_client_command(0, "upgrade plan --revert");
+            let result = run_in_background(command).await;
+            if result.exit_code == 0 { Ok(result.stdout) } else { Err(result) }
+        })
+        .await;
+        assert_eq!(output.contains("`padding.max_frame_count` in relay.toml"), expects_key);
+    }
+}
+
+#[tokio::test]
 async fn pre_shared_key_is_added_rotated_and_required() {
     let mut ring = Ring::start().await;
     let traffic = Traffic::start(&ring).await;

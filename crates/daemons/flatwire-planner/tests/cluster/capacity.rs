@@ -2,8 +2,8 @@
 
 use flatwire_control::messages::OperationResult;
 use flatwire_model::{
-    EndpointId, FlowChange, FlowClass, FlowSpec, Link, NS_PER_MS, Network, NodeId, Policy, RelayId,
-    Schedule, Site,
+    Credential, EndpointId, FlowChange, FlowClass, FlowSpec, Link, NS_PER_MS, NamePattern, Network,
+    NodeId, Policy, Principal, RelayId, Role, Schedule, Site,
 };
 
 use crate::harness::{Cluster, derive_key};
@@ -129,4 +129,32 @@ async fn emptied_grid_admits_as_many_concurrent_opens_as_a_new_one() {
         assert_eq!(counts, [counts[0]; 3], "burst_count {burst_count}");
         assert!(counts[0] + 2 >= MAX_FLOW_COUNT, "{counts:?} with burst_count {burst_count}");
     }
+}
+
+/// Returns the counts of three fills of a grid in which a certificate permits every endpoint, and no proxy runs.
+async fn count_grants_with_certificate() -> [usize; 3] {
+    let mut network = create_transit_network();
+    let endpoints = vec![NamePattern::new("*")];
+    let principal = Principal { name: "site".into(), endpoints, role: Role::Endpoint };
+    network.policy.credentials.push(Credential { fingerprint: [0; 32], principal });
+    let mut cluster = Cluster::start(network, 1).await;
+    let mut counts = [0; 3];
+    for count in &mut counts {
+        *count = count_burst_grants(&mut cluster, 1).await;
+    }
+    counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptied_grid_with_a_certificate_admits_as_many_flows_as_a_new_one() {
+    let counts = count_grants_with_certificate().await;
+    assert_eq!(counts, [counts[0]; 3]);
+    assert!(counts[0] + 2 >= MAX_FLOW_COUNT * 2 / 3, "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue X18")]
+async fn certificate_without_a_proxy_does_not_lower_the_flow_count() {
+    let [flow_count, ..] = count_grants_with_certificate().await;
+    assert!(flow_count + 2 >= MAX_FLOW_COUNT, "known issue X18: {flow_count}");
 }

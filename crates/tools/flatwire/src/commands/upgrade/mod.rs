@@ -20,6 +20,13 @@ use super::endpoint::connection::{RelayArguments, run_async};
 use super::operate::{EditArguments, publish_edit};
 use crate::output::print_json;
 
+/// For each release that added configuration keys: its predecessor's latest cluster version, its name and the keys.
+const ADDED_KEYS: [(ClusterVersion, &str, &str); 1] = [(
+    ClusterVersion::V2,
+    "0.12.0",
+    "`padding.max_frame_count` in relay.toml; `ip` and `multicast` in gateway.toml",
+)];
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Print the batches in which the nodes can restart on this release; exits 1 if some must wait for an outage to end
@@ -99,7 +106,7 @@ async fn print_plan(arguments: PlanArguments) -> anyhow::Result<ExitCode> {
     };
     let network = &survey.network;
     anyhow::ensure!(
-        !arguments.revert || network.cluster_version < ClusterVersion::LATEST,
+        !arguments.revert || network.cluster_version <= ClusterVersion::LATEST_OF_PREVIOUS_RELEASE,
         "the upgrade is finalized: cluster_version {} is in effect, which earlier releases lack",
         network.cluster_version
     );
@@ -107,7 +114,10 @@ async fn print_plan(arguments: PlanArguments) -> anyhow::Result<ExitCode> {
     if arguments.json {
         print_json(&plan)?
     } else {
-        print_text(&plan)?
+        print_text(&plan)?;
+        if arguments.revert {
+            print_added_keys(network.cluster_version)?
+        }
     }
     Ok(if plan.blocked.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -175,6 +185,15 @@ fn create_plan<'a>(survey: &'a Survey, arguments: &PlanArguments) -> Plan<'a> {
         blocked: blocked.map(|(&relay, cause)| (get_name(relay), cause.clone())).collect(),
         out_of_service: stopped_relays.chain(stopped_planners).collect(),
     }
+}
+
+/// Prints the configuration keys that are unknown to a release that runs `cluster_version`.
+fn print_added_keys(cluster_version: ClusterVersion) -> io::Result<()> {
+    let mut output = stdout().lock();
+    for (_, release, keys) in ADDED_KEYS.iter().filter(|entry| cluster_version <= entry.0) {
+        writeln!(output, "a release before {release} does not start with these keys: {keys}")?;
+    }
+    Ok(())
 }
 
 fn print_text(plan: &Plan) -> io::Result<()> {
