@@ -343,3 +343,56 @@ Releases 0.13.0 and 0.14.0 rewrote the attachment's scheduler and the control pl
 2. At full size, with 20 leak blocks: which phase is furthest from its limit now, and which hosts send more packets than their bookings need?
 3. On 100 hosts, in turn with 0.12.0: what do this release's changes gain?
 4. At full size, with 300 leak blocks: does the release meet its targets?
+
+## Release 0.14.0 on 400 hosts
+
+The rehearsal on 30 relays missed 14 of 10,412 trips. It showed that a control center's frames refuse setups: 4,914 of 26,000.
+
+The run at full size has 77acf34d with the trace of setups, seed 12400, 20 leak blocks and then 30 s, on 479 of 486 hosts. One run. The trace writes more in a storm, so its leak test (p = 0.27) proves nothing.
+The hosts were quieter than for 0.12.0: the floor took 14.9 ms before and 14.2 after, with 0.01% over 40 ms. The limits are those of the first table.
+
+It missed **2,176 of 234,052 trips** (0.93%) and **9,527 of 123,216 alarms** (7.7%).
+
+| Phase, ms from its start | Limit | 50% | 90% | Last | Unfinished | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start, 403 hosts | About 400 | 1,820 | 2,156 | 3,865 | 0 | Not traced in this run |
+| Opening 18,000 circuits | 13,600 | 6,802 | 12,350 | 18,064 | 28 were requested after time 0 | More work: one load host's relay was cc04-r0, whose tunnel was saturated |
+| Burst of 12,000 alarms | 7 | 21.7 | 32.4 | 41.1 | **3,616** | All but 21 went to cc04. A slower machine: 1,753 to a load host that lost 4.5 of 8 cores. More work: the rest crossed cc04's gateways |
+| Leader failover, 215 setups | About 70 | 1,021 | 1,256 | 1,360 | 0 | Waiting for the next leader, and behind its backlog |
+| Protection of 201 trip flows after the relay's crash | About 140 | 1,167 | 1,198 | 11,987 | 110 | A flow that has the crashed relay as a home cannot finish |
+
+| Single requests, ms | Limit | p50 | p99 | Failed | Over the floor's misses at the same instant |
+|---|---|---|---|---|---|
+| Trip | 7 | 13.9 | 33.1 | 0.93% | 4.5 |
+| Trip over 8 hops | 14.5 | 27.6 | 35.5 | 3.9% | 6.3 |
+| Alarm | 7 | 15.9 | 35.2 | 7.7% | 10.8 |
+| Opening a circuit | 2.6 | 9.3 | 117 | 0 | |
+| Setup | About 30 | 322 | 1,521 | 4,862 for overload, 1,463 for capacity, 1,811 for the crash and others | |
+
+| Cores of a host in the last storm, mean / maximum | 360 relays, 2 cores | 40 relays, 4 cores | 50 load hosts, 4 cores | 26 load hosts, 8 cores | 3 planners, 8 cores |
+|---|---|---|---|---|---|
+| Computing: pacer | 0.12 / 0.28 | 0.29 / 0.50 | | | |
+| Computing: event loop, proxies or planner | 0.13 / 0.34 | 0.19 / 0.39 | 0.54 / 0.90 | 0.79 / 1.15 | 0.82 / 1.21 |
+| Spinning: pacer | 0.10 / 0.31 | 0.27 / 0.39 | | | |
+| Spinning: event loop | 0.06 / 0.16 | 0.06 / 0.21 | | | |
+| The lab and its load driver | 0.02 | 0.04 | 0.14 / 0.28 | 0.27 / 0.50 | 0.02 |
+| Sending: tunnel and kernel | 0.43 / 0.71 | 0.90 / 1.30 | 0.80 / 1.04 | 1.08 / 1.32 | 0.29 / 0.39 |
+| Waiting for the disk | 0.01 / 0.07 | 0.01 / 0.02 | 0.00 | 0.00 | 0.01 |
+| Stolen | 0.17 / 1.25 | 0.48 / 2.01 | 0.30 / 1.84 | 0.88 / 4.20 | 0.24 / 0.35 |
+| Idle | 0.90 | 1.73 | 2.27 | 5.11 | 6.52 |
+| Thousand IP packets sent a second, with the tunnel's own | 10.6 / 21.7 | 26.2 / 40.0 | 20.4 / 31.2 | 27.1 / 39.3 | 3.5 / 4.2 |
+
+| Stolen share of the worse endpoint's host in that second | Missed trips | Those over 8 hops | Missed alarms |
+|---|---|---|---|
+| Up to 5% | 46 of 59,321 | None offered | 312 of 24,179 |
+| 5 to 15% | 185 of 93,954 | 79 of 5,721 | 2,316 of 58,282 |
+| 15 to 30% | 744 of 70,259 | 654 of 15,118 | 317 of 23,157 |
+| Over 30% | 1,201 of 10,518 | 156 of 2,006 | 6,582 of 17,598 |
+
+### What it showed
+
+1. **The busiest gateways saturate their tunnels.** Every route of 8 hops and half of all alarms cross cc04. Its first gateway sent 10,400 cells a second, and had three attachments of 79 MB/s together.
+   Its slow echoes with one load host, four in five of all, took 60 ms at the median, while it lost under a tenth of its time to other tenants.
+2. **The median trip** takes 7.8 ms over one hop, where the floor needs 3.9, and 2.3 ms more for each further hop, or 2.9 on the backbone. So the two client hops take 5.5 ms.
+3. **Wrong guess: that setups only wait.** Twelve links a second left or entered service, and each change restarted the leader's scan of all flows. Its one thread for decisions was 35 to 90% busy even in calm.
+4. Half of all alarms go to four load hosts, so one stalled host decides their share: 6,422 of the 9,527 went to it.
