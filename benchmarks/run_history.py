@@ -17,6 +17,8 @@ class Message:
     flow: str
     offered_ns: int = 0
     delivered_ns: int | None = None
+    # The age that the receiver's library stated
+    age_ns: int | None = None
     failure: str = ""
 
 
@@ -64,6 +66,7 @@ def read_history(scenario: Path, result: Path) -> History:
                     message.offered_ns = int(time_ns)
                 elif event == "delivered":
                     message.delivered_ns = int(time_ns)
+                    message.age_ns = int(detail) if detail else None
                 elif event in ("rejected", "failed"):
                     message.failure = f"{event}: {detail}"
     history.states = dict(states)

@@ -2,8 +2,9 @@
 """Runs a bundle on a set of hosts, with the floor before and after it. Start it on every host.
 
 The addresses in the bundle are placeholders: the hosts that a probe finds least stolen from take
-their roles, and the others exit. The collector is one further host. It agrees the times, receives the
-results, and writes to OUTPUT_DIRECTORY/result what `lab merge` does, and `summary.md`, which it prints.
+their roles, and the others exit. Then they measure and declare the least latency of each link and
+client. The collector is one further host. It agrees the times, receives the results,
+and writes to OUTPUT_DIRECTORY/result what `lab merge` does, and `summary.md`, which it prints.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from statistics import fmean, median
 
 from host_exchange import UPLOAD_ROUND, Collector, exchange_value, upload_directory
 from host_selection import Layout, assign_addresses, probe_host
+from link_latencies import HostPaths, declare_latencies, measure_paths
 from tables import write_rows
 
 LADDER_HOST_COUNT = 27
@@ -43,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--output-directory", type=Path, required=True, help="must not exist")
     add("--binary", default="flatwire")
     add("--probe-s", type=int, default=10)
+    add("--measure-s", type=int, default=4, help="0 keeps the bundle's latencies")
     add("--floor-s", type=int, default=20, help="the length of each floor")
     add("--preparation-s", type=int, default=20, help="for reading the bundle")
     add("--launch-lead-time", type=int, default=28, help="that of `lab host`")
@@ -86,6 +89,8 @@ class Step:
         self.arguments = arguments
         self.directory: Path = arguments.output_directory
         self.bundle = self.directory / "bundle"
+        self.scenario = self.bundle / "scenario"
+        self.result = self.directory / "result"
         self.collector = (arguments.collector, arguments.port)
 
     def build_lab_command(self, *words: object, **options: object) -> list[str]:
@@ -96,10 +101,10 @@ class Step:
         """Writes a bundle with the selected addresses, whose other files are links."""
         source = self.arguments.bundle.resolve()
         layout = assign_addresses(source, probes)
-        self.bundle.mkdir(parents=True)
+        self.scenario.mkdir(parents=True)
         (self.bundle / "bundle.json").write_text(json.dumps(layout))
-        for name in ("scenario", "secrets.json"):
-            (self.bundle / name).symlink_to(source / name)
+        for path in (source / "secrets.json", *source.glob("scenario/*")):
+            (self.bundle / path.relative_to(source)).symlink_to(path)
         return layout
 
     def get_start_time(self, agreed_time_s: float) -> int:
@@ -111,6 +116,16 @@ class Step:
 class HostSteps(Step):
     def exchange_value(self, name: str, value: object = None) -> tuple[float, dict]:
         return exchange_value(self.collector, name, self.arguments.host, value)
+
+    def measure_latencies(self, layout: Layout) -> float:
+        """Declares all hosts' measurements in the bundle, and returns the time of their exchange."""
+        arguments, paths = self.arguments, HostPaths(self.scenario, layout)
+        own = measure_paths(
+            paths, arguments.binary, arguments.host, arguments.measure_s
+        )
+        time_s, measurements = self.exchange_value("latencies", own)
+        declare_latencies(paths, measurements)
+        return time_s
 
     def record_floor(self, layout: Layout, name: str, agreed_time_s: float) -> None:
         host, start_time = self.arguments.host, int(agreed_time_s) + FLOOR_LEAD_S
@@ -143,6 +158,8 @@ class HostSteps(Step):
         if all(host["address"] != arguments.host for host in layout["hosts"]):
             return
         output.mkdir()
+        if arguments.measure_s:
+            time_s = self.measure_latencies(layout)
         self.record_floor(layout, "before", time_s)
         # Reading the bundle would disturb the floor of a host on the same machine.
         time.sleep(max(time_s + FLOOR_LEAD_S + arguments.floor_s - time.time(), 0))
@@ -187,14 +204,24 @@ class CollectorSteps(Step):
             f" p50 {median(medians_ms):.1f} ms; {fmean(percents):.4f}% over 40 ms {percents}"
         )
 
-    def collect_results(self) -> None:
+    def collect_results(self) -> str:
+        """Returns a line on the declared latencies."""
         arguments = self.arguments
         collector = Collector(self.collector, self.directory / "hosts")
         _, hosts = collector.finish_round("ready", arguments.host_count, STEP_TIMEOUT_S)
         timeout_s = arguments.probe_s + STEP_TIMEOUT_S
         time_s, probes = collector.finish_round("probe", len(hosts), timeout_s)
-        host_count = len(self.write_bundle(probes)["hosts"])
+        layout = self.write_bundle(probes)
+        host_count = len(layout["hosts"])
         (self.directory / "probes.json").write_text(json.dumps(probes))
+        latency_summary = "The least latencies were not measured."
+        if arguments.measure_s:
+            timeout_s = arguments.measure_s + STEP_TIMEOUT_S
+            time_s, values = collector.finish_round("latencies", host_count, timeout_s)
+            latency_summary = declare_latencies(
+                HostPaths(self.scenario, layout), values
+            )
+            (self.result / "latencies.json").write_text(json.dumps(values))
         start_time = self.get_start_time(time_s)
         print(f"{len(probes)} hosts were probed; time 0 is {start_time}", flush=True)
         manifest = json.loads((self.bundle / "scenario/manifest.json").read_text())
@@ -204,14 +231,15 @@ class CollectorSteps(Step):
         _, uploads = collector.finish_round(UPLOAD_ROUND, len(statuses), timeout_s)
         failed = [host for host, status in statuses.items() if status]
         print(f"{len(uploads)} of {host_count} results; {failed=}", flush=True)
+        return latency_summary
 
     def run_steps(self) -> None:
-        self.collect_results()
-        result = self.directory / "result"
+        result = self.result
+        result.mkdir(parents=True)
+        latency_summary = self.collect_results()
         merge = self.build_lab_command(
             "merge", self.bundle, self.directory / "hosts", output_directory=result
         )
-        result.mkdir()
 
         def read_output(command: list[str]) -> str:
             process = subprocess.run(command, stdout=subprocess.PIPE, check=False)
@@ -227,8 +255,9 @@ class CollectorSteps(Step):
                 read_output(merge),
                 *floors,
                 run_script("storm_targets.py", result),
+                latency_summary,
             ]
-            scripts = ("echo_floor.py", "time_table.py")
+            scripts = ("age_check.py", "echo_floor.py", "time_table.py")
             parts += pool.map(
                 lambda name: run_script(name, self.bundle, result), scripts
             )

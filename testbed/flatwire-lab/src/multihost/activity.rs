@@ -123,7 +123,8 @@ fn read_kernel_counters() -> impl Iterator<Item = (String, u64)> {
     fields.into_iter().filter_map(|(name, value)| Some((format!("host.{name}"), value?)))
 }
 
-/// Returns every number in the status of the relays that answer, summed over relays and links.
+/// Returns every number in the status of the relays that answer, summed over relays and links, and the
+/// round trip of each link in service.
 async fn read_relay_counters(relays: &[ManagementClient]) -> Counters {
     let mut counters = Counters::new();
     for relay in relays {
@@ -131,6 +132,10 @@ async fn read_relay_counters(relays: &[ManagementClient]) -> Counters {
         let links = status.links.iter().filter(|link| !link.state.is_in_service());
         *counters.entry("relay.links_out_of_service".to_owned()).or_default() +=
             links.count() as u64;
+        for link in status.links.iter().filter(|link| link.state.is_in_service()) {
+            let name = format!("round_trip_ns.{}>{}", status.name, link.neighbor);
+            counters.insert(name, link.statistics.round_trip_ns);
+        }
         add_numbers("relay", &serde_json::json!(status), &mut counters);
     }
     counters
