@@ -88,6 +88,7 @@ pub(crate) struct Port {
     /// Holds each slot but the first until it is appended to the sealed cells.
     extra_cells: Vec<u8>,
     socket: Arc<CellSocket>,
+    receive_buffer_bytes: u64,
     reader: PortReader,
     /// Whether the previous send call had a transmit timestamp in time. Some drivers give none.
     has_timestamps: bool,
@@ -105,6 +106,7 @@ impl Port {
             index,
             sealed: Some(SealedSlots::default()),
             extra_cells: Vec::new(),
+            receive_buffer_bytes: socket.get_receive_buffer_bytes().unwrap_or(0) as u64,
             socket: socket.into(),
             reader: PortReader::default(),
             has_timestamps: false,
@@ -117,6 +119,7 @@ impl Port {
     pub(crate) fn inherit_state(&mut self, previous: &mut Self) {
         std::mem::swap(self, previous);
         std::mem::swap(&mut self.socket, &mut previous.socket);
+        self.receive_buffer_bytes = previous.receive_buffer_bytes;
     }
 
     /// Makes the buffers for a send call of `slot_count` slots resident.
@@ -189,20 +192,16 @@ impl Port {
         });
         let inbound_count = slot_count * forwarder.count_inbound_cells_per_slot(self.index);
         if is_behind {
-            self.reader.limit_budget(inbound_count);
+            self.reader.start_late_slot(inbound_count);
         } else {
             self.reader.start_slot(inbound_count, forwarder.count_inbound_burst_cells(self.index));
         }
     }
 
-    /// Lets the reads before the next fill take only the cells of one slot.
-    pub(crate) fn limit_read(&mut self, forwarder: &Forwarder) {
-        self.reader.limit_budget(forwarder.count_inbound_cells_per_slot(self.index));
-    }
-
-    /// Keeps the reads before the next fill from using the budget that earlier slots have saved.
-    pub(crate) fn discard_saved_budget(&mut self) {
-        self.reader.discard_saved_budget();
+    /// Applies [`PortReader::limit_late_read`] to the reads before the next fill.
+    pub(crate) fn limit_late_read(&mut self, forwarder: &Forwarder) {
+        let inbound_count = forwarder.count_inbound_cells_per_slot(self.index);
+        self.reader.limit_late_read(inbound_count, self.receive_buffer_bytes);
     }
 
     /// Takes the filled slots, unless they have expired. The call's wait for its transmit timestamp

@@ -10,8 +10,14 @@ use crate::RelayClock;
 const RECEIVE_LIMIT_FACTOR: u64 = 2;
 /// Further cells per slot, which matter on slow links.
 const RECEIVE_LIMIT_MARGIN: u64 = 32;
+/// The kernel charges a waiting cell to the receive buffer with at most this multiple of its size.
+const BUFFER_OVERHEAD_FACTOR: u64 = 4;
 /// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
 const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
+
+fn compute_slot_budget(expected_count: u64) -> u64 {
+    RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN
+}
 
 /// What one read of all ports shares.
 pub(crate) struct ReadContext<'a> {
@@ -28,10 +34,12 @@ pub(crate) struct ReadContext<'a> {
 pub(crate) struct PortReader {
     /// Cells that may still be read before the next slot is filled.
     cell_budget: u64,
-    /// What the latest slot added to `cell_budget`. The rest is saved from earlier slots.
+    /// What a timely slot adds to `cell_budget`. The rest is saved from earlier slots.
     slot_budget: u64,
     /// How many cells GRO merged into the latest datagram.
     cells_per_datagram: u64,
+    /// The size of the latest cell.
+    cell_bytes: u64,
     /// Relay time less wall time when the socket was last empty.
     wall_offset_ns: Option<i64>,
     /// The result of [`ReadContext::count_steps`] after the latest receive call with a cell.
@@ -48,19 +56,27 @@ impl PortReader {
     /// Unused budget is saved for `burst_count` cells and the call that finds the socket empty. A link
     /// that keeps its timing limits thus never has a backlog, which would delay messages.
     pub(crate) fn start_slot(&mut self, expected_count: u64, burst_count: u64) {
-        self.slot_budget = RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN;
+        self.slot_budget = compute_slot_budget(expected_count);
         self.cell_budget =
             (self.cell_budget + self.slot_budget).min(self.slot_budget.max(burst_count + 1));
     }
 
-    /// Sets the budget to `expected_count` cells, for a pacer that lacks CPU time. Reading ahead would
-    /// move the backlog into the record pool, whose cache misses and page faults slow it down further.
-    pub(crate) fn limit_budget(&mut self, expected_count: u64) {
-        self.cell_budget = expected_count.max(1);
+    /// Adds only `expected_count` cells, for a pacer that may lack CPU time. Reading ahead would move
+    /// the backlog into the record pool, whose cache misses and page faults slow it down further.
+    ///
+    /// The unused budget stays, so a pacer that catches up after a stall keeps its socket empty.
+    pub(crate) fn start_late_slot(&mut self, expected_count: u64) {
+        self.slot_budget = compute_slot_budget(expected_count);
+        self.cell_budget = (self.cell_budget + expected_count.max(1)).min(self.slot_budget);
     }
 
-    pub(crate) fn discard_saved_budget(&mut self) {
-        self.cell_budget = self.cell_budget.min(self.slot_budget);
+    /// Limits the reads after a stall to the budget of one slot. Beyond `expected_count`, they also take
+    /// fewer cells than a socket with `buffer_bytes` holds: one that has dropped the latest cells must
+    /// show a backlog, since those cells may have shown a pause.
+    pub(crate) fn limit_late_read(&mut self, expected_count: u64, buffer_bytes: u64) {
+        let buffer_count = buffer_bytes / (BUFFER_OVERHEAD_FACTOR * self.cell_bytes.max(1));
+        self.cell_budget =
+            self.cell_budget.min(self.slot_budget).min(buffer_count.max(expected_count).max(1));
     }
 
     /// Passes the cells that wait in `socket` to the forwarder, and returns their bytes.
@@ -89,7 +105,8 @@ impl PortReader {
                 self.cells_per_datagram = 0;
                 for cell in datagram.iter_cells() {
                     self.cells_per_datagram += 1;
-                    byte_count += cell.len() as u64;
+                    self.cell_bytes = cell.len() as u64;
+                    byte_count += self.cell_bytes;
                     context.forwarder.handle_cell(arrival_ns, port, cell);
                 }
                 self.cell_budget = self.cell_budget.saturating_sub(self.cells_per_datagram);
@@ -140,6 +157,17 @@ mod tests {
             let result_ns = reader.convert_timestamp(wall_time_ns, READ_NS.map(&get_offset_ns));
             assert_eq!(result_ns.is_none(), has_stepped);
             assert!(result_ns.is_none_or(|time_ns| time_ns >= arrival_ns), "{arrival_ns}");
+        }
+    }
+
+    #[test]
+    fn late_read_takes_fewer_cells_than_the_socket_holds() {
+        for (buffer_bytes, expected) in [(8 << 20, 36), (425_984, 13), (0, 2)] {
+            let mut reader = PortReader { cell_bytes: 8_000, ..Default::default() };
+            reader.start_slot(2, 100);
+            reader.start_slot(2, 100);
+            reader.limit_late_read(2, buffer_bytes);
+            assert_eq!(reader.cell_budget, expected);
         }
     }
 

@@ -302,23 +302,27 @@ impl Worker {
         self.due_ns = self.sleep_debt.plan_sleep(now_ns, wake_ns);
     }
 
+    /// Selects the window and reads. Returns the time to which the read is padded.
+    ///
+    /// The cells that have waited through a stall are read at once, since the forwarder holds all
+    /// messages while they may hide a pause. That read outlasts the window's, by a time that depends on
+    /// the load, so it is padded to its upper estimate. A pacer with a backlog has no time for that.
     fn read_after_sleep(&mut self, wake_ns: u64) -> u64 {
+        let mut pads_backlog = false;
         if wake_ns > self.window_ns + self.shift_ns + SEND_JITTER_NS {
-            // The backlog of a stall would overrun the read, by a time that depends on the load.
-            if self.planned_window.max_extra_slot_count == 0 {
-                self.ports.iter_mut().for_each(|port| port.limit_read(&self.forwarder));
-            } else {
-                self.ports.iter_mut().for_each(Port::discard_saved_budget);
-            }
+            self.ports.iter_mut().for_each(|port| port.limit_late_read(&self.forwarder));
+            pads_backlog = self.has_priority
+                && wake_ns > self.read_ns + MAX_READ_INTERVAL_NS
+                && !self.ports.iter().any(Port::has_backlog);
         }
-        self.read_input(wake_ns)
+        let estimate_ns = self.read_input(wake_ns);
+        self.select_window(wake_ns);
+        if pads_backlog { estimate_ns } else { estimate_ns.min(self.window.read_ns) }
     }
 
     /// Reads, and fills the slots if their time has come. Otherwise plans a second read.
     fn start_lead(&mut self, wake_ns: u64) {
-        let read_estimate_ns = self.read_after_sleep(wake_ns);
-        self.select_window(wake_ns);
-        let read_end_ns = wake_ns + self.window.read_ns.min(read_estimate_ns);
+        let read_end_ns = wake_ns + self.read_after_sleep(wake_ns);
         let lead_end_ns = read_end_ns.max(self.window_ns + self.shift_ns);
         (self.stage, self.due_ns) = (Stage::Cutoff, lead_end_ns);
         if wake_ns < self.window_ns {

@@ -1,5 +1,7 @@
 //! The worker in virtual time, on a host whose speed and stalls the test sets.
 
+mod backlog;
+
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
 

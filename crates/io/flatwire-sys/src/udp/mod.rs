@@ -111,6 +111,11 @@ impl CellSocket {
         Ok(self.socket.local_addr()?.as_socket().expect("the socket has an IP address"))
     }
 
+    /// Returns the kernel's limit on the memory of the waiting datagrams, which includes its own overhead.
+    pub fn get_receive_buffer_bytes(&self) -> io::Result<usize> {
+        self.socket.recv_buffer_size()
+    }
+
     fn set_option(
         &self,
         level: libc::c_int,
