@@ -60,19 +60,19 @@ impl ClientReports {
         })
     }
 
-    /// Returns the only home of `client` of `grant`. A relay's report ends with its boot, and does not count
-    /// while the relay is out of service.
-    fn find_sole_home(
+    /// Returns the home that lists `client` of `grant`, among those whose service state is `is_in_service`.
+    /// A relay's report ends with its boot.
+    fn find_reporter(
         &self,
         context: &Context,
         grant: &Grant,
         client: ClientKey,
+        is_in_service: bool,
     ) -> Option<RelayId> {
         let endpoint = match client {
             ClientKey::Receiver(endpoint) => endpoint,
             ClientKey::Sender(_) => grant.spec.source,
         };
-        let iter_homes = || iter_home_relays(context.state.get_network(), endpoint);
         let is_listed = |report: &RelayReport| match client {
             ClientKey::Receiver(_) => report.missing_receivers.binary_search(&endpoint).is_ok(),
             ClientKey::Sender(FlowId(id)) => {
@@ -81,17 +81,35 @@ impl ClientReports {
                     .is_some_and(|run| run.start <= id)
             }
         };
-        let reporter = iter_homes().find(|home| {
+        iter_home_relays(context.state.get_network(), endpoint).find(|home| {
             self.0.get(home).is_some_and(|report| {
                 is_listed(report)
                     && context.state.find_incarnation(*home, report.boot_id).is_some()
-                    && !context.outages.relays.contains(home)
+                    && context.outages.relays.contains(home) != is_in_service
             })
-        })?;
+        })
+    }
+
+    /// Returns the only home of `client` of `grant`, by the reports of the relays in service.
+    fn find_sole_home(
+        &self,
+        context: &Context,
+        grant: &Grant,
+        client: ClientKey,
+    ) -> Option<RelayId> {
+        let reporter = self.find_reporter(context, grant, client, true)?;
         match client {
-            ClientKey::Receiver(_) => iter_homes().find(|&home| home != reporter),
+            ClientKey::Receiver(endpoint) => {
+                iter_home_relays(context.state.get_network(), endpoint)
+                    .find(|&home| home != reporter)
+            }
             ClientKey::Sender(_) => Some(reporter),
         }
+    }
+
+    /// Returns the home out of service whose last report lists the sender of `grant`.
+    fn find_failed_home(&self, context: &Context, grant: &Grant) -> Option<RelayId> {
+        self.find_reporter(context, grant, ClientKey::Sender(grant.flow), false)
     }
 }
 
@@ -108,6 +126,9 @@ pub(super) struct UnservedFlowCounter {
     is_moving: bool,
     /// Limits the searches for flows that cannot get such a route.
     next_move_ns: u64,
+    /// Whether the pass in progress queries for the senders whose only home is out of service.
+    is_querying: bool,
+    next_query_ns: u64,
 }
 
 /// Returns whether a leg of the protected `grant` has working routes, of which none serves its clients. The
@@ -136,8 +157,26 @@ impl Leader {
                     .or_else(|| self.home_reports.find_sole_home(context.now_ns, client));
                 homes.0.extend(home.map(|home| (client, home)));
             }
+            if self.isolated_senders.is_isolated(grant.flow)
+                && let Some(home) = context.client_reports.find_failed_home(context, grant)
+            {
+                homes.0.entry(ClientKey::Sender(grant.flow)).or_insert(home);
+            }
         }
         homes
+    }
+
+    /// Queries the other home for the sender of `grant`, if that reached only a home that is now out of service.
+    /// Returns whether it did.
+    fn query_isolated_sender(&mut self, context: &Context, grant: &Grant) -> bool {
+        let Some(failed_home) = context.client_reports.find_failed_home(context, grant) else {
+            return false;
+        };
+        let other_home = iter_home_relays(context.state.get_network(), grant.spec.source)
+            .find(|home| !context.outages.relays.contains(home))
+            .filter(|_| self.isolated_senders.insert_sender(grant.flow, failed_home));
+        let client = ClientKey::Sender(grant.flow);
+        other_home.map(|home| self.repairs.presence.request_in_background(home, client)).is_some()
     }
 
     /// Takes a step of the count of [`UnservedFlowCounter`], if one is due. That also requests the
@@ -150,11 +189,18 @@ impl Leader {
             next_step_ns,
             mut is_moving,
             mut next_move_ns,
+            mut is_querying,
+            mut next_query_ns,
         } = self.unserved_flows;
         if context.now_ns < next_step_ns {
             return;
         }
         is_moving |= cursor.is_none() && next_move_ns <= context.now_ns;
+        if cursor.is_none() {
+            self.isolated_senders.remove_reconnected(context.outages);
+            is_querying =
+                next_query_ns <= context.now_ns && !self.repairs.presence.has_background_clients();
+        }
         let has_report =
             !context.client_reports.is_empty() || self.home_reports.has_report(context.now_ns);
         let mut records = context.state.iter_flows_after(cursor).take_while(|_| has_report);
@@ -174,7 +220,13 @@ impl Leader {
                     && !is_protected(&homes)
                     && is_protected(&SoleHomes::default()),
             );
-            if is_moving && needs_home_move(context, grant, &homes) {
+            if is_querying && self.query_isolated_sender(context, grant) {
+                next_query_ns = context.now_ns + SOLE_HOME_POLL_INTERVAL_NS;
+            }
+            if is_moving
+                && !self.isolated_senders.is_isolated(grant.flow)
+                && needs_home_move(context, grant, &homes)
+            {
                 self.repairs.request_home_move(context, record, None);
                 next_move_ns = context.now_ns + SOLE_HOME_POLL_INTERVAL_NS;
             }
@@ -188,11 +240,14 @@ impl Leader {
                 next_step_ns: context.now_ns + STEP_INTERVAL_NS,
                 is_moving,
                 next_move_ns,
+                is_querying,
+                next_query_ns,
             },
             None => UnservedFlowCounter {
                 flow_count: if has_report { partial_count } else { 0 },
                 next_step_ns: context.now_ns + PASS_INTERVAL_NS,
                 next_move_ns,
+                next_query_ns,
                 ..Default::default()
             },
         };

@@ -82,7 +82,8 @@ impl Leader {
         relay: RelayId,
         answer: Vec<Presence>,
     ) {
-        self.repairs.presence.handle_answer(context.now_ns, relay, answer);
+        let presences = self.repairs.presence.handle_answer(context.now_ns, relay, answer);
+        self.isolated_senders.handle_answer(relay, &presences);
         for open in std::mem::take(&mut self.unplaced_opens.0) {
             self.queue_open(context, open);
         }

@@ -11,6 +11,7 @@ mod early_installation;
 mod frame_check;
 mod home_moves;
 mod installer;
+mod isolated_senders;
 mod job;
 mod operations;
 mod outbox;
@@ -48,6 +49,7 @@ use contention::Contention;
 pub(crate) use frame_check::FrameCheck;
 use home_moves::{HomeReports, UnplacedOpens};
 use installer::Installer;
+use isolated_senders::IsolatedSenders;
 pub(crate) use job::{SearchJob, SearchOutput};
 pub(crate) use operations::Submission;
 use operations::{PendingWrite, PutRequest};
@@ -161,6 +163,7 @@ pub(crate) struct Leader {
     cancellations: Cancellations,
     unplaced_opens: UnplacedOpens,
     home_reports: HomeReports,
+    isolated_senders: IsolatedSenders,
     unserved_flows: UnservedFlowCounter,
     sequencer: Sequencer,
     repairs: RepairQueue,
@@ -191,6 +194,7 @@ impl Leader {
             cancellations: Cancellations::default(),
             unplaced_opens: UnplacedOpens::default(),
             home_reports: HomeReports::default(),
+            isolated_senders: IsolatedSenders::default(),
             unserved_flows: UnservedFlowCounter::default(),
             sequencer: Sequencer::new(context, first_flow),
             repairs: RepairQueue::new(context),

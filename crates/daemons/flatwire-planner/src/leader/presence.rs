@@ -25,6 +25,8 @@ pub(super) struct PresenceCache {
     /// The keys of `answers`, in the order of their expiry.
     expiry_times_ns: VecDeque<(u64, (RelayId, ClientKey))>,
     unsent_clients: BTreeMap<RelayId, BTreeSet<ClientKey>>,
+    /// These get a query only while no other client of their relay awaits one.
+    background_clients: BTreeMap<RelayId, BTreeSet<ClientKey>>,
     /// The time and the sorted clients of the one query that each relay has yet to answer.
     sent_queries: BTreeMap<RelayId, (u64, Vec<ClientKey>)>,
     /// The relay of the last answer that a request has found missing.
@@ -40,10 +42,7 @@ impl PresenceCache {
         spec: &FlowSpec,
         flow: Option<FlowId>,
     ) -> Option<ClientHomes> {
-        let has_expired = |(expiry_ns, _): &mut (u64, _)| *expiry_ns <= context.now_ns;
-        while let Some((_, key)) = self.expiry_times_ns.pop_front_if(has_expired) {
-            self.answers.remove(&key);
-        }
+        self.expire_answers(context.now_ns);
         let receivers = spec.destinations.iter().map(|&id| (id, ClientKey::Receiver(id)));
         let sender = flow.map(|flow| (spec.source, ClientKey::Sender(flow)));
         let (mut sole_homes, mut is_complete) = (Vec::new(), true);
@@ -81,6 +80,22 @@ impl PresenceCache {
         self.request_client_homes(context, &grant.spec, Some(grant.flow))
     }
 
+    fn expire_answers(&mut self, now_ns: u64) {
+        let has_expired = |(expiry_ns, _): &mut (u64, _)| *expiry_ns <= now_ns;
+        while let Some((_, key)) = self.expiry_times_ns.pop_front_if(has_expired) {
+            self.answers.remove(&key);
+        }
+    }
+
+    /// Queues a query for `client` at `relay`, behind those of all opens and repairs.
+    pub(crate) fn request_in_background(&mut self, relay: RelayId, client: ClientKey) {
+        self.background_clients.entry(relay).or_default().insert(client);
+    }
+
+    pub(crate) fn has_background_clients(&self) -> bool {
+        !self.background_clients.is_empty()
+    }
+
     fn request_presence(&mut self, relay: RelayId, client: ClientKey) -> Option<Presence> {
         let answer = self.answers.get(&(relay, client)).copied();
         let is_sent = |(_, clients): &(u64, Vec<_>)| clients.binary_search(&client).is_ok();
@@ -101,26 +116,39 @@ impl PresenceCache {
     /// Takes the next query for each relay that has answered its last one.
     pub(crate) fn take_queries(&mut self, now_ns: u64) -> Vec<(RelayId, Vec<ClientKey>)> {
         let mut queries = Vec::new();
-        self.unsent_clients.retain(|&relay, unsent| {
-            self.sent_queries.entry(relay).or_insert_with(|| {
-                let clients = std::iter::from_fn(|| unsent.pop_first());
-                let clients = Vec::from_iter(clients.take(MAX_QUERY_CLIENT_COUNT));
-                queries.push((relay, clients.clone()));
-                (now_ns, clients)
+        for queue in [&mut self.unsent_clients, &mut self.background_clients] {
+            queue.retain(|&relay, unsent| {
+                self.sent_queries.entry(relay).or_insert_with(|| {
+                    let clients = std::iter::from_fn(|| unsent.pop_first());
+                    let clients = Vec::from_iter(clients.take(MAX_QUERY_CLIENT_COUNT));
+                    queries.push((relay, clients.clone()));
+                    (now_ns, clients)
+                });
+                !unsent.is_empty()
             });
-            !unsent.is_empty()
-        });
+        }
         queries
     }
 
-    /// Takes the answer of `relay`, which is empty if the query has failed.
-    pub(crate) fn handle_answer(&mut self, now_ns: u64, relay: RelayId, answer: Vec<Presence>) {
-        let Some((sent_ns, clients)) = self.sent_queries.remove(&relay) else { return };
-        if now_ns <= sent_ns + CLIENT_QUERY_TIMEOUT_NS {
-            for (client, presence) in clients.into_iter().zip(answer) {
-                self.answers.insert((relay, client), presence);
-                self.expiry_times_ns.push_back((now_ns + ANSWER_LIFETIME_NS, (relay, client)));
-            }
+    /// Takes the answer of `relay`, which is empty if the query has failed. Returns it by client, unless it is late.
+    pub(crate) fn handle_answer(
+        &mut self,
+        now_ns: u64,
+        relay: RelayId,
+        answer: Vec<Presence>,
+    ) -> Vec<(ClientKey, Presence)> {
+        self.expire_answers(now_ns);
+        let query = self.sent_queries.remove(&relay);
+        let query = query.filter(|(sent_ns, _)| now_ns <= sent_ns + CLIENT_QUERY_TIMEOUT_NS);
+        let clients = query.map(|(_, clients)| clients).unwrap_or_default();
+        let presences = Vec::from_iter(clients.into_iter().zip(answer));
+        if presences.is_empty() {
+            self.background_clients.remove(&relay);
         }
+        for &(client, presence) in &presences {
+            self.answers.insert((relay, client), presence);
+            self.expiry_times_ns.push_back((now_ns + ANSWER_LIFETIME_NS, (relay, client)));
+        }
+        presences
     }
 }
