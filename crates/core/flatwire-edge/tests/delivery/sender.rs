@@ -124,6 +124,20 @@ fn close_waits_for_a_message_on_its_way_to_the_other_home() {
     }
 }
 
+#[test]
+fn removal_at_the_first_home_is_reported_only_if_the_close_fails() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.is_planner_silent = true;
+    let client = &mut harness.clients[SENDER];
+    client.core.close_flow(harness.now_ns - client.start_ns, "trip".into());
+    let removal = EdgeInput::Instruction(Instruction::Remove(FLOW));
+    harness.queue_input(0, 10, RelayInput::Control(removal));
+    harness.run_ms(100);
+    assert_eq!(harness.get_states(SENDER), []);
+    harness.run_ms(30_000);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Degraded]);
+}
+
 /// Returns whether a sender opens a degraded flow within 200 ms, `delay_ms` after one of its
 /// egresses has restarted without a planner.
 fn opens_beside_starting_egress(delay_ms: u64) -> bool {

@@ -480,7 +480,11 @@ impl Sender {
             }
             return;
         }
-        if session.is_probably_closed(context) && session.is_closing {
+        // The homes remove a closed flow one after the other, which is no loss of protection.
+        if session.is_closing
+            && (session.is_probably_closed(context)
+                || (0..MAX_HOME_COUNT).any(|index| session.is_removed_at(index)))
+        {
             return;
         }
         session.repeat_unanswered_claim(context);
