@@ -13,6 +13,9 @@ const MAX_TRIP_BACKOFF_NS: u64 = 250 * NS_PER_MS;
 const MAX_BACKOFF_NS: u64 = NS_PER_S;
 /// For this long after a first failure, hold times end and failed routes time out.
 const RECENT_NS: u64 = LINK_OUTAGE_TIMEOUT_NS + 2 * MAX_BACKOFF_NS;
+/// The least time between two retries of the whole queue, for each flow of the first, up to `MAX_BACKOFF_NS`.
+/// It exceeds a failed search several times, so links that flap leave most of the leader's time to other work.
+const RETRY_INTERVAL_PER_FLOW_NS: u64 = NS_PER_MS;
 
 /// Sorts trips first.
 pub(super) type RepairKey = (FlowClass, FlowId);
@@ -80,6 +83,9 @@ pub(super) struct RepairStates {
     queue: BTreeSet<(RepairState, QueueKey)>,
     in_progress_count: usize,
     release_count: u64,
+    /// The first of the states whose flows become due at `next_retry_ns`. The last is [`RepairState::Infeasible`].
+    pending_retry: Option<RepairState>,
+    next_retry_ns: u64,
 }
 
 impl RepairStates {
@@ -181,14 +187,32 @@ impl RepairStates {
         self.make_due(RepairState::Blocked, RepairState::Blocked);
     }
 
-    /// Ends every backoff, because a link or the reserved share has become usable.
+    /// Ends every wait after a failed search, because a link or the reserved share has become usable.
     pub(crate) fn end_backoffs(&mut self) {
         self.release_count += 1;
-        self.make_due(RepairState::Backoff { due_ns: 0 }, RepairState::Blocked);
+        self.request_retry(RepairState::Backoff { due_ns: 0 });
     }
 
     pub(crate) fn retry_infeasible(&mut self) {
-        self.make_due(RepairState::Infeasible, RepairState::Infeasible);
+        self.request_retry(RepairState::Infeasible);
+    }
+
+    /// Retries the flows in the states from `first` to [`RepairState::Infeasible`]: trips and flows without
+    /// a route in service at once, and the others in [`Self::handle_timeout`].
+    fn request_retry(&mut self, first: RepairState) {
+        self.pending_retry = Some(self.pending_retry.map_or(first, |state| state.min(first)));
+        let waiting = self.queue.range((first, LEAST_KEY)..);
+        let keys = waiting
+            .take_while(|(state, _)| *state <= RepairState::Infeasible)
+            .map(|&(_, (class, _, flow))| (class, flow));
+        let is_urgent = |&(class, flow): &RepairKey| {
+            class == FlowClass::Trip
+                || (self.get_failures(flow))
+                    .is_none_or(|failures| failures.last_conditions.live_route_count == 0)
+        };
+        for key in Vec::from_iter(keys.filter(is_urgent)) {
+            self.set_state(key, RepairState::Due);
+        }
     }
 
     /// For each relay that is not `is_pending`, makes the first `max_count` flows due that await its answer.
@@ -211,6 +235,11 @@ impl RepairStates {
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
+        if let Some(first) = self.pending_retry.take_if(|_| self.next_retry_ns <= now_ns) {
+            let flow_count = self.make_due(first, RepairState::Infeasible);
+            self.next_retry_ns =
+                now_ns + (flow_count * RETRY_INTERVAL_PER_FLOW_NS).min(MAX_BACKOFF_NS);
+        }
         self.make_due(RepairState::Waiting { due_ns: 0 }, RepairState::Waiting { due_ns: now_ns });
         while let Some((due_ns, key)) = self.find_backoff().filter(|(due_ns, _)| *due_ns <= now_ns)
         {
@@ -228,7 +257,9 @@ impl RepairStates {
             Some((RepairState::Waiting { due_ns }, _)) => Some(due_ns),
             _ => None,
         };
-        self.find_backoff().map(|(due_ns, _)| due_ns).into_iter().chain(waiting_ns).min()
+        let retry_ns = self.pending_retry.map(|_| self.next_retry_ns);
+        let backoff_ns = self.find_backoff().map(|(due_ns, _)| due_ns);
+        [backoff_ns, waiting_ns, retry_ns].into_iter().flatten().min()
     }
 
     fn find_backoff(&self) -> Option<(u64, RepairKey)> {
@@ -238,11 +269,14 @@ impl RepairStates {
         }
     }
 
-    /// Moves the flows in the states from `first` to `last` to [`RepairState::Due`].
-    fn make_due(&mut self, first: RepairState, last: RepairState) {
+    /// Moves the flows in the states from `first` to `last` to [`RepairState::Due`], and returns their number.
+    fn make_due(&mut self, first: RepairState, last: RepairState) -> u64 {
+        let mut flow_count = 0;
         while let Some((_, key)) = self.find_first(first).filter(|(state, _)| *state <= last) {
             self.set_state(key, RepairState::Due);
+            flow_count += 1;
         }
+        flow_count
     }
 
     fn take_entry(&mut self, flow: FlowId) -> Option<Entry> {
@@ -288,6 +322,35 @@ mod tests {
         let (mut states, circuit) = (RepairStates::default(), (FlowClass::Trip, FlowId(u64::MAX)));
         [TRIP, circuit].into_iter().for_each(|key| states.set_state(key, Urgent));
         assert_eq!(states.find_first(Urgent), Some((Urgent, circuit)));
+    }
+
+    /// Returns the number of searches for each flow of `keys` in 10 s, in which a link returns every 50 ms.
+    /// Each search fails.
+    fn count_searches(keys: &[RepairKey], live_route_count: usize) -> BTreeMap<RepairKey, usize> {
+        let (mut states, mut counts) = (RepairStates::default(), BTreeMap::new());
+        keys.iter().for_each(|&key| states.set_state(key, Urgent));
+        for now_ns in (0..200).map(|index| index * 50 * NS_PER_MS) {
+            states.end_backoffs();
+            states.handle_timeout(now_ns);
+            while let Some((Urgent | Due, key)) = states.find_first(Urgent) {
+                *counts.entry(key).or_default() += 1;
+                let release_count = states.get_release_count();
+                let conditions = SearchConditions { live_route_count, release_count };
+                states.record_failure(now_ns, key, conditions);
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn returning_links_retry_a_long_queue_only_for_trips_and_flows_that_are_down() {
+        let alarms = (10..1_010).map(|flow| (FlowClass::Alarm, FlowId(flow)));
+        let keys = Vec::from_iter(alarms.chain([ALARM, TRIP]));
+        let counts = count_searches(&keys, 1);
+        assert!((10..=25).contains(&counts[&ALARM]), "the alarm has {} searches", counts[&ALARM]);
+        assert!(counts[&TRIP] >= 200);
+        assert!(count_searches(&keys, 0)[&ALARM] >= 200);
+        assert!(count_searches(&[ALARM], 1)[&ALARM] >= 200);
     }
 
     #[test]
