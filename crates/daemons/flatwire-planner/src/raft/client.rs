@@ -64,6 +64,8 @@ pub(crate) enum PeerRequest {
     TransferLeader(TransferLeaderRequest<Types>),
     /// The [`LedgerVersion`](flatwire_control::messages::LedgerVersion) that a rollback check compares.
     Position,
+    /// The latest [`LinkReport`](super::LinkReport) of the planner's relay. Release 0.14.0 cannot serve it.
+    LinkReport,
 }
 
 /// The serializable form of an [`AppendResult`].

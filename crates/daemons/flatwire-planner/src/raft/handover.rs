@@ -1,17 +1,15 @@
 //! Moves the leadership away from a planner whose relay's links are out of service.
 //!
-//! Such links may still pass heartbeats, so no follower campaigns. But the leader takes every relay
-//! behind them for failed, and neither admits nor repairs their flows.
+//! Such links may still pass heartbeats, so no follower campaigns. But they delay or lose all of the
+//! leader's traffic.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_admission::Outages;
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse};
 
-use super::{Failover, PeerRequest, Raft, Types};
+use super::{Failover, LinkView, PeerRequest, Raft, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Links that a stall has taken out of service return sooner than this many checks.
@@ -23,7 +21,8 @@ pub(crate) struct Reachability {
     pub relay_count: usize,
     /// Whether the relay of another planner is not among them.
     pub has_unreachable_planner: bool,
-    pub outages: Arc<Outages>,
+    /// `None` until the relay's first report.
+    pub view: Option<LinkView>,
 }
 
 impl Failover {

@@ -300,7 +300,8 @@ impl RollbackCheck {
         let missing_relays = recent_poll.map(|poll| poll.silent_relays).unwrap_or_default();
         let start = Instant::now();
         let is_complete = |silent_relays: &BTreeSet<RelayId>| {
-            let unreachable = &self.reachability.lock().outages.relays;
+            let view = self.reachability.lock().view.clone();
+            let unreachable = view.map(|view| view.unreachable_relays).unwrap_or_default();
             // Links pass records before they are in service, so the link state counts only once it
             // shows the end of the outage.
             let is_link_state_current = 2 * unreachable.len() < relay_count

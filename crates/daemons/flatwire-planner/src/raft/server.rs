@@ -60,6 +60,10 @@ impl PeerServer {
             (Some(PeerRequest::CountReachableRelays), Some(_)) => {
                 encode(&Some(self.failover.reachability.lock().relay_count))
             }
+            (Some(PeerRequest::LinkReport), _) => {
+                let view = self.failover.reachability.lock().view.clone();
+                encode(&view.as_ref().map(|view| &*view.report))
+            }
             (Some(PeerRequest::TransferLeader(request)), Some(_)) => {
                 encode(&self.failover.handle_transfer(request).await)
             }

@@ -7,6 +7,7 @@ mod client_query;
 mod drain;
 mod frame_check;
 mod grant_check;
+mod link_views;
 mod monitor;
 mod network_update;
 mod operator;
@@ -29,6 +30,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use link_views::LinkViews;
 pub(crate) use network_update::{KnownVersion, SharedKnownVersion};
 use outages::LinkState;
 pub(crate) use outages::RelayPaths;
@@ -42,7 +44,10 @@ use crate::executor::{Executor, TurnRunner};
 use crate::leader::{ClientReports, Context, PageRequest, Requester, RouteCache, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
-use crate::raft::{FailureHint, HintKind, LeaderId, LogId, Reachability, Replica, SharedReplica};
+use crate::raft::{
+    FailureHint, HintKind, LeaderId, LinkReport, LinkView, LogId, Reachability, Replica,
+    SharedReplica,
+};
 use crate::rpc::RpcClient;
 
 /// The longest time for which a step of the boot rule goes unnoticed, and the delay after a failed
@@ -83,7 +88,9 @@ pub(crate) struct Service {
     resources: Resources,
     /// The ledger's network as of the previous turn.
     network: Arc<Network>,
+    link_views: LinkViews,
     link_state: LinkState,
+    paths: Arc<RelayPaths>,
     route_cache: RouteCache,
     client_reports: Arc<ClientReports>,
     status: PlannerStatus,
@@ -100,7 +107,9 @@ impl Service {
         Self {
             resources,
             network: Arc::default(),
+            link_views: LinkViews::default(),
             link_state: LinkState::default(),
+            paths: Arc::default(),
             route_cache: RouteCache::default(),
             client_reports: Arc::default(),
             status: PlannerStatus::default(),
@@ -134,6 +143,10 @@ impl Service {
                         role = None;
                         continue;
                     }
+                    None
+                }
+                Some(Ok(result)) = self.link_views.queries.join_next() => {
+                    self.link_views.handle_result(&self.resources.rpc, &self.network, result);
                     None
                 }
                 () = replica.wait_for_change() => None,
@@ -176,12 +189,10 @@ impl Service {
             .fetch_or(replica.has_verifying_leader, Ordering::Relaxed);
         self.update_network(now_ns, &replica.state);
         self.update_role(now_ns, replica);
-        let mut requests: Vec<_> = requests
-            .into_iter()
-            .filter_map(|request| self.serve_locally(now_ns, request))
-            .collect();
-        self.link_state.expire_recent_outages(now_ns);
-        let (outages, paths) = (self.link_state.outages.clone(), self.link_state.paths.clone());
+        let mut requests: Vec<_> =
+            requests.into_iter().filter_map(|request| self.serve_locally(request)).collect();
+        self.update_link_state(now_ns);
+        let (outages, paths) = (self.link_state.outages.clone(), self.paths.clone());
         // The context borrows the cache while `self` changes.
         let mut route_cache = std::mem::take(&mut self.route_cache);
         for (_, applied) in &applied_batches {
@@ -239,7 +250,10 @@ impl Service {
         let network = state.get_network();
         if !Arc::ptr_eq(network, &self.network) {
             self.network = network.clone();
-            self.link_state.derive_outages(now_ns, network);
+            if let Some(view) = &self.link_views.local {
+                self.set_local_report(LinkReport::clone(&view.report));
+            }
+            self.link_state.handle_network(now_ns, network);
             self.route_cache = RouteCache::from_circuits(state);
             // A follower must be able to search as soon as it leads.
             self.resources
@@ -253,6 +267,20 @@ impl Service {
             let members = crate::raft::list_members(network);
             self.report_failures(HintKind::Removed, |id, _| !members.contains(&id));
         }
+    }
+
+    fn set_local_report(&mut self, report: LinkReport) -> &LinkView {
+        self.paths = Arc::new(RelayPaths::from_report(&report));
+        self.link_views.local.insert(LinkView::new(&self.network, report))
+    }
+
+    fn update_link_state(&mut self, now_ns: u64) {
+        let Resources { id, rpc, .. } = &self.resources;
+        self.link_views.update_queries(rpc, &self.network, *id, self.tenure.is_some());
+        if let Some(view) = self.link_views.select_view() {
+            self.link_state.handle_view(now_ns, &self.network, view);
+        }
+        self.link_state.expire_recent_outages(now_ns);
     }
 
     /// Starts or ends the tenure to match the Raft role.
@@ -297,16 +325,15 @@ impl Service {
     }
 
     /// Answers `request` if it does not need the leader, and returns it otherwise.
-    fn serve_locally(&mut self, now_ns: u64, request: DecodedRequest) -> Option<DecodedRequest> {
+    fn serve_locally(&mut self, request: DecodedRequest) -> Option<DecodedRequest> {
         let (relay, handle, request) = request;
         let reply = match request {
             PlannerRequest::Status => PlannerReply::Status(self.describe_status()),
             PlannerRequest::LinkState { down_links } => {
                 self.resources.rpc.set_down_links(down_links.clone());
-                self.link_state.handle_report(now_ns, &self.network, relay, down_links);
-                self.report_failures(HintKind::Unreachable, |_, host| {
-                    self.link_state.outages.relays.contains(&host)
-                });
+                let view = self.set_local_report(LinkReport { observer: relay, down_links });
+                let unreachable = view.unreachable_relays.clone();
+                self.report_failures(HintKind::Unreachable, |_, host| unreachable.contains(&host));
                 PlannerReply::Accepted
             }
             PlannerRequest::Disconnected(planner) => self.report_disconnect(relay, planner, None),
@@ -425,14 +452,11 @@ impl Service {
             self.tenure.as_mut().is_some_and(|tenure| tenure.check_stall(context.now_ns));
         self.status.flow_count = context.state.count_open_flows() as u64;
         self.status.network_version = context.state.get_network().version;
-        let (network, unreachable) = (context.state.get_network(), &context.outages.relays);
+        let (network, view) = (context.state.get_network(), self.link_views.local.as_ref());
+        let unreachable = view.map(|view| view.unreachable_relays.clone()).unwrap_or_default();
         *self.resources.reachability.lock() = Reachability {
-            relay_count: if self.link_state.has_report() {
-                network.relays.len() - unreachable.len()
-            } else {
-                0
-            },
-            outages: context.outages.clone(),
+            relay_count: view.map_or(0, |_| network.relays.len() - unreachable.len()),
+            view: view.cloned(),
             has_unreachable_planner: self.status.voters.iter().any(|id| {
                 network
                     .planners

@@ -10,7 +10,6 @@ use openraft::type_config::TypeConfigExt;
 
 use super::Service;
 use super::drain::DrainSurvey;
-use super::monitor::answer_monitor_request;
 use super::network_update::{
     KnownVersion, PendingUpdate, build_switch_commands, build_upload_commands, check_archive,
     describe_network, list_closed_flows,
@@ -66,7 +65,7 @@ impl Service {
                 else {
                     return Some(PlannerReply::Unavailable);
                 };
-                let reply = answer_monitor_request(context, &self.resources, leader, &request);
+                let reply = self.answer_monitor_request(context, leader, &request);
                 Err(OperatorReply::Monitor(reply))
             }
             OperatorRequest::CompleteNetwork { version } => {

@@ -1,13 +1,14 @@
-//! The link state that the local relay reports.
+//! The outages that follow from a view of the link state.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::Outages;
-use flatwire_control::monitor::Connectivity;
 use flatwire_control::{PathEstimate, PathTable};
 use flatwire_model::{DirectedLinkId, LinkId, NS_PER_S, Network, RelayId};
 use parking_lot::Mutex;
+
+use crate::raft::{LinkReport, LinkView};
 
 /// How long a relay that has left service is in [`Outages::recent_relays`].
 const RECENT_OUTAGE_NS: u64 = 2 * NS_PER_S;
@@ -31,6 +32,11 @@ pub(crate) struct RelayPaths {
 }
 
 impl RelayPaths {
+    pub(super) fn from_report(local: &LinkReport) -> Self {
+        let table = Mutex::new(PathTable::new(local.down_links.clone()));
+        Self { local_relay: Some(local.observer), table }
+    }
+
     pub(crate) fn estimate_path(&self, network: &Network, relay: RelayId) -> PathEstimate {
         self.local_relay.map_or(PathEstimate::LOCAL, |local_relay| {
             self.table.lock().estimate_path(network, [local_relay, relay])
@@ -41,11 +47,9 @@ impl RelayPaths {
 #[derive(Default)]
 pub(super) struct LinkState {
     /// `None` until the first report.
-    local_relay: Option<RelayId>,
-    down_links: Vec<LinkId>,
+    pub report: Option<Arc<LinkReport>>,
     /// Replaced on each change of the report or of the network, which makes the leader scan its flows.
     pub outages: Arc<Outages>,
-    pub paths: Arc<RelayPaths>,
     pub change_ns: u64,
     /// When each of [`Outages::recent_relays`] left service.
     failure_times_ns: BTreeMap<RelayId, u64>,
@@ -59,29 +63,23 @@ impl LinkHistory {
 }
 
 impl LinkState {
-    pub(crate) fn has_report(&self) -> bool {
-        self.local_relay.is_some()
-    }
-
-    pub(crate) fn handle_report(
-        &mut self,
-        now_ns: u64,
-        network: &Network,
-        local_relay: RelayId,
-        down_links: Vec<LinkId>,
-    ) {
-        if self.local_relay.replace(local_relay) != Some(local_relay)
-            || down_links != self.down_links
-        {
-            self.down_links = down_links;
-            self.update_histories(now_ns);
-            self.derive_outages(now_ns, network);
+    /// Adopts `view` if its report has changed.
+    pub(crate) fn handle_view(&mut self, now_ns: u64, network: &Network, view: &LinkView) {
+        if self.report.as_ref() != Some(&view.report) {
+            self.update_histories(now_ns, &view.report.down_links);
+            self.derive_outages(now_ns, network, Some(view));
         }
     }
 
-    fn update_histories(&mut self, now_ns: u64) {
+    /// Applies the present report to a changed `network`.
+    pub(crate) fn handle_network(&mut self, now_ns: u64, network: &Network) {
+        let view = self.report.as_deref().map(|report| LinkView::new(network, report.clone()));
+        self.derive_outages(now_ns, network, view.as_ref());
+    }
+
+    fn update_histories(&mut self, now_ns: u64, down_links: &[LinkId]) {
         self.histories.retain(|_, history| !history.has_expired(now_ns));
-        let down_links = BTreeSet::from_iter(self.down_links.iter().copied());
+        let down_links = BTreeSet::from_iter(down_links.iter().copied());
         for (link, history) in &mut self.histories {
             match down_links.contains(link) {
                 true => history.is_flapping |= history.expiry_ns.take().is_some(),
@@ -100,29 +98,22 @@ impl LinkState {
         flapping.flat_map(|(link, _)| link.to_directions()).collect()
     }
 
-    /// A relay is out of service if the local relay cannot reach it. No report covers a link between
-    /// two such relays, so a crashed site cannot be distinguished from a running partition of any size.
-    pub(crate) fn derive_outages(&mut self, now_ns: u64, network: &Network) {
-        let known_links =
-            self.down_links.iter().filter(|link| link.to_index() < network.links.len());
+    /// A relay is out of service if the observer of `view` cannot reach it.
+    fn derive_outages(&mut self, now_ns: u64, network: &Network, view: Option<&LinkView>) {
+        self.report = view.map(|view| view.report.clone());
+        let down_links = view.iter().flat_map(|view| &view.report.down_links);
+        let known_links = down_links.filter(|link| link.to_index() < network.links.len());
         let mut outages = Outages {
             flapping_directions: self.collect_flapping_directions(),
             ..Outages::default()
         };
         outages.directions.extend(known_links.flat_map(|link| link.to_directions()));
-        let relays = (0..network.relays.len()).map(RelayId::from_index);
-        if let Some(observer) = self.local_relay.filter(|relay| relay.to_index() < relays.len()) {
-            let down_links = self.down_links.iter().copied().collect();
-            let connectivity = Connectivity::new(network, observer, down_links);
-            outages.relays.extend(relays.filter(|relay| !connectivity.is_reachable(*relay)));
-        }
-        tracing::debug!(now_ns, ?self.down_links, ?outages.relays, "link state changed");
+        outages.relays.extend(view.iter().flat_map(|view| view.unreachable_relays.iter()));
+        tracing::debug!(now_ns, ?self.report, ?outages.relays, "link state changed");
         let failed_relays = outages.relays.difference(&self.outages.relays);
         self.failure_times_ns.extend(failed_relays.map(|&relay| (relay, now_ns)));
         outages.recent_relays.extend(self.failure_times_ns.keys());
         self.outages = Arc::new(outages);
-        let table = Mutex::new(PathTable::new(self.down_links.clone()));
-        self.paths = Arc::new(RelayPaths { local_relay: self.local_relay, table });
         self.change_ns = now_ns;
     }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 use flatwire_control::messages::{PlannerReply, PlannerRequest, encode};
 use flatwire_control::monitor::MonitorRequest;
 use flatwire_control::operator::OperatorRequest;
-use flatwire_model::{NS_PER_S, NodeId, PlannerId};
+use flatwire_model::{FlowClass, FlowSpec, NS_PER_S, NodeId, PlannerId, Protection};
 
+use crate::claims::set_link_state;
 use crate::harness::Cluster;
 use crate::workload::*;
 
@@ -165,6 +166,30 @@ async fn leader_whose_links_are_out_of_service_but_pass_records_is_replaced() {
     cluster.wait_until(2_000, |cluster| cluster.find_leader().is_some_and(|id| id != leader)).await;
     let flow = cluster.open_flow("a").await;
     cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_admits_and_repairs_flows_while_its_links_are_out_of_service() {
+    let (mut cluster, leader) = start_stable_cluster(3, 4).await;
+    let network = cluster.network.clone();
+    let host = network.planners[leader.to_index()].relay;
+    for &direction in &network.get_relay(host).ports {
+        set_link_state(&mut cluster, direction, false);
+    }
+    cluster.advance_time(50).await;
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    let token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec));
+    cluster.wait_until(100, |cluster| cluster.results.contains_key(&token)).await;
+    let flow = expect_grant(cluster.results[&token].clone());
+
+    // The leader's relay gets no advertisement of this failure.
+    let get_first_hop = |cluster: &Cluster| {
+        cluster.relays[&INGRESS].flows[&flow].0.legs[0].routes[0].paths[0].hops[0].direction
+    };
+    let direction = get_first_hop(&cluster);
+    set_link_state(&mut cluster, direction, false);
+    cluster.wait_until(150, |cluster| get_first_hop(cluster) != direction).await;
+    assert_eq!(cluster.find_leader(), Some(leader));
 }
 
 #[tokio::test(start_paused = true)]
