@@ -24,6 +24,7 @@ mod host_load;
 mod ledger;
 mod link;
 mod moves;
+mod outage_changes;
 mod plan;
 mod price;
 #[doc = include_str!("proof.md")]
@@ -58,6 +59,7 @@ pub use host_load::{HostResource, list_host_excesses};
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use moves::{MoveCandidates, find_moves};
+pub use outage_changes::OutageChanges;
 pub use plan::{
     Bottleneck, CellLimit, FailureHeadroom, ForecastFlow, LARGE_FLOW_COUNT, Plan, PlanError,
     PlanOptions, Progress, RestorationGap, ScheduleOrigin, Upgrades, check_joint_supply,
@@ -70,10 +72,10 @@ pub use repair::{
     Repair, find_idle_repair, find_repair, find_repair_for_clients, needs_client_homes,
     needs_repair,
 };
-pub use search::reuse::reuse_routes;
+pub use search::reuse::{may_shorten_routes, reuse_routes};
 pub use search::{
     Placement, find_best_protection, find_placement, find_placement_from, find_restored_placement,
-    refit_routes,
+    refit_routes, try_find_placement,
 };
 pub use topology::{Outages, is_leased};
 pub use validation::{MAX_BURST_MESSAGES, MAX_MESSAGES_PER_SECOND, MAX_PATH_COUNT, validate_spec};

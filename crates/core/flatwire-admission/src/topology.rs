@@ -92,6 +92,16 @@ impl Outages {
         is_route_working(network, self, spec, leg, route) && !is_route_draining(network, route)
     }
 
+    /// Returns whether `relay` has an active link in service to a relay in service.
+    pub(crate) fn has_usable_link(&self, network: &Network, relay: RelayId) -> bool {
+        network.get_relay(relay).ports.iter().any(|&direction| {
+            network.get_link(direction).state == AdminState::Active
+                && !self.relays.contains(&network.get_receiver(direction))
+                && !(self.directions.contains(&direction)
+                    || self.directions.contains(&direction.to_reverse()))
+        })
+    }
+
     /// Returns the home relays of `endpoint` at which a new route may start or end. One that has
     /// lost all its links is used only if the endpoint has no better one. So is one that is draining,
     /// if `protection` is `None`. A protected flow keeps a route there, since clients may be attached
@@ -102,18 +112,12 @@ impl Outages {
         endpoint: EndpointId,
         protection: Protection,
     ) -> Vec<RelayId> {
-        let is_link_usable = |&direction: &DirectedLinkId| {
-            network.get_link(direction).state == AdminState::Active
-                && !self.relays.contains(&network.get_receiver(direction))
-                && !(self.directions.contains(&direction)
-                    || self.directions.contains(&direction.to_reverse()))
-        };
         let compute_rank = |&id: &RelayId| {
             let relay = network.get_relay(id);
             (relay.state != AdminState::Removed && !self.relays.contains(&id)).then(|| {
                 let is_eligible =
                     relay.state == AdminState::Active || protection != Protection::None;
-                (relay.ports.iter().any(is_link_usable), is_eligible)
+                (self.has_usable_link(network, id), is_eligible)
             })
         };
         let homes = &network.get_endpoint(endpoint).home_relays;

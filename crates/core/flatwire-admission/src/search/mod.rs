@@ -70,6 +70,27 @@ pub fn find_placement_from(
     spec: &FlowSpec,
     clients: &ClientHomes,
 ) -> Result<Placement, Refusal> {
+    place_flow(ledger, outages, spec, clients, RouteRequest::explain_refusal)
+}
+
+/// Like [`find_placement_from`], without the further searches for the cause of a refusal.
+pub fn try_find_placement(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+    clients: &ClientHomes,
+) -> Option<Placement> {
+    let no_route = |_: &RouteRequest, _: &View| Refusal::NoRoute { protection: spec.protection };
+    place_flow(ledger, outages, spec, clients, no_route).ok()
+}
+
+fn place_flow(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+    clients: &ClientHomes,
+    explain: impl Fn(&RouteRequest, &View) -> Refusal,
+) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
     check_homes(ledger.network(), outages, spec)?;
     for &endpoint in [&spec.source].into_iter().chain(&spec.destinations) {
@@ -83,7 +104,7 @@ pub fn find_placement_from(
             return Err(Refusal::HomeUnavailable { relay, protection: spec.protection });
         }
     }
-    let placement = search_legs(ledger, outages, spec, clients, RouteRequest::explain_refusal)?;
+    let placement = search_legs(ledger, outages, spec, clients, explain)?;
     check_protection(ledger.network(), spec, &placement)?;
     match check_edge_loads(ledger, spec, &placement) {
         Ok(()) => Ok(placement),

@@ -1,6 +1,6 @@
 //! Places a flow on the links of an earlier flow between the same home relays, without a search.
 
-use flatwire_model::{FlowSpec, Leg, Protection, Route};
+use flatwire_model::{DirectedLinkId, FlowSpec, Leg, Protection, RelayId, Route};
 
 use super::routes::RouteRequest;
 use super::view::View;
@@ -9,6 +9,21 @@ use crate::ledger::{Ledger, Purpose};
 use crate::repair::client_homes::ClientHomes;
 use crate::topology::Outages;
 use crate::validation::validate_spec;
+
+/// Returns whether a path through `direction` could be faster than one of `routes`, from its ingress to any of their
+/// egresses. It takes the delay from an ingress to equal that towards it.
+pub fn may_shorten_routes(ledger: &Ledger, routes: &[Route], direction: DirectedLinkId) -> bool {
+    let topology = &ledger.topology;
+    let edge = &topology.edges[direction.to_index()];
+    let get_delay_ns =
+        |relay: RelayId, home| topology.get_distances(home)[relay.to_index()].delay_ns;
+    let last_ns = routes.iter().map(|route| get_delay_ns(edge.receiver, route.egress)).min();
+    routes.iter().any(|route| {
+        let edges = route.iter_hops().map(|hop| &topology.edges[hop.direction.to_index()]);
+        get_delay_ns(edge.sender, route.ingress) + edge.least_delay_ns + last_ns.unwrap_or(0)
+            < edges.map(|edge| edge.least_delay_ns).sum()
+    })
+}
 
 /// Fits spacing and budgets for `spec` to the links of `routes`, which belong to another
 /// flow on this network. Returns `None` if the flow needs a search: if a link is full or out of

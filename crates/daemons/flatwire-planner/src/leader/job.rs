@@ -28,6 +28,10 @@ const SHARED_TIME_LIMIT: Duration = Duration::from_millis(8);
 /// the service takes some milliseconds to start the next.
 const UNCONTESTED_TIME_LIMIT: Duration = Duration::from_millis(16);
 
+/// Beside opens, the repairs of a job end after this many retries in a row have failed. Each link that returns to
+/// service makes all failed repairs due, and most of them fail again.
+const MAX_FAILED_RETRY_COUNT: usize = 8;
+
 /// Searches to run on the speculative ledger, after `released` is subtracted from it.
 pub(crate) struct SearchJob {
     pub(super) ledger: Ledger,
@@ -107,8 +111,12 @@ impl SearchJob {
         // A simulated job ends before its time passes, so it would never learn of a contest.
         let may_extend = executor.has_threads() && task_lists[0].is_empty() && move_task.is_none();
         let has_other_repairs = task_lists[0].first().is_some_and(|task| !task.is_trip());
+        let has_waiting_opens = !task_lists[1].is_empty();
         for (mut tasks, has_opens) in task_lists.into_iter().zip([false, true]) {
-            let get_time_limit = || match has_opens {
+            let get_time_limit = |failed_retry_count| match has_opens {
+                false if has_waiting_opens && failed_retry_count >= MAX_FAILED_RETRY_COUNT => {
+                    Duration::ZERO
+                }
                 true if has_other_repairs => SHARED_TIME_LIMIT,
                 true if may_extend && !is_contested.load(Ordering::Relaxed) => {
                     UNCONTESTED_TIME_LIMIT
@@ -134,20 +142,22 @@ impl SearchJob {
 }
 
 impl SearchOutput {
-    /// Searches and books `tasks` until the time limit, and returns how many it searched.
+    /// Searches and books `tasks` until the time limit, and returns how many it searched. `get_time_limit` takes the
+    /// number of the latest searches that were deferrable retries and have failed.
     fn search_list(
         &mut self,
         executor: &Executor,
         is_parallel: bool,
         outages: &Outages,
         tasks: &[SearchTask],
-        get_time_limit: impl Fn() -> Duration,
+        get_time_limit: impl Fn(usize) -> Duration,
     ) -> usize {
         let Self { ledger, results, .. } = self;
         let other_thread_count = if is_parallel { executor.count_threads() - 1 } else { 0 };
         let max_search_count = 1 + other_thread_count * TASKS_PER_THREAD;
         let max_round_length = 1 + other_thread_count * TASKS_PER_THREAD * CACHED_TASKS_PER_SEARCH;
         let (start, mut searched_count) = (executor.has_threads().then(Instant::now), 0);
+        let mut failed_retry_count = 0;
         while let Some(first) = tasks.get(searched_count) {
             // An open on cached routes overtakes the searches of its round, so a round has one class.
             let round = tasks[searched_count..].iter().take(max_round_length);
@@ -165,10 +175,15 @@ impl SearchOutput {
             let candidates =
                 executor.map_items(&searches, |task| task.search_routes(ledger, outages));
             for (task, candidate) in searches.iter().zip(candidates) {
-                results.push(task.book_candidate(ledger, outages, candidate));
+                let result = results.push_mut(task.book_candidate(ledger, outages, candidate));
+                let has_failed =
+                    task.is_deferrable_retry() && !matches!(result, SearchResult::Repaired(..));
+                failed_retry_count = if has_failed { failed_retry_count + 1 } else { 0 };
             }
             let simulated_time = executor.simulated_search_time * searched_count as u32;
-            if start.map_or(simulated_time, |start| start.elapsed()) >= get_time_limit() {
+            if start.map_or(simulated_time, |start| start.elapsed())
+                >= get_time_limit(failed_retry_count)
+            {
                 break;
             }
         }
@@ -178,12 +193,12 @@ impl SearchOutput {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use flatwire_admission::find_placement;
+    use flatwire_admission::{ClientHomes, find_placement};
     use flatwire_model::{
-        FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Protection, RelayId, Site,
+        FlowClass, FlowId, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Protection, RelayId, Site,
     };
 
-    use super::super::search::QueuedOpen;
+    use super::super::search::{QueuedOpen, RepairTask};
     use super::*;
 
     /// Creates a full mesh, and a specification whose source has 11 links to compete for.
@@ -210,17 +225,64 @@ pub(super) mod tests {
         (Arc::new(network), spec)
     }
 
-    #[test]
-    fn parallel_searches_fill_the_links_without_overbooking() {
-        let (network, spec) = create_mesh();
-        let open = QueuedOpen {
+    fn create_open(spec: &FlowSpec) -> QueuedOpen {
+        QueuedOpen {
             name: String::new(),
             spec: spec.clone(),
             sole_homes: Vec::new(),
             arrival_ns: 0,
             has_moved_flows: false,
             is_frame_check_due: false,
-        };
+        }
+    }
+
+    #[test]
+    fn only_failing_retries_of_other_classes_than_trips_yield_to_opens() {
+        let (network, spec) = create_mesh();
+        let outages = Arc::new(Outages { relays: [RelayId(1)].into(), ..Outages::default() });
+        for (class, wait_ns, open_count, expected_count) in [
+            (FlowClass::Alarm, Some(0), 1, 20 - MAX_FAILED_RETRY_COUNT),
+            (FlowClass::Alarm, Some(0), 0, 0),
+            (FlowClass::Alarm, None, 1, 0),
+            (FlowClass::Trip, Some(0), 1, 0),
+        ] {
+            let (ledger, spec) = (Ledger::new(network.clone()), FlowSpec { class, ..spec.clone() });
+            let placement = find_placement(&ledger, &Outages::default(), &spec).unwrap();
+            let grant = Arc::new(placement.into_grant(FlowId(1), String::new(), spec.clone()));
+            let create_repair = |_| {
+                SearchTask::Repair(RepairTask {
+                    grant: grant.clone(),
+                    clients: ClientHomes::Unknown,
+                    unserved_clients: None,
+                    reduction_clients: ClientHomes::Unknown,
+                    standing: Default::default(),
+                    circuit: None,
+                    unsettled_routes: Vec::new(),
+                    wait_ns,
+                    may_use_reserve: true,
+                })
+            };
+            let opens = (0..open_count).map(|_| SearchTask::Open(create_open(&spec), None));
+            let job = SearchJob {
+                ledger,
+                released: Vec::new(),
+                claim_updates: Vec::new(),
+                missing_routes: Vec::new(),
+                outages: outages.clone(),
+                updates_reserves: false,
+                task_lists: [(0..20).map(create_repair).collect(), opens.collect()],
+                move_task: None,
+                is_contested: Arc::default(),
+            };
+            let output = job.run_searches(&Executor::default(), false);
+            assert_eq!(output.skipped_tasks.len(), expected_count, "{class}, {wait_ns:?}");
+        }
+    }
+
+    #[test]
+    fn parallel_searches_fill_the_links_without_overbooking() {
+        let (network, spec) = create_mesh();
+        let open = create_open(&spec);
         let mut replica = Ledger::new(network);
         let mut output = SearchOutput {
             ledger: replica.clone(),
@@ -236,7 +298,7 @@ pub(super) mod tests {
                 true,
                 &Outages::default(),
                 &tasks[output.results.len()..],
-                || LIST_TIME_LIMIT,
+                |_| LIST_TIME_LIMIT,
             );
         }
         let results = output.results;

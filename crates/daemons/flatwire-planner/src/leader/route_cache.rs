@@ -5,8 +5,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Outages};
-use flatwire_model::{EndpointId, FlowClass, FlowSpec, Grant, Network, Protection, RelayId, Route};
+use flatwire_admission::{Ledger, Outages, may_shorten_routes};
+use flatwire_model::{
+    DirectedLinkId, EndpointId, FlowClass, FlowSpec, Grant, Network, Protection, RelayId, Route,
+};
 use parking_lot::Mutex;
 
 use crate::ledger::{AppliedBatch, Command, LedgerState, has_same_links};
@@ -48,8 +50,10 @@ impl Key {
 /// The result of one search, or the routes of a circuit.
 pub(super) struct CachedRoutes {
     grant: Arc<Grant>,
-    /// The outages that the routes may have had to avoid.
-    outages: Arc<Outages>,
+    /// The directions that were out of service, and whose links could have made a route faster.
+    avoided_directions: Vec<DirectedLinkId>,
+    /// The flapping directions of the routes, for which the search has found no detour.
+    accepted_directions: Vec<DirectedLinkId>,
     usage: Mutex<Usage>,
 }
 
@@ -66,10 +70,12 @@ struct Usage {
 }
 
 impl CachedRoutes {
-    /// Returns whether no link has returned to service that could offer better routes.
-    fn is_current(&self, outages: &Arc<Outages>) -> bool {
-        Arc::ptr_eq(&self.outages, outages)
-            || self.outages.directions.is_subset(&outages.directions)
+    /// Returns whether no link has returned to service that could offer better routes, and no link of the routes
+    /// has started to flap.
+    fn is_current(&self, outages: &Outages) -> bool {
+        self.avoided_directions.iter().all(|direction| outages.directions.contains(direction))
+            && iter_flapping_directions(outages, &self.grant)
+                .all(|direction| self.accepted_directions.contains(&direction))
     }
 
     /// Returns the routes for one open, or `None` if it must search. Unless the links were idle, the opens
@@ -91,6 +97,14 @@ impl CachedRoutes {
         }
         Some(routes)
     }
+}
+
+fn iter_flapping_directions(
+    outages: &Outages,
+    grant: &Grant,
+) -> impl Iterator<Item = DirectedLinkId> {
+    let directions = grant.iter_routes().flat_map(Route::iter_hops).map(|hop| hop.direction);
+    directions.filter(|direction| outages.flapping_directions.contains(direction))
 }
 
 /// Returns `None` if `grant` has no link.
@@ -159,7 +173,23 @@ impl RouteCache {
             }
             let utilization = compute_max_utilization(links, grant).unwrap_or(0.0);
             let usage = Mutex::new(Usage { utilization, ..Usage::default() });
-            let entry = CachedRoutes { grant: grant.clone(), outages: outages.clone(), usage };
+            let is_shortcut =
+                |direction| may_shorten_routes(links, &grant.legs[0].routes, direction);
+            let avoided_directions = (outages.directions.iter().copied())
+                .filter(|direction| {
+                    direction.to_link().to_directions().into_iter().any(is_shortcut)
+                })
+                .collect();
+            // One that is out of service has failed since the search.
+            let accepted_directions = iter_flapping_directions(outages, grant)
+                .filter(|direction| !outages.directions.contains(direction))
+                .collect();
+            let entry = CachedRoutes {
+                grant: grant.clone(),
+                avoided_directions,
+                accepted_directions,
+                usage,
+            };
             self.0.insert(key, Arc::new(entry));
         }
     }
@@ -183,6 +213,45 @@ mod tests {
 
     use super::super::job::tests::create_mesh;
     use super::*;
+
+    /// Returns a cache with the routes of `spec` under `search_outages`, as inserted under `commit_outages`.
+    fn create_cache(search_outages: &Outages, commit_outages: &Arc<Outages>) -> RouteCache {
+        let (network, spec) = create_mesh();
+        let (mut cache, links) = (RouteCache::default(), Ledger::new(network.clone()));
+        let placement = find_placement(&links, search_outages, &spec).unwrap();
+        let grant = Arc::new(placement.into_grant(FlowId(1), String::new(), spec.clone()));
+        cache.insert_grant(
+            Key::from_spec(&network, &spec).unwrap(),
+            &grant,
+            &links,
+            commit_outages,
+        );
+        cache
+    }
+
+    #[test]
+    fn routes_outlast_the_return_of_a_link_that_cannot_shorten_them() {
+        let (network, spec) = create_mesh();
+        let direction = network.find_direction(RelayId(10), RelayId(11)).unwrap();
+        let outages = Arc::new(Outages { directions: [direction].into(), ..Outages::default() });
+        let cache = create_cache(&outages, &outages);
+        assert!(cache.find_routes(&network, &Arc::default(), &spec).is_some());
+    }
+
+    #[test]
+    fn routes_keep_a_flapping_link_only_if_their_search_knew_of_it() {
+        let (network, spec) = create_mesh();
+        let direction = network.find_direction(RelayId(0), RelayId(1)).unwrap();
+        let flapping = Outages { flapping_directions: [direction].into(), ..Outages::default() };
+        let failed = Arc::new(Outages { directions: [direction].into(), ..flapping.clone() });
+        let flapping = Arc::new(flapping);
+        for (commit_outages, is_reused) in
+            [(&flapping, true), (&failed, false), (&Arc::default(), false)]
+        {
+            let cache = create_cache(&Outages::default(), commit_outages);
+            assert_eq!(cache.find_routes(&network, &flapping, &spec).is_some(), is_reused);
+        }
+    }
 
     #[test]
     fn routes_serve_their_class_until_an_avoided_link_returns() {

@@ -9,7 +9,7 @@ use flatwire_admission::{
     ClientHomes, Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, SoleHome,
     check_changed_bound, find_fallback_repair, find_home_move, find_idle_repair, find_moves,
     find_placement_from, find_planned_repair, find_repair_for_clients, keeps_homes_in_service,
-    needs_client_homes, needs_repair, reuse_routes,
+    needs_client_homes, needs_repair, reuse_routes, try_find_placement,
 };
 use flatwire_model::{
     Circuit, DirectedLinkId, FlowClass, FlowSpec, FlowState, Grant, Leg, Refusal, Route,
@@ -307,6 +307,11 @@ impl SearchTask {
             }
     }
 
+    /// Returns whether this repairs a flow other than a trip, for which an earlier search has failed.
+    pub(crate) fn is_deferrable_retry(&self) -> bool {
+        !self.is_trip() && matches!(self, Self::Repair(RepairTask { wait_ns: Some(_), .. }))
+    }
+
     pub(crate) fn has_cached_routes(&self) -> bool {
         matches!(self, Self::Open(_, Some(_)))
     }
@@ -319,11 +324,8 @@ impl SearchTask {
     ) -> Option<SearchResult> {
         let Self::Open(open, Some(cached)) = self else { return None };
         let clients = ClientHomes::Known(open.sole_homes.clone());
-        let routes = cached.take_routes(ledger)?;
-        let placement = reuse_routes(ledger, outages, &open.spec, &clients, routes)?;
-        if outages.exclude_flapping_links(ledger.network(), &open.spec, &[], routes).is_some() {
-            return None;
-        }
+        let placement =
+            reuse_routes(ledger, outages, &open.spec, &clients, cached.take_routes(ledger)?)?;
         let result = SearchResult::Placed(open.clone(), placement);
         result.book_routes(ledger).is_ok().then_some(result)
     }
@@ -332,14 +334,14 @@ impl SearchTask {
         match self {
             Self::Open(open, _) => {
                 let clients = ClientHomes::Known(open.sole_homes.clone());
-                let search =
-                    |outages: &Outages| find_placement_from(ledger, outages, &open.spec, &clients);
-                match search(outages) {
+                match find_placement_from(ledger, outages, &open.spec, &clients) {
                     Ok(placement) => {
                         let (network, routes) = (ledger.network(), placement.iter_routes());
                         let stable =
                             outages.exclude_flapping_links(network, &open.spec, &[], routes);
-                        let detour = stable.and_then(|stable| search(&stable).ok());
+                        let detour = stable.and_then(|stable| {
+                            try_find_placement(ledger, &stable, &open.spec, &clients)
+                        });
                         SearchResult::Placed(open.clone(), detour.unwrap_or(placement))
                     }
                     Err(refusal) => self.create_failure(refusal),

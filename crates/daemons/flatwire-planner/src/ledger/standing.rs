@@ -38,7 +38,7 @@ impl Standing {
     }
 
     /// Iterates over the routes that stay booked until the next change of the network.
-    fn iter_listed_routes(&self) -> impl Iterator<Item = &Route> {
+    pub(crate) fn iter_listed_routes(&self) -> impl Iterator<Item = &Route> {
         self.routes.iter().filter(|standing| !standing.is_revoked).map(|standing| &standing.route)
     }
 
