@@ -198,10 +198,10 @@ impl Port {
         }
     }
 
-    /// Applies [`PortReader::limit_late_read`] to the reads before the next fill.
-    pub(crate) fn limit_late_read(&mut self, forwarder: &Forwarder) {
+    /// Applies [`PortReader::set_late_budget`] to the reads before the next fill.
+    pub(crate) fn set_late_budget(&mut self, is_first: bool, forwarder: &Forwarder) {
         let inbound_count = forwarder.count_inbound_cells_per_slot(self.index);
-        self.reader.limit_late_read(inbound_count, self.receive_buffer_bytes);
+        self.reader.set_late_budget(is_first, inbound_count, self.receive_buffer_bytes);
     }
 
     /// Takes the filled slots, unless they have expired. The call's wait for its transmit timestamp

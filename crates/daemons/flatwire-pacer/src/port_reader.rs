@@ -10,6 +10,8 @@ use crate::RelayClock;
 const RECEIVE_LIMIT_FACTOR: u64 = 2;
 /// Further cells per slot, which matter on slow links.
 const RECEIVE_LIMIT_MARGIN: u64 = 32;
+/// The least budget of the first read after a stall. It covers 30 ms of four jumbo cells a millisecond.
+const STALL_BUDGET: u64 = 128;
 /// The kernel charges a waiting cell to the receive buffer with at most this multiple of its size.
 const BUFFER_OVERHEAD_FACTOR: u64 = 4;
 /// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
@@ -34,8 +36,6 @@ pub(crate) struct ReadContext<'a> {
 pub(crate) struct PortReader {
     /// Cells that may still be read before the next slot is filled.
     cell_budget: u64,
-    /// What a timely slot adds to `cell_budget`. The rest is saved from earlier slots.
-    slot_budget: u64,
     /// How many cells GRO merged into the latest datagram.
     cells_per_datagram: u64,
     /// The size of the latest cell.
@@ -56,9 +56,8 @@ impl PortReader {
     /// Unused budget is saved for `burst_count` cells and the call that finds the socket empty. A link
     /// that keeps its timing limits thus never has a backlog, which would delay messages.
     pub(crate) fn start_slot(&mut self, expected_count: u64, burst_count: u64) {
-        self.slot_budget = compute_slot_budget(expected_count);
-        self.cell_budget =
-            (self.cell_budget + self.slot_budget).min(self.slot_budget.max(burst_count + 1));
+        let slot_budget = compute_slot_budget(expected_count);
+        self.cell_budget = (self.cell_budget + slot_budget).min(slot_budget.max(burst_count + 1));
     }
 
     /// Adds only `expected_count` cells, for a pacer that may lack CPU time. Reading ahead would move
@@ -66,17 +65,23 @@ impl PortReader {
     ///
     /// The unused budget stays, so a pacer that catches up after a stall keeps its socket empty.
     pub(crate) fn start_late_slot(&mut self, expected_count: u64) {
-        self.slot_budget = compute_slot_budget(expected_count);
-        self.cell_budget = (self.cell_budget + expected_count.max(1)).min(self.slot_budget);
+        self.cell_budget += expected_count.max(1);
     }
 
-    /// Limits the reads after a stall to the budget of one slot. Beyond `expected_count`, they also take
-    /// fewer cells than a socket with `buffer_bytes` holds: one that has dropped the latest cells must
-    /// show a backlog, since those cells may have shown a pause.
-    pub(crate) fn limit_late_read(&mut self, expected_count: u64, buffer_bytes: u64) {
+    /// Sets the budget of a late read. Only the one that `is_first` since the pacer was on time gets more.
+    ///
+    /// Beyond `expected_count`, it takes fewer cells than a socket with `buffer_bytes` holds. A socket
+    /// that has dropped the latest cells must show a backlog, since those may have shown a pause.
+    pub(crate) fn set_late_budget(
+        &mut self,
+        is_first: bool,
+        expected_count: u64,
+        buffer_bytes: u64,
+    ) {
         let buffer_count = buffer_bytes / (BUFFER_OVERHEAD_FACTOR * self.cell_bytes.max(1));
-        self.cell_budget =
-            self.cell_budget.min(self.slot_budget).min(buffer_count.max(expected_count).max(1));
+        let max_count = (compute_slot_budget(expected_count).max(STALL_BUDGET))
+            .min(buffer_count.max(expected_count).max(1));
+        self.cell_budget = if is_first { max_count } else { self.cell_budget.min(max_count) };
     }
 
     /// Passes the cells that wait in `socket` to the forwarder, and returns their bytes.
@@ -162,11 +167,9 @@ mod tests {
 
     #[test]
     fn late_read_takes_fewer_cells_than_the_socket_holds() {
-        for (buffer_bytes, expected) in [(8 << 20, 36), (425_984, 13), (0, 2)] {
+        for (buffer_bytes, expected) in [(8 << 20, STALL_BUDGET), (425_984, 13), (0, 2)] {
             let mut reader = PortReader { cell_bytes: 8_000, ..Default::default() };
-            reader.start_slot(2, 100);
-            reader.start_slot(2, 100);
-            reader.limit_late_read(2, buffer_bytes);
+            reader.set_late_budget(true, 2, buffer_bytes);
             assert_eq!(reader.cell_budget, expected);
         }
     }

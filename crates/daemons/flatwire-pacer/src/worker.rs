@@ -31,6 +31,9 @@ const READ_GRID_NS: u64 = NS_PER_MS;
 const REROUTING_STEP_NS: u64 = 15_000;
 /// An upper estimate for one command. The lead reads none this close to the cut-off.
 const COMMAND_MARGIN_NS: u64 = 5_000;
+/// The first read after a stall is padded for this many large slots of each link. That covers the frequent
+/// stalls, of up to two periods. Padding for a longer one would delay its messages by a fifth of it.
+const PADDED_BACKLOG_SLOT_COUNT: u64 = 3;
 /// What one step adds to the resident part of each receive buffer.
 const PREFAULT_STEP_BYTES: usize = 1_024;
 /// Rerouting and reserving memory take at most a quarter of a sleep. [`SleepDebt`] counts the whole sleep, and the rest of its
@@ -117,6 +120,8 @@ pub(crate) struct Worker {
     wall_clock_step_count: u64,
     /// When the latest read began.
     read_ns: u64,
+    /// Whether the latest window began after its send jitter.
+    is_late: bool,
     forwarder: Forwarder,
     clock: RelayClock,
     ports: Vec<Port>,
@@ -159,6 +164,7 @@ impl Worker {
             window_ns: 0,
             wall_clock_step_count: 0,
             read_ns: 0,
+            is_late: false,
             forwarder,
             clock,
             ports,
@@ -305,19 +311,20 @@ impl Worker {
     /// Selects the window and reads. Returns the time to which the read is padded.
     ///
     /// The cells that have waited through a stall are read at once, since the forwarder holds all
-    /// messages while they may hide a pause. That read outlasts the window's, by a time that depends on
-    /// the load, so it is padded to its upper estimate. A pacer with a backlog has no time for that.
+    /// messages while they may hide a pause.
     fn read_after_sleep(&mut self, wake_ns: u64) -> u64 {
-        let mut pads_backlog = false;
-        if wake_ns > self.window_ns + self.shift_ns + SEND_JITTER_NS {
-            self.ports.iter_mut().for_each(|port| port.limit_late_read(&self.forwarder));
-            pads_backlog = self.has_priority
-                && wake_ns > self.read_ns + MAX_READ_INTERVAL_NS
-                && !self.ports.iter().any(Port::has_backlog);
+        let is_late = wake_ns > self.window_ns + self.shift_ns + SEND_JITTER_NS;
+        let is_first = is_late && !self.is_late;
+        self.is_late = is_late;
+        if is_late {
+            self.ports.iter_mut().for_each(|port| port.set_late_budget(is_first, &self.forwarder));
         }
         let estimate_ns = self.read_input(wake_ns);
         self.select_window(wake_ns);
-        if pads_backlog { estimate_ns } else { estimate_ns.min(self.window.read_ns) }
+        // A late window of small slots already has the time for those that it serves.
+        let has_large_slots = self.planned_window.max_extra_slot_count == 0;
+        let slot_count = if is_first && has_large_slots { PADDED_BACKLOG_SLOT_COUNT } else { 1 };
+        estimate_ns.min(slot_count * self.window.read_ns)
     }
 
     /// Reads, and fills the slots if their time has come. Otherwise plans a second read.

@@ -61,12 +61,12 @@ fn relay_with_large_slots_has_no_backlog_after_a_stall_or_while_it_catches_up() 
 }
 
 #[test]
-fn first_send_after_a_stall_waits_for_the_longest_read_of_its_backlog() {
+fn first_send_after_a_stall_waits_for_the_read_of_three_slots() {
     let mut relay = ReceivingRelay::new(JUMBO_SLOTS, LINK_COUNT);
     advance_time(8 * NS_PER_MS);
     let wake_ns = relay.worker.clock.now_ns();
     let delay_ns = relay.run_window(EMPTY_CELL_NS).unwrap() - wake_ns;
-    let read_ns = LINK_COUNT as u64 * estimate_read_ns(8 * JUMBO_SLOTS.slot_bytes());
+    let read_ns = 3 * relay.worker.planned_window.read_ns;
     assert!((read_ns..read_ns + SEND_JITTER_NS / 2).contains(&delay_ns), "{delay_ns}, {read_ns}");
 }
 
