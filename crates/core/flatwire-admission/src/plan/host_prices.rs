@@ -2,9 +2,10 @@
 //!
 //! Harm is in the unit of the [periods](super::periods): about a hundredth of the risk to a trip without slack.
 
-use flatwire_model::{DirectedLinkId, FlowClass, RelayId, Schedule};
+use flatwire_model::{AdminState, DirectedLinkId, FlowClass, Network, RelayId, Schedule};
 
 use super::flows::FlowState;
+use super::link_model::LinkModel;
 use super::optimizer::Optimizer;
 use super::periods::COVER_HARM;
 use crate::host_cost::{
@@ -28,6 +29,16 @@ const PRICE_STEP_BYTES: u16 = flatwire_model::STANDARD_CELL_BYTES;
 /// The part of its bound that a trip or an alarm takes on one hop.
 const MAX_BUDGET_PERCENT: u64 = 30;
 
+// The interface of a small virtual machine delays all packets from about 90 MB/s in one direction, whatever the host's
+// cores, and the attachments take a part of that. `journal/hop-cost.md` has the measurements.
+/// The bytes a second of a host's links, in one direction, at which a further byte costs as much as leased cover.
+const UNIT_PRICE_INTERFACE_RATE: f64 = 30e6;
+/// That price is the cube of the rate, up to this limit.
+const MAX_INTERFACE_PRICE: f64 = 30.0;
+/// Above this rate, alarms get larger budgets on the host's links. Such a link needs its burst divided by the largest budget.
+const TARGET_INTERFACE_RATE: f64 = 45e6;
+const MAX_ALARM_BUDGET_FACTOR: f64 = 1.5;
+
 fn compute_utilization_harm(utilization: f64) -> f64 {
     let ratio = utilization / TARGET_UTILIZATION;
     let curved = ratio.min(MAX_CURVED_RATIO);
@@ -43,18 +54,41 @@ pub(super) fn compute_host_harm(load: HostLoad, core_count: u32) -> f64 {
         + CORE_HARM * load.busy_cores
 }
 
+/// Returns for each direction the bytes a second that its sender sends, and those that its receiver receives.
+fn list_interface_rates(network: &Network) -> Vec<[f64; 2]> {
+    let get_ends = |id| [network.get_sender(id), network.get_receiver(id)].map(RelayId::to_index);
+    let [mut sent_rates, mut received_rates] = [(); 2].map(|()| vec![0.0; network.relays.len()]);
+    for id in network.iter_directions() {
+        if network.get_link(id).state != AdminState::Removed {
+            let (schedule, [sender, receiver]) = (network.get_schedule(id), get_ends(id));
+            let rate = schedule.slot_bytes() as f64 * 1e6 / f64::from(schedule.period_us);
+            sent_rates[sender] += rate;
+            received_rates[receiver] += rate;
+        }
+    }
+    let ends = network.iter_directions().map(get_ends);
+    ends.map(|[sender, receiver]| [sent_rates[sender], received_rates[receiver]]).collect()
+}
+
+fn compute_interface_price(rate: f64) -> f64 {
+    let ratio = rate / UNIT_PRICE_INTERFACE_RATE;
+    (ratio * ratio * ratio).min(MAX_INTERFACE_PRICE)
+}
+
 impl Optimizer<'_> {
     pub(crate) fn has_host_prices(&self) -> bool {
         self.problem.options.host_pool != HostPool::Unknown && !self.attempt.has_only_trips
     }
 
-    /// Returns the largest budget that `flow` should have on one hop. A real burst takes about its largest budget, not
+    /// Returns the largest budget that `flow` should have on `link`. A real burst takes about its largest budget, not
     /// their sum, and survives stalls with the rest of its bound.
-    pub(crate) fn compute_max_budget_ns(&self, flow: &FlowState) -> u64 {
-        let is_urgent = matches!(flow.spec.class, FlowClass::Trip | FlowClass::Alarm);
-        match is_urgent && self.has_host_prices() {
-            true => flow.traffic.bound_ns * MAX_BUDGET_PERCENT / 100,
-            false => u64::MAX,
+    pub(crate) fn compute_max_budget_ns(&self, flow: &FlowState, link: &LinkModel) -> u64 {
+        let budget_ns = flow.traffic.bound_ns * MAX_BUDGET_PERCENT / 100;
+        match flow.spec.class {
+            _ if !self.has_host_prices() => u64::MAX,
+            FlowClass::Trip => budget_ns,
+            FlowClass::Alarm => (budget_ns as f64 * link.alarm_budget_factor) as u64,
+            _ => u64::MAX,
         }
     }
 
@@ -74,9 +108,12 @@ impl Optimizer<'_> {
             let added_rate = (new.slot_bytes() - old.slot_bytes()) as f64 / old.period_ns() as f64;
             ((new_harm - old_harm) / added_rate / COVER_HARM).min(MAX_BYTE_PRICE)
         };
-        for (id, link) in network.iter_directions().zip(&mut self.links) {
-            let relays = network.get_link(id).relays.iter();
-            let price: f64 = relays.map(|&relay| compute_price(id, relay)).sum();
+        let links = self.links.iter_mut().zip(list_interface_rates(network));
+        for (id, (link, rates)) in network.iter_directions().zip(links) {
+            let cpu_prices = network.get_link(id).relays.map(|relay| compute_price(id, relay));
+            let price: f64 = cpu_prices.into_iter().chain(rates.map(compute_interface_price)).sum();
+            let factor = link.alarm_budget_factor * rates[0].max(rates[1]) / TARGET_INTERFACE_RATE;
+            link.alarm_budget_factor = factor.clamp(1.0, MAX_ALARM_BUDGET_FACTOR);
             // A step to the geometric mean damps the oscillation of loads and prices.
             link.weight = (link.weight * (self.problem.weights[id.to_index()] + price)).sqrt();
         }

@@ -41,6 +41,8 @@ pub(super) struct LinkModel {
     pub max_rate: f64,
     /// The cost of one byte a second.
     pub weight: f64,
+    /// The factor on the largest budget of an alarm. It exceeds 1 where a host's interface is overloaded.
+    pub alarm_budget_factor: f64,
     /// The supply that the working routes leave free, relative to their demand.
     pub reserve_ratio: f64,
     /// The most by which a record in progress delays one with an earlier deadline.
@@ -74,6 +76,7 @@ impl LinkModel {
             copied_trip_count: 0,
             max_rate: f64::MAX,
             weight,
+            alarm_budget_factor: 1.0,
             reserve_ratio: 0.0,
             blocking_bytes: 0.0,
             load: [0.0; COLUMN_COUNT],

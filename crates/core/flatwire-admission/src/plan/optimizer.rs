@@ -249,7 +249,7 @@ impl<'a> Optimizer<'a> {
             traffic: flow.traffic,
             norm,
             precision: Precision::new(self.flows.len(), flow.traffic.bound_ns),
-            max_budget_ns: self.compute_max_budget_ns(flow),
+            get_max_budget_ns: &|link| self.compute_max_budget_ns(flow, link),
             get_background: &get_background,
             ledger,
         };

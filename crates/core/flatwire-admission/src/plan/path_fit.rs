@@ -50,7 +50,7 @@ pub(super) struct PathFitter<'a> {
     pub norm: Norm,
     pub precision: Precision,
     /// A larger budget is chosen only if `ledger` requires it.
-    pub max_budget_ns: u64,
+    pub get_max_budget_ns: &'a dyn Fn(&LinkModel) -> u64,
     pub get_background: &'a dyn Fn(DirectedLinkId) -> Background,
     /// If present, only budgets that pass this ledger's test are chosen.
     pub ledger: Option<(&'a Ledger, Share)>,
@@ -142,13 +142,14 @@ impl PathFitter<'_> {
                 let options = &mut options[hop_index];
                 options.clear();
                 let (mut unit_count, mut units_ns) = (0, 0);
+                let max_budget_ns = (self.get_max_budget_ns)(link);
                 let mut option = BudgetOption { index: least_index as u8, unit_count, cost: 0.0 };
                 for &index in larger {
                     let added_ns = BUDGET_GRID_NS[index] - BUDGET_GRID_NS[least_index];
                     while units_ns < added_ns && units_ns <= spare_ns {
                         (unit_count, units_ns) = (unit_count + 1, units_ns + unit_ns);
                     }
-                    if units_ns > spare_ns || BUDGET_GRID_NS[index] > self.max_budget_ns {
+                    if units_ns > spare_ns || BUDGET_GRID_NS[index] > max_budget_ns {
                         break;
                     }
                     // Of the budgets that take the same units, the last is the cheapest.

@@ -116,7 +116,7 @@ impl Context<'_> {
             traffic,
             norm,
             precision: Precision::new(self.flow_count, traffic.bound_ns),
-            max_budget_ns: u64::MAX,
+            get_max_budget_ns: &|_| u64::MAX,
             get_background: &get_background,
             ledger,
         };

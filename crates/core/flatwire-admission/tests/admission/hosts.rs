@@ -123,6 +123,44 @@ fn periods_keep_the_hosts_of_a_pool_within_their_capacity() {
     assert!(small_load < large_load && large_load < compute_host_capacity(4), "{large_load}");
 }
 
+/// Plans `alarm_count` unprotected alarms and one trip from each of relays 0 to 3 to relay 4, on small hosts.
+fn plan_alarms_to_hub(alarm_count: usize) -> Plan {
+    let mut network = create_network(&Vec::from_iter((0..4).map(|source| (source, 4, 0))));
+    for link in &mut network.links {
+        (link.capacity_bps, link.mtu) = (1_000_000_000, Some(9_000));
+    }
+    let classes = [(FlowClass::Trip, 1), (FlowClass::Alarm, alarm_count)];
+    let mut forecast = Vec::from_iter((0..4).flat_map(|source| {
+        classes.into_iter().flat_map(move |(class, count)| create_flows(class, [source, 4], count))
+    }));
+    for flow in &mut forecast {
+        (flow.spec.max_message_bytes, flow.spec.protection) = (200, Protection::None);
+    }
+    let options = PlanOptions { host_pool: HostPool::Reference, ..Default::default() };
+    let plan = choose_schedules(&network, &forecast, &options).unwrap();
+    assert_eq!(count_admitted(&plan), forecast.len());
+    plan
+}
+
+#[test]
+fn only_alarms_at_an_overloaded_interface_exceed_the_usual_budget() {
+    let find_max_budget_ms = |plan: &Plan, class| {
+        let circuits = plan.network.circuits.iter_circuits().filter(|c| c.spec.class == class);
+        let budgets_ns = circuits.map(|c| c.legs[0].routes[0].paths[0].hops[0].budget.to_ns());
+        budgets_ns.max().unwrap() / NS_PER_MS
+    };
+    assert!(find_max_budget_ms(&plan_alarms_to_hub(100), FlowClass::Alarm) <= 12);
+
+    // With budgets of 12 ms, this burst needs over 60 MB/s.
+    let plan = plan_alarms_to_hub(800);
+    let rate = sum_schedules(&plan.network, 4, true, |schedule| {
+        schedule.slot_bytes() as f64 * compute_slot_rate(schedule)
+    });
+    assert!(rate < 50e6, "rate = {rate}");
+    assert!(find_max_budget_ms(&plan, FlowClass::Alarm) <= 18);
+    assert!(find_max_budget_ms(&plan, FlowClass::Trip) <= 12);
+}
+
 #[test]
 fn periods_below_one_millisecond_avoid_the_busiest_host() {
     // Relay 3 is on the trip's path, and has twelve further links.
