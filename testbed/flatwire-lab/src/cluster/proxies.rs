@@ -70,7 +70,8 @@ impl LocalProxies {
         let [certificate_file, private_key_file] =
             ["proxy.crt", "proxy.pem"].map(|name| directory.path().join(name));
         create_certificate(&certificate_file, &private_key_file)?;
-        let credential = create_credential("proxy", &certificate_file)?;
+        let credential =
+            create_credential("proxy", vec![NamePattern::new("*")], &certificate_file)?;
         Arc::make_mut(scenario).network.policy.credentials.push(credential);
         // All are bound at once, so that the ports differ.
         let listeners = options.proxied_relays.iter().map(|_| TcpListener::bind("127.0.0.1:0"));
@@ -117,9 +118,12 @@ impl LocalProxies {
     }
 }
 
-/// Returns a credential of `certificate_file` for every endpoint, and for a planner.
-pub(crate) fn create_credential(name: &str, certificate_file: &Path) -> anyhow::Result<Credential> {
-    let endpoints = vec![NamePattern::new("*")];
+/// Returns a credential of `certificate_file` for `endpoints`, and for a planner.
+pub(crate) fn create_credential(
+    name: &str,
+    endpoints: Vec<NamePattern>,
+    certificate_file: &Path,
+) -> anyhow::Result<Credential> {
     let principal = Principal { name: name.to_owned(), endpoints, role: Role::Operator };
     Ok(Credential { fingerprint: read_fingerprint(certificate_file)?, principal })
 }

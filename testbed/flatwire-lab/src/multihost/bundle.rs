@@ -1,6 +1,6 @@
 //! The directory that every host of a run gets.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +10,8 @@ use flatwire_admission::Plan;
 use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
 use flatwire_model::{
-    CircuitTable, Credential, DirectedLinkId, MAX_CLIENT_LATENCY_NS, NodeId, RelayId, Schedule,
+    CircuitTable, Credential, DirectedLinkId, MAX_CLIENT_LATENCY_NS, NamePattern, Network, NodeId,
+    RelayId, Schedule,
 };
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{Flow, PlanArguments, Scenario};
@@ -20,7 +21,10 @@ use serde::{Deserialize, Serialize};
 
 use super::hosts::{Host, HostRole, list_host_indices, read_hosts};
 use super::observer::select_observed_directions;
-use super::placement::{assign_clients, assign_relays, find_host_pool, match_hosts_to_schedules};
+use super::placement::{
+    assign_clients, assign_relays, find_host_pool, list_partial_attachments,
+    match_hosts_to_schedules,
+};
 use crate::cluster::proxies::create_credential;
 use crate::options::ClusterOptions;
 use crate::run::{find_busiest_directions, plan_with_overrides};
@@ -115,7 +119,7 @@ pub(super) struct Layout {
     emulates_all_links: bool,
     pub has_paced_attachments: bool,
     first_port: u16,
-    credentials: [Credential; 2],
+    credentials: Vec<Credential>,
 }
 
 /// `secrets.json`: the path in a work directory, and the content, of each key and certificate.
@@ -168,6 +172,8 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
     match_hosts_to_schedules(&scenario.network, &hosts, &mut relay_hosts);
     let [endpoint_hosts, planner_hosts] =
         assign_clients(&scenario, &hosts, &relay_hosts, has_paced_attachments);
+    let identities = list_client_identities(&scenario.network, &endpoint_hosts, &relay_hosts);
+    let credentials = write_secrets(&scenario, identities, &directory.join("secrets.json"))?;
     let directions = find_busiest_directions(&plan, usize::MAX);
     let layout = Layout {
         format_version: FormatVersion,
@@ -190,7 +196,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Fl
         emulates_all_links: arguments.emulate_all_links,
         has_paced_attachments,
         first_port,
-        credentials: write_secrets(&scenario, &directory.join("secrets.json"))?,
+        credentials,
     };
     write_json(&directory.join("bundle.json"), &layout)?;
     Ok((plan, scenario.flows))
@@ -211,23 +217,52 @@ pub(super) fn get_identity_files(work_directory: &Path, name: &str) -> [PathBuf;
     ["crt", "pem"].map(|extension| work_directory.join(name).with_extension(extension))
 }
 
-/// Generates every key and certificate, and returns the credentials of the proxies.
-fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<[Credential; 2]> {
+fn format_partial_identity(relay: RelayId, host: usize) -> String {
+    format!("{LOAD_IDENTITY}-relay{}-host{host}", relay.0)
+}
+
+/// Returns the name and the endpoints of each TLS identity of clients. A relay sizes an attachment's frames for all
+/// endpoints that its certificate permits, so a host that runs only some of them has a certificate for those.
+fn list_client_identities(
+    network: &Network,
+    endpoint_hosts: &[usize],
+    relay_hosts: &[usize],
+) -> BTreeMap<String, Vec<NamePattern>> {
+    let mut identities = BTreeMap::from([
+        (LOAD_IDENTITY.to_owned(), vec![NamePattern::new("*")]),
+        (PLANNER_IDENTITY.to_owned(), Vec::new()),
+    ]);
+    for (relay, host, names) in list_partial_attachments(network, endpoint_hosts) {
+        if host != relay_hosts[relay.to_index()] {
+            let patterns = names.into_iter().map(NamePattern::new).collect();
+            identities.insert(format_partial_identity(relay, host), patterns);
+        }
+    }
+    identities
+}
+
+/// Generates every key and certificate, and returns the credentials of `identities`.
+fn write_secrets(
+    scenario: &Scenario,
+    identities: BTreeMap<String, Vec<NamePattern>>,
+    path: &Path,
+) -> anyhow::Result<Vec<Credential>> {
     let directory = tempfile::tempdir()?;
     let deployment = write_deployment(&scenario.network, directory.path(), |_, _| {}, |_, _| {})?;
     let nodes = deployment.relays.iter().map(|files| &files.config.node);
     let nodes = nodes.chain(deployment.planners.iter().map(|files| &files.config.node));
     let mut files = Vec::from_iter(nodes.map(|node| node.key_directory.join("node.key")));
     files.push(deployment.authority_key_file.clone());
-    for name in [RELAY_IDENTITY, LOAD_IDENTITY, PLANNER_IDENTITY] {
+    for name in identities.keys().map(String::as_str).chain([RELAY_IDENTITY]) {
         let [certificate_file, private_key_file] = get_identity_files(directory.path(), name);
         create_certificate(&certificate_file, &private_key_file)?;
         files.extend([certificate_file, private_key_file]);
     }
-    let read_credential =
-        |name| create_credential(name, &get_identity_files(directory.path(), name)[0]);
-    let mut credentials = [read_credential(LOAD_IDENTITY)?, read_credential(PLANNER_IDENTITY)?];
-    credentials[1].principal.endpoints.clear();
+    let mut credentials = Vec::new();
+    for (name, endpoints) in identities {
+        let [certificate_file, _] = get_identity_files(directory.path(), &name);
+        credentials.push(create_credential(&name, endpoints, &certificate_file)?);
+    }
     let mut secrets = Secrets::new();
     for file in files {
         secrets.push((
@@ -292,6 +327,13 @@ impl Bundle {
             }
         }
         Ok(())
+    }
+
+    /// Returns the TLS identity with which the endpoints of `host` attach to `relay`.
+    pub(crate) fn get_load_identity(&self, relay: RelayId, host: usize) -> &str {
+        let partial_name = format_partial_identity(relay, host);
+        let mut names = self.layout.credentials.iter().map(|entry| entry.principal.name.as_str());
+        names.find(|name| *name == partial_name).unwrap_or(LOAD_IDENTITY)
     }
 
     pub(crate) fn get_relay_host(&self, relay: RelayId) -> usize {

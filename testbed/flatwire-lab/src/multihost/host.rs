@@ -298,7 +298,10 @@ impl<'a> HostRun<'a> {
         relays.retain(|&relay| layout.has_paced_attachments && !self.is_local(relay));
         relays.into_iter().map(move |relay| {
             let api = &cluster.get_deployment().relays[relay.to_index()].config.api;
-            let identity = if homes.contains(&relay) { LOAD_IDENTITY } else { PLANNER_IDENTITY };
+            let identity = match homes.contains(&relay) {
+                true => self.bundle.get_load_identity(relay, self.host),
+                false => PLANNER_IDENTITY,
+            };
             ProxyOptions {
                 relay: self.get_tls_address(relay, identity),
                 frame_bytes: if planner_relays.contains(&relay) {

@@ -172,6 +172,24 @@ pub(super) fn assign_clients(
     [homes.map(get_client_host).collect(), planners.collect()]
 }
 
+/// Returns, for each relay whose endpoints run on several hosts, each of those hosts with the names of its endpoints.
+pub(super) fn list_partial_attachments<'a>(
+    network: &'a Network,
+    endpoint_hosts: &[usize],
+) -> Vec<(RelayId, usize, Vec<&'a str>)> {
+    let mut relays = BTreeMap::<RelayId, BTreeMap<usize, Vec<&str>>>::new();
+    for (endpoint, &host) in network.endpoints.iter().zip(endpoint_hosts) {
+        for &relay in &endpoint.home_relays {
+            relays.entry(relay).or_default().entry(host).or_default().push(&endpoint.name);
+        }
+    }
+    relays.retain(|_, hosts| hosts.len() > 1);
+    let attachments = relays.into_iter().flat_map(|(relay, hosts)| {
+        hosts.into_iter().map(move |(host, names)| (relay, host, names))
+    });
+    attachments.collect()
+}
+
 #[cfg(test)]
 mod tests {
     use HostRole::{Load, Planner, Relays};
@@ -208,6 +226,22 @@ mod tests {
         let [endpoint_hosts, planner_hosts] = assign_clients(&scenario, &hosts, &[0; 6], true);
         assert_eq!(endpoint_hosts, [1, 1, 2, 2, 3, 3, 1, 3]);
         assert_eq!(planner_hosts, [4, 5, 6]);
+    }
+
+    #[test]
+    fn relay_with_endpoints_on_two_hosts_has_a_partial_attachment_for_each() {
+        let network = create_ladder_scenario(2).network;
+        let names = Vec::from_iter(network.endpoints.iter().map(|item| item.name.as_str()));
+        assert_eq!(list_partial_attachments(&network, &[1, 1, 2, 2, 3, 3, 1, 3]), []);
+        assert_eq!(
+            list_partial_attachments(&network, &[1, 1, 2, 2, 3, 3, 4, 3]),
+            [
+                (RelayId(0), 1, vec![names[0]]),
+                (RelayId(0), 4, vec![names[6]]),
+                (RelayId(1), 1, vec![names[1]]),
+                (RelayId(1), 4, vec![names[6]]),
+            ]
+        );
     }
 
     #[test]
