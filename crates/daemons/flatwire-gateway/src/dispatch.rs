@@ -14,8 +14,11 @@ use tokio::task::JoinSet;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::arrival::drain_sockets;
 use crate::catalog::{Catalog, GroupEntry};
+use crate::device_socket::Listener;
 use crate::group::{BATCH_SIZE, RunningGroup, Stage, Transition};
 use crate::handover::{Activation, HandoverState, PacketList, Timeline};
+use crate::inheritance::assign_listeners;
+use crate::message::ServiceId;
 use crate::monitor::GroupDirectory;
 use crate::receipt::{Injection, report_outcomes};
 
@@ -134,13 +137,8 @@ impl Services {
         }
         let mut transition = Transition {
             batches_trips: self.is_active && self.count_changed_trips(&catalog) > BATCH_SIZE,
-            ..Transition::default()
+            listeners: self.pass_listeners(&catalog),
         };
-        for (name, handle) in &self.groups {
-            if catalog.groups.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
-                handle.running.collect_listeners(&mut transition.listeners);
-            }
-        }
         let is_obsolete = |name: &String, handle: &mut GroupHandle| {
             catalog
                 .groups
@@ -184,6 +182,24 @@ impl Services {
         }
         let groups = self.groups.values().map(|handle| Arc::downgrade(&handle.running));
         self.directory.send_replace(groups.collect());
+    }
+
+    /// Returns the listeners that the services of the changed groups of `catalog` inherit.
+    fn pass_listeners(&self, catalog: &Catalog) -> HashMap<ServiceId, Listener> {
+        let mut previous = HashMap::new();
+        for (name, handle) in &self.groups {
+            if catalog.groups.get(name).is_none_or(|entry| !Arc::ptr_eq(entry, &handle.entry)) {
+                handle.running.collect_listeners(&mut previous);
+            }
+        }
+        if previous.is_empty() {
+            return HashMap::new();
+        }
+        let entries = catalog.groups.iter().filter(|(name, entry)| {
+            self.groups.get(*name).is_none_or(|handle| !Arc::ptr_eq(entry, &handle.entry))
+        });
+        let services = entries.flat_map(|(_, entry)| &entry.group.services);
+        assign_listeners(&previous, services, self.is_active.then_some(&self.alarms))
     }
 
     /// Returns the number of services with trips that `catalog` starts or stops.

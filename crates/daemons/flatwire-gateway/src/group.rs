@@ -15,6 +15,7 @@ use crate::catalog::GroupEntry;
 use crate::config::{Device, Service, UNKNOWN_SERVICE_CAUSE};
 use crate::device_socket::Listener;
 use crate::flow::OutgoingFlow;
+use crate::inheritance::OwnedListeners;
 use crate::lan::LanStatus;
 use crate::message::{Message, ServiceId};
 use crate::receipt::Injection;
@@ -24,7 +25,7 @@ use crate::supervision::Supervision;
 /// The published services that an active gateway starts or stops in one `BATCH_INTERVAL`, in all
 /// groups of one [`BatchQueue`] together. Hundreds at once would delay the trips.
 pub(crate) const BATCH_SIZE: usize = 16;
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+pub(crate) const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// That of the services without trips, and that of the others, which need not wait for thousands of those.
 static BATCH_QUEUES: [BatchQueue; 2] = [const {
     BatchQueue {
@@ -47,7 +48,7 @@ pub(crate) enum Stage {
 /// The change from one catalog to the next.
 #[derive(Default)]
 pub(crate) struct Transition {
-    /// Those of the services that may change.
+    /// Those that the next services inherit.
     pub listeners: HashMap<ServiceId, Listener>,
     /// Whether the services with trips start and stop in batches too.
     pub batches_trips: bool,
@@ -221,14 +222,15 @@ impl RunningGroup {
     }
 
     /// Adds the listeners of the running and the queued services to `listeners`.
-    pub(crate) fn collect_listeners(&self, listeners: &mut HashMap<ServiceId, Listener>) {
+    pub(crate) fn collect_listeners(&self, listeners: &mut OwnedListeners) {
         if self.flow.get_group().protocol != Protocol::Tcp {
             let State { members, queue, .. } = &*self.lock_state();
-            let queued = queue.iter().map(|(service, _, listener)| (service.id, listener.clone()));
-            let running =
-                members.iter().map(|(&id, member)| (id, member.service.uplink.get_listener()));
-            listeners
-                .extend(queued.chain(running).filter_map(|(id, listener)| Some((id, listener?))));
+            let queued = queue.iter().map(|(service, _, listener)| (service, listener.clone()));
+            let uplinks = members.values().map(|member| &member.service.uplink);
+            let running = uplinks.map(|uplink| (&uplink.service, uplink.get_listener()));
+            listeners.extend(queued.chain(running).filter_map(|(service, listener)| {
+                Some((service.id, (service.clone(), listener?)))
+            }));
         }
     }
 

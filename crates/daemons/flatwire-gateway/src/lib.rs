@@ -24,6 +24,7 @@ mod gateway;
 mod goose;
 mod group;
 mod handover;
+mod inheritance;
 mod ip;
 mod lan;
 mod membership;

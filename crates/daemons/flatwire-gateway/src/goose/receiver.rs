@@ -167,6 +167,43 @@ impl Subscription {
         Ok(subscription)
     }
 
+    /// Opens a subscription of the same socket without a system call. `filter` must have the same groups.
+    /// With `takes_frames`, the unread frames that it matches move to the result.
+    pub(crate) fn open_successor(&self, filter: &FrameFilter, takes_frames: bool) -> Arc<Self> {
+        let (queue, mut state) = (Arc::<FrameQueue>::default(), lock(&self.queue.state));
+        lock(&queue.state).drop_count = state.drop_count;
+        if takes_frames {
+            let (matching, others) = (std::mem::take(&mut state.frames).into_iter())
+                .partition::<VecDeque<_>, _>(|(frame, ..)| filter.matches(frame));
+            state.frames = others;
+            for (frame, info, read_time_ns) in matching {
+                state.used_bytes -= frame.len() + FRAME_OVERHEAD_BYTES;
+                queue.push_frame(frame, info, read_time_ns);
+            }
+        }
+        if let Some(receiver) = &self.receiver {
+            let selections = &mut *lock(&receiver.selections);
+            selections.queues.insert_entry(filter, queue.clone());
+            *selections.counts.get_mut(&filter.groups).expect("`open` has counted it") += 1;
+        }
+        Arc::new(Self {
+            port: self.port.clone(),
+            receiver: self.receiver.clone(),
+            filter: Mutex::new(filter.clone()),
+            queue,
+            reported_drop_count: Mutex::new(*lock(&self.reported_drop_count)),
+        })
+    }
+
+    /// Queues no further frame. Drops the unread ones, and returns their number.
+    pub(crate) fn stop_selecting(&self) -> usize {
+        if let Some(receiver) = &self.receiver {
+            let queues = &mut lock(&receiver.selections).queues;
+            queues.remove_entry(&lock(&self.filter), |queue| Arc::ptr_eq(queue, &self.queue));
+        }
+        std::iter::from_fn(|| self.queue.pop_frame()).count()
+    }
+
     /// Selects the frames of `filter` from now on. Returns false if that needs another subscription.
     pub(super) fn replace_filter(&self, interface: &str, filter: &FrameFilter) -> bool {
         let mut current = lock(&self.filter);

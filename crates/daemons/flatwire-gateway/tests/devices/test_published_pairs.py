@@ -279,3 +279,84 @@ def test_rows_that_share_a_socket_keep_their_frames_while_all_of_them_change(
         raw.send(frame)
     wait_until(lambda: len(frames) >= len(sent))
     assert sorted(frames) == sent
+
+
+@pytest.mark.parametrize("change", ["name", "selection", "exchange"])
+def test_renamed_rows_miss_no_frame_without_an_alarm(
+    stack: contextlib.ExitStack, network: InventoryCluster, change: str
+) -> None:
+    """The row with the frames is in the last batch. It can also get an APPID, or the name of another row."""
+    lan, row_count = create_lan(2), 200
+    groups = [f"01:0c:cd:02:00:{index:02x}" for index in range(1, row_count)]
+
+    def publish_names(names: list[str], app_id: str = "") -> None:
+        rows = [
+            format_row(name, group, group != WEST_GROUP, interfaces=",") + f",{app_id}"
+            for name, group in zip(names, [*groups, WEST_GROUP], strict=True)
+        ]
+        table = "\n".join([f"{HEADER},app_id", *rows])
+        (network.directory / "inventory/services.csv").write_text(table)
+        network.publish_inventory()
+
+    names = [f"row-{index:03}" for index in range(row_count)]
+    publish_names(names)
+    west = Gateway(network, "west", format_table("", interface=lan[0]))
+    stack.callback(west.close)
+    wait_until(lambda: west.read_metric("flow_state") is not None)
+    raw = open_raw_socket(lan[1])
+    sent_pattern, first_count = 'messages_total.*"sent"', 0
+    while not west.read_metric(sent_pattern):
+        first_count += bool(raw.send(build_frame(WEST_GROUP, 0xFFFF)))
+        time.sleep(0.1)
+
+    def count_frames() -> int:
+        alarm_count = west.count_alarms("message_(?:rejected|throttled)")
+        return (west.read_metric(sent_pattern) or 0) + alarm_count
+
+    earlier_count = count_frames()
+    publisher = Device(lambda index: raw.send(build_frame(WEST_GROUP, index)))
+    publish_names(
+        names[::-1] if change == "exchange" else [f"{name}-new" for name in names],
+        "0x0000" if change == "selection" else "",
+    )
+    wait_for_version([west], 3)
+    time.sleep(0.3)
+    sent_count = len(publisher.stop_sending())
+    wait_until(lambda: count_frames() >= earlier_count + sent_count)
+    assert (west.read_metric(sent_pattern) or 0) <= first_count + sent_count
+
+
+@pytest.mark.parametrize("protocol", ["multicast", "udp"])
+def test_renamed_rows_miss_no_datagram(
+    stack: contextlib.ExitStack, network: InventoryCluster, protocol: str
+) -> None:
+    west = Site(stack, "west", 1)
+
+    def publish_names(suffix: str) -> None:
+        rows = [
+            format_row(f"idle-{index}{suffix}", f"239.1.2.{index}:{PORT}", True) + ",,,"
+            for index in range(100)
+        ]
+        rows.append(
+            format_row(f"phasors{suffix}") + ",,,"
+            if protocol == "multicast"
+            else f"phasors{suffix},c37118,west,east,2000,160,64,200,,,,,,10.1.0.1:{PORT},127.0.0.1:{PORT},udp"
+        )
+        table = "\n".join([f"{HEADER},listen,connect,protocol", *rows])
+        (network.directory / "inventory/services.csv").write_text(table)
+        network.publish_inventory()
+
+    publish_names("")
+    gateway = west.start_gateway(network, "")
+    device = west.device.open_socket(west.device_ip)
+    address = (GROUP if protocol == "multicast" else f"{west.subnet}1", PORT)
+    counters = '(?:messages_total.*"sent"|alarms_total.*"message_rejected")'
+    wait_until(lambda: device.sendto(b"", address) or gateway.read_metric(counters))
+    time.sleep(0.1)
+    earlier_count = gateway.read_metric(counters) or 0
+    publisher = Device(lambda index: device.sendto(index.to_bytes(4), address))
+    publish_names("-new")
+    wait_for_version([gateway], 3)
+    time.sleep(0.3)
+    expected_count = earlier_count + len(publisher.stop_sending())
+    wait_until(lambda: (gateway.read_metric(counters) or 0) >= expected_count)

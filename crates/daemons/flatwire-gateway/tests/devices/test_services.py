@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import select
 import socket
 import subprocess
 import tempfile
@@ -377,3 +378,24 @@ def test_changed_udp_row_keeps_its_ports_and_clients(grid: Grid) -> None:
         )
     )
     grid.gateways[0].read_alarm("device_error", "has sent no datagram")
+
+
+def test_renamed_udp_row_reports_its_new_ports_and_frees_its_name(grid: Grid) -> None:
+    devices, addresses = zip(open_device(), open_device(), strict=True)
+    ports = [next(PORTS), next(PORTS)]
+
+    def format_udp(name: str, index: int) -> str:
+        return f"{name},modbus,udp,west,east,4000,127.0.0.1:{ports[index]},{addresses[index]}"
+
+    grid.publish_rows([format_udp("first", 0)])
+    grid.wait_for_health(1)
+    grid.publish_rows([format_udp("second", 0), format_udp("first", 1)])
+    grid.gateways[1].read_alarm("message_failed", 'the change from row "first"')
+    client, _ = open_device()
+    for device, port in zip(devices, ports, strict=True):
+        wait_until(
+            lambda device=device, port=port: (
+                client.sendto(b"poll", ("127.0.0.1", port))
+                and select.select([device], [], [], 0.5)[0]
+            )
+        )
